@@ -1,6 +1,8 @@
 """Finding the workers and nodes that have fallen silent, or have missed a deadline."""
 
 import asyncio
+import math
+import random
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -11,6 +13,7 @@ from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.silence import CEILING, WORKER_FLOOR
 from skyfacet.state.commits import DeposedError
 from skyfacet.workers.actor import WorkerActor
+from skyfacet.workers.facet_worker import FacetWorker
 
 GRIDDER_PINGS_PER_SECOND = 50
 NODE_PING_SECONDS = 0.5
@@ -25,6 +28,9 @@ LONGEST_REST = 4.0
 
 LATE_SECONDS = 1.0
 """Once a facet worker's ping is this late, one of its node's gridders is pinged too."""
+
+WATCH_SECONDS = 60.0
+"""How long a facet worker watches its neighbour for one call, if that goes on answering."""
 
 STALLED_SECONDS = 5.0
 """A worker that misses a deadline is not at fault if one call to the store has lasted so long."""
@@ -135,9 +141,25 @@ class LivenessWatch:
 
     async def watch_facet_worker(self, worker: Worker) -> None:
         """Ping a facet worker often, until it is lost."""
+        self._spawn(self._have_neighbour_watched(worker))
         while True:
             await self.rest(worker, NODE_PING_SECONDS, in_rounds=True)
             await self._fleet.ping(worker)
+
+    async def _have_neighbour_watched(self, watcher: Worker) -> None:
+        """Ping a facet worker's neighbour whenever that worker finds it silent.
+
+        Only the coordinator's own pings count against a node, so a wrong report costs one ping.
+        """
+        with suppress(WorkerLostError):
+            while watcher in self._fleet.facet_workers:
+                if neighbour := self.attention.neighbours.get(watcher):
+                    seconds = WATCH_SECONDS * random.uniform(0.5, 1)  # so that few end together
+                    watch = FacetWorker.keeps_answering, neighbour.name, seconds
+                    if await self._fleet.command(watcher, math.inf, *watch):
+                        continue
+                    await self._fleet.check_on(neighbour)
+                await asyncio.sleep(LONGEST_REST)
 
     async def rest(self, worker: Worker, shortest: float, in_rounds: bool = False) -> None:
         """Wait until a facet worker's next check is due, which is sooner once it takes a facet."""

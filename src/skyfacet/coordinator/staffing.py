@@ -194,7 +194,7 @@ class Staffing:
             if name:
                 found.remove(name)
                 self._rosters[node.name][name] = raylet
-            self._spawn(self._keep_worker_running(role, raylet, node.name, memory, name))
+            self._spawn(self._keep_worker_running(role, raylet, node, memory, name))
         self._note_change(node.name)
 
     def _relaunch(self, raylet: str, node: Node) -> None:
@@ -216,16 +216,15 @@ class Staffing:
         self._roster_changed.set()
 
     async def _keep_worker_running(
-        self, role: Role, raylet: str, node: str, memory: int, inherited: str | None
+        self, role: Role, raylet: str, node: Node, memory: int, inherited: str | None
     ) -> None:
         """Keep one worker of this role running on a node, for as long as that node's
         raylet lives.
         """
         staff = self._raylets.get(raylet)
         while staff is not None and self._raylets.get(raylet) is staff:  # not a later spell's
-            worker = Worker(
-                inherited or self._add_worker_to_roster(role, raylet, node), node, memory
-            )
+            name = inherited or self._add_worker_to_roster(role, raylet, node.name)
+            worker = Worker(name, node.name, memory, node.rack or "")
             try:
                 if inherited:
                     await asyncio.to_thread(self._runtime.adopt, worker.name)
@@ -249,7 +248,7 @@ class Staffing:
                         await self.liveness.watch_facet_worker(worker)
                 staff.remove(worker)
                 if inherited and role is FacetWorker:
-                    self._joining.pop(node, None)  # its node may have gone with the last leader
+                    self._joining.pop(node.name, None)  # it may have gone with the last leader
                 self._runtime.give_up([worker.name])
             inherited = None
             await asyncio.sleep(RESTART_SECONDS)

@@ -61,9 +61,15 @@ class Shards:
         return range(self.summing if self.terms else 0, self.count)
 
     def serving_unit(self, unit: int) -> range:
-        """Return those of them from which this unit reads the model."""
+        """Return the copy of the model that is this unit's first choice."""
         each = len(self.serving) // self.copies
         return self.serving[unit % self.copies * each :][:each]
+
+    def copies_of(self, shard: int) -> list[int]:
+        """Return a shard that serves the model, and then the others that hold the same."""
+        serving = self.serving
+        steps = range(0, len(serving), len(serving) // self.copies)
+        return [serving[(shard - serving.start + step) % len(serving)] for step in steps]
 
     def reach(self, plan: Plan) -> NDArray[np.bool_]:
         """Return which layers each unit may add to, as [unit, layer].

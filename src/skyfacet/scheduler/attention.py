@@ -1,14 +1,15 @@
 """How often the coordinator checks on each node, so that the checks cost the same at any size.
 
-A pass stands still while a node that holds one of its facets is silent, so those nodes are checked
-often. Any other node holds only a few units, and can be missed for longer. Ray's head reports its
-loss within 10 s in any case.
+A pass is held up while a node with one of its facets is silent, so those nodes are checked most
+often. Where they are too many for that to be soon enough, every node also pings a neighbour in
+another rack, and tells the coordinator when to check on it.
 """
 
 import heapq
 from collections.abc import Set
 
 from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.racks import places_across_racks
 
 CLOSE_NODES = 32
 """Up to so many nodes are checked at the full rate. If more hold facets, they share it."""
@@ -32,6 +33,8 @@ class Attention:
         self.close: Set[Worker] = set()
         self.crowding = 1.0
         """The number of nodes as a multiple of `CROWD`, and at least 1."""
+        self.neighbours: dict[Worker, Worker] = {}
+        """Whom each facet worker watches. In a small cluster, none need to."""
         self._others: Set[Worker] = set()
 
     def update(self, workers: Set[Worker], hosts: Set[Worker]) -> None:
@@ -39,6 +42,11 @@ class Attention:
         close, least = workers & hosts, CLOSE_NODES if len(workers) <= CLOSE_NODES else WITNESSES
         self.close = close | set(heapq.nsmallest(least - len(close), workers - close))
         self._others, self.crowding = workers - self.close, max(1.0, len(workers) / CROWD)
+        if len(workers) <= CLOSE_NODES:
+            self.neighbours = {}
+        elif self.neighbours.keys() != workers:
+            ring = list(places_across_racks(frozenset(workers)))
+            self.neighbours = dict(zip(ring, ring[1:] + ring[:1], strict=True))
 
     def slowness(self, worker: Worker) -> float:
         """Return the time between checks of this worker, as a multiple of the shortest."""

@@ -42,6 +42,13 @@ FEW_SAVES = 4
 """So many checkpoints may always be under way, and on a large cluster as many as `REST` allows on
 average. If a slow store were asked for all at once, it would finish none for a long time."""
 
+UNSAVED_HOST_SECONDS = 15_000.0
+"""A facet is saved once replaying its units would take the pass this long, divided by the number of
+hosts, since faults come that much more often. That is 30 s among 500: see journal/uptime.md."""
+
+SAVES_APART = 15.0
+"""That rule leaves at least so many times a checkpoint's duration before the facet's next."""
+
 ONE_FAULT_SECONDS = 10.0
 """Workers that are lost within this long of each other count as one fault."""
 
@@ -132,6 +139,9 @@ class InvertSchedule(Schedule):
         self._save_due: list[float] = (now + checkpoint_seconds * stagger).tolist()
         self._began, self._faults, self._last_fault = now, 0, -math.inf
         self._save_seconds = 0.5 + plan.facet_bytes / 1e8  # a guess, until one has been timed
+        self._latest_save = [0.0] * self._reach.shape[1]  # its seconds, by layer
+        self._share_reaching: list[float] = (self._shares @ self._reach).tolist()  # likewise
+        self._early = [1 - facet * 0.618034 % 1 / 2 for facet in range(facet_count)]  # at first
         self._saved_at = [now] * facet_count
         self._units_saved = np.zeros(facet_count, int)
         self._saving: dict[FacetIncarnation, float] = {}  # since when
@@ -311,13 +321,13 @@ class InvertSchedule(Schedule):
     def _free_unit_if_added(self, gridding: _Gridding) -> None:
         """Let the gridder free a unit's result, if every facet has added it.
 
-        A facet that is away may turn out to lack any unit. Until it is back, a unit is therefore
-        freed only if it can be offered from the log. That keeps the other facets supplied.
+        A facet that is away may turn out to lack any unit that can reach it. Until it is back, such
+        a unit is freed only if it can be offered from the log. That keeps the others supplied.
         """
         attempt, in_outbox = gridding.attempt, not gridding.replayed
         if gridding.awaited:
             return
-        if not self.facets.away:
+        if not self._reaches_absent_facet(attempt.unit):
             self._forget(gridding)
         elif in_outbox and gridding.result.logged and self._most_facets_serve():
             gridding.replayed = True
@@ -326,6 +336,10 @@ class InvertSchedule(Schedule):
             return
         if in_outbox:
             self.actions.append(ReleaseAttemptOrder(attempt))
+
+    def _reaches_absent_facet(self, unit: int) -> bool:
+        layers = {facet // self.shards.facets for facet in self.facets.away}
+        return any(self._reach[unit, layer] for layer in layers)
 
     def _most_facets_serve(self) -> bool:
         return 2 * len(self.facets.away) <= self.shards.count
@@ -410,6 +424,7 @@ class InvertSchedule(Schedule):
         self._resting[incarnation.host] = now + REST * seconds
         facet = incarnation.facet
         self._saved_at[facet], self._save_due[facet] = now, now + self._interval
+        self._early[facet], self._latest_save[facet // self.shards.facets] = 1.0, seconds
         if incarnation in self._leaving:
             self._leave(incarnation, now)
 
@@ -509,7 +524,7 @@ class InvertSchedule(Schedule):
         # Others may be waiting for this run's memory, so its facets must share their commits.
         busy = self._saving.keys() - self._written if self.winding_down else self._saving
         occupied = {incarnation.host for incarnation in busy} | self._resting.keys()
-        most = max(FEW_SAVES, len(self.facets.counts()) / (1 + REST))
+        most = max(FEW_SAVES, len(self.facets.hosts) / (1 + REST))
         for facet in sorted(self.facets.current.keys() - self.facets.away, key=self._due):
             if len(self._saving) >= most and not self.winding_down:
                 break
@@ -521,16 +536,24 @@ class InvertSchedule(Schedule):
                 self._save(incarnation, now)
 
     def _due(self, facet: int) -> float:
-        """Return when a facet should next be saved, which is sooner if faults keep coming.
+        """Return when a facet should next be saved, which is sooner if faults are likely.
 
         Young's formula gives the interval that makes saving and redoing cost the least together.
         A single fault says little about the next, so it is not counted.
         """
+        due = min(self._save_due[facet], self._saved_at[facet] + self._longest_unsaved(facet))
         if self._faults < 2:
-            return self._save_due[facet]
+            return due
         between_faults = (self._last_tick - self._began) / (self._faults - 1)
         best = math.sqrt(2 * self._save_seconds * between_faults)
-        return min(self._save_due[facet], self._saved_at[facet] + best)
+        return min(due, self._saved_at[facet] + best)
+
+    def _longest_unsaved(self, facet: int) -> float:
+        """Return the seconds between checkpoints that keep a facet's loss cheap for the pass."""
+        layer = facet // self.shards.facets
+        exposure = self._share_reaching[layer] * len(self.facets.hosts)
+        wanted = self._early[facet] * UNSAVED_HOST_SECONDS / exposure if exposure else math.inf
+        return max(wanted, SAVES_APART * self._latest_save[layer])
 
     def worker_lost(self, worker: Worker, now: float, stalled: bool = False) -> None:
         if now >= self._last_fault + ONE_FAULT_SECONDS:

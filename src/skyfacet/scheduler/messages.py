@@ -8,7 +8,7 @@ from skyfacet.errors import SkyfacetError
 
 
 class Worker(NamedTuple):
-    """A worker process: its unique name, its node and its memory limit.
+    """A worker process: its unique name, its node, its memory limit and its node's rack.
 
     Its replacement has another name.
     """
@@ -16,6 +16,7 @@ class Worker(NamedTuple):
     name: str
     node: str
     memory: int  # its cap, bytes
+    rack: str = ""
 
 
 class FacetIncarnation(NamedTuple):
@@ -49,6 +50,11 @@ class UnitCoreTime:
     awaiting_facets: float = 0.0
 
 
+MissedHosts = Mapping[Worker, bool]
+"""The facet workers that a unit could not reach, though other copies of the model served it. Each
+comes with whether it was forgotten: see `runtime.ForgottenError`."""
+
+
 @dataclass(frozen=True)
 class UnitGriddedReport:
     """A gridder's report that it has gridded a unit, and holds the subgrid images for
@@ -62,6 +68,7 @@ class UnitGriddedReport:
     spent: UnitCoreTime
     logged: bool = False  # they will probably be in the gridder's log, after their release too
     read: Mapping[str, int] = field(default_factory=dict)  # bytes of chunks, by statistic
+    missed: MissedHosts = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -124,6 +131,7 @@ class UnitPredictedReport:
     contributions: int
     pulls: dict[Worker, tuple[float, int]]  # seconds and bytes, by facet worker
     read: Mapping[str, int] = field(default_factory=dict)  # bytes of chunks, by statistic
+    missed: MissedHosts = field(default_factory=dict)
 
 
 class WorkAbandonedError(Exception):

@@ -8,6 +8,7 @@ from statistics import median_low
 
 from skyfacet.planning.memory import PROCESS_BYTES, can_spare_leader
 from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.racks import places_across_racks
 
 MAX_RUNS = 8
 """The most large runs, and small ones, active at once. More would only share the gridders
@@ -36,6 +37,8 @@ class FacetMemoryDemand:
     small: bool = False
     owner: str = ""
     by_plane: bool = False  # its facets are shards, of which the last are the busiest
+    model_hosts: Collection[Worker] = ()  # these serve terms already, and so are the busiest
+    copy_racks: Collection[str] = ()  # these have copies of the terms that need a place
 
     def housed(self, homes: Homes) -> "FacetMemoryDemand":
         placed = Counter({worker: len(facets) for worker, facets in homes.items()})
@@ -96,20 +99,22 @@ def assign_facets_to_workers(
     Workers end up with counts as equal as their memory allows, and each gets a block of
     consecutive facets, which share rows. A large worker counts as several. A shunned worker is
     used only when the rest are full. Shards are dealt out in rounds instead, from the last, so
-    that the busiest do not share a worker.
+    that the busiest do not share a worker. Among equal workers, the racks take turns.
     """
     free = {worker: worker.memory - PROCESS_BYTES - demand.overhead_bytes for worker in workers}
     for other in others:
         for worker in other.held.keys() & free.keys():
             free[worker] -= other.bytes_on(worker)
     sizes, counts = _relative_sizes(workers), Counter[Worker]()
+    places = places_across_racks(frozenset(workers))
 
     def with_one_more(worker: Worker) -> int:
         return demand.held.get(worker, 0) + counts[worker] + 1
 
-    def rank(worker: Worker) -> tuple[bool, float, int, Worker]:
+    def rank(worker: Worker) -> tuple[bool, float, bool, bool, int, int, Worker]:
         crowding = with_one_more(worker) / sizes[worker]
-        return worker in demand.shunned, crowding, -free[worker], worker
+        drawbacks = worker.rack in demand.copy_racks, worker in demand.model_hosts
+        return worker in demand.shunned, crowding, *drawbacks, -free[worker], places[worker], worker
 
     emptiest = [rank(worker) for worker in workers if worker not in demand.barred]
     heapq.heapify(emptiest)

@@ -87,7 +87,7 @@ class PredictSchedule(Schedule):
         return turns
 
     def _withholds_units(self, now: float) -> bool:
-        return bool(self.facets.away) or super()._withholds_units(now)
+        return self.lacks_model or super()._withholds_units(now)
 
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
         if self._writing[gridder] >= MAX_WRITING:

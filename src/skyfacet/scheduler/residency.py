@@ -2,7 +2,7 @@
 
 import pickle
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from functools import cached_property, lru_cache
 from itertools import count
 from typing import Any
@@ -87,6 +87,10 @@ class FacetLocations:
     def on(self, host: Worker) -> list[FacetIncarnation]:
         held = self._on.get(host, {})
         return [held[facet] for facet in sorted(held)]
+
+    @property
+    def hosts(self) -> Set[Worker]:
+        return self._on.keys()
 
     def count_on(self, host: Worker) -> int:
         return len(self._on.get(host, ()))

@@ -17,7 +17,7 @@ class ResidualSchedule(InvertSchedule):
     """The state machine of a pass that images the data minus a model."""
 
     def _withholds_units(self, now: float) -> bool:
-        return bool(self.facets.away) or super()._withholds_units(now)
+        return self.lacks_model or super()._withholds_units(now)
 
     def on_facet_loaded(self, incarnation: FacetIncarnation, ledger: NDArray[np.bool_]) -> None:
         finished = incarnation.facet in self.tiles

@@ -24,7 +24,9 @@ from skyfacet.scheduler.failures.verdict import Quorum, Verdict, facet_due, unit
 from skyfacet.scheduler.fair_share import RunShare
 from skyfacet.scheduler.locality import UnitQueuesByNode
 from skyfacet.scheduler.messages import FacetIncarnation, UnitCoreTime, Worker
+from skyfacet.scheduler.model_copies import shards_to_read
 from skyfacet.scheduler.placement import FacetMemoryDemand, Homes, assign_facets_to_workers
+from skyfacet.scheduler.racks import separate_copies
 from skyfacet.scheduler.residency import FacetLocations
 from skyfacet.scheduler.stragglers import BrokenConnections, LaggingWorkerDetector
 
@@ -347,9 +349,13 @@ class Schedule(ABC):
 
     def on_facet_worker_unreachable(self, attempt: UnitAttempt, host: Worker, now: float) -> None:
         """Put a unit back in the queue, because its gridder could not reach this facet worker."""
+        self.on_facet_worker_missed(attempt, host, now)
+        self.on_attempt_abandoned(attempt)
+
+    def on_facet_worker_missed(self, attempt: UnitAttempt, host: Worker, now: float) -> None:
+        """Note that an attempt's gridder could not reach this facet worker."""
         if attempt.id in self.running and self.facets.on(host):
             self.cuts.report(attempt.gridder, host, now)
-        self.on_attempt_abandoned(attempt)
 
     def pause(self, now: float) -> None:
         """Stop handing out units for a while, because the store is unavailable."""
@@ -464,9 +470,17 @@ class Schedule(ABC):
 
     # Keeping facets resident
 
+    @property
+    def lacks_model(self) -> bool:
+        """Whether every copy of some part of the model is away, if the pass has a model."""
+        return bool(self.facets.away) and not self._model_shards(0)
+
     def model_hosts(self, unit: int) -> Mapping[Worker, Sequence[FacetIncarnation]]:
-        """Return the shards that serve a unit's model, by their hosts. None may be away."""
-        return self.facets.hosts_of(self.shards.serving_unit(unit))
+        """Return the shards from which a unit may read the model, by their hosts."""
+        return self.facets.hosts_of(self._model_shards(unit))
+
+    def _model_shards(self, unit: int) -> frozenset[int]:
+        return shards_to_read(self.shards, unit % self.shards.copies, frozenset(self.facets.away))
 
     def demand(self, now: float, leaving: Collection[FacetIncarnation] = ()) -> FacetMemoryDemand:
         """Return the run's need for facet memory, as it is now or once the facets `leaving` have
@@ -475,13 +489,21 @@ class Schedule(ABC):
         held = self.facets.counts() - Counter(incarnation.host for incarnation in leaving)
         homeless = self.facets.homeless | {incarnation.facet for incarnation in leaving}
         shunned = {host for host, until in self._shunned.items() if now < until}
-        plan = self.plan
-        return FacetMemoryDemand(
+        plan, shards, current = self.plan, self.shards, self.facets.current
+        demand = FacetMemoryDemand(
             plan.facet_bytes, plan.overhead_bytes, sorted(homeless), held, shunned
         )
+        if not (homeless and shards.terms):
+            return demand
+        terms = {each: current[each].host for each in shards.serving if each not in homeless}
+        copies = (e for lost in homeless if lost in shards.serving for e in shards.copies_of(lost))
+        racks = {terms[each].rack for each in copies if each in terms}
+        return replace(demand, model_hosts=set(terms.values()), copy_racks=racks)
 
     def place(self, homes: Homes) -> None:
         hosts = {facet: host for host, facets in homes.items() for facet in facets}
+        staying = {facet: each.host for facet, each in self.facets.current.items()}
+        separate_copies(self.shards, hosts, staying)
         for facet in sorted(self._failing_facets().keys() & hosts.keys()):
             self._exchange_if_failed_there(facet, hosts)
         for facet, host in hosts.items():

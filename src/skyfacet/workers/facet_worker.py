@@ -21,6 +21,7 @@ from weakref import WeakValueDictionary
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet import runtime
 from skyfacet.data.chunks import Tally
 from skyfacet.operations.base import ContributionMessage, Job, PerFacet, Pixels
 from skyfacet.operations.minor_cycle import MINOR_CYCLE_PROCESSES
@@ -65,6 +66,9 @@ since new units would otherwise wait behind thousands of them, and every gridder
 
 FACETS_AT_ONCE = 8
 """The most facets that one job cleans at once on one worker. They share their owner's threads."""
+
+NEIGHBOUR_PING_SECONDS, NEIGHBOUR_LATE_SECONDS = 0.5, 1.0
+"""How often a neighbour is pinged, and how soon it must answer."""
 
 _PROBE = np.broadcast_to(1e9, 2**18)
 """The input of some 20 ms of work, longer than the turns that a throttled process is given."""
@@ -112,6 +116,7 @@ class FacetWorker(WorkerActor[_State]):
         "work": 8,
         "control": 2,
         "link": 8,
+        "watch": 2,
         "probe": 8,
         "collect": 8,
         "serve": 8,
@@ -167,6 +172,17 @@ class FacetWorker(WorkerActor[_State]):
         start = time.monotonic()
         np.sin(_PROBE, out=np.empty_like(_PROBE))
         return time.monotonic() - start
+
+    @served_by_thread_pool("watch")
+    def keeps_answering(self, neighbour: str, seconds: float) -> bool:
+        """Ping another worker for so long, and return False as soon as an answer is late."""
+        asker, until = self._coordinators, time.monotonic() + seconds
+        while asker == self._coordinators and time.monotonic() < until:
+            ping = runtime.current().send(neighbour, WorkerActor.ping)
+            if not wait([ping], NEIGHBOUR_LATE_SECONDS).done or ping.exception():
+                return False
+            time.sleep(NEIGHBOUR_PING_SECONDS)
+        return True
 
     # Tiles that are kept between steps
 

@@ -225,7 +225,8 @@ class Gridder(WorkerActor[_State]):
                 spent, count = turn.spent(unit.awaiting_facets), made.tally.visibilities
             logged = made.images is not None and state.log.add(attempt, made.images, spent.busy)
             sizes_made = made.size, made.facet_bytes, made.subgrids, count
-            result = UnitGriddedReport(*sizes_made, spent, logged, state.reader.take_counts())
+            counts = state.reader.take_counts()
+            result = UnitGriddedReport(*sizes_made, spent, logged, counts, unit.missed)
             if logged:
                 state.logged[attempt] = number, result
             return state.keep_result(attempt, result)
@@ -330,7 +331,7 @@ class Gridder(WorkerActor[_State]):
             index_key = _predicted_key(job, indices[0], "indices")
             state.writing[attempt] = _PendingWrites(writer.objects, tally, index_key)
             contributions, read = subgrids * job.layout.facet_count, state.reader.take_counts()
-            result = UnitPredictedReport(spent, contributions, model.pulls, read)
+            result = UnitPredictedReport(spent, contributions, model.pulls, read, model.missed)
             return state.keep_result(attempt, result)
 
     @served_by_thread_pool("receipts")

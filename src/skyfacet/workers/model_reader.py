@@ -1,35 +1,52 @@
 """How a gridder reads the model from the facet workers, in a predict pass."""
 
+import random
 import time
 from collections import deque
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cache, partial
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.operations.base import Job
 from skyfacet.planning.shards import Shards
-from skyfacet.scheduler.messages import FacetIncarnation, Worker
+from skyfacet.scheduler.messages import FacetIncarnation, PeerUnreachableError, WorkAbandonedError, Worker
 from skyfacet.transform import Subgrid, join_contributions
 from skyfacet.workers.peers import COPIES, MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall
 
 Contributions = list[NDArray[np.complex128]]
 Hosts = Mapping[Worker, Sequence[FacetIncarnation]]
+_Servers = dict[Worker, list[FacetIncarnation]]
+
+
+class _Request(NamedTuple):
+    call: PeerCall[Contributions]
+    shards: list[FacetIncarnation]
+    batch: list[Subgrid]
 
 
 class ModelReader:
-    """A reader of the model's subgrids from the facet workers, which fetches one batch ahead."""
+    """A reader of the model's subgrids from the facet workers, which fetches one batch ahead.
+
+    Where the hosts have several copies of a term, it reads any one, and another if that fails.
+    """
 
     def __init__(self, job: Job, hosts: Hosts, subgrids: list[Subgrid]) -> None:
-        self.pulls = dict.fromkeys(hosts, (0.0, 0))
+        self.pulls: dict[Worker, tuple[float, int]] = {}
         """The seconds and bytes of all reads so far, by facet worker."""
         self.waited = 0.0
-        self._job, self._subgrids = job, subgrids
-        self._servers = cache(partial(_servers_of, job.shards, hosts))
+        self.missed: dict[Worker, bool] = {}
+        """See `MissedHosts`."""
+        self._job, self._shards, self._subgrids = job, job.shards, subgrids
+        self._usable = [each for own in hosts.values() for each in own]
+        if self._shards.copies > 1:
+            random.shuffle(self._usable)
+        self._servers = cache(partial(_servers_of, self._shards, self._usable))
         self._batches = self._cut_batches(subgrids)
         self._ready: deque[Contributions] = deque()
-        self._calls = self._request()
+        self._requests = self._request_next_batch()
 
     def images(self) -> Iterator[NDArray[np.complex128]]:
         """Yield the model's [y, x] image in each subgrid."""
@@ -41,28 +58,48 @@ class ModelReader:
         if not self._ready:
             start = time.monotonic()
             by_facet: dict[int, Contributions] = {}
-            for call, shards in self._calls:
-                stacks = call.result()
+            while self._requests:
+                call, shards, _ = request = self._requests.popleft()
+                try:
+                    stacks = call.result()
+                except (PeerUnreachableError, WorkAbandonedError) as error:
+                    if not self._turn_to_other_copies(request, error):
+                        raise
+                    continue
                 for index, shard in enumerate(shards):
-                    by_facet[self._job.shards.facet_of(shard.facet)] = [s[index] for s in stacks]
-                seconds, size = self.pulls[call.peer]
+                    by_facet[self._shards.facet_of(shard.facet)] = [s[index] for s in stacks]
+                seconds, size = self.pulls.get(call.peer, (0.0, 0))
                 self.pulls[call.peer] = seconds + call.seconds, size + call.size
             self.waited += time.monotonic() - start
-            self._calls = self._request()
+            self._requests = self._request_next_batch()
             in_order = (by_facet[facet] for facet in range(self._job.layout.facet_count))
             self._ready.extend(map(list, zip(*in_order, strict=True)))
         return self._ready.popleft()
 
-    def _request(self) -> list[tuple[PeerCall[Contributions], list[FacetIncarnation]]]:
+    def _request_next_batch(self) -> deque[_Request]:
         batch = next(self._batches, None)
-        if batch is None:
-            return []
+        return deque(self._request(batch, self._servers(batch[0].image_plane)) if batch else ())
+
+    def _request(self, batch: list[Subgrid], servers: _Servers) -> Iterator[_Request]:
         size = sum(map(self._job.layout.contribution_bytes, batch))
         extract = FacetWorkerPeerMethods.extract
-        return [
-            (PeerCall(host, size * len(shards), extract, self._job.id, shards, batch), shards)
-            for host, shards in self._servers(batch[0].image_plane).items()
-        ]
+        for host, shards in servers.items():
+            call = PeerCall(host, size * len(shards), extract, self._job.id, shards, batch)
+            yield _Request(call, shards, batch)
+
+    def _turn_to_other_copies(self, failed: _Request, error: Exception) -> bool:
+        """Stop using the shards of a request, and ask others. Return False if there are none."""
+        self._usable[:] = (each for each in self._usable if each not in failed.shards)
+        self._servers.cache_clear()
+        wanted = {copy for each in failed.shards for copy in self._shards.copies_of(each.facet)}
+        copies = (each for each in self._usable if each.facet in wanted)
+        servers = _servers_of(self._shards, copies, failed.batch[0].image_plane)
+        if sum(map(len, servers.values())) < len(failed.shards):
+            return False
+        if isinstance(error, PeerUnreachableError):
+            self.missed[error.peer] = error.forgotten
+        self._requests.extend(self._request(failed.batch, servers))
+        return True
 
     def _cut_batches(self, subgrids: list[Subgrid]) -> Iterator[list[Subgrid]]:
         """Yield the subgrids in batches, each of which comes from the same shards."""
@@ -90,10 +127,13 @@ def batch_bytes(credit: int, hosts: int) -> int:
     return min(room // (1 + COPIES), MESSAGE_BYTES * hosts)
 
 
-def _servers_of(shards: Shards, hosts: Hosts, term: int) -> dict[Worker, list[FacetIncarnation]]:
-    """Return the shards that serve this term, by their hosts."""
-    found = {
-        host: [each for each in own if term in shards.holding(each.facet).terms]
-        for host, own in hosts.items()
-    }
-    return {host: own for host, own in found.items() if own}
+def _servers_of(shards: Shards, usable: Iterable[FacetIncarnation], term: int) -> _Servers:
+    """Return each facet's first shard that serves this term, by their hosts."""
+    first: dict[int, FacetIncarnation] = {}
+    for each in usable:
+        if term in shards.holding(each.facet).terms:
+            first.setdefault(shards.facet_of(each.facet), each)
+    servers: _Servers = {}
+    for each in first.values():
+        servers.setdefault(each.host, []).append(each)
+    return servers

@@ -1,7 +1,7 @@
 """A work unit on a gridder, with the chunks and the transform that an operation uses."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, partial
 from typing import Any, Literal, TypeVar
 
@@ -17,6 +17,7 @@ from skyfacet.operations.base import (
     Visibilities,
 )
 from skyfacet.planning.shards import WHOLE_FACET, Holding
+from skyfacet.scheduler.messages import MissedHosts
 from skyfacet.store import Store
 from skyfacet.transform import Unit, Workspace, cut_contributions
 from skyfacet.transform.direct import add_sources
@@ -41,6 +42,7 @@ class GridderUnit:
     cache: dict[str, Any]  # of the job
     bundles: Sequence[int] = ()
     awaiting_facets: float = 0.0  # seconds
+    missed: MissedHosts = field(default_factory=dict)
 
     def cached(self, make: Callable[[Job, Store], T]) -> T:
         if (name := make.__qualname__) not in self.cache:
@@ -54,7 +56,7 @@ class GridderUnit:
         assert transform
         model = ModelReader(self.job, self.hosts, transform.model_subgrids)
         for predicted, chunk in zip(transform.predict(model.images()), self.chunks, strict=True):
-            self.awaiting_facets = model.waited
+            self.awaiting_facets, self.missed = model.waited, model.missed
             sky = self.job.listed, self.job.observation.pointing, self.job.layout.image.pixel
             add_sources(predicted, chunk.sampling, *sky, self.check)
             yield chunk, predicted

@@ -34,6 +34,7 @@ from skyfacet.scheduler.locality import ChunkCacheLocations
 from skyfacet.scheduler.messages import (
     FacetIncarnation,
     FreeResultNotice,
+    MissedHosts,
     PeerUnreachableError,
     Released,
     WorkAbandonedError,
@@ -169,7 +170,7 @@ class Pass(ABC, Generic[S, O]):
         self._missing: dict[str, MissingObjectError] = {}  # what workers have not found, by message
         self._suspects: dict[str, float] | None = {}  # when each first failed; None after a warning
         self._used: set[Worker] = set()
-        self._adopted_facets: list[FacetIncarnation] = []
+        self._ledgers_read = asyncio.Event()  # of the facets that it has adopted
         self._variables = copy_context()  # its step's, whichever task hands out its units
         self._tasks: set[asyncio.Task[None]] = set()
         self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -194,18 +195,26 @@ class Pass(ABC, Generic[S, O]):
         Call this once, before `run`.
         """
         self._used.update(job.holdings)
-        self._adopted_facets = list(job.facets.values())
-        for incarnation in self._adopted_facets:
+        adopted = job.facets
+        for incarnation in adopted.values():
             self.schedule.adopt(incarnation)
+        self._spawn_task(self._await_ledgers(adopted.values()))
         for worker, holding in job.holdings.items():
             self.schedule.actions.extend(
-                DropFacetOrder(each) for each in holding.facets if each not in self._adopted_facets
+                DropFacetOrder(each) for each in holding.facets if each != adopted[each.facet]
             )
             if worker in self._fleet.gridders:
                 for id, unit in sorted(holding.attempts.items()):
                     self._spawn_task(
                         self._run_unit_attempt(self.schedule.begin(unit, worker, self._now(), id))
                     )
+
+    async def _await_ledgers(self, adopted: Iterable[FacetIncarnation]) -> None:
+        facets = self.schedule.facets
+        for each in adopted:
+            while facets.is_current(each) and each.facet in facets.away:
+                await asyncio.sleep(0.02)
+        self._ledgers_read.set()
 
     async def run(self) -> None:
         """Carry out the pass, and commit its result.
@@ -351,6 +360,12 @@ class Pass(ABC, Generic[S, O]):
         self.start_scheduled_calls()
         self._feed(attempt.gridder)
 
+    async def _report_missed_hosts(self, attempt: UnitAttempt, missed: MissedHosts) -> None:
+        """Tell the schedule of broken connections, on which every unit would otherwise wait."""
+        for host, forgotten in missed.items():
+            await self._fleet.check_on(host, forgotten)
+            self.schedule.on_facet_worker_missed(attempt, host, self._now())
+
     async def _retry_facet_call(
         self,
         incarnation: FacetIncarnation,
@@ -394,9 +409,7 @@ class Pass(ABC, Generic[S, O]):
 
         Whether it is still needed is known only once the adopted facets' ledgers have been read.
         """
-        facets = self.schedule.facets
-        while any(facets.is_current(x) and x.facet in facets.away for x in self._adopted_facets):
-            await asyncio.sleep(0.02)
+        await self._ledgers_read.wait()
         seconds = PATIENCE + SLOWEST_CORE * attempt.cost
         arguments = self.job.id, attempt.id
         return await self._fleet.call(attempt.gridder, seconds, Gridder.result, *arguments)

@@ -135,11 +135,12 @@ class MapPass(ReceiptPass[Map]):
     async def _compute_unit(self, attempt: UnitAttempt) -> None:
         if attempt.adopted:
             result = await self._adopted_result(attempt)
-        elif self.schedule.facets.away:  # since the attempt was chosen
+        elif self.schedule.lacks_model:  # since the attempt was chosen
             return self.schedule.on_attempt_abandoned(attempt)
         else:
             hosts = self.schedule.model_hosts(attempt.unit)
             result = await self._call_gridder(attempt, Gridder.predict, hosts, attempt.unit)
+        await self._report_missed_hosts(attempt, result.missed)
         self.schedule.on_attempt_computed(attempt)
         self._feed(attempt.gridder)
         try:

@@ -130,7 +130,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
     async def _compute_unit(self, attempt: UnitAttempt) -> None:
         if attempt.adopted:
             result = await self._adopted_result(attempt)
-        elif self._model and self.schedule.facets.away:  # since the attempt was chosen
+        elif self._model and self.schedule.lacks_model:  # since the attempt was chosen
             self.schedule.on_attempt_abandoned(attempt)
             return
         else:
@@ -138,6 +138,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             hosts = self.schedule.model_hosts(attempt.unit) if self._model else {}
             bundles = self.schedule.plan.unit_bundles(attempt.unit)
             result = await self._call_gridder(attempt, Gridder.grid, hosts, bundles, attempt.unit)
+        await self._report_missed_hosts(attempt, result.missed)
         self.schedule.counts.update(result.read)
         read = Counter(result.read)
         # A node whose cache is full must not displace one that does hold these chunks.
