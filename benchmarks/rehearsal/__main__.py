@@ -47,6 +47,14 @@ def parse() -> argparse.Namespace:
         metavar="N",
         help="rehearse so many of a pass's units for each gridder",
     )
+    add(
+        "--faults",
+        action="append",
+        default=[],
+        metavar="STAGE",
+        help="also find what a lost machine, leader and rack add to this stage, such as Invert",
+    )
+    add("--rack-nodes", type=int, default=Hardware.rack_nodes, metavar="N", help="in each rack")
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change `karoo`")
     add("--seed", type=int, default=1)
     add("--keep", type=Path, metavar="FOLDER", help="keep the plans here, or use those kept")
@@ -55,6 +63,8 @@ def parse() -> argparse.Namespace:
         parser.error("--nodes, --cores, --gib and --units-each must be above 0")
     if min(arguments.ingest, arguments.small_every) < 0:
         parser.error("--ingest and --small-every must not be negative")
+    if arguments.rack_nodes < 1 or (arguments.faults and arguments.rack_nodes >= arguments.nodes):
+        parser.error("--rack-nodes must be above 0, and with --faults below --nodes")
     return arguments
 
 
@@ -72,9 +82,8 @@ def admitted(
 
 
 def main(arguments: argparse.Namespace) -> None:
-    hardware = Hardware(
-        arguments.nodes, arguments.cores, arguments.gib, ingest=1e9 * arguments.ingest
-    )
+    size = arguments.nodes, arguments.cores, arguments.gib
+    hardware = Hardware(*size, ingest=1e9 * arguments.ingest, rack_nodes=arguments.rack_nodes)
     if min(hardware.left_by_ingest) <= 0:
         sys.exit("That ingest alone would take all of this cluster: give more nodes, or less.")
     options = {"dumps": TRUE_DUMPS} | parse_options(arguments.set)
@@ -90,15 +99,20 @@ def main(arguments: argparse.Namespace) -> None:
     print(f"Planned after {run.planning_seconds:.0f} s.", *run.submission.run.warnings, sep="\n")
     print(
         f"All that follows is an estimate. Of each kind of pass, {arguments.units_each} units for "
-        "each gridder are rehearsed, and the rest are extrapolated. No machine fails.",
+        "each gridder are rehearsed, and the rest are extrapolated.",
         flush=True,
     )
     gc.set_threshold(OBJECTS_BETWEEN_COLLECTIONS)
     settings = Settings(
-        arguments.units_each, arguments.small_every, arguments.seed, on_step=report.print_step
+        arguments.units_each,
+        arguments.small_every,
+        arguments.seed,
+        on_step=report.print_step,
+        faulty_stages=arguments.faults,
     )
     outcome = Director(run, table, hardware, settings).rehearse()
     report.print_stages(outcome)
+    report.print_faults(outcome)
     print(json.dumps(report.summary(outcome)))
 
 

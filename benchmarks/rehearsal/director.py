@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cache
 from itertools import count
@@ -16,6 +16,7 @@ from benchmarks.rehearsal import results, timing
 from benchmarks.rehearsal.backends import TimedCatalog, TimedStore
 from benchmarks.rehearsal.clock import VirtualClock
 from benchmarks.rehearsal.estimates import Reading, StepEstimate, extrapolate
+from benchmarks.rehearsal.faults import SAMPLE_SECONDS, FaultCost, Faults
 from benchmarks.rehearsal.hardware import Hardware
 from benchmarks.rehearsal.observation import AdmittedRun, SimulatedTable, admit, report_nodes
 from benchmarks.rehearsal.timing import PassCosts
@@ -25,6 +26,7 @@ from skyfacet.coordinator import fleet
 from skyfacet.coordinator.loop import Coordinator
 from skyfacet.operations import shards_of
 from skyfacet.planning import Plan
+from skyfacet.state.commits import DeposedError
 from skyfacet.state.records import Leader, Run, SimulationSpec, Step, decode, encode
 from skyfacet.state.runs import Runs
 from skyfacet.store import Store, read, write
@@ -47,6 +49,7 @@ class Settings:
     cpu_factor: float = 1.0  # see `VirtualClock`
     measure: Measure = timing.measure
     on_step: Callable[[StepEstimate], None] = lambda _: None
+    faulty_stages: Collection[str] = ()  # the first step of each suffers every kind of fault
 
 
 @dataclass
@@ -58,6 +61,7 @@ class Outcome:
     small_run_seconds: list[float] = field(default_factory=list)  # from submit to complete
     longest_silence: float = 0.0  # between two of the coordinator's heartbeats
     retired_workers: int = 0  # which were all healthy
+    faults: list[FaultCost] = field(default_factory=list)
 
     @property
     def seconds(self) -> float:
@@ -104,6 +108,8 @@ class Director:
         self._last_beat = math.inf
         self._step_began: Reading
         self._unfinished: dict[str, float] = {}  # when each run was submitted
+        self._unstruck = set(settings.faulty_stages)
+        self._faults: tuple[Faults, asyncio.Task[None]] | None = None  # of the present step
 
     def rehearse(self) -> Outcome:
         """Take the run to its end."""
@@ -128,13 +134,22 @@ class Director:
         return True
 
     async def _direct(self) -> None:
-        catalog = self._runs.catalog
-        report_nodes(catalog, self._hardware)
-        fence = catalog.commit({}, {"leader": encode(Leader(1, "leader", ""))})
-        coordinator = Coordinator(self._runs, self._runtime, "leader", fence, self)
-        tasks = map(asyncio.create_task, (coordinator.run(), self._use_cluster()))
+        report_nodes(self._runs.catalog, self._hardware)
+        tasks = map(asyncio.create_task, (self._lead(), self._use_cluster()))
         [ended], _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
         ended.result()
+
+    async def _lead(self) -> None:
+        for epoch in count(1):
+            fence = self._runs.catalog.commit({}, {"leader": encode(Leader(epoch, "leader", ""))})
+            self._runtime.leader_lost_at = None
+            try:
+                coordinator = Coordinator(self._runs, self._runtime, "leader", fence, self)
+                await asyncio.create_task(coordinator.run())
+            except* DeposedError:
+                self._last_beat = math.inf
+            back = self._runtime.leader_lost_at + self._hardware.failover_seconds
+            await asyncio.sleep(back - self._clock.now())
 
     async def _use_cluster(self) -> None:
         clock, hardware = self._clock, self._hardware
@@ -190,9 +205,22 @@ class Director:
         if run.id not in workloads:
             blocked = self._clock.blocked
             with self._clock.stopped():
-                workloads[run.id] = self._new_workload(run.step)
+                workloads[run.id] = self._with_faults(self._new_workload(run.step))
             self._clock.blocked = blocked
         return workloads[run.id]
+
+    def _with_faults(self, workload: Workload) -> Workload:
+        """Arrange for a step's faults, if it is to have any, and lengthen its sample for them."""
+        if workload.stage not in self._unstruck:
+            return workload
+        self._unstruck.remove(workload.stage)
+        if workload.step.reads_data:
+            each = np.mean([unit.seconds + unit.overhead_seconds for unit in workload.units])
+            units = math.ceil(SAMPLE_SECONDS * self._hardware.gridders / each)
+            workload = replace(workload, most_units=max(units, workload.most_units))
+        self._runtime.units_done[self._id], faults = 0, Faults(self._runtime, self._id)
+        self._faults = faults, asyncio.create_task(faults.strike_halfway(workload))
+        return workload
 
     def _new_workload(self, step: Step) -> Workload:
         """A step of a kind that has been rehearsed is gone through with one unit and no work."""
@@ -239,6 +267,10 @@ class Director:
 
     def _end_step(self, workload: Workload) -> None:
         step, kind = workload.step, self._kind_of(workload.step)
+        if self._faults:
+            (faults, striking), self._faults = self._faults, None
+            striking.cancel()
+            self._outcome.faults += faults.costs(workload)
         began, self._step_began = self._step_began, self._reading()
         if kind in self._estimates:
             estimate = replace(self._estimates[kind], name=step.name, rehearsed=0.0)

@@ -79,7 +79,7 @@ def extrapolate(workload: Workload, used: Reading, idle_share: float) -> StepEst
     seconds = used.seconds + more
     return StepEstimate(
         name=step.name,
-        stage="thin " * (step.thin and step.reads_data) + step.operation["type"],
+        stage=workload.stage,
         seconds=seconds,
         rehearsed=1 / scale,
         coordinator_busy=scale * for_units + idle_share * seconds,

@@ -1,5 +1,6 @@
 """The machines of a rehearsal: their rates, and the queues for their cores, links and disks."""
 
+import math
 from dataclasses import dataclass, field
 
 from skyfacet.system.machine import memory_caps
@@ -39,6 +40,10 @@ class Hardware:
     catalog_latency: float = 3e-3
     store_latency: float = 10e-3
 
+    rack_nodes: int = 40
+    failover_seconds: float = 17.0  # from the leader's loss until Ray's new head answers
+    head_notices_seconds: float = 9.0  # after which Ray's head reports a lost node
+
     @property
     def gridders(self) -> int:
         return self.nodes * self.cores
@@ -51,6 +56,9 @@ class Hardware:
     @property
     def node_names(self) -> list[str]:
         return [f"node{number:04}" for number in range(self.nodes)]
+
+    def rack_of(self, node: str) -> str:
+        return f"rack{int(node.removeprefix('node')) // self.rack_nodes:02}"
 
     @property
     def left_by_ingest(self) -> tuple[float, float, float]:
@@ -93,6 +101,7 @@ class Machine:
 
     slowness: float  # of its cores, as the runs get them
     owed: float = 0.0  # core-seconds that its facet worker has taken from its gridders
+    lost_at: float = math.inf
     disk: Queue = field(default_factory=Queue)
     link_in: Queue = field(default_factory=Queue)
     link_out: Queue = field(default_factory=Queue)

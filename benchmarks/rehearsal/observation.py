@@ -168,7 +168,7 @@ def report_nodes(catalog: Catalog, hardware: Hardware) -> None:
     """Have every node join the cluster, with the memory limits that it would choose by default."""
     for name in hardware.node_names:
         node = Node(name, name, 1, hardware.cores, *hardware.caps, None, time.time())
-        nodes.report(catalog, node)
+        nodes.report(catalog, replace(node, rack=hardware.rack_of(name)))
 
 
 @dataclass(frozen=True)

@@ -1,11 +1,13 @@
 """Printing a rehearsal's estimates."""
 
 from collections import defaultdict
+from itertools import groupby
 
 import numpy as np
 
 from benchmarks.rehearsal.director import Outcome
 from benchmarks.rehearsal.estimates import StepEstimate
+from benchmarks.rehearsal.faults import FAULTS, LEADER, MACHINE, MAIN_MACHINE, RACK
 
 HOUR = 3600
 
@@ -29,6 +31,18 @@ def print_stages(outcome: Outcome) -> None:
         print(f"{stage:24}{len(steps):5}", *hours, f"{_most_over_mean(steps):9.1f}")
 
 
+def print_faults(outcome: Outcome) -> None:
+    """Print what each lost thing adds to a stage, beyond its share of the capacity."""
+    if outcome.faults:
+        print(f"\n{'estimated seconds for a lost':29}", *(f"{name:>13}" for name in FAULTS))
+    for stage, costs in groupby(outcome.faults, lambda each: each.stage):
+        print(f"{stage:29}", *(f"{each.seconds:13.0f}" for each in costs))
+
+
+def _dearest(outcome: Outcome, *faults: str) -> float | None:
+    return max((each.seconds for each in outcome.faults if each.fault in faults), default=None)
+
+
 def _most_over_mean(steps: list[StepEstimate]) -> float:
     """Return how many times the mean of all nodes the busiest one receives in these steps."""
     received = np.sum([step.receiving for step in steps], axis=0)
@@ -39,6 +53,7 @@ def summary(outcome: Outcome) -> dict[str, object]:
     """Return the main estimates. The shares are of the time from the run's first step on."""
     steps, small = outcome.steps, outcome.small_run_seconds
     running = sum(step.seconds for step in steps)
+    machine = _dearest(outcome, MACHINE, MAIN_MACHINE)
     figures = {
         "hours": outcome.seconds / HOUR,
         "planning_hours": outcome.planning_seconds / HOUR,
@@ -51,5 +66,9 @@ def summary(outcome: Outcome) -> dict[str, object]:
         "small_runs": len(small),
         "small_run_median_seconds": float(np.median(small)) if small else None,
         "small_run_p99_seconds": float(np.percentile(small, 99)) if small else None,
+        "lost_machine_seconds": machine,
+        "lost_leader_seconds": _dearest(outcome, LEADER),
+        "lost_rack_seconds": _dearest(outcome, RACK),
+        "added_by_hourly_failures": machine and machine / HOUR,
     }
     return {"estimate": True} | {name: each and round(each, 3) for name, each in figures.items()}

@@ -3,12 +3,13 @@
 They keep real ledgers, so a facet that is finished without some unit stops the rehearsal.
 """
 
+import math
 import pickle
 import random
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -19,14 +20,18 @@ from benchmarks.rehearsal.hardware import Hardware, Machine, Queue
 from benchmarks.rehearsal.workload import UnitWork, Workload
 from skyfacet.data.chunks import Tally
 from skyfacet.operations.base import Job
+from skyfacet.runtime import FencedError
 from skyfacet.scheduler.messages import (
     DeliveryReport,
     FacetIncarnation,
+    PeerUnreachableError,
     UnitCoreTime,
     UnitGriddedReport,
     UnitOffer,
     UnitPredictedReport,
     WorkAbandonedError,
+    Worker,
+    WorkerHoldings,
 )
 from skyfacet.scheduler.offers import Deliveries, Offers
 from skyfacet.state.artifacts import ChunkIndex, Receipt
@@ -34,9 +39,15 @@ from skyfacet.state.checkpoints import COPIES
 from skyfacet.state.records import encode
 from skyfacet.store import Ref, Store, write
 from skyfacet.workers.errands import CHECKING_THREADS, FindLosses, ReadBack
-from skyfacet.workers.facet_worker import POLL_SECONDS, FinishedResult
+from skyfacet.workers.facet_worker import (
+    NEIGHBOUR_LATE_SECONDS,
+    NEIGHBOUR_PING_SECONDS,
+    POLL_SECONDS,
+    FinishedResult,
+)
 from skyfacet.workers.gridder import Gridder
 from skyfacet.workers.model_reader import Hosts
+from skyfacet.workers.peers import PING_SECONDS, QUIET_SECONDS
 
 MACHINE_SPREAD, UNIT_SPREAD = 0.1, 0.15
 """The standard deviations of the logarithms of machines' speeds, and of units' times."""
@@ -45,6 +56,7 @@ STOPPING_SECONDS = 0.5
 """How long a unit that is called off goes on holding its core."""
 
 _SHORT_BYTES = 64 << 20
+_PATIENCE = QUIET_SECONDS + PING_SECONDS  # with a silent peer
 
 Reply = Future[Any]
 
@@ -73,10 +85,34 @@ class StandInRuntime:
             name: Machine(self.random.lognormvariate(0, MACHINE_SPREAD) / cores)
             for name in hardware.node_names
         }
+        self.units_done = Counter[str]()
+        """By run, in its present step."""
+        self.cleaners: dict[tuple[str, str, int], tuple[Machine, float]] = {}
+        """By run, step and facet: where and when its minor cycles began."""
+        self.leader_lost_at: float | None = None
         self._workers: dict[str, _Worker] = {}
 
     def nodes(self) -> dict[str, str]:
-        return {name: name for name in self.machines}
+        noticed = self.clock.now() - self.hardware.head_notices_seconds
+        return {name: name for name, each in self.machines.items() if each.lost_at > noticed}
+
+    def lose(self, nodes: Iterable[str]) -> None:
+        """Silence these machines for good."""
+        for node in nodes:
+            self.machines[node].lost_at = self.clock.now()
+        for worker in self._workers.values():
+            worker.miss_lost_peers()
+
+    def unsaved_units(self, run: str) -> dict[FacetIncarnation, int]:
+        """Return a run's resident shards, and how many units each has that no checkpoint does."""
+        hosts = (each for each in self._workers.values() if isinstance(each, _FacetWorker))
+        return {shard: count for host in hosts for shard, count in host.unsaved_units(run)}
+
+    def is_lost(self, worker: str) -> bool:
+        return self._workers[worker].is_lost
+
+    def adopt(self, name: str) -> None:
+        self.clock.charge(self.hardware.call_seconds)
 
     def start(self, role: type, name: str, node_id: str, memory: int) -> None:
         kind = _Gridder if role is Gridder else _FacetWorker
@@ -86,7 +122,10 @@ class StandInRuntime:
         pickle.dumps(args)  # as the real runtime must
         self.clock.charge(self.hardware.call_seconds)
         arrival, reply = self.clock.now() + self.hardware.network_latency, Reply()
-        self.clock.at(arrival, getattr(self._workers[name], method.__name__), reply, *args)
+        if self.leader_lost_at is not None:  # which ends the coordinator
+            reply.set_exception(FencedError())
+        elif not (worker := self._workers[name]).is_lost:
+            self.clock.at(arrival, getattr(worker, method.__name__), reply, *args)
         return reply
 
     def give_up(self, names: Iterable[str], only: bool = False) -> None:
@@ -101,11 +140,16 @@ def _answering(value: object) -> Callable[..., None]:
 class _Worker:
     def __init__(self, runtime: StandInRuntime, machine: Machine) -> None:
         self.runtime, self.machine, self.now = runtime, machine, runtime.clock.now
+        self.given_up = set[str]()
+
+    @property
+    def is_lost(self) -> bool:
+        return self.machine.lost_at < math.inf
 
     def answer(self, reply: Reply, value: object = None, when: float = 0.0) -> None:
         arrival = max(when, self.now()) + self.runtime.hardware.network_latency
         settle = reply.set_exception if isinstance(value, Exception) else reply.set_result
-        self.runtime.clock.at(arrival, settle, value)
+        self.runtime.clock.at(arrival, lambda: self.is_lost or settle(value))
 
     def read(self, size: float, fetched: float) -> float:
         """Return when so many bytes will have been read. Its own disk stands for the store's."""
@@ -123,10 +167,15 @@ class _Worker:
         return max(sent, serve(machine.disk, now, copies / runtime.disk), self.read(size, size))
 
     ping = _answering(1)
-    introduce = _answering((1, []))
-    give_up_on = _answering(None)
     wait_for_store = measure_traffic = _answering(0.0)
     probe_store = _answering("")
+
+    def give_up_on(self, reply: Reply, peers: list[str]) -> None:
+        self.given_up.update(peers)
+        self.answer(reply)
+
+    def miss_lost_peers(self) -> None:
+        """Begin to wait for the machines that have just been lost."""
 
     def time_exchanges(self, reply: Reply, peers: list[str], *_: object) -> None:
         self.answer(reply, [2 * self.runtime.hardware.network_latency] * len(peers))
@@ -140,6 +189,11 @@ class _Attempt:
     workload: Workload
     unit: int
     hosts: Hosts
+    reading: Counter[Worker] = field(default_factory=Counter)  # shards of the model, by host
+    seconds: float = 0.0  # of computing
+    ends: float = math.inf
+    outcome: object = None
+    stalled_at: float | None = None  # if it waits for a host that is lost
 
 
 class _Gridder(_Worker):
@@ -147,18 +201,65 @@ class _Gridder(_Worker):
         super().__init__(runtime, machine)
         self._waiting = deque[_Attempt]()
         self._on_core: _Attempt | None = None
+        self._held: dict[tuple[str, int], _Attempt] = {}  # until they fail or are released
         self._receipts: dict[tuple[str, int], tuple[Receipt, float]] = {}  # and when each is true
 
     def grid(self, reply: Reply, job: Job, attempt: int, *rest: Any) -> None:
-        _, _, hosts, *_, unit = rest
+        released, _, hosts, *_, unit = rest
+        for each in released:
+            self._held.pop(each[:2], None)
         workload = self.runtime.workloads[job.run]
         self._waiting.append(_Attempt(reply, job, attempt, workload, unit, hosts))
+        self._held[job.id, attempt] = self._waiting[-1]
         self._take_next()
 
     predict = grid
 
     def receipt(self, reply: Reply, job: str, attempt: int) -> None:
-        self.answer(reply, *self._receipts.pop((job, attempt)))
+        self.answer(reply, *self._receipts[job, attempt])
+
+    def introduce(self, reply: Reply, *_: object) -> None:
+        jobs = defaultdict[str, dict[int, int]](dict)
+        for (job, id), attempt in self._held.items():
+            jobs[job][id] = attempt.unit
+        self.answer(reply, (1, [WorkerHoldings(job, (), own) for job, own in jobs.items()]))
+
+    def result(self, reply: Reply, job: str, id: int) -> None:
+        if (attempt := self._held.get((job, id))) is None:
+            self.answer(reply, WorkAbandonedError())
+        elif attempt is self._on_core or attempt in self._waiting:
+            attempt.reply = reply
+        else:
+            self.answer(reply, attempt.outcome)
+
+    def give_up_on(self, reply: Reply, peers: list[str]) -> None:
+        super().give_up_on(reply, peers)
+        if self._on_core and not self._waits_for_lost_host(self._on_core):
+            self._end_stall(self._on_core)
+
+    def miss_lost_peers(self) -> None:
+        """Hold up the unit on the core, which is taken to read its model until its end."""
+        if (attempt := self._on_core) and self._lost_among(attempt.reading):
+            attempt.stalled_at, wait = self.now(), _PATIENCE * self._waits_for_lost_host(attempt)
+            self.runtime.clock.at(self.now() + wait, self._end_stall, attempt)
+
+    def _lost_among(self, hosts: Iterable[Worker]) -> list[Worker]:
+        return [each for each in hosts if self.runtime.machines[each.node].lost_at < math.inf]
+
+    def _waits_for_lost_host(self, attempt: _Attempt) -> bool:
+        return any(each.name not in self.given_up for each in self._lost_among(attempt.reading))
+
+    def _end_stall(self, attempt: _Attempt) -> None:
+        """Go on with other copies of the model, or fail if there are none."""
+        if attempt.stalled_at is None:
+            return
+        attempt.ends, attempt.stalled_at = attempt.ends + self.now() - attempt.stalled_at, None
+        lost = set(self._lost_among(attempt.hosts))
+        left = {host: own for host, own in attempt.hosts.items() if host not in lost}
+        if attempt.workload.copy_among(left, 0).total() < attempt.reading.total():
+            attempt.ends, attempt.seconds = self.now(), 0.0
+            attempt.outcome = PeerUnreachableError(min(lost))
+        self.runtime.clock.at(attempt.ends, self._end_if_due, attempt)
 
     def release(self, reply: Reply, job: str, attempt: int) -> None:
         self._call_off(lambda each: (each.job.id, each.id) == (job, attempt))
@@ -169,6 +270,7 @@ class _Gridder(_Worker):
         self.answer(reply, 0)
 
     def _call_off(self, is_unwanted: Callable[[_Attempt], bool]) -> None:
+        self._held = {key: each for key, each in self._held.items() if not is_unwanted(each)}
         for attempt in list(filter(is_unwanted, self._waiting)):
             self._waiting.remove(attempt)
             self.answer(attempt.reply, WorkAbandonedError())
@@ -177,7 +279,7 @@ class _Gridder(_Worker):
             self.runtime.clock.at(stopped, self._leave_core, self._on_core, WorkAbandonedError())
 
     def _take_next(self) -> None:
-        if self._on_core or not self._waiting:
+        if self._on_core or self.is_lost or not self._waiting:
             return
         attempt = self._on_core = self._waiting.popleft()
         workload, machine, now = attempt.workload, self.machine, self.now()
@@ -202,17 +304,24 @@ class _Gridder(_Worker):
             machine.link_out.serve_first(now, sent / self.runtime.link)
             held = min(sent, workload.plan.unit_image_bytes)
             report = UnitGriddedReport(held, to_each, 1, size, spent)
-        self.runtime.clock.at(ends, self._leave_core, attempt, report, seconds)
+        attempt.ends, attempt.outcome, attempt.seconds = ends, report, seconds
+        self.runtime.clock.at(ends, self._end_if_due, attempt)
+        self.miss_lost_peers()
+
+    def _end_if_due(self, attempt: _Attempt) -> None:
+        if attempt.stalled_at is None and self.now() >= attempt.ends:
+            self._leave_core(attempt, attempt.outcome, attempt.seconds)
 
     def _pull_model(self, attempt: _Attempt, work: UnitWork) -> float:
         """Return when every facet will have sent its part of the model."""
         workload, runtime = attempt.workload, self.runtime
-        now, received = self.now(), work.model_bytes * sum(map(len, attempt.hosts.values()))
+        attempt.reading = workload.copy_among(attempt.hosts, attempt.id)
+        now, received = self.now(), work.model_bytes * attempt.reading.total()
         ready = self.machine.link_in.serve_first(now, received / runtime.link) if received else now
         folds = workload.fold_seconds_of_unit / max(workload.shards.terms, 1)
-        for host, facets in attempt.hosts.items():
-            machine, size = runtime.machines[host.node], work.model_bytes * len(facets)
-            calls, folding = workload.exchange_seconds(size, work.model_calls), folds * len(facets)
+        for host, shards in attempt.reading.items():
+            machine, size = runtime.machines[host.node], work.model_bytes * shards
+            calls, folding = workload.exchange_seconds(size, work.model_calls), folds * shards
             machine.owed += calls + folding
             served = machine.facet_worker.serve_first(now, calls + folding / workload.fold_threads)
             ready = max(ready, served, machine.link_out.serve_first(now, size / runtime.link))
@@ -221,6 +330,10 @@ class _Gridder(_Worker):
     def _leave_core(self, attempt: _Attempt, outcome: object, seconds: float = 0.0) -> None:
         if self._on_core is attempt:
             self.runtime.core_seconds[attempt.job.run] += seconds
+            if isinstance(outcome, Exception):
+                self._held.pop((attempt.job.id, attempt.id), None)
+            else:
+                self.runtime.units_done[attempt.job.run] += 1
             self.answer(attempt.reply, outcome)
             self._on_core = None
             self._take_next()
@@ -232,10 +345,40 @@ class _FacetWorker(_Worker):
         self._workloads: dict[str, Workload] = {}  # by job, like the rest
         self._ledgers = defaultdict[str, dict[FacetIncarnation, NDArray[np.bool_]]](dict)
         self._pulls = defaultdict[str, deque[tuple[float, UnitOffer]]](deque)
+        self._stuck = defaultdict[str, list[tuple[float, UnitOffer]]](list)  # on lost gridders
+        self._stays = defaultdict[str, dict[FacetIncarnation, int]](dict)  # with the units saved
+        self._watch: tuple[Reply, str] | None = None  # of a neighbour
         self._cleaned_at: dict[tuple[str, FacetIncarnation], float] = {}
 
     time_test_calculation = _answering(0.02)
     make_room = forget = _answering(None)
+
+    def introduce(self, reply: Reply, *_: object) -> None:
+        self._pulls.clear()
+        self._stuck.clear()
+        jobs = self._workloads.items()
+        stays = {job: tuple(self._stays[job]) * each.step.reads_data for job, each in jobs}
+        self.answer(reply, (1, [WorkerHoldings(job, own) for job, own in stays.items()]))
+
+    def unsaved_units(self, run: str) -> Iterator[tuple[FacetIncarnation, int]]:
+        for job in (each for each in self._workloads if each.startswith(f"{run}/")):
+            for shard, saved in self._stays[job].items():
+                yield shard, np.count_nonzero(self._ledgers[job].get(shard, ())) - saved
+
+    def keeps_answering(self, reply: Reply, neighbour: str, seconds: float) -> None:
+        self._watch = reply, neighbour
+        self.runtime.clock.at(self.now() + seconds, self._end_watch, reply, True)
+        self.miss_lost_peers()
+
+    def miss_lost_peers(self) -> None:
+        if self._watch and self.runtime.is_lost(self._watch[1]):
+            late = self.now() + NEIGHBOUR_PING_SECONDS + NEIGHBOUR_LATE_SECONDS
+            self.runtime.clock.at(late, self._end_watch, self._watch[0], False)
+
+    def _end_watch(self, reply: Reply, has_answered: bool) -> None:
+        if self._watch and self._watch[0] is reply:
+            self._watch = None
+            self.answer(reply, has_answered)
 
     def run_errand(self, reply: Reply, id: str, errand: FindLosses | ReadBack) -> None:
         if isinstance(errand, ReadBack):
@@ -247,13 +390,16 @@ class _FacetWorker(_Worker):
     def drop(self, reply: Reply, job: str, incarnation: FacetIncarnation, _: bool) -> None:
         """Free a facet. If that was its last, the units that it has yet to pull cost nothing."""
         self._ledgers[job].pop(incarnation, None)
+        self._stays[job].pop(incarnation, None)
         if self._pulls[job] and not any(self._ledgers.values()):
             self.machine.facet_worker.clear(now := self.now())
             self._pulls[job] = deque((now, *rest) for _, *rest in self._pulls[job])
         self.answer(reply)
 
     def end(self, reply: Reply, job: str) -> None:
-        for held in (self._workloads, self._ledgers, self._pulls):
+        if any(self._cleaned_at.get((job, each), 0) > self.now() for each in self._stays[job]):
+            self.machine.facet_worker.clear(self.now())
+        for held in (self._workloads, self._ledgers, self._pulls, self._stuck, self._stays):
             held.pop(job, None)
         self.answer(reply, 0)
 
@@ -270,8 +416,11 @@ class _FacetWorker(_Worker):
         has_spectra = "image" in workload.step.makes and workload.pixel_bytes(shard.facet)
         return self._fold_all(workload) if has_spectra else 0.0
 
-    def load(self, reply: Reply, job: Job, *_: object) -> None:
-        workload = self._open(job)
+    def load(self, reply: Reply, job: Job, incarnation: FacetIncarnation, _: object) -> None:
+        if incarnation in self._stays[job.id]:
+            self.answer(reply)
+            return
+        workload, self._stays[job.id][incarnation] = self._open(job), 0
         loaded = self.read(workload.tile_bytes, workload.tile_bytes)
         self.answer(reply, when=loaded + self._fold_all(workload))
         self.machine.owed = 0.0  # no gridder has a unit yet
@@ -279,11 +428,15 @@ class _FacetWorker(_Worker):
     def restore(
         self, reply: Reply, job: Job, incarnation: FacetIncarnation, checkpoint: Ref | None
     ) -> None:
+        if incarnation in self._ledgers[job.id]:
+            self.answer(reply, self._ledgers[job.id][incarnation].copy())
+            return
         size = 2 * self._open(job).pixel_bytes(incarnation.facet) * bool(checkpoint)
         saved = (
             self.runtime.checkpoints[checkpoint] if checkpoint else np.zeros(job.unit_count, bool)
         )
         self._ledgers[job.id][incarnation] = saved.copy()
+        self._stays[job.id][incarnation] = np.count_nonzero(saved)
         self.answer(reply, saved, self.read(size, size))
 
     def collect(self, reply: Reply, job: str, fence: int, offers: Offers, linger: float) -> None:
@@ -310,11 +463,19 @@ class _FacetWorker(_Worker):
         pulls, ledgers, now = self._pulls[job], self._ledgers[job], self.now()
         reports = Deliveries()
         while pulls and pulls[0][0] <= now:
-            _, offer = pulls.popleft()
+            pulled, offer = pulls.popleft()
+            if self.runtime.machines[offer.gridder.node].lost_at < pulled:
+                self._stuck[job].append((pulled + _PATIENCE, offer))
+                continue
             resident = [each for each in offer.facets if each in ledgers]
             for incarnation in resident:
                 ledgers[incarnation][offer.unit] = True
             reports.add(DeliveryReport(offer, resident))
+        for until, offer in self._stuck.pop(job, ()):
+            if now > until or offer.gridder.name in self.given_up:
+                reports.add(DeliveryReport(offer, unreachable=True))
+            else:
+                self._stuck[job].append((until, offer))
         self.answer(reply, reports)
 
     def save(self, reply: Reply, job: str, incarnation: FacetIncarnation) -> None:
@@ -327,6 +488,8 @@ class _FacetWorker(_Worker):
         copies = tuple(write(runtime.store, key, b"0") for key in keys)
         runtime.checkpoints |= dict.fromkeys(copies, ledger)
         size = COPIES * 2 * workload.pixel_bytes(incarnation.facet)
+        self._stays[job][incarnation] = np.count_nonzero(ledger)
+        self.machine.owed += size * (runtime.hardware.write_cost + runtime.hardware.fetch_cost)
         written = self._fold_sums(workload, incarnation) + self.write(size)
         self.answer(reply, (copies, ledger), written)
 
@@ -341,13 +504,23 @@ class _FacetWorker(_Worker):
         self.machine.owed = 0.0  # the gridders have no units left
         self.answer(reply, (None, Tally()), seconds + self.write(workload.tile_bytes))
 
-    def survey(self, reply: Reply, job: Job, *_: object) -> None:
-        size = self._open(job).tile_bytes
+    def survey(self, reply: Reply, job: Job, incarnation: FacetIncarnation, *_: object) -> None:
+        size, self._stays[job.id][incarnation] = self._open(job).tile_bytes, 0
         self.answer(reply, FinishedResult(None), self.read(size, size))
 
-    def carry_out(self, reply: Reply, job: str, incarnation: FacetIncarnation, _: object) -> None:
-        workload = self._workloads[job]
-        cleaned = self.machine.facet_worker.serve(self.now(), workload.finishing_seconds)
+    def carry_out(
+        self,
+        reply: Reply,
+        job: str,
+        incarnation: FacetIncarnation,
+        _: object,
+        is_repeat: bool = False,
+    ) -> None:
+        workload, cleaners, now = self._workloads[job], self.runtime.cleaners, self.now()
+        key = job.partition("/")[0], workload.step.name, incarnation.facet
+        machine, began = cleaners.setdefault(key, (self.machine, now))
+        saved = is_repeat * workload.saved_cleaning_seconds(min(machine.lost_at, now) - began)
+        cleaned = self.machine.facet_worker.serve(now, workload.finishing_seconds - saved)
         self._cleaned_at[job, incarnation] = cleaned + self.write(workload.tile_bytes) - self.now()
         self.poll(reply, job, incarnation)
 

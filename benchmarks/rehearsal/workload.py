@@ -1,6 +1,7 @@
 """What the stand-in workers must do for one step: its units' seconds and bytes, and its facets'."""
 
 import math
+from collections import Counter
 from dataclasses import dataclass, replace
 from functools import cached_property
 
@@ -9,12 +10,16 @@ from numpy.typing import NDArray
 
 from benchmarks.rehearsal.hardware import Hardware
 from benchmarks.rehearsal.timing import PassCosts
+from skyfacet.operations import MinorCycle
 from skyfacet.planning import Plan
 from skyfacet.planning.costs import fold_seconds
 from skyfacet.planning.memory import FOLD_THREADS
 from skyfacet.planning.shards import Shards
+from skyfacet.scheduler.messages import Worker
+from skyfacet.science.deconvolution.minor_cycles import boxes
 from skyfacet.state.records import VISIBILITY_BYTES, Step
-from skyfacet.workers.model_reader import batch_bytes
+from skyfacet.state.saved_parts import SHORT_SECONDS
+from skyfacet.workers.model_reader import Hosts, batch_bytes
 from skyfacet.workers.peers import LARGEST_MESSAGE
 
 _COORDINATE_BYTES = 0.2  # for each visibility
@@ -123,6 +128,26 @@ class Workload:
         [stored] = self.step.observation.originals
         unread = 0 if self.step.reads_visibilities else VISIBILITY_BYTES
         return stored.chunk_bytes / stored.accepted.visibilities - unread
+
+    @property
+    def stage(self) -> str:
+        """What the step has in common with others, such as "thin ResidualAndSolve"."""
+        return "thin " * (self.step.thin and self.step.reads_data) + self.step.operation["type"]
+
+    def copy_among(self, hosts: Hosts, turn: int) -> Counter[Worker]:
+        """Choose one copy of each term on these hosts, and count those that each host serves."""
+        each = len(self.shards.serving) // self.shards.copies
+        in_turn = reversed(hosts.items()) if turn % 2 else hosts.items()
+        return Counter({one.facet % each: host for host, own in in_turn for one in own}.values())
+
+    def saved_cleaning_seconds(self, seconds: float) -> float:
+        """Return how much of so many seconds of a facet's finishing would outlast a fault."""
+        if self.step.operation["type"] != MinorCycle.__name__:
+            return 0.0
+        layout = self.whole.layout
+        rounds = len(list(boxes(layout.facet_region(0), layout.image.size))) / self.whole.slots
+        lost = SHORT_SECONDS + self.finishing_seconds / max(rounds, 1) / 2
+        return max(min(seconds, self.finishing_seconds) - lost, 0.0)
 
     def exchange_seconds(self, size: float, calls: int | None = None) -> float:
         """Return what it costs each of two workers that one pulls so many bytes from the other."""

@@ -11,7 +11,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, memory
 from skyfacet.planning.faceting import candidate_facetings
 from skyfacet.planning.shards import Shards
-from skyfacet.scheduler.invert import FinishFacetOrder, SaveCheckpointOrder
+from skyfacet.scheduler.invert import FinishFacetOrder, InvertSchedule, SaveCheckpointOrder
 from skyfacet.scheduler.messages import DeliveryReport, Worker
 from skyfacet.scheduler.offers import Deliveries
 from skyfacet.scheduler.placement import FacetMemoryDemand, assign_facets_to_workers
@@ -23,6 +23,7 @@ from tests.support.plans import GIB
 
 SHARDS = Shards(facets=4, sub_bands=2, terms=1, band_edges=(1.0, 2.0, 3.0))
 HOSTS = MAIN, LOW, HIGH, MODEL = [Worker(name, name, 4 * GIB) for name in "abcd"]
+SPARE = Worker("e", "e", 4 * GIB)
 
 
 def sharded(units: int = 1, **fields) -> ResidualSchedule:
@@ -72,6 +73,59 @@ def test_a_lost_term_costs_no_unit() -> None:
         schedule.on_facet_loaded(schedule.facets.current[shard], np.zeros(2, bool))
     assert grid(schedule, G1).unit != done and feed(schedule, G1) is None
     assert schedule.counts["facets_restored"] == 0
+
+
+def with_two_copies() -> ResidualSchedule:
+    """The second copy of the model is on SPARE."""
+    reach = {"band_edges": SHARDS.band_edges, "sub_bands": np.zeros((8, 2), np.uint8)}
+    schedule = ResidualSchedule(replace(plan(8), **reach), (), 1e6, 0.0, replace(SHARDS, copies=2))
+    schedule.place({host: range(4 * n, 4 * n + 4) for n, host in enumerate([*HOSTS, SPARE])})
+    for incarnation in list(schedule.facets.current.values()):
+        schedule.on_facet_loaded(incarnation, np.zeros(8, bool))
+    return schedule
+
+
+@pytest.mark.parametrize("lost", [MODEL, HIGH])
+def test_a_pass_streams_on_without_a_copy_or_a_sub_band_that_its_units_do_not_need(lost) -> None:
+    """Eight units are more than the gridder's outbox holds."""
+    schedule = with_two_copies()
+    schedule.worker_lost(lost, 0.0)
+    for _ in range(8):
+        assert set(schedule.model_hosts(grid(schedule, G1).unit)) == {MODEL, SPARE} - {lost}
+        deliver(schedule, MAIN, LOW)
+    assert schedule.fraction_processed == pytest.approx(1)
+
+
+def test_a_pass_waits_once_every_copy_of_one_term_is_away() -> None:
+    schedule = with_two_copies()
+    for shard in (12, 17):
+        schedule.evict_facet(schedule.facets.current[shard])
+    assert feed(schedule, G1)
+    schedule.evict_facet(schedule.facets.current[16])
+    assert feed(schedule, G1) is None
+
+
+def test_among_many_hosts_a_shard_is_saved_the_sooner_the_more_units_reach_it() -> None:
+    shards = Shards(facets=100, sub_bands=4, band_edges=(1.0, 2.0, 3.0, 4.0, 5.0))
+    bands = np.arange(4, dtype=np.uint8).repeat(2).reshape(4, 2)
+    own = replace(plan(4), costs=np.ones(4), band_edges=shards.band_edges, sub_bands=bands)
+    schedule, first_saved = InvertSchedule(own, (), 300.0, 0.0, shards), {}
+    hosts = [Worker(str(shard), str(shard), GIB) for shard in range(500)]
+    schedule.place({host: [shard] for shard, host in enumerate(hosts)})
+    schedule.awaited = dict.fromkeys(range(500), (0,))  # so that none finishes
+    for incarnation in list(schedule.facets.current.values()):
+        schedule.on_facet_loaded(incarnation, np.zeros(4, bool))
+    grid(schedule, G1)
+    deliver(schedule, *hosts)
+    for now in range(5, 300, 5):
+        schedule.tick(now)
+        for order in taken(schedule, SaveCheckpointOrder):
+            first_saved[order.incarnation.facet] = now
+            schedule.checkpoint_to_commit(order.incarnation, (REF,), np.ones(4, bool))
+            schedule.on_checkpoint_save_ended(order.incarnation, now)
+    main = [first_saved.pop(shard) for shard in range(100)]
+    assert (min(main), max(main)) == (20, 30)
+    assert (min(first_saved.values()), max(first_saved.values())) == (65, 120)
 
 
 def test_a_facet_finishes_after_its_sub_bands_which_then_free_their_memory() -> None:

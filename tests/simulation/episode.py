@@ -19,6 +19,7 @@ from skyfacet.runtime.simulated.backends import SimulatedStore
 from skyfacet.runtime.simulated.world import Machine, World
 from skyfacet.scheduler.links import SlowLinkDetector
 from skyfacet.service import sampling
+from skyfacet.state import saved_parts
 from skyfacet.store.hedged import HedgedStore
 from tests.faults.inside.bugs import BUGS, skip_reading_back
 from tests.simulation.cluster import Cluster, LogToTrace
@@ -106,6 +107,7 @@ def play(episode: Episode) -> Outcome:
 def treat_as_vast() -> None:
     sampling.MANY_CHUNKS = sampling.SAMPLE_CHUNKS = 6
     map_pass.UNITS_CHECKED_AT_ONCE, map_pass.UNITS_IN_AN_ERRAND = 1, 2
+    saved_parts.SHORT_SECONDS = 0.0
 
 
 def _believe_the_first_put(is_chosen: Callable[[str], bool]) -> None:

@@ -12,6 +12,8 @@ from skyfacet.planning import memory
 from skyfacet.scheduler.invert import InvertSchedule
 from skyfacet.scheduler.offers import Deliveries
 from skyfacet.scheduler.residency import FacetLocations
+from skyfacet.state.saved_parts import SavedParts
+from skyfacet.workers.model_reader import ModelReader
 from tests.simulation import data
 
 
@@ -79,6 +81,22 @@ def count_shards_as_facets() -> None:
     InvertSchedule.checkpoint_to_commit = inflated
 
 
+def misread_the_other_copy() -> None:
+    """A gridder that loses a term asks the other copy for its subgrids in the wrong order."""
+    turn = ModelReader._turn_to_other_copies
+    ModelReader._turn_to_other_copies = lambda self, failed, error: turn(
+        self, failed._replace(batch=failed.batch[::-1]), error
+    )
+
+
+def reuse_boxes_of_any_round() -> None:
+    """A repeated round of minor cycles takes the boxes that an earlier round has saved."""
+    begin = SavedParts.__init__
+    SavedParts.__init__ = lambda self, store, run, facet, _, is_repeat: begin(
+        self, store, run, facet, b"", is_repeat
+    )
+
+
 BUGS_OF_SHARDS = {
     bug.__name__.replace("_", "-"): bug
     for bug in (
@@ -87,5 +105,7 @@ BUGS_OF_SHARDS = {
         lose_sub_band_pixels,
         finish_sub_band_early,
         count_shards_as_facets,
+        misread_the_other_copy,
+        reuse_boxes_of_any_round,
     )
 }

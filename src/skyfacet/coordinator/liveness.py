@@ -155,8 +155,8 @@ class LivenessWatch:
             while watcher in self._fleet.facet_workers:
                 if neighbour := self.attention.neighbours.get(watcher):
                     seconds = WATCH_SECONDS * random.uniform(0.5, 1)  # so that few end together
-                    watch = FacetWorker.keeps_answering, neighbour.name, seconds
-                    if await self._fleet.command(watcher, math.inf, *watch):
+                    watch = FacetWorker.keeps_answering
+                    if await self._fleet.command(watcher, math.inf, watch, neighbour.name, seconds):
                         continue
                     await self._fleet.check_on(neighbour)
                 await asyncio.sleep(LONGEST_REST)

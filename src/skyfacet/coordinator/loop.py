@@ -204,6 +204,7 @@ class Coordinator:
                 self._queue.entries.pop(id).task.cancel()
                 hosts = self._context.hosts.pop(id, self._fleet.facet_workers)
                 self._fleet.tell_all(hosts, FacetWorker.forget, id)
+                self._context.between_steps.discard(id)
                 self._watch.table.end_step(id)
             self._watch.forget_own_failures_of_ended_runs(set(waiting))
             for id in waiting:

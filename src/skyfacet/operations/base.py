@@ -258,6 +258,12 @@ class Facet(Protocol):
         It stops if `wanted` is False.
         """
 
+    def saved(self, name: str, work: Callable[[], T]) -> T:
+        """Do one part of `PerFacet.finish`, unless a try before some fault has saved its result.
+
+        That must be a plain value. The name may have letters, digits and dashes.
+        """
+
     def wanted(self) -> bool:
         """Return whether the coordinator still waits for this facet."""
 
@@ -487,7 +493,7 @@ class Rewrite(Operation):
 class PerFacet(Operation):
     """An operation that works on earlier images facet by facet, and reads no visibilities.
 
-    Nothing is checkpointed.
+    After a fault a facet begins again, apart from what it has done through `Facet.saved`.
 
     The methods are called in the order below. No facet finishes until all have been surveyed, so
     that one decision, such as a threshold, can hold for the whole image.

@@ -202,6 +202,9 @@ class _Facet:
     def map(self, work: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
         return (work(item) for item in items if self.wanted())
 
+    def saved(self, name: str, work: Callable[[], T]) -> T:
+        return work()
+
     def wanted(self) -> bool:
         self.means.check()
         return True

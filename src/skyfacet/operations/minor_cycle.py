@@ -138,7 +138,7 @@ class MinorCycle(ResidualOperation):
             multiscale = bool(self.cleaning.multiscale)
             prepared = spectra.prepare(psf, state.widest_box, state.beam, multiscale)
             clean = partial(self._clean_joined_box, facet, psf, prepared, orders)
-        results = state.map_boxes(clean)
+        results = state.map_boxes(lambda scene: facet.saved(_name_of(scene), partial(clean, scene)))
         for place, (components, iterations, ending) in results:
             (terms if joined else terms[0])[..., *place] += components
             total, worst = total + iterations, max(worst, ending)
@@ -224,6 +224,10 @@ def in_child(facet: Facet, work: Callable[[], T], seconds: float) -> T:
             return child.call(work, seconds, facet.wanted)
     except UnavailableError as error:  # of this node, so waiting for the store would not help
         raise ChildDiedError(str(error)) from error
+
+
+def _name_of(scene: BoxImages) -> str:
+    return "-".join(str(side.start) for side in scene.box.core)
 
 
 def _too_slow() -> SkyfacetError:

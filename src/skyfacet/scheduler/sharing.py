@@ -23,7 +23,7 @@ SMALL_RUN_LIMIT = 6 * SMALL_SECONDS
 """Seconds of being active after which a run counts as large, whatever its plan estimated."""
 
 CLEANING_GRACE_SECONDS = 30.0
-"""How long a round of minor cycles, which cannot be saved, may go on once its run must stop.
+"""How long a round of minor cycles, which saves only whole boxes, may go on once its run must stop.
 
 It doubles each time that a round is thrown away, so that a run with long rounds still advances.
 """

@@ -86,6 +86,16 @@ class _ValueReader(pickle.Unpickler):
         raise pickle.UnpicklingError(f"A checkpoint cannot hold a {module}.{name}.")
 
 
+def pickled_value(value: object) -> bytes:
+    """Pickle a plain value, or raise if `value_of` could not read it back."""
+    value_of(pickled := pickle.dumps(value, protocol=4))
+    return pickled
+
+
+def value_of(pickled: bytes) -> Any:
+    return _ValueReader(io.BytesIO(pickled)).load()
+
+
 def write_checkpoint(
     store: Store, run_id: str, facet: int, ledger: Ledger, pixels: NDArray[np.float64]
 ) -> tuple[Ref, ...]:
@@ -108,8 +118,7 @@ def write_finished_checkpoint(
     In place of pixels it holds the objects that the result names, end to end. So each copy is
     enough by itself, as for any checkpoint, and no tile's damage can undo reported progress.
     """
-    pickled = pickle.dumps(result, protocol=4)
-    _ValueReader(io.BytesIO(pickled)).load()  # so that nothing is stored that would fail its reader
+    pickled = pickled_value(result)
     objects = (read(store, ref) for ref in refs_in(result))
     return _write(store, run_id, facet, _header(ledger, (0, 0), pickled), *objects)
 
@@ -137,7 +146,7 @@ def read_checkpoint(store: Store, ref: Ref) -> tuple[Ledger, NDArray[np.float64]
     ledger = Ledger(units.astype(bool), header.tally)
     if not header.result:
         return ledger, np.frombuffer(data, "<f8", offset=start).reshape(header.shape)
-    result, objects = _ValueReader(io.BytesIO(header.result)).load(), {}
+    result, objects = value_of(header.result), {}
     for named in refs_in(result):
         objects[named] = data[start : start + named.size]
         start += named.size

@@ -15,6 +15,7 @@ from skyfacet.scheduler.messages import PeerUnreachableError, WorkAbandonedError
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region, Tile, assemble, padded, read_tile, write_tile
 from skyfacet.state.runs import folder
+from skyfacet.state.saved_parts import SavedParts
 from skyfacet.store import Bytes, Ref, Store, delete_many, write_new
 from skyfacet.transform.facets import Spread
 from skyfacet.workers.peers import MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall
@@ -37,6 +38,7 @@ class WorkerFacet:
     tiles_read: int = 0
     shard: int | None = None  # by default, the facet's main one
     awaited: Mapping[int, Any] = field(default_factory=dict)
+    parts: SavedParts | None = None
     _written: list[Ref] = field(default_factory=list, init=False)
 
     @classmethod
@@ -105,6 +107,9 @@ class WorkerFacet:
             return work(item)
 
         return iter(self.threads(if_wanted, items))
+
+    def saved(self, name: str, work: Callable[[], T]) -> T:
+        return self.parts.get(name, work) if self.parts else work()
 
     def wanted(self) -> bool:
         return self.is_wanted()

@@ -41,6 +41,8 @@ from skyfacet.scheduler.offers import Deliveries, Offers
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.checkpoints import Ledger, write_finished_checkpoint
 from skyfacet.state.images import Region
+from skyfacet.state.records import encode
+from skyfacet.state.saved_parts import SavedParts
 from skyfacet.store import Ref, Store
 from skyfacet.system.killable import StoppedError
 from skyfacet.system.machine import usable_cores
@@ -331,13 +333,15 @@ class FacetWorker(WorkerActor[_State]):
 
     @served_by_thread_pool("per_facet")
     def carry_out(
-        self, job: str, incarnation: FacetIncarnation, orders: Any
+        self, job: str, incarnation: FacetIncarnation, orders: Any, is_repeat: bool = False
     ) -> FinishedResult | None:
         """Start the final work, such as minor cycles, on a facet that has been measured."""
         state = self._state(job)
         operation, (facet, held) = state.job.operation, _resident(state.surveyed, incarnation)
         assert isinstance(operation, PerFacet)
-        facet = replace(facet)  # so that no other call's objects are taken for this one's
+        inputs = encode((operation, state.job.layout.facet_size, repr(orders)))
+        parts = SavedParts(self._store, state.job.run, facet.index, inputs, is_repeat)
+        facet = replace(facet, parts=parts)  # a copy, without the objects of any other call
         finish = partial(operation.finish, facet, held, orders)
         return self._begin(state, incarnation, lambda: facet.write_all_or_none(finish))
 

@@ -12,7 +12,12 @@ from numpy.typing import NDArray
 
 from skyfacet.operations.base import Job
 from skyfacet.planning.shards import Shards
-from skyfacet.scheduler.messages import FacetIncarnation, PeerUnreachableError, WorkAbandonedError, Worker
+from skyfacet.scheduler.messages import (
+    FacetIncarnation,
+    PeerUnreachableError,
+    WorkAbandonedError,
+    Worker,
+)
 from skyfacet.transform import Subgrid, join_contributions
 from skyfacet.workers.peers import COPIES, MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall
 

@@ -145,6 +145,8 @@ class PassContext:
     """By owner. They outlast passes, or pausing and resuming a run would renew them."""
     hosts: dict[str, set[Worker]] = field(default_factory=dict)
     """The facet workers that may keep a run's tiles, if no earlier coordinator has begun it."""
+    between_steps: set[str] = field(default_factory=set)
+    """The runs of which this coordinator has ended a step, and has yet to begin the next."""
 
 
 class Pass(ABC, Generic[S, O]):
@@ -156,6 +158,9 @@ class Pass(ABC, Generic[S, O]):
         self._feed, self._feed_all = context.feed, context.feed_all
         self._released, self._hosts = context.released, context.hosts.get(job.run, set())
         self._store, self._fenced = context.store, fenced
+        self._between_steps = context.between_steps
+        self._may_be_repeat = job.run not in self._between_steps
+        self._between_steps.discard(job.run)
         store = context.store
         self._folder = store if isinstance(store, IdentifiedStore) and store.place else None
         self._log = logging.LoggerAdapter(log, {"run": job.run})
@@ -243,6 +248,8 @@ class Pass(ABC, Generic[S, O]):
         await self._discard(
             await retry_until_available(complete_step, self._fenced, ref, statistics)
         )
+        if not self._fenced.run.finished:
+            self._between_steps.add(self.job.run)
         self._log.info("Run %s has finished a pass", self.job.run)
 
     async def _await_budget(self) -> None:

@@ -1,6 +1,7 @@
 """Carrying out a `PerFacet` operation: survey every facet, decide once, and finish every facet."""
 
 import asyncio
+from collections import Counter
 from typing import Any
 
 from skyfacet.coordinator.passes.base import Pass, PassContext
@@ -28,6 +29,7 @@ class PerFacetPass(Pass[FacetSchedule, PerFacet]):
     ) -> None:
         super().__init__(context, fenced, job, FacetSchedule(plan, context.clock.now()))
         self._materials = materials
+        self._tries = Counter[int]()  # at finishing each facet
         self._orders: asyncio.Future[Any] = asyncio.get_running_loop().create_future()
 
     def tick(self) -> None:
@@ -48,8 +50,10 @@ class PerFacetPass(Pass[FacetSchedule, PerFacet]):
         ):
             self._orders.set_result(self.operation.decide(job, self._materials, schedule.reports))
         orders = await asyncio.shield(self._orders)
+        self._tries[incarnation.facet] += 1
+        is_repeat = self._may_be_repeat or self._tries[incarnation.facet] > 1
         begun = await self._call_facet_worker(
-            incarnation, FacetWorker.carry_out, job.id, incarnation, orders
+            incarnation, FacetWorker.carry_out, job.id, incarnation, orders, is_repeat
         )
         part = await self._poll_facet_result(incarnation, begun)
         schedule.on_facet_succeeded(incarnation, self._now())
