@@ -41,3 +41,11 @@ def test_an_ingest_that_takes_half_the_cores_doubles_a_pass():
     half = 0.5 * 16 / Hardware.ingest_cost
     alone, beside = (rehearse(Hardware(4, 4, 64, ingest=n), 3).steps[0] for n in (0, half))
     assert beside.seconds == pytest.approx(2 * alone.seconds, rel=0.1)
+
+
+def test_a_lost_facet_costs_its_unsaved_work_and_a_lost_leader_does_not():
+    """Halfway through, no checkpoint has yet fallen due."""
+    outcome = rehearse(Hardware(8, 2, 64, rack_nodes=2), 6, faults=True)
+    added = {each.fault: each.seconds / UNIT_SECONDS for each in outcome.faults}
+    assert added["leader"] < 1
+    assert all(2 < added[fault] < 6 for fault in ("machine", "rack"))

@@ -80,7 +80,7 @@ class Queue:
     def serve(self, now: float, seconds: float) -> float:
         """Add a request that takes so long, and return when it will have been served."""
         self.busy += seconds
-        self._free = max(self._free, now) + seconds
+        self._free = (self._free if self._free > now else now) + seconds  # `max` is far slower
         return self._free
 
     def serve_first(self, now: float, seconds: float) -> float:

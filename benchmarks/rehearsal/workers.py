@@ -10,6 +10,9 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, field
+from functools import cache
+from itertools import groupby, takewhile
+from operator import itemgetter
 from typing import Any
 
 import numpy as np
@@ -33,7 +36,7 @@ from skyfacet.scheduler.messages import (
     Worker,
     WorkerHoldings,
 )
-from skyfacet.scheduler.offers import Deliveries, Offers
+from skyfacet.scheduler.offers import Deliveries, OfferedUnit, Offers, Takers
 from skyfacet.state.artifacts import ChunkIndex, Receipt
 from skyfacet.state.checkpoints import COPIES
 from skyfacet.state.records import encode
@@ -319,9 +322,10 @@ class _Gridder(_Worker):
         now, received = self.now(), work.model_bytes * attempt.reading.total()
         ready = self.machine.link_in.serve_first(now, received / runtime.link) if received else now
         folds = workload.fold_seconds_of_unit / max(workload.shards.terms, 1)
+        exchange_seconds = cache(workload.exchange_seconds)
         for host, shards in attempt.reading.items():
             machine, size = runtime.machines[host.node], work.model_bytes * shards
-            calls, folding = workload.exchange_seconds(size, work.model_calls), folds * shards
+            calls, folding = exchange_seconds(size, work.model_calls), folds * shards
             machine.owed += calls + folding
             served = machine.facet_worker.serve_first(now, calls + folding / workload.fold_threads)
             ready = max(ready, served, machine.link_out.serve_first(now, size / runtime.link))
@@ -344,7 +348,7 @@ class _FacetWorker(_Worker):
         super().__init__(runtime, machine)
         self._workloads: dict[str, Workload] = {}  # by job, like the rest
         self._ledgers = defaultdict[str, dict[FacetIncarnation, NDArray[np.bool_]]](dict)
-        self._pulls = defaultdict[str, deque[tuple[float, UnitOffer]]](deque)
+        self._pulls = defaultdict[str, deque[tuple[float, Takers, OfferedUnit]]](deque)
         self._stuck = defaultdict[str, list[tuple[float, UnitOffer]]](list)  # on lost gridders
         self._stays = defaultdict[str, dict[FacetIncarnation, int]](dict)  # with the units saved
         self._watch: tuple[Reply, str] | None = None  # of a neighbour
@@ -442,18 +446,14 @@ class _FacetWorker(_Worker):
     def collect(self, reply: Reply, job: str, fence: int, offers: Offers, linger: float) -> None:
         workload, machine, now = self._workloads[job], self.machine, self.now()
         pulls, facets = self._pulls[job], workload.shards.facets
-        folds = workload.fold_seconds_of_unit * ("image" in workload.step.makes)
-        for offer in offers:
-            work, size, calls, folding = workload.units[offer.unit], 0.0, 0.0, 0.0
-            for layer, count in Counter(each.facet // facets for each in offer.facets).items():
-                share = bool(layer) / work.sub_bands if work.sub_bands else 1.0  # of the image
-                pulled = count * (share * work.image_bytes + (not layer) * work.term_bytes)
-                size, calls = size + pulled, calls + workload.exchange_seconds(pulled)
-                folding += count * share * folds
-            machine.owed += calls + folding
-            added = machine.facet_worker.serve(now, calls + folding / workload.fold_threads)
-            arrived = machine.link_in.serve_first(now, size / self.runtime.link)
-            pulls.append((max(added, arrived), offer))
+        for takers, units in offers.units.items():
+            costs = workload.pull_costs(tuple(each.facet // facets for each in takers))
+            for offered in units:
+                size, calls, folding = costs(offered.unit)
+                machine.owed += calls + folding
+                added = machine.facet_worker.serve(now, calls + folding / workload.fold_threads)
+                arrived = machine.link_in.serve_first(now, size / self.runtime.link)
+                pulls.append((max(added, arrived), takers, offered))
         lingered = min(pulls[-1][0], now + linger) if offers else now
         first = pulls[0][0] if pulls else np.inf
         due = max(lingered, min(first, lingered + POLL_SECONDS))
@@ -461,16 +461,22 @@ class _FacetWorker(_Worker):
 
     def _report_deliveries(self, reply: Reply, job: str) -> None:
         pulls, ledgers, now = self._pulls[job], self._ledgers[job], self.now()
-        reports = Deliveries()
-        while pulls and pulls[0][0] <= now:
-            pulled, offer = pulls.popleft()
-            if self.runtime.machines[offer.gridder.node].lost_at < pulled:
-                self._stuck[job].append((pulled + _PATIENCE, offer))
-                continue
-            resident = [each for each in offer.facets if each in ledgers]
+        reports, machines = Deliveries(), self.runtime.machines
+        ended = [pulls.popleft() for _ in list(takewhile(lambda each: each[0] <= now, pulls))]
+        for takers, own in groupby(ended, itemgetter(1)):
+            resident, units = [each for each in takers if each in ledgers], []
+            for pulled, _, offered in own:
+                if machines[offered.gridder.node].lost_at < pulled:
+                    self._stuck[job].append((pulled + _PATIENCE, UnitOffer(*offered[:4], takers)))
+                else:
+                    units.append(offered)
             for incarnation in resident:
-                ledgers[incarnation][offer.unit] = True
-            reports.add(DeliveryReport(offer, resident))
+                ledgers[incarnation][[each.unit for each in units]] = True
+            if len(resident) == len(takers):
+                reports.taken.units[takers] += units
+            else:
+                offers = (UnitOffer(*each[:4], takers) for each in units)
+                reports.flawed += (DeliveryReport(offer, resident) for offer in offers)
         for until, offer in self._stuck.pop(job, ()):
             if now > until or offer.gridder.name in self.given_up:
                 reports.add(DeliveryReport(offer, unreachable=True))

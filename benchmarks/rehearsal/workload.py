@@ -2,8 +2,9 @@
 
 import math
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cache, cached_property, partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -139,6 +140,21 @@ class Workload:
         each = len(self.shards.serving) // self.shards.copies
         in_turn = reversed(hosts.items()) if turn % 2 else hosts.items()
         return Counter({one.facet % each: host for host, own in in_turn for one in own}.values())
+
+    @cached_property
+    def pull_costs(self) -> Callable[[tuple[int, ...]], Callable[[int], tuple[float, ...]]]:
+        """`_pull_cost` by its layers and then its unit, remembered, as many hosts ask the same."""
+        return cache(lambda layers: cache(partial(self._pull_cost, Counter(layers))))
+
+    def _pull_cost(self, layers: Counter[int], unit: int) -> tuple[float, ...]:
+        """Return the bytes, and the seconds of calls and of FFTs, for shards to take a unit."""
+        work, size, calls, shares = self.units[unit], 0.0, 0.0, 0.0
+        for layer, count in layers.items():
+            share = bool(layer) / work.sub_bands if work.sub_bands else 1.0  # of the image
+            pulled = count * (share * work.image_bytes + (not layer) * work.term_bytes)
+            size, calls = size + pulled, calls + self.exchange_seconds(pulled)
+            shares += count * share
+        return size, calls, shares * self.fold_seconds_of_unit * ("image" in self.step.makes)
 
     def saved_cleaning_seconds(self, seconds: float) -> float:
         """Return how much of so many seconds of a facet's finishing would outlast a fault."""

@@ -17,7 +17,11 @@ UNIT_SECONDS = 40.0
 
 
 def rehearse(
-    hardware: Hardware, units_each: int, small_run_seconds: float = 0.0, sample: int = 0
+    hardware: Hardware,
+    units_each: int,
+    small_run_seconds: float = 0.0,
+    sample: int = 0,
+    faults: bool = False,
 ) -> Outcome:
     """Run an invert of long units, which take just what their plan says.
 
@@ -36,4 +40,5 @@ def rehearse(
     with patch.object(admission, "plan_with_parts", plan_long_units):
         run = admit("invert", table, hardware)
     settings = Settings(sample or units_each, small_run_seconds, cpu_factor=0, measure=as_planned)
+    settings = replace(settings, faulty_stages=["Invert"] * faults)
     return Director(run, table, hardware, settings).rehearse()
