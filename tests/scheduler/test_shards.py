@@ -124,8 +124,8 @@ def test_among_many_hosts_a_shard_is_saved_the_sooner_the_more_units_reach_it() 
             schedule.checkpoint_to_commit(order.incarnation, (REF,), np.ones(4, bool))
             schedule.on_checkpoint_save_ended(order.incarnation, now)
     main = [first_saved.pop(shard) for shard in range(100)]
-    assert (min(main), max(main)) == (20, 30)
-    assert (min(first_saved.values()), max(first_saved.values())) == (65, 120)
+    assert (min(main), max(main)) == (10, 15)
+    assert (min(first_saved.values()), max(first_saved.values())) == (35, 60)
 
 
 def test_a_facet_finishes_after_its_sub_bands_which_then_free_their_memory() -> None:

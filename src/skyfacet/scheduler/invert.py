@@ -42,12 +42,13 @@ FEW_SAVES = 4
 """So many checkpoints may always be under way, and on a large cluster as many as `REST` allows on
 average. If a slow store were asked for all at once, it would finish none for a long time."""
 
-UNSAVED_HOST_SECONDS = 15_000.0
+UNSAVED_HOST_SECONDS = 7500.0
 """A facet is saved once replaying its units would take the pass this long, divided by the number of
-hosts, since faults come that much more often. That is 30 s among 500: see journal/uptime.md."""
+hosts, since faults come that much more often. That is 15 s among 500: see journal/uptime.md."""
 
-SAVES_APART = 15.0
-"""That rule leaves at least so many times a checkpoint's duration before the facet's next."""
+SAVES_APART = 30.0
+"""That rule leaves at least so many times a checkpoint's duration before the facet's next,
+or saving large facets would cost more than their loss."""
 
 ONE_FAULT_SECONDS = 10.0
 """Workers that are lost within this long of each other count as one fault."""
