@@ -32,6 +32,8 @@ The same residual and model of 1,024 pixels, with 4,663 listed sources, were res
 | now | 6.1, 5.2, 4.9 | 1.1 |
 
 - **The fit of blended profiles** took half the time, in finite differences and sparse matrices. Native normal equations with exact slopes took it from 14.5 to 1.5 s under the profiler. The list has the same count, but 31 fluxes moved by over 1%, and 6 by over 10%.
+  They are no further from the truth. In twelve drawn fields of 512 pixels, cleaned with an exact PSF, 85 of 11,524 rows moved by over 1%, and 47 of those came nearer. So did 16 of the 30 that moved by over 10%.
+  The 85 had a median error of 3.5 sigmas and now have 3.3, with means of 8.5 and 8.7. A row's truth was the sum of the points that lay nearest to it, within 1.5 beams.
 - **Cheaper medians, peaks and centroids,** and smoothing a bright point's ringing by matrices, gave the rest. They were not timed apart.
 - **Each box lists its sources in a process of its own,** if several run at once, since that work is Python. The 19,366 sources of 2,048 pixels then took 10.7 s on four cores, and 24 s of CPU before on one.
 

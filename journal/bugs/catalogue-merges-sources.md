@@ -41,7 +41,7 @@ In any other island, each peak that stands 5 sigma above its surroundings, and f
 **Large islands.** The fit was dense, and so was given up beyond 12 peaks. The first try fitted groups of four peaks with their neighbours, each on
 its own Voronoi cells. It left 7 of 16 islands unfitted, because wings from outside a group were missing, and took 0.2 s a source. Now each profile is cut off at 12
 half widths, which makes one fit of the whole island sparse. On 16 drawn islands of 16 to 49 sources, the worst flux of a Gaussian was 0.2% wrong, and that of a disc 10.4%
-(1 of 496 was over 10%). At 111f88ec most were wrong, by up to 114 times. An island takes 0.06 to 1.1 s. With no limit on peaks, an island of 449 artefacts in an uncalibrated image took minutes, so one of over 100 is not fitted. Every row now says whether it is `blended`, and gives its `island_flux`.
+(1 of 496 was over 10%). At 111f88ec most were wrong, by up to 114 times. An island takes 0.06 to 1.1 s. With no limit on peaks, an island of 449 artefacts in an uncalibrated image took minutes, so one of over 100 was not fitted. Every row now says whether it is `blended`, and gives its `island_flux`.
 
 **The limit.** An image holds only the sum of its sources. Where two overlap, moving light from one to the other changes no pixel, so only an assumed shape can share it. Sources that have no such shape are still cut apart along circles and valleys. `test_overlapping_sources_of_no_regular_shape_have_their_own_fluxes` is expected to fail.
 
@@ -49,3 +49,10 @@ half widths, which makes one fit of the whole island sparse. On 16 drawn islands
 
 **Review of large islands.** An independent review drew square lattices of equal Gaussians, 8 to 13 pixels apart. With 4 or 9, each had its row, and none was over 1.1% too bright. With 121, every row was marked as blended and had its island's flux to 0.1%.
 But such an island had as few as 20 rows, and one held up to 113 sources' flux. `island_flux` is summed within one cleaning box and its margin, as the guide now says.
+
+**Islands of over 100 peaks** are now fitted in overlapping parts of 48, of which the middle 12 are kept. The fit ends as soon as a profile leaves its peak.
+In four drawn islands of 144 sources, the worst flux had been 100 to 660% wrong. It is 0.2% for Gaussians and 5.4% for discs, and an island takes 2 to 10 s in place of 0.25.
+The test is `test_an_island_with_too_many_peaks_for_one_fit_is_fitted_in_parts`.
+
+**What is left.** An island whose profiles' windows hold over 2^21 pixels is still not fitted, as one of 441 resolved sources was not. Lattices of 121 that are only 8 or 10 pixels apart, under a beam of 5, still give 22 and 34 rows, which was not traced.
+Those rows are marked as blended, and have their island's flux.

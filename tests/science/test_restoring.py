@@ -141,6 +141,13 @@ def test_each_source_of_a_crowded_island_has_its_own_flux(seed):
         assert own["flux"] == pytest.approx(flux, rel=0.03)
 
 
+def test_an_island_with_too_many_peaks_for_one_fit_is_fitted_in_parts():
+    places = 30 + 13 * np.indices((11, 11)).reshape(2, -1).T
+    found = listed(sum(gaussian(y, x, 4, 3000) for y, x in places))
+    assert list(found["island_sources"]) == [121] * 121
+    assert found["flux"] == pytest.approx(3000, rel=0.01)
+
+
 @pytest.mark.parametrize("count", [12, 13])
 def test_each_source_of_a_large_group_has_its_own_flux(count):
     fluxes = np.resize([8000, 2000], count)

@@ -18,8 +18,10 @@ from skyfacet.science.deconvolution import _profiles
 from skyfacet.science.deconvolution.minor_cycles import Region
 
 Floats = NDArray[np.float64]
+_Samples = tuple[NDArray, Floats, Floats]  # pixels' places, their heights and the allowed misfits
 
-_MAX_PEAKS = 100  # an island with more is diffuse emission or artefacts, which no fit explains
+_MAX_PEAKS = 100  # in one fit, whose time grows as their cube
+_PART, _MIDDLE = 48, 12  # the peaks in each fit of an island with more, and those that are kept
 _MAX_SAMPLES = 2000  # pixels that are fitted, besides those around each peak
 _MAX_PIXELS = 2**21  # in all windows: only the many wide lumps of diffuse emission have more
 _MAX_STEPS = 50
@@ -78,8 +80,6 @@ def fit_group(
         beam: Its full width at half maximum, in pixels.
         least: The height of the faintest source, in Jy/beam.
     """
-    if len(peaks) > _MAX_PEAKS:
-        return []
     heights = np.abs(image) * own
     allowed = least + _MISFIT * heights + _FLOOR * heights.max() + doubt
     places = _sample(own, peaks, beam)
@@ -87,15 +87,12 @@ def fit_group(
     start = [_first_guess(image, heights, each, beam, least) for each in peaks]
     if sum(own[each.window].size for each in start) > _MAX_PIXELS:
         return []
-    profiles, cost = _fit(start, *samples)
-    if cost > _NOISE * np.square(least / samples[2]).sum():
-        # Diffuse emission need have no peak of its own, and must not pass for the others' wings.
-        middle, radius = np.argwhere(own).mean(axis=0), math.sqrt(own.sum() / math.pi)
-        shape = _gaussian(np.median(heights[own]) + least / 5, middle, radius / 2)
-        wide = _Profile(shape, np.sign(np.median(image[own])), _around(middle, own.size, own.shape))
-        with_background, its_cost = _fit([*start, wide], *samples)
-        if its_cost < cost / _BETTER:
-            profiles = with_background
+    if len(peaks) > _MAX_PEAKS:
+        profiles = _fit_in_parts(start, samples, own, peaks)
+    else:
+        profiles = _fit_whole(start, samples, image, own, least)
+    if not profiles:
+        return []
     misfit, total = image.copy(), np.zeros(own.shape)
     with np.errstate(all="ignore"):
         drawn = [each.drawn() for each in profiles]
@@ -112,6 +109,42 @@ def fit_group(
         for (shape, sign, window), pixels in zip(profiles, drawn, strict=True)
     ]
     return members if len(members) == len(peaks) else _without_envelope(members)
+
+
+def _fit_whole(
+    start: list[_Profile], samples: _Samples, image: Floats, own: NDArray[np.bool_], least: float
+) -> list[_Profile]:
+    """Fit all of an island's profiles at once, with a last one for a background if that helps."""
+    profiles, cost = _fit(start, *samples)
+    if not cost > _NOISE * np.square(least / samples[2]).sum():
+        return profiles
+    # Diffuse emission need have no peak of its own, and must not pass for the others' wings.
+    middle, radius = np.argwhere(own).mean(axis=0), math.sqrt(own.sum() / math.pi)
+    shape = _gaussian(np.median(np.abs(image[own])) + least / 5, middle, radius / 2)
+    wide = _Profile(shape, np.sign(np.median(image[own])), _around(middle, own.size, own.shape))
+    with_background, its_cost = _fit([*start, wide], *samples)
+    return with_background if its_cost < cost / _BETTER else profiles
+
+
+def _fit_in_parts(
+    start: list[_Profile], samples: _Samples, own: NDArray[np.bool_], peaks: NDArray[np.intp]
+) -> list[_Profile]:
+    """Fit a crowded island's profiles in overlapping parts, and keep those in the middle of each.
+
+    Gives nothing as soon as one leaves its peak, as those of artefacts and diffuse emission do.
+    """
+    tree, fitted = scipy.spatial.KDTree(peaks), dict[int, _Profile]()
+    places, values, allowed = samples
+    nearest = tree.query(places.T)[1]
+    for first in (each for each in range(len(peaks)) if each not in fitted):
+        part = tree.query(peaks[first], _PART)[1]
+        is_near, guesses = np.isin(nearest, part), [fitted.get(each, start[each]) for each in part]
+        profiles, _ = _fit(guesses, places[:, is_near], values[is_near], allowed[is_near])
+        for number, profile in zip(part[:_MIDDLE], profiles, strict=False):
+            if not _is_in_place(profile, profile.drawn(), own, peaks[number]):
+                return []
+            fitted.setdefault(number, profile)
+    return [fitted[each] for each in range(len(peaks))]
 
 
 def _first_guess(
