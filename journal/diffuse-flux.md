@@ -99,3 +99,26 @@ The four real sets are too narrow in band or too wide in field to have Gaussians
 Of 39 random skies with a diffuse source, from seed 920000, the fit acted on 4, and changed their errors by -4 to +1%. Their images have 128 pixels, which limits an outline to about 45.
 
 **Not tried:** averaging the short baselines, thinning the smallest arrays by more than 3 now that this fit exists, and refusing a limit that is too tight.
+
+## Rounds in place of a read
+
+The table above has errors of up to 12% with 32 antennas and 4.3 reads. Their sample is a fifth of the data, so three whole reads left it six passes, of which one solved for amplitudes.
+The first whole read then met a residual of 8 or 9 times its noise, for which a sample would have served. The last gains were solved against a model that lacked a sixth of the diffuse flux.
+
+| error of diffuse flux, in one run each | seed 925 | 930 | 931 | |
+|---|---|---|---|---|
+| six thinned passes and three whole | -10.1% | -11.9% | +10.0% | |
+| one more round on the last residual, by the PSF alone | -6.2% | -9.7% | +4.8% | the residual would no longer be exact |
+| solves without baselines under 400 wavelengths | -6.9% | -6.7% | +11.1% | so the gains had absorbed flux |
+| a thinner sample, for ten passes and three | -4.8% | -9.0% | -2.0% | the chunks allow no thinner |
+| **up to eleven passes and two** | **-6.1%** | **-6.6%** | **+1.3%** | |
+| that, without the short baselines | -3.1% | -4.7% | -13.2% | the last lost a read to a comparison with cleaning alone |
+
+So thinned cycles may use the third read, if the sample would have under seven passes and the phases have clear errors. Ten new seeds, 940 to 949, gave
+-2.4, -4.1, -3.2, +4.6, -2.9, -0.4, -3.2, -1.7, -2.7 and -1.7%, at 1.01 to 1.10 times the noise. The first four gave -1.8, -8.0, -6.3 and -1.1% before.
+Seed 940's bright fluxes are up to 4.7% too low, and were 4.4%, with an artefact of over 50 sigmas in both. The mean of its true gains, which no self-calibration can know, explains 2.2%.
+
+With 40 antennas the sample has seven passes, and the trade gained nothing, so it is not made. Seeds 405, 924, 950 and 951 went from +7.6, -6.0, -2.7 and -0.6% to -8.7, -5.7, +0.2 and -1.5%.
+
+With phase errors of 5 degrees in place of 25, the comparison with cleaning alone takes that read. Seeds 952 and 953 gave +7.0 and -9.4%, at 1.27 and 1.33 times the noise, and this change does nothing for them.
+A cheaper comparison was not tried.

@@ -57,4 +57,7 @@ Under a limit, a thinned cycle is left out if it would cost a read of all the da
 Seeds 900, 904 and 417 lose 4.0, 2.5 and 0.6% with no limit, and seed 417 loses 4.6% with 4.3 reads.
 The tests are `tests/science/test_diffuse.py` and `test_a_small_array_keeps_its_diffuse_flux_under_a_tight_limit_on_reads`, which was an expected failure.
 
-**The limit that remains.** With 32 antennas and `--max-reads 4.3`, five new seeds were from 11.7% too low to 9.7% too high. The data can do better: the three worst were within 7% with a limit of 5.3.
+**Fourth fix.** With 32 antennas and `--max-reads 4.3`, five new seeds were still from 11.7% too low to 9.7% too high, since their amplitudes had only three solves.
+Such a run now [spends one read on five more thinned passes](../diffuse-flux.md#rounds-in-place-of-a-read). Ten new seeds are within 4.6%, and that test has gained seed 930.
+
+**The limit that remains.** A limit on reads limits the rounds. The worst runs are 7.6% too high with 40 antennas, and 9.4% too low with slight errors of phase. It has not been shown that no schedule could do better.

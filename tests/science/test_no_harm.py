@@ -641,10 +641,10 @@ def test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux(max_reads):
         assert sum(e.reads_visibilities and not e.data.thin for e in run.history.outcomes) == 3
 
 
-def test_a_small_array_keeps_its_diffuse_flux_under_a_tight_limit_on_reads():
-    run, misses = of_diffuse_sky(417, 4.3, antennas=32, dumps=12)
-    assert not misses and run.reads <= 4.3
-    assert sum(e.reads_visibilities and not e.data.thin for e in run.history.outcomes) == 3
+@pytest.mark.parametrize("seed", [417, 930])
+def test_a_small_array_keeps_its_diffuse_flux_under_a_tight_limit_on_reads(seed):
+    run, misses = of_diffuse_sky(seed, 4.3, antennas=32, dumps=12)
+    assert not misses and 3.5 < run.reads <= 4.3
 
 
 @pytest.mark.parametrize(("max_reads", "whole"), [(None, True), (7, True), (6, False)])

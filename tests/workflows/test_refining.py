@@ -103,6 +103,15 @@ def test_whatever_is_found_a_firm_limit_on_reads_holds_and_the_image_is_of_all_t
     assert not state.run.step.thin and "psf" in state.run.products
 
 
+@pytest.mark.parametrize(("sixteenths", "degrees", "whole"), [(3, 30, 2), (3, 3, 3), (1, 30, 3)])
+def test_large_errors_spend_a_read_on_a_sample_that_would_lack_passes(sixteenths, degrees, whole):
+    kept = replace(THIN.observation.accepted, visibilities=sixteenths)
+    sample = replace(THIN, observation=replace(THIN.observation, accepted=kept))
+    state = finished(Stepped(workflow(thinned=sample, max_reads=4.3)), phase_rms=degrees)
+    assert sum(e.reads_visibilities and not e.data.thin for e in state.history.outcomes) == whole
+    assert reads(state) <= 4.3
+
+
 @pytest.mark.parametrize("converged", [0, 1])
 def test_a_run_at_the_noise_says_when_a_limit_on_reads_has_cut_its_cleaning_short(converged):
     state = Stepped(workflow(thinned=THIN, max_reads=4.3))

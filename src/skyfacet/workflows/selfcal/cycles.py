@@ -1,5 +1,6 @@
 """One cycle of self-calibration: major cycles that clean and solve in turn, and when they end."""
 
+import math
 from dataclasses import replace
 
 from skyfacet.operations.base import Dataset
@@ -18,6 +19,9 @@ at this many times its lowest. Fused cycles that recovered have swung by up to 2
 
 STALLED = 1.1
 """A cycle ends once three residuals in a row have the same noise to within this factor."""
+
+FEWEST_THINNED_PASSES = 7
+"""For a sample's dirty image, two first solves, a residual of each cycle, and its outliers."""
 
 SHALLOW_GAIN, DEEP_GAIN = 0.8, 0.95  # of the rms: a major cycle that leaves more ends its cycle
 _SHALLOW_END = 10.0  # sigmas: a cycle before the last ends once it has cleaned this deep
@@ -90,7 +94,21 @@ def _reads_after_thinned_cycle(imager: Imager, attempt: Attempt, sample: Dataset
     """Return the reads for later thinned cycles, the image of the outliers, and all the data."""
     share = imager.settings.share
     later = sum(share(imager.data_for(attempt, e)) for e in attempt.stages if e.cycle.thin)
-    return FULL_READS + later + share(sample) * bool(attempt.outliers and not attempt.screened)
+    screening = share(sample) * bool(attempt.outliers and not attempt.screened)
+    return later + screening + FULL_READS - _sample_needs_a_read(imager, attempt, sample)
+
+
+def _sample_needs_a_read(imager: Imager, attempt: Attempt, sample: Dataset) -> bool:
+    """Return whether one read of all the data is better spent on more passes over the sample.
+
+    Large errors need rounds more than they need data: gains that are stopped early keep the diffuse
+    flux that they have absorbed (journal/diffuse-flux.md). Doubtful gains, and those beside a line
+    or a flare, leave that read for their comparison with cleaning alone.
+    """
+    settings = imager.settings
+    wanted = FEWEST_THINNED_PASSES * settings.share(sample) + FULL_READS
+    is_clear = any(safeguards.errors_are_clear(each.statistics) for each in attempt.solves[-1:])
+    return wanted > (settings.max_reads or math.inf) and is_clear and not attempt.survey
 
 
 def _clean(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
