@@ -112,7 +112,7 @@ Five images became over 5% better, and two worse: seed 820112 from 1.50 to 1.67 
 **A flare's delays moved the sky (820140).** Its flare lay a pixel out of place, which gave its dump false delays. With 3 Jy beside a sky of under 0.2, that dump ruled the fit of a shift, and the whole sky moved by 0.16 beams.
 No interval now weighs more than three times the median one, and the position is 0.03 beams off.
 
-**Ghosts are counted as lost sources (820145), which is not mended.** The gains lowered the residual 45 times, but took 21% from the false peaks of cleaning alone, where 19% is allowed. That is half of the amplitude that phases scatter, but the loss is a share of power.
+**Ghosts are counted as lost sources (820145), which was [mended later](bugs/good-gains-thrown-away.md#ghosts-that-counted-as-lost-sources).** The gains lowered the residual 45 times, but took 21% from the false peaks of cleaning alone, where 19% is allowed. That is half of the amplitude that phases scatter, but the loss is a share of power.
 Allowing half of the power, here 31%, took the error from 103 to 18.5 sigmas, where the true gains give 1.4. The tests of harm to random skies passed with it.
 But it allows 21% at 30 degrees, where `test_no_residual_is_low_enough_to_excuse_moving_or_losing_sources` forbids 20%. It was not kept, since that test would have to be weakened, and a factor between the two would only fit this seed.
 

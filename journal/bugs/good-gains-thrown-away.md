@@ -39,7 +39,17 @@ Seed 700205 has 8 Jy of diffuse emission, and its first, shallow model gives pha
 
 That seed, 700039, 800184 and 810174 [now keep their gains](../known-misses.md), though two are not near the ideal. The test is `test_good_gains_are_not_given_up`.
 
-**What is left.** On few antennas, the ghosts of large steady errors can count as lost sources, as in [seed 820145](../known-misses.md#new-seeds), which is an expected failure.
-
 **Review of those fixes.** An independent review found that the excuse for interference had no bound. It grew as the image with gains lost its sources, so a blank image was excused a loss of 61%, and kept gains that no source had measured.
 It is now at most a fifth (`test_interference_does_not_excuse_the_loss_of_every_source`). A resolved source that brightens smoothly for a quarter of the track escaped the survey, and that run gave up its gains: an error of 13.9 sigmas, where the true gains give 9.6.
+
+## Ghosts that counted as lost sources
+
+In seed 820145, steady errors on eight antennas dimmed a source of 2.7 Jy to 1.45, and made false peaks of up to 0.64. Cleaning alone took those for sources, so its residual did not show their height, and true gains lost 22% of the brightness.
+A peak of that image now counts only if it is higher than the solved errors could make a false one (`safeguards.ghost_share`), or than half of the brightest. The loss is then 5.8%.
+The test is `test_the_ghosts_of_large_steady_errors_are_not_counted_as_lost_sources`. My first formula forgot that the errors also dim the brightest source, and left 21%.
+
+[Placing the sky](../steady-errors.md) had by itself let that seed keep its gains, but only because a shift excuses some loss. It also mended seeds 840263 and 910280.
+
+**What is left.** Seed 820145 ends at 17.3 sigmas, where the true gains give 1.4, since its cycles stop far above the noise.
+Seed 840215 still gives up gains that would take its error from 2.26 to 1.67. Its final clean stops at the noise after 7 rounds, and cleaning alone, which comes later, has 12 and so a lower residual.
+Skipping no round [let seed 33103 keep harmful gains](../known-misses.md#what-failed). Comparing the two after 7 rounds has not been tried.

@@ -148,7 +148,8 @@ def test_good_gains_are_not_given_up(seed, most):
 
 def test_the_ghosts_of_large_steady_errors_are_not_counted_as_lost_sources():
     case = Case.random(820145)
-    assert case.service.selfcal(**case.request).has_gains
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and run.history.outcomes[-1].statistics["flux_lost"] < 0.1
 
 
 def test_the_dump_of_a_flare_that_outshines_the_sky_keeps_its_gains():

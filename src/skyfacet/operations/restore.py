@@ -49,6 +49,7 @@ class Restore(ResidualOperation):
     """The model of an image without gains, whose sources this one is compared with."""
     rival_residual: Input | None = None  # of that model, if it is to be restored too
     rival_rms: float = 0.0  # Jy/beam, which a source of that image must stand clear of
+    rival_ghosts: float = 0.0  # Jy/beam, below which one may have been made by errors of gain
     given_model: Input | None = None
     """The user's model, with whose peaks both images are compared."""
 
@@ -80,7 +81,8 @@ class Restore(ResidualOperation):
             if self.given_model:
                 users = BoxImages(scene.box, np.zeros_like(ours), given[place], None, scene.beam)
                 peaks = ModelPeak.brightest(own.restored(users), ours, theirs, inner)
-            return SourceSums.of(theirs[inner], ours[inner], self.rival_rms), peaks
+            sums = SourceSums.of(theirs[inner], ours[inner], self.rival_rms, self.rival_ghosts)
+            return sums, peaks
 
         sums, peaks = zip(*(each for _, each in own.map_boxes(compare)), strict=True)
         return own, found._replace(compared=sums, model_peaks=tuple(chain(*peaks)))

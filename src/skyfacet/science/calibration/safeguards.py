@@ -56,6 +56,7 @@ _NO_CHANGE = 0.1  # the significance of a refinement's change, which is about 1 
 STILL_CHANGING = 10.0
 MUCH_INTERFERENCE = 0.02
 _MODEL_PEAKS = 16
+_HIGHEST_GHOST = 0.5  # of the brightest source, whose loss no errors may excuse
 _ARTEFACTS = 0.05  # of the brightest source, which fainter peaks of a model or an image may be
 _TRUE_PROPORTION, _ROUGH_PROPORTION = 0.9, 0.5
 
@@ -152,6 +153,16 @@ def coherence(solve: Figures) -> float:
     return math.exp(-(math.radians(solve.get("phase_rms", 0)) ** 2))
 
 
+def ghost_share(solve: Figures) -> float:
+    """Return the height of a false peak that these errors make, over that of its dimmed source.
+
+    Steady errors average out over the antennas alone. Cleaning takes such peaks for sources, so its
+    residual does not show how high they are.
+    """
+    scattered = math.sqrt((1 - coherence(solve)) / solve.get("antennas", math.inf))
+    return min(scattered / coherence(solve), _HIGHEST_GHOST)
+
+
 def reason_to_doubt_positions(solve: Figures, centred: bool) -> str | None:
     """Return how these gains may have moved the sky, or None if they leave it in its place.
 
@@ -188,16 +199,19 @@ class SourceSums(NamedTuple):
     invented: float  # C (C - 2 U)
 
     @classmethod
-    def of(cls, uncalibrated: NDArray, calibrated: NDArray, rms: float) -> Self:
-        """Sum over some pixels, in Jy/beam. `rms` is that of the residual without gains."""
+    def of(cls, uncalibrated: NDArray, calibrated: NDArray, rms: float, ghosts: float) -> Self:
+        """Sum over some pixels, in Jy/beam.
 
-        def sums(own: NDArray, other: NDArray) -> tuple[float, float]:
-            sources = own > _SOURCE_SIGMAS * rms
+        `rms` is that of the residual without gains, and `ghosts` the height of its false peaks.
+        """
+
+        def sums(own: NDArray, other: NDArray, least: float = 0) -> tuple[float, float]:
+            sources = own > max(_SOURCE_SIGMAS * rms, least)
             heights = own[sources].astype(float)
             excess = heights - other[sources] - _LOSS_SIGMAS * rms
             return heights @ heights, heights @ excess.clip(0)
 
-        return cls(*sums(uncalibrated, calibrated), *sums(calibrated, 2 * uncalibrated))
+        return cls(*sums(uncalibrated, calibrated, ghosts), *sums(calibrated, 2 * uncalibrated))
 
     @classmethod
     def shares(cls, parts: Iterable["SourceSums"]) -> dict[str, float]:

@@ -207,6 +207,8 @@ def _rival(imager: Imager, attempt: Attempt) -> dict[str, Any]:
     if alone and alone.model and measured:
         rival |= {"rival_model": alone.model, "rival_residual": alone.residual.result}
         rival["rival_rms"] = measured["rms"]
+        peak = max((each.statistics["peak"] for each in alone.rounds), default=0.0)
+        rival["rival_ghosts"] = peak * safeguards.ghost_share(figures_of_gains(imager, attempt))
     elif first and not (alone or settings.anchored):
         rival["rival_model"] = first.result
     return rival
