@@ -2,7 +2,7 @@
 
 This page describes the second launcher. Two of its three proofs, that the file system had stayed mounted and that one witness had
 heard the member to the end, later proved unsound and were removed, and so was its wait of 10 s after a restore.
-[An old disk votes or answers](bugs/old-osd-disk-loses-data.md) gives the present rule, which also covers Ceph.
+[An old disk votes or answers](bugs/old-osd-disk-loses-data.md) gives the present rule, which also covers Ceph. [Five voters](five-voters.md) extends it.
 
 ## The problem
 

@@ -63,11 +63,11 @@ def one_round(machines: Machines, draw: random.Random) -> tuple[int, str]:
     spoilt, lagging, informed = draw.sample(voters, 3)
     disk = draw.choice(["current", "empty", "backup", "snapshot", "snapshot"])
     is_cold, is_behind = draw.random() < 0.4, draw.random() < 0.8
-    end, lateness = draw.choice([stop, _cut_power]), draw.choice([0, 12, 20])
+    end, lateness = draw.choice([stop, cut_power]), draw.choice([0, 12, 20])
     if is_cold:  # the disk is copied during a stop for maintenance
         stop([spoilt])
     with paused(spoilt.processes()):
-        spoil = _prepare(disk, spoilt.disk)
+        spoil = prepare_to_spoil(disk, spoilt.disk)
     spoilt.start()
     machines.check()
     if is_behind:
@@ -86,7 +86,7 @@ def one_round(machines: Machines, draw: random.Random) -> tuple[int, str]:
     return 3 + is_cold, done + f"{informed.name}: {lateness} s late; {end.__name__}"
 
 
-def _prepare(kind: str, disk: Path) -> Callable[[], None]:
+def prepare_to_spoil(kind: str, disk: Path) -> Callable[[], None]:
     if kind == "backup":
         return back_up(disk)
     if kind == "snapshot":
@@ -96,7 +96,7 @@ def _prepare(kind: str, disk: Path) -> Callable[[], None]:
     return lambda: empty(disk) if kind == "empty" else None
 
 
-def _cut_power(servers: list[Server]) -> None:
+def cut_power(servers: list[Server]) -> None:
     kill([each for server in servers for each in server.processes()])
     for server in servers:
         server.kill()
@@ -112,7 +112,7 @@ def main(folder: Path, seed: int = 1, restarts: int = 100) -> None:
             count, description = one_round(machines, draw)
             print(f"{(done := done + count)} restarts. {description}", flush=True)
     finally:
-        _cut_power(machines.servers)
+        cut_power(machines.servers)
     for each in folder.iterdir():
         shutil.rmtree(each, ignore_errors=True)
     print(machines.writers.summary())

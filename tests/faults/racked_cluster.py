@@ -12,7 +12,7 @@ from skyfacet.site.ceph_site import bucket_name, osd_hosts
 from skyfacet.site.description import Site
 from tests.faults import sandbox
 from tests.faults.clusters import NetworkCluster, Setup
-from tests.faults.servers import Server, empty, kill, stop
+from tests.faults.servers import Server, as_if_used, empty, kill, stop
 from tests.support.servers import wait_until
 
 HEALING_SECONDS = 600
@@ -54,6 +54,7 @@ class RackedCluster(NetworkCluster):
 
     def found(self) -> None:
         for server in self.ceph:
+            as_if_used(server.disk)
             server.start("--bootstrap")
         assert self.site_command("prepare", self.layout.founder or sys.executable)
         self.await_store()

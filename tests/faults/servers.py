@@ -100,6 +100,11 @@ def empty(disk: Path) -> None:
     shutil.rmtree(disk, ignore_errors=True)
 
 
+def as_if_used(disk: Path) -> None:
+    """Let a large site begin with three voters, to stand for one that an earlier release made."""
+    (disk / "watch").mkdir(parents=True)
+
+
 def back_up(disk: Path) -> Callable[[], None]:
     """Copy a disk. Returns a function that puts the copy in its place."""
     copy = disk.with_suffix(".backup")

@@ -26,6 +26,7 @@ from skyfacet.state.backends import open_store
 from skyfacet.store.ceph import SHARDS
 from tests.faults import sandbox
 from tests.faults.network import Host, Network
+from tests.faults.servers import as_if_used
 from tests.support.servers import wait_until
 from tests.support.service import NEW, TOKEN
 
@@ -49,6 +50,7 @@ def start_site(folder: Path, hosts: list[Host]) -> Site:
     )
     site("keys")
     for host in hosts:
+        as_if_used(folder / host.name)
         serve = "site", "serve", file, host.address, folder / host.name, "--bootstrap"
         start(host, "serve", "skyfacet", *serve)
     site("prepare")

@@ -19,10 +19,14 @@ class Writers:
 
     def __init__(self, site: Site, namespace: str = "") -> None:
         self.commits, self.objects, self._namespace = list[str](), list[Ref](), namespace
-        self._catalog = open_catalog(etcd_url(site.etcd, namespace))
-        self._store = open_store(site.ceph.url(site.tls, namespace))
+        self.connect(site)
         for step in (self._commit, self._put):
             threading.Thread(target=_repeat, args=[step], daemon=True).start()
+
+    def connect(self, site: Site) -> None:
+        """Use the site's present members and monitors, as a node does once it is restarted."""
+        self._catalog = open_catalog(etcd_url(site.etcd, self._namespace))
+        self._store = open_store(site.ceph.url(site.tls, self._namespace))
 
     def advance(self) -> None:
         commits, objects = len(self.commits) + 5, len(self.objects) + 5

@@ -19,8 +19,8 @@ EXAMPLE = TEMPLATES / "site.toml"
 def test_each_host_gets_only_its_own_servers(tmp_path):
     site = Site.read(EXAMPLE)
     assert set(site.launchers("b", tmp_path)) == {"etcd", "monitor", "manager", "osd", "watch"}
-    assert set(site.launchers("e", tmp_path)) == {"osd", "watch"}
-    assert not site.launchers("f", tmp_path)
+    assert set(site.launchers("f", tmp_path)) == {"osd", "watch"}
+    assert not site.launchers("g", tmp_path)
 
 
 def test_a_file_that_names_seaweedfs_is_told_to_copy_the_store(tmp_path):

@@ -108,6 +108,7 @@ def status(site: Path) -> None:
             print(f"{member.host}: does not answer")
     problems = found.ceph.problems(found.tls) if found.ceph else []
     advice = found.ceph.advice(found.tls) if found.ceph else []
+    advice += filter(None, [layout.lack_of_voters(found)])
     is_healthy = agreeing == members and not problems
     print(*problems, *advice, layout.survival(found, is_healthy), sep="\n")
     sys.exit(not is_healthy)

@@ -186,7 +186,9 @@ class MonitorLauncher:
         addresses = [(each, site.witness_port) for each in site.monitors]
         index = site.monitors.index(host)
         position = positions.of_monitor(self._disk.folder) if self._disk.has_data() else ()
-        self.witness = Witness("monitor", index, addresses, keys, self._disk, position)
+        self.witness = Witness(
+            "monitor", index, addresses, keys, self._disk, position, positions.promise_of_monitor
+        )
 
     def bootstrap(self) -> None:
         """Help to form a new cluster, unless this monitor has run before."""

@@ -131,6 +131,9 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise BadInputError(f"The site's file gives {host} no server to run.")
         if bootstrap and self.ceph and self.ceph.lack_of_a_spare():
             raise BadInputError(self.ceph.lack_of_a_spare())
+        is_new = bootstrap and not any((directory / role).exists() for role in launchers)
+        if is_new and layout.lack_of_voters(self):
+            raise BadInputError(layout.lack_of_voters(self))
         claim = self._claim(host)
         directory.mkdir(parents=True, exist_ok=True)
         directory.chmod(0o700)

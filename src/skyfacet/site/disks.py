@@ -52,7 +52,7 @@ class Record(msgspec.Struct, frozen=True):
     voucher: str = ""  # see `Disk.leave_voucher`
     is_at_rest: bool = False  # an OSD's: it has acknowledged nothing since this was written
     epoch: int = 0  # an OSD's: the last map that its launcher saw while it was not held
-    witnessed: int = UNCOUNTED  # an OSD's: the last count that the monitors confirmed
+    witnessed: int = UNCOUNTED  # the last count that its witnesses confirmed
     founders: int = 0  # a voter's: a checksum of the list of voters, if it founded their cluster
     is_restored: bool = False  # an etcd member's: made from a backup, and not yet on a majority
     generation: str = ""  # an etcd member's: see `generations`
@@ -129,7 +129,7 @@ class Disk:
                 self._record_path.touch(0o600)
                 sync(self._anchor)
             changes = {"files": self._files(), "count": count, "condemned": False}
-            # What the monitors had confirmed was of the disk that this one replaces.
+            # What the witnesses had confirmed was of the disk that this one replaces.
             self._write(msgspec.structs.replace(self.record, witnessed=UNCOUNTED, **changes))
             for path in (self._record_path, self.folder, *self.folder.parents[:2]):
                 sync(path)

@@ -31,7 +31,8 @@ import typer
 from skyfacet.network.certificates import Keys
 from skyfacet.site import positions
 from skyfacet.site.disks import Disk, DiskReplacedError, Verdict
-from skyfacet.site.witness import RETRY_SECONDS, Testimony, Witness, ask
+from skyfacet.site.voters import Testimony
+from skyfacet.site.witness import RETRY_SECONDS, Witness, ask
 from skyfacet.system.tether import command_that_dies_with_parent
 
 log = logging.getLogger("etcd launcher")
@@ -179,6 +180,7 @@ class Launcher:
             self._me.keys,
             self._disk,
             position,
+            positions.promise_of_etcd,
             generation,
             self._is_copied,
         )

@@ -1,11 +1,13 @@
 """How a site's servers must be spread over machines and racks, and what the site then survives."""
 
+import math
 from collections import Counter
 from typing import TYPE_CHECKING
 
 import msgspec
 
 from skyfacet.node.settings import check_rack_name
+from skyfacet.site.voters import FULL_VOTERS
 
 if TYPE_CHECKING:
     from skyfacet.site.description import Site
@@ -52,6 +54,32 @@ def checked(site: "Site") -> "Site":
             "every machine in one rack, whose loss the site will not survive"
         )
     return msgspec.structs.replace(site, ceph=ceph)
+
+
+def lack_of_voters(site: "Site") -> str:
+    """Return a sentence if the site has room for more voters, or to spread them more widely.
+
+    A new site must act on it. An existing one works as it always has, and can grow.
+    """
+    machines = site.ceph.hosts() if site.ceph else {*site.members, *site.apis}
+    if len(machines) < FULL_VOTERS:
+        return ""
+    roles = {"members": site.members} | ({"monitors": site.ceph.monitors} if site.ceph else {})
+    if few := [role for role, hosts in roles.items() if len(hosts) < FULL_VOTERS]:
+        return (
+            f"Name five {' and five '.join(few)}, as docs/storage.md says, or the site stops "
+            "when one of them restarts while another is away."
+        )
+    racks = sum(not machines.isdisjoint(inside) for inside in site.racks.values())
+    for role, hosts in roles.items():
+        for rack, inside in site.racks.items():
+            share = math.ceil(len(hosts) / racks)
+            if len(set(hosts) & set(inside)) > share:
+                return (
+                    f"Put at most {share} of the {role} in the rack {rack}, so that the site can "
+                    "spare more of the others while that rack is away."
+                )
+    return ""
 
 
 def survival(site: "Site", is_healthy: bool) -> str:

@@ -2,6 +2,9 @@
 
 Of two disks of one cluster, the one with the greater position has every commit that the other has.
 A disk that cannot be read has the least position, which is the empty one.
+
+A voter's *promise* is the last election that it took part in, which may have left no entry in its
+log. Promises are ordered in the same way, and a voter's only rises.
 """
 
 import mmap
@@ -12,7 +15,7 @@ from pathlib import Path
 
 Position = tuple[int, ...]
 
-_METADATA, _ENTRY, _SNAPSHOT = 1, 2, 5  # kinds of record in etcd's write-ahead log
+_METADATA, _ENTRY, _VOTE, _SNAPSHOT = 1, 2, 3, 5  # kinds of record in etcd's write-ahead log
 _CHANGE_OF_MEMBERS, _ADD_VOTER = 1, 0  # a kind of entry, and a kind of such a change
 
 
@@ -20,18 +23,27 @@ def of_etcd(folder: Path) -> Position:
     """The term and index of the last entry, by which Raft compares candidates."""
     snapshot: Position = ()
     with suppress(OSError, ValueError, IndexError):
-        for file in sorted(folder.glob("wal/*.wal"), reverse=True):
-            with file.open("rb") as wal, mmap.mmap(wal.fileno(), 0, prot=mmap.PROT_READ) as log:
-                for record in reversed(list(_records(log))):
-                    with suppress(KeyError, IndexError):  # a power cut may tear the last ones
-                        kind, content = _numbers(log[record])[1], _string(log[record], 3)
-                        if kind == _ENTRY:
-                            entry = _numbers(content)
-                            return max(snapshot, (entry[2], entry[3]))
-                        if kind == _SNAPSHOT:  # one from the leader may follow the last entry
-                            mark = _numbers(content)
-                            snapshot = max(snapshot, (mark[2], mark[1]))
+        for kind, content in _contents(folder, backwards=True):
+            with suppress(KeyError, IndexError):  # a power cut may tear the last ones
+                if kind == _ENTRY:
+                    entry = _numbers(content)
+                    return max(snapshot, (entry[2], entry[3]))
+                if kind == _SNAPSHOT:  # one from the leader may follow the last entry
+                    mark = _numbers(content)
+                    snapshot = max(snapshot, (mark[2], mark[1]))
     return snapshot
+
+
+def promise_of_etcd(folder: Path) -> Position:
+    """The member's last term, and 1 if it has voted in it or has an entry of its leader."""
+    followed = (last[0], 1) if (last := of_etcd(folder)) else ()
+    with suppress(OSError, ValueError, IndexError):
+        for kind, content in _contents(folder, backwards=True):
+            with suppress(KeyError, IndexError):
+                if kind == _VOTE:
+                    state = _numbers(content)
+                    return max(followed, (state[1], int(state.get(2, 0) != 0)))
+    return followed
 
 
 def is_learner(folder: Path) -> bool:
@@ -57,17 +69,26 @@ def is_learner(folder: Path) -> bool:
 
 def of_monitor(folder: Path) -> Position:
     """The last version that Paxos committed, and the last proposal that it accepted."""
-
-    def read(key: str) -> int:
-        command = ["ceph-kvstore-tool", "rocksdb", str(folder / "store.db"), "get", "paxos", key]
-        dump = subprocess.run(command, capture_output=True, text=True, check=True).stdout
-        return int.from_bytes(bytes.fromhex("".join(dump.splitlines()[1].split()[1:9])), "little")
-
     position: Position = ()
     with suppress(OSError, subprocess.CalledProcessError):
         for key in ("last_committed", "pending_v", "pending_pn"):
-            position += (read(key),)
+            position += (_read_paxos(folder, key),)
     return position
+
+
+def promise_of_monitor(folder: Path) -> Position:
+    """The highest proposal that it has promised to a leader, or has made as one with a quorum."""
+    promise: Position = ()
+    for key in ("accepted_pn", "pending_pn"):
+        with suppress(OSError, subprocess.CalledProcessError):
+            promise = max(promise, (_read_paxos(folder, key),))
+    return promise
+
+
+def _read_paxos(folder: Path, key: str) -> int:
+    command = ["ceph-kvstore-tool", "rocksdb", str(folder / "store.db"), "get", "paxos", key]
+    dump = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    return int.from_bytes(bytes.fromhex("".join(dump.splitlines()[1].split()[1:9])), "little")
 
 
 def _records(log: mmap.mmap) -> Iterator[slice]:
@@ -79,11 +100,11 @@ def _records(log: mmap.mmap) -> Iterator[slice]:
         start = end + (frame >> 56 & 7) + 8
 
 
-def _contents(folder: Path) -> Iterator[tuple[int, bytes]]:
-    """The kind and content of each record in etcd's log, from the first."""
-    for file in sorted(folder.glob("wal/*.wal")):
+def _contents(folder: Path, *, backwards: bool = False) -> Iterator[tuple[int, bytes]]:
+    """The kind and content of each record in etcd's log."""
+    for file in sorted(folder.glob("wal/*.wal"), reverse=backwards):
         with file.open("rb") as wal, mmap.mmap(wal.fileno(), 0, prot=mmap.PROT_READ) as log:
-            for record in _records(log):
+            for record in reversed(list(_records(log))) if backwards else _records(log):
                 with suppress(KeyError, IndexError):  # a power cut may tear the last ones
                     yield _numbers(log[record])[1], _string(log[record], 3)
 

@@ -4,7 +4,7 @@ Each tells its disk's count on a port of its own, under mutual TLS, and notes th
 its own disk. None of this needs a quorum. `skyfacet.site.disks` says what the counts prove.
 
 Counts are samples, and miss a snapshot from the last moments before a crash. So the launchers also
-compare their logs, and make sure that the first quorum includes the most advanced.
+compare their logs. `skyfacet.site.voters` decides from all this who may start.
 """
 
 import logging
@@ -16,6 +16,7 @@ import zlib
 from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 from ssl import SSLContext
 
 import msgspec
@@ -24,6 +25,17 @@ from skyfacet.network.certificates import Keys
 from skyfacet.site.disks import UNCOUNTED, Disk, Record, Verdict
 from skyfacet.site.generations import number_of
 from skyfacet.site.positions import Position
+from skyfacet.site.voters import (
+    FULL_VOTERS,
+    LATE_SECONDS,
+    Address,
+    Testimony,
+    can_spare_one,
+    goes_first,
+    is_complete,
+    key_of,
+    last_witnessed,
+)
 
 log = logging.getLogger("launcher")
 
@@ -35,36 +47,6 @@ ANNOUNCE_SECONDS = 3.0
 """How long a launcher waits for the others to hear a count. A later one asks before it votes."""
 
 _COUNT_MARGIN = 1000  # a new disk counts from well above what any absent witness may have heard
-
-Address = tuple[str, int]
-
-
-class Testimony(msgspec.Struct, frozen=True):
-    """What a launcher tells the others."""
-
-    count: int | None  # None until its disk is proved, or an old disk could coach its own witness
-    heard: dict[int, int]  # by each voter's place in its own list, for earlier versions
-    position: Position | None = None  # None if no quorum should wait for this voter
-    heard_from: dict[int, int] | None = None  # by `key_of`, which no change of the list affects
-    founders: int | None = None  # see `Record`. None for an empty disk, or from earlier versions
-    generation: str = ""  # of its site's file
-    origin: int = 0  # see `Record`
-
-    def rules_out(self, founders: int) -> bool:
-        """Whether it has a cluster already, which is not the one that these voters are founding."""
-        has_disk = any(each is not None for each in (self.count, self.position, self.founders))
-        return has_disk and self.founders != founders
-
-    def count_of(self, index: int, address: Address) -> int:
-        """Return the highest count that it has heard from a voter."""
-        if self.heard_from is None:
-            return self.heard.get(index, UNCOUNTED)
-        return self.heard_from.get(key_of(address), UNCOUNTED)
-
-
-def key_of(address: Address) -> int:
-    """Return the number under which a voter's count is kept, which is no place in any list."""
-    return 2**32 + zlib.crc32("{}:{}".format(*address).encode())
 
 
 def ask(address: Address, tls: SSLContext) -> Testimony | None:
@@ -79,33 +61,6 @@ def ask(address: Address, tls: SSLContext) -> Testimony | None:
         return None
 
 
-def is_complete(answers: Collection[Testimony], voters: int) -> bool:
-    """Whether one of these witnesses must have been there for the last thing that a voter did.
-
-    It did that with a majority. While only a minority of the disks are old or empty, that majority
-    has a current disk, but it could be anybody's. So all the others must answer, or else a majority
-    whose own disks are proved.
-    """
-    proved = sum(each.count is not None for each in answers)
-    return len(answers) == voters - 1 or proved > voters // 2
-
-
-def goes_first(
-    index: int, position: Position, answers: Mapping[int, Testimony], voters: int
-) -> bool:
-    """Whether a voter belongs to the bare majority that starts while there is no quorum.
-
-    That is those already running, and then the most advanced. It can agree on nothing without all
-    of its members, and so not without the best of the disks.
-    """
-    ahead = sum(
-        each.count is not None or (each.position, other) > (position, index)
-        for other, each in answers.items()
-        if each.position is not None
-    )
-    return ahead <= voters // 2
-
-
 class Witness:
     """Proves one voter's disk, and exchanges counts with the others in background threads."""
 
@@ -117,12 +72,18 @@ class Witness:
         keys: Keys,
         disk: Disk,
         position: Position | None,
+        read_promise: Callable[[Path], Position],
         generation: str = "",
         is_copied: Callable[[], bool] = lambda: False,
     ) -> None:
         """`is_copied` asks the running server whether most voters hold its restored catalog."""
         self.is_proved = False  # the server may run only while this holds
         self._position = position if disk.has_data() else None
+        # Fewer voters spare nobody, so the leader that a forgotten vote elected is always heard.
+        needs_promise = disk.has_data() and len(addresses) >= FULL_VOTERS
+        self._promise = read_promise(disk.folder) if needs_promise else ()
+        self._has_ended = False
+        self._could_spare_since: float | None = None
         self._role, self._index, self._disk = role, index, disk
         self._me, self._keys = (index, addresses[index]), list(map(key_of, addresses))
         self._others = {i: address for i, address in enumerate(addresses) if i != index}
@@ -166,7 +127,11 @@ class Witness:
             # It has never been started, so it is no older for having been moved or given away.
             self._disk.adopt(self._disk.record.count)
             answers = self._ask_all()  # which may condemn it again
-        is_complete = is_vouched_for or self._is_complete(answers)
+        is_complete = (
+            is_vouched_for
+            or self._is_complete(answers)
+            or (not others and self._spares_one(answers))
+        )
         verdict = self._disk.judge([self._heard_of_me(answers)], is_complete=is_complete)
         if verdict is Verdict.OLD:
             self.is_proved, self._position = False, None
@@ -233,7 +198,7 @@ class Witness:
 
     def set_disk_aside(self, guide: Testimony | None = None) -> None:
         """Make way for a copy of what `guide` holds. A disk of another catalog is kept for good."""
-        self.is_proved, self._position = False, None
+        self.is_proved, self._position, self._has_ended = False, None, False
         with self._disk.held() as record:
             catalog = self._generation, guide.origin if guide else 0
             self._disk.set_aside(for_good=catalog != (record.generation, record.origin))
@@ -251,6 +216,7 @@ class Witness:
 
     def note_end(self) -> None:
         """The server has ended, and may never work again."""
+        self._has_ended |= self.is_relied_on
         self._position = None
 
     def announce(self) -> None:
@@ -285,8 +251,22 @@ class Witness:
     def _is_complete(self, answers: Mapping[int, Testimony]) -> bool:
         return is_complete(answers.values(), len(self._others) + 1)
 
+    def _spares_one(self, answers: Mapping[int, Testimony]) -> bool:
+        """Whether this voter can do without the silent one, and has waited for it long enough."""
+        counts = self._heard_of_me(answers), self._disk.record.witnessed
+        if not can_spare_one(answers.values(), len(self._keys), *counts):
+            return False
+        self._could_spare_since = self._could_spare_since or time.monotonic()
+        return time.monotonic() > self._could_spare_since + LATE_SECONDS
+
     def _goes_first(self, answers: Mapping[int, Testimony]) -> bool:
-        return goes_first(self._index, self._position or (), answers, len(self._others) + 1)
+        position = self._position or ()
+        return goes_first(self._index, self._promise, position, answers, len(self._keys))
+
+    def _last_witnessed(self, answers: Mapping[int, Testimony]) -> int:
+        peers = answers.values() if self.is_relied_on else ()
+        heard = [each.count_of(*self._me) for each in peers if each.is_voting]
+        return last_witnessed(self._disk.record.witnessed, heard, len(self._keys))
 
     def _heard_of_me(self, answers: Mapping[int, Testimony]) -> int:
         return max((each.count_of(*self._me) for each in answers.values()), default=UNCOUNTED)
@@ -342,7 +322,7 @@ class Witness:
                     self.is_proved = False
                     self._disk.condemn()
                 elif self.is_proved:
-                    self._disk.count_up()
+                    self._disk.count_up(witnessed=self._last_witnessed(answers))
             except OSError as error:
                 self.is_proved &= not self._disk.record.condemned
                 log.warning("%s: The launcher's record cannot be written: %s", self._role, error)
@@ -362,8 +342,9 @@ class Witness:
                 heard, count = record.heard, record.count if is_proved else None
                 by_place = {i: heard[key] for i, key in enumerate(self._keys) if key in heard}
                 catalog = self._generation, record.origin
-                testimony = Testimony(count, by_place, self._position, heard, founders, *catalog)
+                said = count, by_place, self._position, heard, founders, *catalog
+                testimony = Testimony(*said, self._promise, is_proved and self._has_ended)
             else:  # it knows no more of this generation than an empty disk does
-                testimony = Testimony(None, {}, None, {}, founders and 0, self._generation)
+                testimony = Testimony(None, {}, None, {}, founders and 0, self._generation, 0, ())
             connection.sendall(msgspec.json.encode(testimony))
             connection.recv(1)  # closing first could reset the connection before it is read
