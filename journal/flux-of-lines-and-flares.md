@@ -42,4 +42,4 @@ The other four:
 | 910226 | A flare of 43 Jy in one dump of five antennas, with errors of 30 degrees. Cleaning alone keeps no more. Since [a flare's dump keeps its gains](known-misses.md#seed-820061) it keeps 0.33, where the true gains keep 0.58. The error of its image is 28.7 sigmas, against 31.2 with those, and 33.9 by cleaning alone. |
 | 910304 | It has no reference, since a source on the edge spoils the clean without errors, whose error is 143 sigmas against 7.7. |
 
-**Not tried.** Restoring the survey's lines and flares as points, with their mean flux, would give the right peak and no artefacts. The image would then no longer be the model plus the residual of the data.
+**Done [later](restored-transients.md).** Restoring the survey's lines and flares as points, with their mean flux, would give the right peak and no artefacts. The image would then no longer be the model plus the residual of the data.

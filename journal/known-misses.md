@@ -2,6 +2,7 @@
 
 **The problem.** [The trial](no-harm-trial.md) had left four cases of harm and four of good gains given up. Each was traced with `python -m benchmarks.no_harm SEED SEED+1 --steps`.
 The repairs were chosen with these seeds in view, so only [the new seeds](#new-seeds) test them.
+Those with a line or a flare have [changed since](restored-transients.md).
 
 | seed | error in sigmas: cleaning alone, before, after, true gains | state |
 |---|---|---|

@@ -29,7 +29,7 @@ Single cases, in sigmas:
   A direct sum holds a point on the edge exactly, and restoring draws its wing. It does not hold an extended source there, as a guard band would.
 - **A pass of its own for the survey** came first, and cost every run a read. In the dirty image's pass it costs none.
 - **Lines and flares in the chain of gains** would have let branches inherit them. But `invert --gains` and exports would then take a user's line out of the data.
-- **Restoring a flare as a point**, with no artefacts, would lower the error far below what true gains give. But an east-west array sees a flare only as a stripe, so the point would be drawn at a guessed place, and the residual would no longer be the data less the model.
+- **Restoring a flare as a point**, with no artefacts, would lower the error far below what true gains give. But an east-west array sees a flare only as a stripe, so the point would be drawn at a guessed place, and the residual would no longer be the data less the model. It was [adopted later](restored-transients.md), for those that can be placed.
 
 ## What failed on the way
 

@@ -40,13 +40,17 @@ class Model(NamedTuple):
     def _surveyed_fluxes(
         self, samples: nights.Samples, found: Line
     ) -> Iterator[tuple[Line, np.ndarray]]:
-        for each in found["transients"]:
-            at = nights.DUMPS[samples["dump"]] if each["axis"] == "time" else samples["frequency"]
-            yield each, np.pad(each["fluxes"], 1)[np.searchsorted(each["edges"], at)]
+        yield from _transient_fluxes(samples, found)
         if self.steady:
             x = (2 * samples["frequency"] - sum(found["band"])) / np.ptp(found["band"])
             for each in (*found["inside"], *(far["points"][0] for far in found["outside"])):
                 yield each, np.polyval(each["spectrum"][::-1], x)
+
+
+def _transient_fluxes(samples: nights.Samples, found: Line) -> Iterator[tuple[Line, np.ndarray]]:
+    for each in found["transients"]:
+        at = nights.DUMPS[samples["dump"]] if each["axis"] == "time" else samples["frequency"]
+        yield each, np.pad(each["fluxes"], 1)[np.searchsorted(each["edges"], at)]
 
 
 class Outliers(NamedTuple):
@@ -146,6 +150,17 @@ class Data:
             images = (terms * own @ fringes).real
             found.append(Pixels(images[0], max(images, key=np.linalg.norm), 0.0))
         return found
+
+    def mean_transients(self, step: Line, surveyed: Line, table: Table | None) -> np.ndarray:
+        """The rows, columns and weighted mean fluxes of a survey's lines and flares."""
+        samples, middle = self.samples, self.size / 2
+        weights = nights.weights(samples, self._weighting, self.size) * self.is_read(samples, step)
+        if table:
+            places = nights.intervals(samples, table.solving["intervals"])
+            weights *= ~np.isnan(sum(table.gains[*places, samples[end]] for end in "pq"))
+        found = _transient_fluxes(samples, surveyed)
+        m, l, means = np.transpose([(e["m"], e["l"], np.average(f, 0, weights)) for e, f in found])
+        return np.array([middle + m / nights.PIXEL, middle - l / nights.PIXEL, means])
 
     def _as_sky(self, samples: nights.Samples, residuals: np.ndarray) -> np.ndarray:
         """The shares that the limits in a manifest's `spared` keep, as docs/selfcal.md says."""

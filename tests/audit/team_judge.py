@@ -149,9 +149,12 @@ class TeamJudge(Judge):
         for step in (step for step in last["steps"] if step["name"] in finished):
             name, kind = step["name"], step["kind"]
             varies = bool(surveyed and surveyed["transients"])
-            if name in (*FRESH_STARTS, "residual-unrejected") and not step["discarded"]:
+            is_unrejected = name.startswith("residual-unrejected")
+            if (name in FRESH_STARTS or is_unrejected) and not step["discarded"]:
                 model = NO_MODEL if name in FRESH_STARTS else model
-                surveyed = surveyed if "uncalibrated" in name else None
+            if varies:  # the audit's arrays have baselines in all directions
+                placed = all(each["is_placed"] for each in surveyed["transients"])
+                self._hold(placed, "outliers that are sky are kept", (path, name))
             if step["discarded"]:
                 due = due if "uncalibrated" in name else applied  # a rival clean changes nothing
                 self.evidence["steps discarded"] += 1
@@ -166,12 +169,13 @@ class TeamJudge(Judge):
                     label = "thinned " * step["thin"] + "cleans on several facets"
                     self.evidence[label] += len(tiles) > 1
             elif kind == "restored":
-                self._restored_is_right(path, step, last["steps"], data.size, applied[0])
+                means = data.mean_transients(step, surveyed, applied[0]) if varies else None
+                self._restored_is_right(path, step, last["steps"], data.size, applied[0], means)
                 self._counts_are_of(path, name, data.everything, [data.samples])
             elif kind == "outliers":
                 spared = self._reads(f"{path}/manifest", name)[0]["answer"]["spared"]
             elif kind != "solve":
-                if name == "residual-unrejected" or (name == "residual-final-0" and varies):
+                if is_unrejected:
                     data.spared = spared  # for all the passes that follow too
                     data.outliers = wished_outliers * _still_rejects(step, last["steps"])
                     spares = bool(spared) or varies or not data.outliers
@@ -353,7 +357,13 @@ class TeamJudge(Judge):
         return Model((y, x, pixels[:, y, x]), form["reference"])
 
     def _restored_is_right(
-        self, path: str, step: Line, steps: list[Line], size: int, table: Table | None
+        self,
+        path: str,
+        step: Line,
+        steps: list[Line],
+        size: int,
+        table: Table | None,
+        transients: np.ndarray | None,
     ) -> None:
         name, earlier = step["name"], steps[: steps.index(step)]
         sound = {each["kind"]: each["name"] for each in earlier if not each["discarded"]}
@@ -371,6 +381,8 @@ class TeamJudge(Judge):
             stored = self._stored(path, sound["image"])
             bands = stored["sub_bands"] or stored["band_weights"]
             right += nights.beam_sums(table.chain.outside(bands, size), beam, y, x)
+        if transients is not None:
+            right += nights.beam_sums(transients, beam, y, x)
         expected = Pixels(right, right, abs(most - least) / 2)
         self._close("restored image", path, *expected.beside(self._image(path, name)[y, x]))
 

@@ -9,7 +9,7 @@ import pytest
 from skyfacet.api.last_pass import LastPass
 from skyfacet.client.corrected import with_outliers_marked
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.science.calibration.directions import Spared
+from skyfacet.science.calibration.directions import Spared, Transient
 from skyfacet.simulate import Simulation
 
 
@@ -91,3 +91,23 @@ def test_the_sky_that_a_run_spared_is_not_marked():
     )
     marked = np.isnan(marked_model(simulation, data, model, last))
     assert marked[:, 3].all() and np.flatnonzero(marked[:, 9]).tolist() == [5]
+
+
+def test_a_line_that_a_run_subtracted_is_not_marked_and_not_predicted():
+    simulation = Simulation("demo", 5, antennas=16, dumps=7, channels=40, size=128, flagged=0)
+    model, rng = simulation.observe(simulation.sampling(0)), np.random.default_rng(0)
+    errors = 0.1 * np.exp(2j * np.pi * rng.random(model.sampling.shape))
+    errors[:, [3, 9]] += 2
+    data = replace(model, visibilities=(model.visibilities + errors).astype(np.complex64))
+    line = Transient(0, 0, "frequency", tuple(model.sampling.frequencies[9] + [-1, 1]), (2.0,))
+    last = LastPass(
+        image=simulation.image,
+        has_model=True,
+        outliers=3.6,
+        parts=[],
+        by_cut=False,
+        transients=(line,),
+    )
+    marked = marked_model(simulation, data, model, last)
+    assert np.isnan(marked[:, 3]).all()
+    np.testing.assert_array_equal(marked[:, 9], model.visibilities[:, 9])

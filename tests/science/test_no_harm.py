@@ -164,7 +164,6 @@ def test_the_channels_into_which_a_model_spreads_a_bright_line_are_not_rejected(
     assert not case.trial(run).harms
 
 
-@open_bug("lower-residual-worse-image")
 def test_slight_gains_do_no_harm_beside_a_line_and_a_far_brighter_source_on_the_edge():
     case = Case.random(840229)
     assert not case.trial(case.service.selfcal(**case.request)).own_harms
@@ -236,17 +235,9 @@ def test_it_does_no_harm_that_the_true_gains_do_not(seed):
 
 
 def test_gains_beside_a_bright_line_do_the_steady_sky_no_harm():
-    """The final image's error is all the line's artefacts, which each draw of the noise changes."""
     case = Case.random(800213)
-    run, steady = case.service.selfcal(**case.request), replace(case, sources=case.sources[:-1])
-    images = {each.name: each.result for each in run.history.outcomes}
-    calibrated, cleaned = (
-        steady.errors(replace(run, image=case.service.pixels(images[name])))
-        for name in ("steady-image", "uncalibrated-image")
-    )
-    assert calibrated.image < 1.5 and not harms(calibrated, cleaned)
-    trial = case.trial(run)  # in 27 draws, data with no errors of gain are up to 12% worse
-    assert trial.calibrated.image < 1.15 * trial.cleaned.image and set(trial.harms) <= {"image"}
+    trial = case.trial(case.service.selfcal(**case.request))
+    assert trial.calibrated.image < 1.5 and not trial.harms
 
 
 def test_a_line_that_is_left_out_as_outliers_gets_the_bandpass_of_its_neighbours():
@@ -274,10 +265,11 @@ def test_beside_a_source_on_the_edge_it_is_no_worse_than_a_plain_clean(seed):
 
 
 @pytest.mark.parametrize("shape", [{"channels": 32}, THINNED], ids=["whole", "thinned"])
-def test_a_run_without_gains_gives_the_image_of_cleaning_alone_with_its_line(shape):
-    run, cleaned = beside_cleaning(Case(6, (*FAINT, Source(20, 10, 0.2, channel=9)), **shape))
+def test_a_run_without_gains_has_its_line_and_none_of_its_artefacts(shape):
+    case = Case(6, (*FAINT, Source(20, 10, 0.2, channel=9)), **shape)
+    run = case.service.selfcal(**case.request)
     assert not run.has_gains and not run.history.latest("image").operation.outliers
-    assert np.abs(run.image - cleaned.image).max() < 1e-6 * cleaned.image.max()
+    assert case.errors(run).image < 1.5
     assert run.image[64 + 10, 64 + 20] == pytest.approx(0.2, rel=0.05)
 
 
@@ -441,8 +433,8 @@ def test_a_starting_model_that_is_far_too_bright_still_gives_an_image_at_the_noi
 
 def test_a_flare_whose_every_sample_is_an_outlier_stays_in_the_calibrated_image():
     case = Case(15, (*FAINT, Source(20, 10, 0.15, dump=9)), antennas=12, dumps=80, degrees=20)
-    run, cleaned = beside_cleaning(case)
-    assert run.has_gains and run.image[74, 84] == pytest.approx(cleaned.image[74, 84], rel=0.15)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and run.image[74, 84] == pytest.approx(0.15, rel=0.1)
 
 
 @pytest.mark.parametrize("state", ["running", "complete"])

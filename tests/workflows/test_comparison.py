@@ -11,6 +11,7 @@ from skyfacet.operations.base import Input
 from skyfacet.science.calibration.judge import Evidence, objection
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, FLAGGED, UNCALIBRATED
 from skyfacet.service.cycles import cycle_infos
+from skyfacet.workflows.selfcal.surveying import HAS_TRANSIENTS
 from tests.support.workflows import REF, THIN, Stepped
 from tests.workflows.test_refining import end, reads, workflow
 
@@ -290,13 +291,16 @@ def test_whatever_is_surveyed_the_final_image_has_its_lines_and_flares(kind):
         while not state.over:
             found = {name: dice.choice(each) for name, each in findings.items()}
             if "Survey" in state.run.step.operation["type"]:
+                found["unplaced_transients"] = found["transients"] * (seed % 3 > 0)
+                found["transients"] *= 1 + seed % 2
                 state = state.end(**found, outside_sources=dice.choice([0, 1]))
             else:
                 state = end(state, **found)
         names = [cycle.name for cycle in cycle_infos(state.run)]
         assert len(set(names)) == len(names), seed
         assert state.name == "image" and not state.run.step.thin, seed
-        assert not state.latest("image").operation.survey, seed
+        is_told = HAS_TRANSIENTS in state.run.warnings
+        assert bool(state.latest("image").operation.survey) == is_told, seed
         assert reads(state) <= (state.workflow.max_reads or math.inf), seed
 
 

@@ -5,7 +5,7 @@ from pydantic import Field
 from skyfacet.api.schemas import ResponseBody
 from skyfacet.data.parts import ChunkPart
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.science.calibration.directions import Spared
+from skyfacet.science.calibration.directions import Spared, Transient
 
 
 class LastPass(ResponseBody):
@@ -17,6 +17,9 @@ class LastPass(ResponseBody):
     parts: list[ChunkPart] = Field(description="Of the chunks that were too large for a gridder.")
     spared: tuple[Spared, ...] = Field(
         default=(), description="The channels and times whose outliers it kept, as they are sky."
+    )
+    transients: tuple[Transient, ...] = Field(
+        default=(), description="The lines and flares that it subtracted, besides the model."
     )
     levels_hold: bool = Field(
         default=False, description="It judged lone rows by the levels that its gains record."

@@ -31,7 +31,9 @@ from skyfacet.formats.ms import (
     check_correction,
     field_of,
 )
+from skyfacet.science.calibration.directions import SurveyedSky
 from skyfacet.science.calibration.gain_table import GainTable
+from skyfacet.science.calibration.sky_survey import visibilities_of
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.weighting import Weighting
 from skyfacet.science.weighting.weight_grid import WeightGrid
@@ -136,6 +138,8 @@ def with_outliers_marked(
     for part in last.parts:
         parts[part.chunk].append(part)
 
+    varying = SurveyedSky((0.0, np.inf), transients=last.transients)
+
     def as_imaged(chunk: Chunk) -> Chunk:
         return shift.chunk(selector.chunk(chunk)) if selection.centre else selector.chunk(chunk)
 
@@ -145,6 +149,8 @@ def with_outliers_marked(
         if selector.touches(data.sampling):
             imaged = as_imaged(data)
             sky = as_imaged(replace(data, visibilities=model.visibilities)).visibilities
+            if last.transients:
+                sky = sky + visibilities_of(varying, imaged.sampling, steady=False)
             first = imaged.sampling.first_channel - data.sampling.first_channel
             selected = taken[:, first : first + sky.shape[1]]
             places = [(part.select(imaged.sampling), part.cut(imaged)) for part in parts[index]]

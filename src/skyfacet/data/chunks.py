@@ -249,6 +249,8 @@ class Tally:
     W (f / middle - 1)^k, for k below `spectra.MOMENTS`. Like `noise`, they are not exact."""
     noise: NoiseSums | None = None  # if the pass measures it
     amplitudes: Amplitudes | None = None  # if it bounds its own error
+    transient_sums: tuple[float, ...] = ()
+    """For each line or flare that a pass subtracts, in each band: the sum of W times its flux."""
 
     def __add__(self, other: Self) -> "Tally":
         both = self.amplitudes + other.amplitudes if self.amplitudes and other.amplitudes else None
@@ -259,10 +261,15 @@ class Tally:
             self.weight_sum + other.weight_sum,
             self.off_grid + other.off_grid,
             self.gridded_weight + other.gridded_weight,
-            tuple(a + b for a, b in zip_longest(self.band_sums, other.band_sums, fillvalue=0.0)),
+            _added(self.band_sums, other.band_sums),
             noise or self.noise or other.noise,
             both or self.amplitudes or other.amplitudes,
+            _added(self.transient_sums, other.transient_sums),
         )
+
+
+def _added(sums: tuple[float, ...], others: tuple[float, ...]) -> tuple[float, ...]:
+    return tuple(a + b for a, b in zip_longest(sums, others, fillvalue=0.0))
 
 
 STORED_FOOTPRINT = np.dtype(

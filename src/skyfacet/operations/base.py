@@ -139,7 +139,8 @@ class PassResults:
     def manifest(self, **artifacts: Any) -> Manifest:
         """Return a manifest of these artifacts, with the counts of this pass."""
         counted = tuple(
-            replace(each, band_sums=(), noise=None, amplitudes=None) for each in self.counted
+            replace(each, band_sums=(), noise=None, amplitudes=None, transient_sums=())
+            for each in self.counted
         )
         return Manifest(self.job.observation.accepted, counted, **artifacts)
 

@@ -1,9 +1,10 @@
 """Invert: the dirty image of weighted visibilities, or of a point source, which is the PSF."""
 
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from fractions import Fraction
+from functools import partial
 from typing import Any, ClassVar, NamedTuple
 
 import numpy as np
@@ -38,7 +39,8 @@ from skyfacet.operations.surveyed import surveyed_sky
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.amplitudes import amplitudes_of, image_error, with_own_error
-from skyfacet.science.calibration.sky_survey import visibilities_of
+from skyfacet.science.calibration.directions import SubtractedTransient
+from skyfacet.science.calibration.sky_survey import visibilities_of, weighted_fluxes
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.science.weighting.factors import SMALLEST_MEAN
@@ -145,6 +147,7 @@ class Invert(Reduce):
         edges, weights_of = piece_edges(job.observation.pointing), None
         if self.weighting != NATURAL:
             weights_of = open_weigher(self.weighting, self._densities, job, store)
+        sky = surveyed_sky(self.survey, store) if self.survey else None
 
         def weigh(chunk: Chunk) -> Chunk:
             tally = chunk.tally
@@ -153,6 +156,9 @@ class Invert(Reduce):
             if not self.band_edges:
                 sums = band_sums_of(chunk, edges, job.layout.image.pixel)
                 tally = replace(tally, band_sums=tuple(sums.ravel().tolist()))
+            if sky:
+                sums = weighted_fluxes(sky, chunk, self.band_edges or edges, job.layout.image.pixel)
+                tally = replace(tally, transient_sums=tuple(sums.ravel().tolist()))
             if self.precision:
                 total = job.observation.accepted.visibilities
                 tally = replace(
@@ -177,11 +183,27 @@ class Invert(Reduce):
 
     def result(self, gathered: PassResults) -> Result:
         unscaled = self._unscaled(gathered)
+        manifest = partial(unscaled.manifest, transients=tuple(self._transients(gathered)))
         if not self.precision:
-            return Result(unscaled.manifest(image=self.image_of(unscaled, gathered.parts)), {})
+            return Result(manifest(image=self.image_of(unscaled, gathered.parts)), {})
         tiles, peaks = zip(*gathered.parts, strict=True)
         image, errors = self.image_of(unscaled, tiles), self._errors(gathered, max(peaks))
-        return Result(unscaled.manifest(image=image, accuracy=errors.get("accuracy")), errors)
+        return Result(manifest(image=image, accuracy=errors.get("accuracy")), errors)
+
+    def _transients(self, gathered: PassResults) -> Iterator[SubtractedTransient]:
+        """Yield each line or flare with the peaks that its dirty image would have had."""
+        sources = surveyed_sky(self.survey, gathered.store).transients if self.survey else ()
+        tally = gathered.counted[0]
+        if not (sources and tally.gridded_weight):
+            return
+        weights = np.array(self.sub_band_weights(tally))
+        for source, sums in zip(
+            sources, np.reshape(tally.transient_sums, (len(sources), -1)), strict=True
+        ):
+            in_bands = sums / np.where(weights, weights, 1) if self.band_edges else ()
+            yield SubtractedTransient(
+                source, tuple(map(float, (sums.sum() / weights.sum(), *in_bands)))
+            )
 
     def _unscaled(self, gathered: PassResults) -> PassResults:
         """Return a pass's results with the true sums of its imaging weights, for its manifest."""

@@ -13,7 +13,6 @@ from skyfacet.operations.base import (
     Dataset,
     Facet,
     Gridding,
-    Input,
     Job,
     PassResults,
     Result,
@@ -28,7 +27,7 @@ from skyfacet.science.calibration.chain import Floats
 from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.outliers import spared_limits
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Indices, Samples, draw_sample
-from skyfacet.science.calibration.sky_among_outliers import find_sky, noise_of, spread_by_model
+from skyfacet.science.calibration.sky_among_outliers import find_sky, noise_of
 
 _DENSER = 16  # times as densely as a survey samples the data, since few of them are outliers
 _LEAST_LOST = 0.05  # of its residual, for a sample to count as an outlier
@@ -45,8 +44,6 @@ class MeasureOutliers(Residual):
     KIND = "outliers"
     MAKES = ()
     CACHED_AS = None
-
-    known: Input | None = None  # a survey, whose lines and flares are spared in any case
 
     @property
     def sub_band_count(self) -> int:
@@ -90,10 +87,9 @@ class MeasureOutliers(Residual):
 
     def _measure(self, facet: Facet, samples: Samples) -> tuple[tuple[Spared, ...], float, float]:
         """Return what is to be spared, and the weighted sums that give the two statistics."""
-        known = surveyed_sky(self.known, facet.store).transients if self.known else ()
+        known = surveyed_sky(self.survey, facet.store).transients if self.survey else ()
         with ONE_FIT:
             spared, fluxes = find_sky(samples, facet.job.layout.image, coarse_image, known)
-        spared = *spared, *spread_by_model(known, self.band_edges)
         rate = min(SAMPLES / _count_for(facet.job), 1)  # short baselines have further samples
         even = samples["rank"] < rate
         limits = spared_limits(spared, samples["time"], samples["frequency"])

@@ -25,7 +25,12 @@ from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.deconvolution import median_noise
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import LARGEST_CORE, BoxImages, Pixels
-from skyfacet.science.deconvolution.restoring import find_sources, index_map, restore_sub_band
+from skyfacet.science.deconvolution.restoring import (
+    find_sources,
+    index_map,
+    restore_sub_band,
+    with_points,
+)
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.store import Ref, Store
 
@@ -35,7 +40,7 @@ class Restore(ResidualOperation):
     """The operation that makes the restored image, in Jy/beam, and lists its sources.
 
     If the residual has sub-bands, each is restored too, with its own beam, and a last plane has the
-    spectral indices.
+    spectral indices. Any lines and flares that the residual lacks are drawn with their mean fluxes.
 
     It is given the mask, so that its peak can be compared with a round of cleaning's.
     """
@@ -62,7 +67,8 @@ class Restore(ResidualOperation):
         beams = tuple(fitted_beam(psf.plane(plane), store) for plane in materials.joined)
         gains = self.gains.read(store).gains if self.gains else None
         outside = _outside_sources(gains, materials) if gains else ()
-        return replace(materials, band_beams=beams, outside=tuple(outside))
+        transients = self.residual.read(store).transients
+        return replace(materials, band_beams=beams, outside=tuple(outside), transients=transients)
 
     def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
         own, found = super().survey(facet, materials)
@@ -95,6 +101,7 @@ class Restore(ResidualOperation):
     ) -> tuple[list[Ref | None], Ref]:
         materials, pixel = state.materials, facet.job.layout.image.pixel
         side_by_side = facet.job.slots > 1 and facet.job.layout.image.size > LARGEST_CORE
+        points = [(each.source.l, each.source.m, each.means[0]) for each in materials.transients]
 
         def restore(scene: BoxImages) -> tuple[list[Pixels], bytes]:
             pixels, indices = state.restored(scene), None
@@ -103,7 +110,8 @@ class Restore(ResidualOperation):
             if isinstance(scene, JoinedBoxImages):
                 indices = index_map(scene, pixels, materials.beam, pixel, orders, add_wings)
             cores = [x[scene.box.inner].copy() for x in (pixels, indices) if x is not None]
-            flat = BoxImages(scene.box, scene.residual, scene.model, None, scene.beam)
+            model = with_points(scene.model, scene.box.whole, points, facet.job.layout.image)
+            flat = BoxImages(scene.box, scene.residual, model, None, scene.beam)
             find = partial(find_sources, flat, pixels, orders, indices)
             # It is mostly Python, so threads would take turns.
             return cores, (in_child(facet, find, math.inf) if side_by_side else find()).tobytes()
@@ -140,7 +148,9 @@ class Restore(ResidualOperation):
             peaks = (peak for each in gathered.reports for peak in each.model_peaks)
             statistics |= ModelPeak.figures(peaks, statistics["rms"])
         manifest = replace(manifest, sources_have_indices=True, sources_have_islands=True)
-        return Result(replace(manifest, sources=sources), statistics)
+        return Result(
+            replace(manifest, sources=sources, transients=materials.transients), statistics
+        )
 
 
 def _outside_sources(gains: StoredGains, materials: CleaningInputs) -> Iterator[tuple[float, ...]]:

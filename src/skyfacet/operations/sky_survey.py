@@ -56,6 +56,7 @@ class SkySurvey(Reduce):
     solver: Solver  # whose band and limits on uv hold for the sample
     gains: Input | None = None  # by which the data are corrected
     survey: Input | None = None
+    only_placed: bool = False  # those of that survey whose place is unknown are left out
 
     def result_bytes(self, data: Dataset) -> int:
         return 0
@@ -72,6 +73,7 @@ class SkySurvey(Reduce):
     def result(self, gathered: PassResults) -> Result:
         sky: SurveyedSky = gathered.parts[-1]
         found = {"outside_sources": float(len(sky.outside)), "transients": len(sky.transients)}
+        found["unplaced_transients"] = sum(not each.is_placed for each in sky.transients)
         return Result(gathered.manifest(surveyed=sky), found)
 
     def subtraction(self, job: Job, store: Store) -> Subtraction:
@@ -82,6 +84,8 @@ class SkySurvey(Reduce):
         job, store = facet.job, facet.store
         [band] = self.solver.read(job, store).intervals.bands
         known = surveyed_sky(self.survey, store) if self.survey else SurveyedSky(band)
+        if self.only_placed:
+            known = replace(known, transients=tuple(e for e in known.transients if e.is_placed))
         if len(samples) < FEWEST_SAMPLES:
             return known
         with ONE_FIT:

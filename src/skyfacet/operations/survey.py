@@ -13,6 +13,7 @@ from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import TaylorTerms, weighted_bands
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Dataset, Facet, Input, Job, PassResults, PerFacet
+from skyfacet.science.calibration.directions import SubtractedTransient
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.deconvolution import Cleaning, ResidualStatistics, median_noise
 from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages, mix
@@ -49,6 +50,7 @@ class CleaningInputs:
     band_beams: tuple[Beam | None, ...] = ()  # for restoring each of the `joined`
     outside: tuple[tuple[float, ...], ...] = ()
     """What the gains subtracted: l, m, and Jy in each of the `joined` and the whole band."""
+    transients: tuple[SubtractedTransient, ...] = ()  # that the residual lacks
 
 
 class FacetStatistics(NamedTuple):
@@ -125,10 +127,17 @@ class FacetBoxes:
     def add_far_wings(
         self, scene: BoxImages, beam: Beam, restored: Pixels, band: int | None = None
     ) -> None:
-        """Complete a box's restored image, of the whole band or of one, with light from afar."""
+        """Complete a box's restored image, of the whole band or of one, with what its model lacks.
+
+        That is light from afar, and any lines and flares.
+        """
+        image = self._facet.job.layout.image
+        for each in self.materials.transients:
+            flux = each.means[0 if band is None else self.materials.joined[band]]
+            add_point(restored, scene.box.whole, (each.source.l, each.source.m, flux), beam, image)
         for l, m, *fluxes in self.materials.outside:
             point = l, m, fluxes[-1 if band is None else band]
-            add_point(restored, scene.box.whole, point, beam, self._facet.job.layout.image)
+            add_point(restored, scene.box.whole, point, beam, image)
         if (model := self.materials.model) is None:
             return
         spectra, store = self.materials.spectra, self._facet.store
@@ -140,7 +149,7 @@ class FacetBoxes:
             return mix(spectra.in_whole_band if band is None else spectra.in_bands[band], terms)
 
         with self._adding_wings:
-            add_far_wings(restored, scene.box.whole, read, beam, self._facet.job.layout.image)
+            add_far_wings(restored, scene.box.whole, read, beam, image)
 
     def read_with_margin(self, image: StoredImage | None) -> Pixels:
         """Read the whole band of another image in this facet and its margin, without caching it."""

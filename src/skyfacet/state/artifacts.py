@@ -17,7 +17,7 @@ from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
-from skyfacet.science.calibration.directions import Chain, Spared, SurveyedSky
+from skyfacet.science.calibration.directions import Chain, Spared, SubtractedTransient, SurveyedSky
 from skyfacet.store import Ref
 
 ArtifactKind = Literal["image", "density", "gains", "sources", "visibilities", "planes"]
@@ -172,6 +172,7 @@ class Manifest:
     surveyed: SurveyedSky | None = None
     planes: StoredPlanes | None = None
     spared: tuple[Spared, ...] = ()
+    transients: tuple[SubtractedTransient, ...] = ()
 
     @property
     def source_columns(self) -> int:

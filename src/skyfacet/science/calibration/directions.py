@@ -117,6 +117,15 @@ class Transient:
     axis: Axis
     edges: tuple[float, ...]  # of the bins, ascending, in seconds since MJD 0 or in Hz
     fluxes: tuple[float, ...]  # [bin], Jy
+    is_placed: bool = True  # or else it may lie anywhere on a strip through (l, m)
+
+
+@dataclass(frozen=True)
+class SubtractedTransient:
+    """A line or a flare that a residual lacks, although its model does not hold it."""
+
+    source: Transient
+    means: tuple[float, ...]  # [plane] of that image, in Jy, by its weights
 
 
 @dataclass(frozen=True)

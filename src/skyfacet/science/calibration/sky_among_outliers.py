@@ -48,7 +48,7 @@ def find_sky(
         outliers: A sample of them, with their whole residuals in Jy.
         image: Within which sky is looked for.
         invert: Makes a rough image.
-        surveyed: The lines and flares that are known already, which are spared in any case.
+        surveyed: The lines and flares that have been subtracted. What they leave is spared anyway.
     """
     known = [
         Spared(each.axis, each.edges, tuple(_SURVEYED_HEADROOM * abs(f) for f in each.fluxes))
@@ -61,21 +61,6 @@ def find_sky(
         search.spare(search.wave(each.l, each.m))
     search.run()
     return Findings((*known, *search.spared), search.fluxes)
-
-
-def spread_by_model(surveyed: Sequence[Transient], edges: Sequence[float]) -> Iterator[Spared]:
-    """Spare what a model with a spectrum leaves in the other channels, once it has fitted a line.
-
-    That is up to the line's mean over its sub-band. If it were rejected, no round would see it.
-
-    Args:
-        surveyed: The lines and flares.
-        edges: Those of the sub-bands that are cleaned, in Hz. A flat model has none.
-    """
-    for line in (each for each in surveyed if each.axis == "frequency" and len(edges) > 2):
-        fluxes = np.abs(line.fluxes)
-        mean = min(fluxes @ np.diff(line.edges) / np.diff(edges).min(), fluxes.max())
-        yield Spared("frequency", (0.0, 2 * edges[-1]), (_SURVEYED_HEADROOM * float(mean),))
 
 
 def noise_of(outliers: Samples, rate: float) -> float:

@@ -3,10 +3,13 @@
 That is bright sources outside the image, lines and flares. See docs/selfcal.md.
 """
 
+from collections.abc import Sequence
+from dataclasses import replace
+
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Sampling
+from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.science.calibration import transients
 from skyfacet.science.calibration.chain import Visibilities, spectra_of, towards
@@ -14,6 +17,7 @@ from skyfacet.science.calibration.directions import PointSource, SurveyedSky, Tr
 from skyfacet.science.calibration.outside import ROUNDS, Search, is_outside
 from skyfacet.science.calibration.pursuit import Pursuit
 from skyfacet.science.calibration.samples import NEAR, phasors
+from skyfacet.transform.sub_bands import band_sums_of
 
 _LEAST_SOURCE = {False: 0.2, True: 0.05}
 """The shares of the sky's brightness that errors of gain may scatter into a false source, by
@@ -53,9 +57,29 @@ def _subtract_steady_points(sky: Pursuit, search: Search, loud: NDArray[np.bool_
         search.refit()
 
 
+def weighted_fluxes(
+    sky: SurveyedSky, chunk: Chunk, edges: Sequence[float], pixel: float
+) -> NDArray[np.float64]:
+    """Sum a chunk's weights times each transient's flux, as [transient, sub-band].
+
+    The other arguments are as for `band_sums_of`.
+    """
+    sums = np.zeros((len(sky.transients), len(edges) - 1))
+    for own, each in zip(sums, sky.transients, strict=True):
+        if (fluxes := _fluxes_in(chunk.sampling, each)).any():
+            own += band_sums_of(replace(chunk, weights=chunk.weights * fluxes), edges, pixel)[:, 0]
+    return sums
+
+
+def _fluxes_in(sampling: Sampling, transient: Transient) -> NDArray[np.float32]:
+    """Return a flare's fluxes as [row, 1], or a line's as [1, channel], in Jy."""
+    assert sampling.times is not None
+    values = sampling.times[:, None] if transient.axis == "time" else sampling.frequencies[None]
+    return transients.fluxes_of(transient, values)
+
+
 def visibilities_of(sky: SurveyedSky, sampling: Sampling, steady: bool) -> Visibilities:
     """Return the [row, channel] visibilities of a sky's transients, and of its `steady` points."""
-    assert sampling.times is not None
     out, frequencies = np.zeros(sampling.shape, np.complex64), sampling.frequencies
 
     def add(source: PointSource | Transient, fluxes: np.ndarray) -> None:
@@ -66,8 +90,7 @@ def visibilities_of(sky: SurveyedSky, sampling: Sampling, steady: bool) -> Visib
             out[:, channel] += fluxes[:, channel] * phasors(paths * frequencies[channel])
 
     for each in sky.transients:
-        values = sampling.times[:, None] if each.axis == "time" else frequencies[None]
-        add(each, transients.fluxes_of(each, values))
+        add(each, _fluxes_in(sampling, each))
     for point in (*sky.inside, *(each.points[0] for each in sky.outside)) * steady:
         add(point, spectra_of([point], sky.band, frequencies))
     return out

@@ -120,6 +120,7 @@ def _fit(
         return None
     if _flux_beside(sky, ~others, found) > _STEADY_SHARE * part.flux_of(point):
         return None
+    found = replace(found, is_placed=_can_place(part, part.flux_of(point)))
     if axis == "time" and len(peaks) > 1 and peaks[1].height > _AS_HIGH * peaks[0].height:
         subtract(part, found, -1)
         point = placed_by_closure(part, data, point)
@@ -179,3 +180,15 @@ def _measured(part: Pursuit, transient: Transient) -> Transient:
     bins = np.searchsorted(edges[1:-1], part.samples[transient.axis])
     sums, weights = (np.bincount(bins, part.weights * each, len(edges) - 1) for each in (seen, 1))
     return replace(transient, fluxes=tuple((sums / weights.clip(1e-300)).tolist()))
+
+
+def _can_place(part: Pursuit, flux: float) -> bool:
+    """Return whether a run, less a point of so many Jy, tells its place to about a beam.
+
+    In each direction, the error of a place is the resolution over the signal to noise. One dump of
+    an east-west array has no resolution at all across its baselines.
+    """
+    uv = part.samples["uvw"][:, :2]
+    least, most = np.linalg.eigvalsh(uv.T * part.weights @ uv)
+    signal, noise = flux * part.weights.sum(), np.linalg.norm(part.weights * part.left)
+    return bool(least * signal**2 > most * noise**2)

@@ -1,7 +1,7 @@
 """Making the restored image and a list of sources, from a model and its residual."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 import scipy
@@ -99,6 +99,17 @@ def add_point(
     north, west = ((each - image.size / 2) * image.pixel for each in (rows, columns))
     if max(np.abs(north - m).min(), np.abs(west + l).min()) < _REACH * beam.major:
         restored += flux * _gaussian(beam, north - m, west + l)
+
+
+def with_points(
+    model: Pixels, region: Region, points: Iterable[tuple[float, ...]], image: ImageGeometry
+) -> Pixels:
+    """Return a region's model with some points of (l, m, Jy), each shared among four pixels."""
+    rows, columns = (each - image.size / 2 for each in np.ogrid[region])
+    for l, m, flux in points:
+        north, west = np.abs(rows - m / image.pixel), np.abs(columns + l / image.pixel)
+        model = model + np.float32(flux * (1 - north).clip(0)) * np.float32((1 - west).clip(0))
+    return model
 
 
 def _convolved_within(kernel: NDArray[np.float64], components: Pixels) -> NDArray[np.float64]:

@@ -166,12 +166,14 @@ def _last_pass(context: Context, id: str, observation: str) -> LastPass:
     step, plan = passes[-1], context.runs.plan(run, passes[-1])
     parts = parts_of_member(context.store, step.observation, plan.parts, observation)
     sparing = TypeAdapter[Input | None](Input | None).validate_python(step.operation.get("spared"))
+    subtracted = Input(None, step.manifest).read(context.store).transients if step.manifest else ()
     return LastPass(
         image=plan.layout.image,
         has_model=step.operation.get("model") is not None,
         outliers=step.operation.get("outliers", 0.0),
         parts=list(map(ChunkPart.from_row, parts)),
         spared=sparing.read(context.store).spared if sparing else (),
+        transients=tuple(each.source for each in subtracted),
         levels_hold=step.operation.get("levels_hold", False),
         by_parts=step.by_parts,
         by_sizes=step.by_sizes,

@@ -82,7 +82,8 @@ def has_screened(parent: Run, threshold: float) -> bool:
     last = [step for step in parent.accepted_steps if step.kind == "image"][-1]
     are_few = last.statistics.get("rejected_fraction", 0) <= FEW_OUTLIERS
     has_looked = are_few or any(step.kind == "outliers" for step in parent.accepted_steps)
-    rejects_all = last.operation.get("outliers") == threshold and not last.operation.get("spared")
+    has_sky = last.operation.get("spared") or last.operation.get("survey")
+    rejects_all = last.operation.get("outliers") == threshold and not has_sky
     return has_looked and parent.state == "complete" and rejects_all
 
 

@@ -140,6 +140,7 @@ class Attempt(Candidate):
             model=alone.model,
             gains=self.outside,
             outliers=alone.outliers if alone.spared else 0.0,
+            survey=alone.survey,
             spared=alone.spared,
             warnings=tuple(dict.fromkeys([*self.warnings, verdict, *alone.warnings])),
             stages=(),

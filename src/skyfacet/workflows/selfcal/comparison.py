@@ -5,7 +5,7 @@ from dataclasses import replace
 from typing import Any
 
 from skyfacet.operations import MeasureOutliers, Residual
-from skyfacet.operations.base import Dataset, Input
+from skyfacet.operations.base import Dataset
 from skyfacet.science.calibration import judge, safeguards
 from skyfacet.science.calibration.safeguards import Figures, is_at_the_noise
 from skyfacet.science.calibration.selfcal import (
@@ -81,7 +81,7 @@ def screen_outliers(imager: Imager, attempt: Attempt) -> Attempt:
 
     Without gains nothing is rejected. The solves leave outliers out in either case.
     """
-    if attempt.screened or attempt.survey or not attempt.outliers:
+    if attempt.screened or not attempt.outliers:
         return attempt
     attempt = replace(attempt, screened=True)
     if attempt.gains:
@@ -97,15 +97,16 @@ def screen_outliers(imager: Imager, attempt: Attempt) -> Attempt:
 
 
 def sparing_transients(imager: Imager, attempt: Attempt) -> Attempt:
-    """Stop subtracting the survey's lines and flares, and reject only interference beside them."""
-    settings, known = imager.settings, attempt.survey
+    """Have later passes reject only interference, even where they subtract no surveyed flare."""
+    if attempt.spared:
+        return attempt
+    settings = imager.settings
     is_quiet = attempt.outliers and not _may_hold_more_than_noise(imager, attempt)
-    attempt = replace(attempt, survey=None, screened=True, outliers=0.0)
+    attempt = replace(attempt, screened=True, outliers=0.0)
     reads = settings.share(settings.thinned or settings.data) + FULL_READS
     if is_quiet or not (settings.outliers and attempt.rounds and imager.may_read(reads)):
         return attempt
-    attempt = replace(attempt, outliers=settings.outliers)
-    return _sparing_sky(imager, attempt, known)
+    return _sparing_sky(imager, replace(attempt, outliers=settings.outliers))
 
 
 def without_doubtful_model(imager: Imager, attempt: Attempt) -> Attempt:
@@ -280,28 +281,26 @@ def _may_hold_more_than_noise(imager: Imager, attempt: Attempt) -> bool:
     return rejected > (0 if imager.settings.thinned else FEW_OUTLIERS)
 
 
-def _sparing_sky(imager: Imager, attempt: Attempt, known: Input | None = None) -> Attempt:
+def _sparing_sky(imager: Imager, attempt: Attempt) -> Attempt:
     """Spare any sky among the outliers. If the others do not matter, none is rejected any more."""
     rounds = attempt.rounds
     noise = rounds[-1].statistics["noise"] if rounds else imager.settings.inherited_noise
     if not (rounds or noise):
         return attempt
     data = imager.settings.thinned or attempt.residual.data
-    attempt = _measured(imager, attempt, data, imager.latest_series, known)
+    attempt = _measured(imager, attempt, data, imager.latest_series)
     found, floor = attempt.last.statistics, min(noise, imager.thermal_noise(attempt) or noise)
-    if not (known or safeguards.outliers_hold_sky(found, floor)):
+    if not (attempt.survey or safeguards.outliers_hold_sky(found, floor)):
         return attempt
-    attempt = attempt if known else attempt.warn(SKY_AMONG_OUTLIERS)
+    attempt = attempt if attempt.survey else attempt.warn(SKY_AMONG_OUTLIERS)
     if safeguards.outliers_matter(found, noise):
         return replace(attempt, spared=attempt.last.result)
     return replace(attempt, outliers=0.0)
 
 
-def _measured(
-    imager: Imager, attempt: Attempt, data: Dataset, series: str, known: Input | None = None
-) -> Attempt:
+def _measured(imager: Imager, attempt: Attempt, data: Dataset, series: str) -> Attempt:
     imaging = imager.imaging(replace(attempt, spared=None), data)
-    measure = MeasureOutliers(**vars(imaging), known=known)
+    measure = MeasureOutliers(**vars(imaging))
     return imager.run(attempt, imager.history.unused("outliers"), measure, data, series)
 
 

@@ -1,13 +1,17 @@
 """Giving the model the sky that its pixels cannot hold, before any gains can absorb it.
 
-Sources outside the image join the chain of gains, and stay subtracted. Lines and flares are a part
-of the model only while gains are solved and judged, and the final image has them again.
+Sources outside the image join the chain of gains, and stay subtracted. Lines and flares stay
+subtracted too, but join neither the gains nor the model image. Restoring draws them.
 """
 
 from dataclasses import replace
 
 from skyfacet.operations import AddSources, SkySurvey, Solve
-from skyfacet.science.calibration.safeguards import CLEAR_SIGNIFICANCE, survey_may_be_speckle
+from skyfacet.science.calibration.safeguards import (
+    CLEAR_SIGNIFICANCE,
+    Figures,
+    survey_may_be_speckle,
+)
 from skyfacet.science.calibration.selfcal import FINAL, FINAL_CLEANING
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
 from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, Verdict
@@ -16,8 +20,12 @@ from skyfacet.workflows.selfcal.imaging import CORRECTED_DIRTY, UNREJECTED, Imag
 from skyfacet.workflows.selfcal.settings import FULL_READS, SURVEYED_SOURCES, SelfcalStage
 
 HAS_TRANSIENTS = (
-    "The sky seems to have a spectral line or a flare. The image and its model have that source's "
-    "mean, with artefacts around it."
+    "The sky seems to have a spectral line or a flare. The image and the catalogue have that "
+    "source's mean flux, but the model and the residual leave it out."
+)
+HAS_STRIP = (
+    "The sky seems to have a flare that the baselines can place only on a strip. The image and its "
+    "model have that strip, with artefacts around it."
 )
 
 
@@ -55,27 +63,61 @@ def with_transients_measured(imager: Imager, attempt: Attempt) -> Attempt:
     stage = attempt.stages[0]
     if not (attempt.survey and attempt.rounds and _has_reads(imager, attempt, stage, 1)):
         return attempt
-    again = SkySurvey(
-        solver=stage.solver, model=attempt.model, gains=attempt.gains, survey=attempt.survey
-    )
-    name, data = imager.history.unused(SURVEY), imager.data_for(attempt, stage)
-    attempt = imager.run(attempt, name, again, data, stage.series)
-    return replace(attempt, survey=attempt.last.result)
+    return _measured_again(imager, attempt, stage, stage.series)
 
 
-def with_transients_put_back(imager: Imager, attempt: Attempt) -> Attempt:
-    """Stop subtracting lines and flares. The final clean begins again, if it has the rounds."""
-    if not attempt.survey:
+def has_unplaced_transients(imager: Imager, attempt: Attempt) -> bool:
+    return bool(_figures_of_survey(imager, attempt).get("unplaced_transients"))
+
+
+def with_unplaced_put_back(imager: Imager, attempt: Attempt) -> Attempt:
+    """Leave to the final clean any flare that could be drawn only at a guessed place.
+
+    That clean begins again, if it has the rounds.
+    """
+    found, settings = _figures_of_survey(imager, attempt), imager.settings
+    if not found.get("unplaced_transients"):
         return attempt
-    settings, series = imager.settings, attempt.stages[0].series if attempt.stages else FINAL
-    attempt = replace(sparing_transients(imager, attempt), verdict=Verdict.SETTLED)
-    attempt = attempt.warn(HAS_TRANSIENTS)
+    series, first = attempt.stages[0].series if attempt.stages else FINAL, settings.stages[0]
+    attempt = replace(sparing_transients(imager, attempt), verdict=Verdict.SETTLED).warn(HAS_STRIP)
+    if found["transients"] > found["unplaced_transients"] and _has_reads(imager, attempt, first, 2):
+        attempt = _measured_again(imager, attempt, first, series, only_placed=True)
+    else:
+        attempt = replace(attempt, survey=None)
     if attempt.stages:
-        return imager.make_residual(attempt, UNREJECTED, attempt.residual.data, series)
+        name = imager.history.unused(UNREJECTED)
+        return imager.make_residual(attempt, name, attempt.residual.data, series)
     rounds = FINAL_CLEANING.nmiter
     if settings.model or settings.cleaning.nmiter < rounds or not imager.may_read(rounds):
-        return imager.make_residual(attempt, UNREJECTED, settings.data, FINAL)
+        return imager.make_residual(
+            attempt, imager.history.unused(UNREJECTED), settings.data, FINAL
+        )
     return imager.make_residual(replace(attempt, model=None), CORRECTED_DIRTY, settings.data, FINAL)
+
+
+def with_transients_told(restored: Attempt) -> Attempt:
+    """Tell the user if the image has lines or flares that its model lacks."""
+    return restored.warn(HAS_TRANSIENTS) if restored.survey else restored
+
+
+def _figures_of_survey(imager: Imager, attempt: Attempt) -> Figures:
+    steps = (each for each in imager.history.outcomes if each.finished)
+    return next((each.statistics for each in steps if each.result == attempt.survey), {})
+
+
+def _measured_again(
+    imager: Imager, attempt: Attempt, stage: SelfcalStage, series: str, only_placed: bool = False
+) -> Attempt:
+    again = SkySurvey(
+        solver=stage.solver,
+        model=attempt.model,
+        gains=attempt.gains,
+        survey=attempt.survey,
+        only_placed=only_placed,
+    )
+    name, data = imager.history.unused(SURVEY), imager.data_for(attempt, stage)
+    attempt = imager.run(attempt, name, again, data, series)
+    return replace(attempt, survey=attempt.last.result)
 
 
 def _with_findings(imager: Imager, attempt: Attempt, series: str) -> Attempt:
