@@ -33,12 +33,17 @@ def await_idle_cluster() -> None:
 
 
 def timed(command: str, folder: Path, cores: int) -> float:
-    """Seconds for a command in `folder`, whose subfolder `home` is that of the cluster."""
+    """Seconds for a command that is `run` on so many cores."""
+    began = time.monotonic()
+    with setting.confined(cores):
+        run(command, folder)
+    return time.monotonic() - began
+
+
+def run(command: str, folder: Path) -> None:
+    """Run a command in `folder`, whose subfolder `home` is that of the cluster."""
     program, *words = command.split()
     words = [*(SKYFACET if program == "skyfacet" else [program]), *words]
     environment = os.environ | {"SKYFACET_URL": "", "SKYFACET_HOME": str(folder / "home")}
     environment["OPENBLAS_NUM_THREADS"] = "1"  # WSClean refuses to start otherwise
-    began = time.monotonic()
-    with setting.confined(cores):
-        subprocess.run(words, cwd=folder, env=environment, stdout=subprocess.DEVNULL, check=True)
-    return time.monotonic() - began
+    subprocess.run(words, cwd=folder, env=environment, stdout=subprocess.DEVNULL, check=True)

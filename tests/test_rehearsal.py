@@ -16,7 +16,8 @@ TINY = [
 
 
 @pytest.mark.parametrize(
-    ("kind", "stage"), [("invert", "Invert"), ("predict", "Predict"), ("selfcal", "Restore")]
+    ("kind", "stage"),
+    [("invert", "Invert"), ("predict", "Predict"), ("selfcal", "Restore"), ("cube", "ImagePlanes")],
 )
 def test_the_command_takes_a_run_to_its_end_and_prints_json(kind, stage):
     """If the workflow wants other steps or statistics, run `benchmarks.rehearsal.recording`."""

@@ -9,11 +9,13 @@ import gc
 import json
 import pickle
 import sys
+from functools import partial
 from pathlib import Path
 
 from threadpoolctl import threadpool_limits
 
 from benchmarks.rehearsal import report
+from benchmarks.rehearsal.cube import CubeDirector, admit_cube
 from benchmarks.rehearsal.director import Director, Settings
 from benchmarks.rehearsal.hardware import GIB, Hardware
 from benchmarks.rehearsal.observation import AdmittedRun, SimulatedTable, admit
@@ -28,7 +30,7 @@ from skyfacet.store import checksum
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m benchmarks.rehearsal", description=__doc__)
     add = parser.add_argument
-    add("kind", choices=["invert", "predict", "selfcal"])
+    add("kind", choices=["invert", "predict", "selfcal", "cube"])
     add("--nodes", type=int, default=500)
     add("--cores", type=int, default=8, help="of each node")
     add("--gib", type=float, default=64, help="of each node")
@@ -56,6 +58,7 @@ def parse() -> argparse.Namespace:
     )
     add("--rack-nodes", type=int, default=Hardware.rack_nodes, metavar="N", help="in each rack")
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change `karoo`")
+    add("--cube-field", type=float, default=1, metavar="SHARE", help="of the whole, across")
     add("--seed", type=int, default=1)
     add("--keep", type=Path, metavar="FOLDER", help="keep the plans here, or use those kept")
     arguments = parser.parse_args()
@@ -71,13 +74,17 @@ def parse() -> argparse.Namespace:
 def admitted(
     arguments: argparse.Namespace, table: SimulatedTable, hardware: Hardware
 ) -> AdmittedRun:
+    kind, afresh = arguments.kind, partial(admit, arguments.kind)
+    if kind == "cube":
+        kind += f"-{arguments.cube_field}"
+        afresh = partial(admit_cube, field=arguments.cube_field)
     if not arguments.keep:
-        return admit(arguments.kind, table, hardware)
+        return afresh(table, hardware)
     request = arguments.set, arguments.seed, hardware.nodes, hardware.cores, hardware.caps
-    path = arguments.keep / f"{arguments.kind}-{checksum(encode(request))}.pickle"
+    path = arguments.keep / f"{kind}-{checksum(encode(request))}.pickle"
     if not path.exists():
         arguments.keep.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(pickle.dumps(admit(arguments.kind, table, hardware)))
+        path.write_bytes(pickle.dumps(afresh(table, hardware)))
     return pickle.loads(path.read_bytes())
 
 
@@ -110,7 +117,8 @@ def main(arguments: argparse.Namespace) -> None:
         on_step=report.print_step,
         faulty_stages=arguments.faults,
     )
-    outcome = Director(run, table, hardware, settings).rehearse()
+    director = CubeDirector if arguments.kind == "cube" else Director
+    outcome = director(run, table, hardware, settings).rehearse()
     report.print_stages(outcome)
     report.print_faults(outcome)
     print(json.dumps(report.summary(outcome)))

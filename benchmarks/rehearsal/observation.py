@@ -70,6 +70,7 @@ class SimulatedTable(WholeSource):
 
     def __init__(self, recipe: SimulationSpec) -> None:
         self.simulation = simulation = _simulation(encode(recipe))
+        self.recipe = recipe
         self.own_seconds = 0.0
         """The CPU time spent on making up coordinates, which a store would only have read."""
         self._stride = math.ceil(simulation.block_count / DISTINCT_BLOCKS)
@@ -130,13 +131,13 @@ class SimulatedTable(WholeSource):
         return own - model
 
 
-class _Api(Context):
+class Api(Context):
     """An API process, whose only observation is a `SimulatedTable`."""
 
     def __init__(self, table: SimulatedTable, hardware: Hardware) -> None:
         catalog, store, simulation = MemoryCatalog(), MemoryStore(), table.simulation
         super().__init__(catalog, store, Limits())
-        self._table = table
+        self.table, self.common = table, {"owner": _OWNER, "observation": _NAME}
         each = STORED_BYTES - 4 * simulation.receivers.unit_weights
         observation = Observation(
             _NAME,
@@ -161,7 +162,7 @@ class _Api(Context):
         report_nodes(catalog, hardware)
 
     def source(self, observation: Observation) -> WholeSource:
-        return self._table
+        return self.table
 
 
 def report_nodes(catalog: Catalog, hardware: Hardware) -> None:
@@ -181,22 +182,25 @@ class AdmittedRun:
 
 
 def admit(kind: str, table: SimulatedTable, hardware: Hardware) -> AdmittedRun:
-    """Ask for an `invert`, a `predict` or a `selfcal` with default settings, as a user would.
-
-    If the API leaves the planning to a worker, that is done here too.
-    """
-    api, common = _Api(table, hardware), {"owner": _OWNER, "observation": _NAME}
+    """Ask for an `invert`, a `predict` or a `selfcal` with default settings, as a user would."""
+    common = (api := Api(table, hardware)).common
     requests: dict[str, NewRun] = {
         "invert": NewInvert(**common, image=table.simulation.image),
         "predict": NewPredict(**common, model="sky"),
         "selfcal": NewSelfcal(**common, image=table.simulation.image, weighting=BRIGGS),
     }
+    return admit_to(api, kind, requests[kind])
+
+
+def admit_to(api: Api, kind: str, request: NewRun) -> AdmittedRun:
+    """Have a request accepted. If the API leaves the planning to a worker, that is done too."""
+    table = api.table
     id, began = f"{kind}-{table.accepted.visibilities}", time.process_time() - table.own_seconds
 
     def spent() -> float:
         return time.process_time() - table.own_seconds - began
 
-    submission, answered = quick_submission(api, id, requests[kind]), spent()
+    submission, answered = quick_submission(api, id, request), spent()
     if submission.run.provisional:
-        submission = build_submission(api, id, requests[kind])
+        submission = build_submission(api, id, request)
     return AdmittedRun(submission, spent(), answered)

@@ -11,10 +11,11 @@ from unittest.mock import patch
 
 import numpy as np
 
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.operations import OPERATIONS, MinorCycle
 from skyfacet.operations.base import Job, PassResults, PerFacet, Result
-from skyfacet.science.calibration import GainSummary
+from skyfacet.science.calibration import GainSolveSetup, GainSummary
 from skyfacet.science.calibration.chain import FAST_TERMS, BandpassBins
 from skyfacet.science.calibration.directions import Chain, Direction, PointSource, UsualLevels
 from skyfacet.science.calibration.gain_table import chain_dtype
@@ -85,10 +86,16 @@ def _density(job: Job, store: Store, statistics: dict[str, float]) -> StoredDens
 
 
 def _gains(job: Job, store: Store, statistics: dict[str, float]) -> StoredGains:
+    solving = job.operation.solver.read(job, store)
+    return chain_of_gains(solving, job.layout.image, store, statistics)
+
+
+def chain_of_gains(
+    solving: GainSolveSetup, image: ImageGeometry, store: Store, statistics: dict[str, float]
+) -> StoredGains:
     """Make a chain of gains near 1, with as many directions as the recorded solve had."""
-    solving, random = job.operation.solver.read(job, store), np.random.default_rng(0)
     count, outside = (int(statistics.get(name, 0)) for name in ("directions", "outside_sources"))
-    image, antennas = job.layout.image, len(solving.intervals.antennas)
+    random, antennas = np.random.default_rng(0), len(solving.intervals.antennas)
     places = image.size * image.pixel * random.uniform(-0.5, 0.5, (count, 2))
     directions = tuple(
         Direction(

@@ -218,6 +218,9 @@ class _Gridder(_Worker):
 
     predict = grid
 
+    def rewrite(self, reply: Reply, job: Job, attempt: int, _: object, units: list[int]) -> None:
+        self.grid(reply, job, attempt, None, None, {}, units[0])
+
     def receipt(self, reply: Reply, job: str, attempt: int) -> None:
         self.answer(reply, *self._receipts[job, attempt])
 
@@ -301,6 +304,8 @@ class _Gridder(_Worker):
             receipt = Receipt(Tally(1, size), self.runtime.index)
             self._receipts[attempt.job.id, attempt.id] = receipt, durable
             report: object = UnitPredictedReport(spent, 0, {})
+        elif "planes" in workload.step.makes:
+            report = spent, Receipt(Tally()), []
         else:
             to_each = int(work.image_bytes + work.term_bytes)
             sent = to_each * attempt.job.layout.facet_count

@@ -26,6 +26,21 @@ from skyfacet.workers.peers import LARGEST_MESSAGE
 _COORDINATE_BYTES = 0.2  # for each visibility
 
 
+def only_units(whole: Plan, units: NDArray[np.int64]) -> Plan:
+    """Return a plan of these units alone, with whole chunks for any parts."""
+    return replace(
+        whole,
+        chunks=np.concatenate(list(map(whole.unit, units))),
+        edges=np.r_[0, np.diff(whole.edges)[units].cumsum()],
+        costs=whole.costs[units],
+        sizes=whole.sizes[units],
+        sub_bands=whole.sub_bands[units[: len(whole.sub_bands)]],
+        more_sample_bytes=whole.more_sample_bytes[units[: len(whole.more_sample_bytes)]],
+        parts=whole.parts[:0],
+        part_places=whole.part_places[:0],
+    )
+
+
 @dataclass(frozen=True)
 class UnitWork:
     """What one unit takes."""
@@ -63,21 +78,15 @@ class Workload:
     finishing_seconds: float = 0.0
 
     @cached_property
+    def sampled(self) -> NDArray[np.int64]:
+        """The numbers of the sample's units in the whole plan."""
+        whole, count = self.whole.unit_count, min(self.most_units, self.whole.unit_count)
+        return ((np.arange(count) + 0.5) * whole / count).astype(int)
+
+    @cached_property
     def plan(self) -> Plan:
         """The plan of the sample, which is the one that the coordinator is given."""
-        whole, count = self.whole, min(self.most_units, self.whole.unit_count)
-        units = ((np.arange(count) + 0.5) * whole.unit_count / count).astype(int)
-        return replace(
-            whole,
-            chunks=np.concatenate(list(map(whole.unit, units))),
-            edges=np.r_[0, np.diff(whole.edges)[units].cumsum()],
-            costs=whole.costs[units],
-            sizes=whole.sizes[units],
-            sub_bands=whole.sub_bands[units[: len(whole.sub_bands)]],
-            more_sample_bytes=whole.more_sample_bytes[units[: len(whole.more_sample_bytes)]],
-            parts=whole.parts[:0],
-            part_places=whole.part_places[:0],
-        )
+        return only_units(self.whole, self.sampled)
 
     @property
     def scale(self) -> float:

@@ -271,7 +271,7 @@ def _plane_seconds(
     """Estimate the time of a plane of so many channels, from its grid and its samples."""
     source = inputs.data_for_stokes(inputs.stokes[0], inputs.selection).source
     pages, samples, seconds = [], 0.0, 0.0
-    for page in (_on_grid(each, new.image.pixel) for each in source.footprint_pages()):
+    for page in (each[reach_grid(each, new.image.pixel)] for each in source.footprint_pages()):
         samples += source.stands_for * (page["rows"] @ page["channels"].astype(float))
         pages.append(_some_of(page))
     if not len(some := _some_of(np.concatenate(pages))):
@@ -296,9 +296,10 @@ def _some_of(footprints: NDArray[np.void]) -> NDArray[np.void]:
     return footprints[np.random.default_rng(0).choice(count, min(count, _TRIAL_CHUNKS), False)]
 
 
-def _on_grid(footprints: NDArray[np.void], pixel: float) -> NDArray[np.void]:
+def reach_grid(footprints: NDArray[np.void], pixel: float) -> NDArray[np.bool_]:
+    """Return which chunks may have samples on the grid of an image with this pixel."""
     nearest = np.maximum(footprints["low"], -footprints["high"])
-    return footprints[np.maximum(nearest[:, 0], nearest[:, 1]) * pixel < 0.5]
+    return np.less(np.maximum(nearest[:, 0], nearest[:, 1]) * pixel, 0.5)
 
 
 def _passes_are_quicker(new: NewInvert, trial: _PlaneTrial, resources: WorkerResources) -> bool:
@@ -365,7 +366,7 @@ def tasks_of(
 
 
 def scratch_bytes(whole: ImageData, pixel: float = 0.0) -> int:
-    pages = (_on_grid(each, pixel) for each in whole.source.footprint_pages())
+    pages = (each[reach_grid(each, pixel)] for each in whole.source.footprint_pages())
     size = sum(int(each["rows"] @ (24 + 12 * each["channels"].astype(int))) for each in pages)
     return round(whole.source.stands_for * size)
 
