@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from skyfacet import reference
-from skyfacet.data.chunks import Chunk, Sampling, Tally
+from skyfacet.data.chunks import Chunk, Sampling, Tally, footprints
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import ConflictError
@@ -192,7 +192,12 @@ def test_a_plane_is_cleaned_in_strips_with_its_images_in_the_store(scattered, mo
 def test_a_default_gridder_of_the_true_run_has_room_to_clean_its_planes():
     image, cleaning = ImageGeometry(8192, 7e-6), Cleaning(niter=10**6, multiscale=True)
     room = int(SLACK * memory_caps(64 * 2**30, 8)[0])
-    replace(RECIPE, image=image, cleaning=cleaning, gridder_bytes=room).require_room()
+    (recipe := replace(RECIPE, image=image, cleaning=cleaning, gridder_bytes=room)).require_room()
+
+    uvw = np.random.default_rng(0).uniform([-7e4, 0, -5e4], [7e4, 7e4, 5e4], (2000, 1, 3))
+    chunks = np.concatenate([footprints(each, [np.array([3e8])]) for each in uvw])
+    layout = recipe.plan(chunks, 1e-6).layout
+    assert recipe.memory.strips(layout, chunks).slots == layout.plane_count  # so none is refolded
 
 
 @pytest.mark.parametrize(

@@ -310,7 +310,7 @@ class _LayoutSearch:
         self._members = UnitPartition(numbers, np.diff(starts, append=len(chunks)))
         self._undivided = self._members.boxes(chunks) if len(starts) < len(chunks) else chunks
         self._shards = faceting.facet_count * options.duties.shards_per_facet
-        self._duties = options.duties
+        self._duties, self._few_planes = options.duties, options.few_planes
         needs = self._duties.needs
         self._finishing = max((each.finishing_bytes() for each in needs), default=0)
         self._memory = GridderMemory(faceting, groups, chunks, self._undivided, resources, options)
@@ -434,7 +434,7 @@ class _LayoutSearch:
         count = len(units) * weight
         trial, swept = (units.thinned(most) for most in (_TRIAL_UNITS, _SWEPT_UNITS))
 
-        def rank(layout: Layout) -> tuple[float, float, float]:
+        def rank(layout: Layout) -> tuple[float, ...]:
             budget = self._memory.limits(layout)
             gridding = budget.costs.seconds(trial).mean() * count
             if weight > 1:  # a pass so large needs many nodes, whose links also carry its chunks
@@ -444,7 +444,8 @@ class _LayoutSearch:
             scratch = memory.tower_bytes(layout)
             seconds += _faulting_seconds(layout, min(int(count), self._resources.gridders))
             excess = scratch / min(_TOWER_SHARE * self._memory.room, memory.MAX_SCRATCH)
-            return max(1, budget.excess), max(1, excess), seconds
+            planes = max(0, layout.plane_count - self._few_planes)
+            return max(1, budget.excess), max(1, excess), planes, seconds
 
         rank_once, layouts = cache(rank), list(self._layouts())
         best = _descend(layouts, rank_once) if self._is_short else None

@@ -195,6 +195,7 @@ class PlanOptions:
     held_bytes: HeldBytes = field(default_factory=HeldBytes)
     is_spare: bool = False  # the run can do without it, so a refusal need not say what would fit
     stands_for: float = 1.0  # so many chunks each, if they are a sample that only shows what fits
+    few_planes: float = math.inf  # a layout with more w-planes is taken only if no other fits
     may_refold: bool = False  # facets may spend most of the pass on folding planes again
 
     @property

@@ -26,16 +26,17 @@ FINENESSES = 1.0, 0.4, 0.0
 """The shares of the usual size to which chunks are cut, in turn, until their plan fits."""
 
 # Shares of a gridder's room.
-_IMAGES_SHARE = 1 / 8
+_IMAGES_SHARE, _DOCUMENTS_SHARE = 1 / 8, 1 / 64
 _LOAD_SHARE, _LOAD_COPIES = 1 / 16, 3  # one that is being read, and two of one being sorted
 _LISTS_SHARE = 1 / 32  # for the records of pieces and chunks
 
 # Bytes for each pixel.
 _SUM_BYTES = 8  # and as many for a model
-_PASSING_BYTES = 8  # of a model that is being read, or of tiles that are being written
+_PASSING_BYTES = 8  # of a model that is being read, while there are no spectra
 _SPECTRUM_BYTES = 40  # of one w-plane of the whole uv plane, with facets that overhang
 
-_AMPLE_SLOTS = 16
+_AMPLE_SLOTS, _AMPLE_FOR_UNITS = 16, 640 * memory.MIB
+_FEWEST_IMAGES = 4  # that are worth holding
 _CHUNKS_IN_STRIP = 4  # one above the other, if it has one slot
 _PLANNED_PIXEL_BYTES, _PLANNED_MESSAGES = 28, 512 * memory.MIB  # that a plan adds for facets
 _UNSENT_BYTES = 48 * memory.MIB  # the least that a plan keeps for messages, of which there are none
@@ -65,8 +66,15 @@ class PlaneMemory:
 
     @property
     def for_images(self) -> int:
-        each = PIXEL_BYTES * self.image.size**2
-        return min(self.held_images * each + memory.MIB, int(_IMAGES_SHARE * self.room))
+        each, most = PIXEL_BYTES * self.image.size**2, int(_IMAGES_SHARE * self.room)
+        if most < min(self.held_images, _FEWEST_IMAGES) * each:
+            return int(_DOCUMENTS_SHARE * self.room)
+        return min(self.held_images * each + memory.MIB, most)
+
+    @property
+    def w_planes(self) -> int:
+        """How many a strip has room for. With more, each unit may have to fold them again."""
+        return max(2, int(2 * self._for_spectra / self._whole_spectra))
 
     @property
     def for_load(self) -> int:
@@ -114,7 +122,8 @@ class PlaneMemory:
         """Raise `TooLittleMemoryError` unless a strip of this layout holds the tallest chunk."""
         cells = layout.grid_cells_across
         whole = replace(layout, low=(-cells, -cells, 0), high=(cells, cells, 0))
-        if self._strip_cells(whole, 1) < min(self._tallest_chunk, 1) * cells + 2:
+        is_low = self._strip_cells(whole, 1) < min(self._tallest_chunk, 1) * cells + 2
+        if is_low or self._for_spectra < _PASSING_BYTES * self.image.size**2:
             raise TooLittleMemoryError("A gridder has no room for this plane's spectra.")
 
     def strips(self, layout: Layout, chunks: NDArray[np.void]) -> "Strips":
@@ -146,11 +155,12 @@ class PlaneMemory:
 
     @property
     def _for_spectra(self) -> float:
-        return min(self._for_transform / 2, _AMPLE_SLOTS * self._whole_spectra)
+        most = max(self._for_transform / 2, self._for_transform - _AMPLE_FOR_UNITS)
+        return min(most, _AMPLE_SLOTS * self._whole_spectra)
 
     @property
     def _for_transform(self) -> float:
-        pixel = (1 + self.subtracts) * _SUM_BYTES + _PASSING_BYTES
+        pixel = (1 + self.subtracts) * _SUM_BYTES
         return max(self._beside_loads(_LOAD_COPIES) - pixel * self.image.size**2, 0)
 
     def _beside_loads(self, copies: int) -> float:

@@ -97,7 +97,7 @@ class PlaneRecipe:
             subtracting=bool(self.cleaning), antialiasing=True, finer_accuracy=kernel
         ).needing(WeighingMemory() if self.weighting != NATURAL else None)
         wishes = self.precision.wanted, self.facets, self.subgrids
-        options = PlanOptions(*wishes, duties, may_refold=True)
+        options = PlanOptions(*wishes, duties, few_planes=self.memory.w_planes, may_refold=True)
         return make_plan(self.image, footprints, self.memory.of_pass, options)
 
     def cleaning_plan(self, plan: Plan) -> Plan:
