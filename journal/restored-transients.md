@@ -45,5 +45,8 @@ So seed 840098 remains a miss: 24.4 sigmas by cleaning alone, 25.9 with gains, a
     python -m benchmarks.no_harm 860000 860500 --only line flare
 
 Of the 118 images, 69 became over 5% better, and 0 worse. The median error went from 5.93 to 1.75 sigmas, and the mean reads from 19.5 to 17.3.
-The same five came to harm before and after. Four have a flare on an east-west array (860204, 860216, 860255 and 860405), and 860051 has a line that is not restored, at errors of 30 degrees. Only 860216's harm is beyond the true gains': 24.5 sigmas by cleaning alone, 25.9 with gains and 25.4 with the true ones.
+The same five came to harm before and after. Four have a flare on an east-west array (860204, 860216, 860255 and 860405), and 860051 has a line that the survey misses, at errors of 30 degrees. Only 860216's harm is beyond the true gains': 24.5 sigmas by cleaning alone, 25.9 with gains and 25.4 with the true ones.
 So the rate of harm on these seeds did not fall. They had also served to choose between the strips above.
+
+In seeds 861000 to 861099, of all kinds, harm beyond the true gains' rose from one case to two. Seed 861029 has a source on the edge and no transient, and is as before: 1.23 sigmas by cleaning alone, and 1.66 with gains.
+**Seed 861056 is new, and open:** 0.97 by cleaning alone, and now 1.02. It keeps no gains, so its line's flux was measured only once, on thinned data. Measuring it again on all the data may mend that, and was not tried.

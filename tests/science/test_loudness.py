@@ -131,8 +131,8 @@ def test_a_chain_that_was_stored_without_levels_has_the_same_gains():
 
 
 def test_a_self_calibration_relies_on_levels_only_while_it_builds_on_their_model():
-    sources = Source(10, -20, 1.0), Source(-30, 5, 0.3, channel=2)  # so the final clean starts over
-    case = Case(1, sources, antennas=12, degrees=30)
+    sources = Source(10, -20, 1.0), Source(-30, 5, 0.3, dump=2)  # so the final clean starts over
+    case = Case(1, sources, "east-west", antennas=12, degrees=30)
     steps = case.service.selfcal(**case.request).history.outcomes
     by_result, seen = {each.result: each.operation for each in steps}, set()
     for operation in (each.operation for each in steps if each.kind == "image"):
