@@ -55,7 +55,7 @@ app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 _SETTINGS = {
     # Nobody gets in without a key.
-    "auth_supported": "cephx",  # it overrides the next three, and could be set in the monitors
+    "auth_supported": "cephx",  # where Ceph has it, it overrides the next three
     "auth_cluster_required": "cephx",
     "auth_service_required": "cephx",
     "auth_client_required": "cephx",
@@ -521,7 +521,18 @@ def _write_first_map(site: CephSite, keys: Keys) -> None:
     members = zip(site.monitors, site.monitor_addresses, strict=True)
     words = [("--addv", bucket_name(host), f"[{mon_host([at])}]") for host, at in members]
     options = "--create", "--clobber", f"--fsid={ceph_keys.first_cluster_id(keys)}"
-    _run("monmaptool", *options, *(word for member in words for word in member), "map")
+    _run("monmaptool", *options, *_ciphers(), *(word for member in words for word in member), "map")
+
+
+def _ciphers() -> list[str]:
+    """Return the flags that make a new cluster take the site's keys, if this Ceph needs any.
+
+    Ceph 20.2.4 would take only a newer kind of key, which no earlier client can use. docs/ceph.md
+    says what the older kind lacks.
+    """
+    usage = subprocess.run(["monmaptool", "--help"], capture_output=True, text=True).stdout
+    flags = "--auth-allowed-ciphers", "--auth-preferred-cipher", "--auth-service-cipher"
+    return [f"{flag}=aes" for flag in flags if flag in usage]
 
 
 def _make_osd(admin: Connection, data: Path, site: CephSite) -> None:

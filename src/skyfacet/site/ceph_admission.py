@@ -281,5 +281,5 @@ def _newest_map() -> int:
         with daemon.makefile("rb") as answer:
             status = json.loads(answer.read(int.from_bytes(answer.read(4), "big")))
         if status["state"] != "initializing":
-            return status["newest_map"]
+            return int(status["newest_map"])  # Ceph 20 gives it as a string
     return 0

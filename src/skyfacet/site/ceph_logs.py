@@ -2,7 +2,7 @@
 
 With a code, Ceph takes a write that one part lacks for unfinished, and undoes it on the others. But
 once all the parts have a write, each notes that it will never be undone. An OSD that lacks such a
-write has therefore been rolled back. The functions below follow the encodings of Ceph 16.
+write has therefore been rolled back. The code follows the encodings of Ceph 16 to 20.
 """
 
 import struct
@@ -17,7 +17,8 @@ from skyfacet.site import ceph_database
 Version = tuple[int, int]
 """An entry of a log: the epoch of its map, and its number."""
 
-_INFO_VERSION, _NO_SHARD = 32, 255
+_INFO_VERSIONS = range(32, 35)  # the later ones only add fields at the end
+_NO_SHARD = 255
 
 
 class Log(NamedTuple):
@@ -96,8 +97,8 @@ def _decode(part: Mapping[str, bytes], only_parts: bool) -> tuple[str, Log] | No
     def after_frame(at: int) -> int:
         return at + 6 + number(at + 2)
 
-    if info[0] != _INFO_VERSION:
-        raise ValueError(f"an encoding has version {info[0]}, and not {_INFO_VERSION}")
+    if info[0] not in _INFO_VERSIONS:
+        raise ValueError(f"an encoding has the unknown version {info[0]}")
     at = after_frame(after_frame(after_frame(59)))  # an object's name, statistics and history
     at += 4 + 16 * number(at)  # purged snapshots
     shard = after_frame(at + 12)

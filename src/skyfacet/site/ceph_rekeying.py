@@ -7,7 +7,7 @@ therefore get the same history, however far each had got in it, and whichever ke
 the way. One that was given the wrong keys gets its secrets back with the right ones.
 
 The secrets stand in the values under `auth`, and again in the transactions under `paxos`, from
-which a monitor that is behind catches up. The functions below follow the encodings of Ceph 16.
+which a monitor that is behind catches up. The code follows the encodings of Ceph 16 to 20.
 """
 
 import hmac
@@ -100,9 +100,10 @@ class _Copier:
     def string(self) -> bytes:
         return self.fixed(self.number())
 
-    def version(self, expected: int) -> None:
-        if (found := self.number(1)) != expected:
-            raise ValueError(f"an encoding has version {found}, and not {expected}")
+    def version(self, *known: int) -> int:
+        if (found := self.number(1)) not in known:
+            raise ValueError(f"an encoding has version {found}, and not {known[-1]}")
+        return found
 
     def nested(self, walk: Callable[..., None], *arguments: str) -> None:
         """Copy a value that is preceded by its length."""
@@ -122,6 +123,13 @@ class _Copier:
         for seed in self._seeds:
             secret ^= int.from_bytes(hmac.digest(seed, name, "sha256")[:16])
         self._copy += ceph_keys.encode_secret(secret.to_bytes(16))
+
+    def pending_secret(self, name: bytes) -> None:
+        """Replace a user's second key, if it has one. Ceph accepts that as it does the first."""
+        if self._value[self._at + 10 : self._at + 12] == bytes(2):
+            self.fixed(12)
+        else:
+            self.secret(name)
 
     def _take(self, size: int) -> bytes:
         start, self._at = self._at, self._at + size
@@ -183,11 +191,13 @@ def _change(value: _Copier) -> None:
 
 def _user(value: _Copier) -> None:
     name = value.fixed(4) + value.string()
-    value.version(2)
+    version = value.version(2, 3)
     value.fixed(8)
     value.secret(b"user" + name)
     for _ in range(2 * value.number()):  # its capabilities
         value.string()
+    if version == 3:
+        value.pending_secret(b"pending" + name)
 
 
 def _ticket_secrets(value: _Copier) -> None:

@@ -61,9 +61,12 @@ def _as_monitor(monitors: Sequence[str], keys: Keys, words: Sequence[str], given
         raise UnavailableError(
             "Ceph refuses these keys: run this on one of the monitors' machines."
         )
-    login = "--conf=/dev/null", "--auth-supported=cephx", f"--name={ceph_keys.revoker(keys)}"
     options = f"--mon-host={mon_host(monitors)}", "--connect-timeout=20", "--format=json"
-    with _keyring(keys) as keyring:
+    with _keyring(keys) as keyring, NamedTemporaryFile("w") as settings:
+        # In a file, Ceph passes over a setting that its release does not have.
+        cephx = "auth_client_required = cephx", "auth_supported = cephx"
+        print("[global]", *cephx, sep="\n", file=settings, flush=True)
+        login = f"--conf={settings.name}", f"--name={ceph_keys.revoker(keys)}"
         command = ["ceph", *login, f"--keyring={keyring}", *options, *words]
         done = subprocess.run(command, input=given, capture_output=True, text=True)
     if done.returncode == errno.EACCES:

@@ -25,6 +25,7 @@ from skyfacet.site import ceph_keys, layout, secrets_file
 from skyfacet.site.ceph_site import CephSite
 from skyfacet.site.etcd import STOP_SECONDS, Member
 from skyfacet.site.generations import Generation
+from skyfacet.site.releases import PROGRAM_OF_ROLE
 from skyfacet.system.tether import command_that_dies_with_parent
 
 RESTART_SECONDS = 1.0
@@ -134,6 +135,8 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         is_new = bootstrap and not any((directory / role).exists() for role in launchers)
         if is_new and layout.lack_of_voters(self):
             raise BadInputError(layout.lack_of_voters(self))
+        for role in sorted(launchers.keys() & PROGRAM_OF_ROLE):
+            PROGRAM_OF_ROLE[role].release()
         claim = self._claim(host)
         directory.mkdir(parents=True, exist_ok=True)
         directory.chmod(0o700)

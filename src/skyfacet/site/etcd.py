@@ -31,6 +31,7 @@ import typer
 from skyfacet.network.certificates import Keys
 from skyfacet.site import positions
 from skyfacet.site.disks import Disk, DiskReplacedError, Verdict
+from skyfacet.site.releases import ETCD
 from skyfacet.site.voters import Testimony
 from skyfacet.site.witness import RETRY_SECONDS, Witness, ask
 from skyfacet.system.tether import command_that_dies_with_parent
@@ -141,7 +142,7 @@ class Member:
             *self.identity(peer_urls),
             *(f"--{side}{flag}={value}" for side in ("", "peer-") for flag, value in tls.items()),
             # A machine with several interfaces may connect from one that has no name.
-            "--experimental-peer-skip-client-san-verification",
+            f"--{'experimental-' * (ETCD.release() < (3, 6))}peer-skip-client-san-verification",
             *SETTINGS,
             *options,
         ]

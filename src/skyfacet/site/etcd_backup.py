@@ -19,11 +19,12 @@ from typing import NamedTuple
 
 from skyfacet.catalog import delete_all
 from skyfacet.catalog.etcd import EtcdCatalog
-from skyfacet.errors import ConflictError, DamagedError, UnavailableError
+from skyfacet.errors import BadInputError, ConflictError, DamagedError, UnavailableError
 from skyfacet.network.certificates import Keys, sync
 from skyfacet.site import generations
 from skyfacet.site.disks import Disk
 from skyfacet.site.etcd import Member
+from skyfacet.site.releases import ETCDCTL
 from skyfacet.state.nodes import LEADER, LEASE, NODES, ROSTERS
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import Users
@@ -39,12 +40,12 @@ def back_up(members: Sequence[Member], file: Path) -> None:
         raise UnavailableError(
             "No etcd member has a quorum: start them, or back up a survivor with --from-disk."
         )
-    keys = source.keys
+    keys, tool = source.keys, _tool_for_files()
     tls = f"--cacert={keys.ca}", f"--cert={keys.certificate}", f"--key={keys.key}"
     with TemporaryDirectory(dir=file.parent) as scratch:
         draft = Path(scratch, file.name)
-        _etcdctl(f"--endpoints=https://{source.client}", *tls, "snapshot", "save", draft)
-        _etcdctl("snapshot", "status", draft)  # checks the database's structure
+        _run("etcdctl", f"--endpoints=https://{source.client}", *tls, "snapshot", "save", draft)
+        _run(tool, "snapshot", "status", draft)  # checks the database's structure
         draft.replace(file)
     sync(file.parent)
 
@@ -89,7 +90,9 @@ def restore(
         # A new token gives a new cluster id, by which clients of the old cluster are refused.
         token = f"--initial-cluster-token={secrets.token_hex(16)}"
         identity = me.identity([me.peer_url])
-        _etcdctl("snapshot", "restore", file, f"--data-dir={draft}", token, *identity)
+        _run(
+            _tool_for_files(), "snapshot", "restore", file, f"--data-dir={draft}", token, *identity
+        )
         with _alone(draft, me.keys) as member:
             catalog = EtcdCatalog([member.client], "skyfacet", member.keys.client_context())
             _note_restore(catalog)
@@ -141,15 +144,22 @@ def _alone(directory: Path, keys: Keys, *options: str) -> Iterator[Member]:
             server.terminate()
 
 
-def _etcdctl(*arguments: object) -> None:
-    if not shutil.which("etcdctl"):
-        raise UnavailableError("Install etcdctl, which is in Debian's package etcd-client.")
+def _tool_for_files() -> str:
+    """Name the program that checks and restores snapshots, which was etcdctl until etcd 3.5."""
+    if ETCDCTL.release() < (3, 5):
+        return "etcdctl"
+    if not shutil.which("etcdutl"):
+        raise BadInputError("This machine has no `etcdutl`: install it from the release of etcd.")
+    return "etcdutl"
+
+
+def _run(tool: str, *arguments: object) -> None:
     done = subprocess.run(
-        ["etcdctl", *map(str, arguments)],
+        [tool, *map(str, arguments)],
         env=os.environ | {"ETCDCTL_API": "3"},
         capture_output=True,
         text=True,
         umask=0o077,
     )
     if done.returncode:
-        raise DamagedError(f"etcdctl failed: {done.stderr.strip().splitlines()[-1]}")
+        raise DamagedError(f"{tool} failed: {done.stderr.strip().splitlines()[-1]}")

@@ -93,7 +93,7 @@ CLIENT_SETTINGS = {
     "objecter_inflight_ops": "65536",
     "ms_async_op_threads": "2",
     "auth_client_required": "cephx",
-    "auth_supported": "cephx",  # or a setting in the monitors could override the line above
+    "auth_supported": "cephx",  # where Ceph has it, the monitors could override the last with it
     "log_to_stderr": "false",
     "err_to_stderr": "false",
     "log_file": "",

@@ -29,6 +29,7 @@ _FULL_TRY = 64  # lets a change through to a full pool, and also past the OSD's 
 _DO_NOT_CACHE = 0x20
 _EQUAL = 1
 _PAGE = 1000  # entries of an object's map in one reply
+_RETIRED_SETTINGS = {"auth_supported"}  # which only the older releases of Ceph have
 _NAME_HASH = "_Z22ceph_str_hash_rjenkinsPKcj"
 
 _HANDLE, _TEXT, _SIZE = c_void_p, c_char_p, c_size_t
@@ -86,7 +87,9 @@ class Connection:
         deadlines = "client_mount_timeout", "rados_mon_op_timeout", "rados_osd_op_timeout"
         try:
             for name, value in {**dict.fromkeys(deadlines, f"{seconds:.0f}"), **settings}.items():
-                _check(_library().rados_conf_set(self._handle, name.encode(), value.encode()), name)
+                code = _library().rados_conf_set(self._handle, name.encode(), value.encode())
+                if code != -errno.ENOENT or name not in _RETIRED_SETTINGS:
+                    _check(code, name)
             _check(_library().rados_connect(self._handle))
         except OSError:
             _library().rados_shutdown(self._handle)
