@@ -218,8 +218,10 @@ class _Gridder(_Worker):
 
     predict = grid
 
-    def rewrite(self, reply: Reply, job: Job, attempt: int, _: object, units: list[int]) -> None:
-        self.grid(reply, job, attempt, None, None, {}, units[0])
+    def rewrite(
+        self, reply: Reply, job: Job, attempt: int, released: Any, units: list[int]
+    ) -> None:
+        self.grid(reply, job, attempt, released, units, {}, units[0])
 
     def receipt(self, reply: Reply, job: str, attempt: int) -> None:
         self.answer(reply, *self._receipts[job, attempt])
