@@ -48,6 +48,7 @@ from skyfacet.science.calibration.antenna_sums import (
 )
 from skyfacet.science.calibration.chain import BandpassBins, Floats, flux_of
 from skyfacet.science.calibration.directions import Chain, Direction
+from skyfacet.science.calibration.faint_flares import may_hold_a_flare
 from skyfacet.science.calibration.gain_sums import find_spans, weights_for_solving
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
 from skyfacet.science.calibration.loudness import median_levels, usual_levels
@@ -111,10 +112,11 @@ class _RefinedShard(NamedTuple):
     refitted: list[Patch]  # of the directions that there were
     in_regions: list[Patch]  # these two are for new ones
     candidates: Candidates
-    bandpasses: tuple[Ref, ...] = ()  # the old and the new; these four come from the last facet
+    bandpasses: tuple[Ref, ...] = ()  # the old and the new; these five come from the last facet
     outside: tuple[Direction, ...] = ()
     bandpass_change: Floats = np.zeros(0)  # [bin], of the antennas' mean log amplitude
     levels: Floats = np.zeros(0)  # as in `SlowSums`
+    may_flare: bool = False  # by the sample of a solve that searches
     slow: Floats = np.zeros(0)  # its share of the slow sums, for the last facet
 
 
@@ -247,6 +249,7 @@ class ChainRefinement:
             "directions": len(directions),
             "new_directions": len(directions) - chain.solved,
             "outside_sources": sum(not each.inside for each in directions),
+            **({"may_flare": 1.0} if last.may_flare else {}),
         }
 
     def _outside_sources(
@@ -425,11 +428,12 @@ class _FacetSums:
         slow = self._whole_slow_sums()
         with self._turn_to_fit():
             bandpasses, sources = self._bandpasses(slow), self._outside_sources(slow)
+            may_flare = may_hold_a_flare(self._reservoir.kept(), self._facet.job.layout.image)
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         changes = (bandpasses[-1] - bandpasses[0]).real
         change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
         shard = shard._replace(bandpasses=tuple(written), bandpass_change=change)
-        return shard._replace(outside=sources, levels=slow.levels)
+        return shard._replace(outside=sources, levels=slow.levels, may_flare=may_flare)
 
     def _whole_slow_sums(self) -> SlowSums:
         """Join the other facets' shares to our own. A result may have an image's part first."""

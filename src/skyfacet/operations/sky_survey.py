@@ -5,6 +5,7 @@ Gridders draw the sample, and the last facet searches it. See `calibration.sky_s
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -31,6 +32,7 @@ from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
 from skyfacet.science.calibration import GainSummary, transients
 from skyfacet.science.calibration.chain import FAST_TERMS, BandpassBins, Floats
 from skyfacet.science.calibration.directions import Chain, SurveyedSky
+from skyfacet.science.calibration.faint_flares import find_flares
 from skyfacet.science.calibration.gain_table import SOLUTION, chain_dtype
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples
@@ -42,12 +44,15 @@ from skyfacet.state.gains import TILE_BYTES
 from skyfacet.store import Ref, Store
 from skyfacet.transform import Subgrid
 
+_BEAM_REACH = 4  # pixels
+
 
 @dataclass(frozen=True, kw_only=True)
 class SkySurvey(Reduce):
     """Find bright sources outside the image, lines and flares.
 
     Given a `model` and an earlier `survey`, it only measures that one's lines and flares again.
+    Given a `model` alone, it looks for flares in the residuals.
     """
 
     KIND = "survey"
@@ -90,10 +95,22 @@ class SkySurvey(Reduce):
             return known
         with ONE_FIT:
             sky = Pursuit(samples, job.layout.image, band, coarse_image)
+            if self.model and not self.survey:
+                flares = find_flares(sky, partial(_flux_about, facet, self.model))
+                return replace(known, transients=tuple(flares))
             if not self.survey:
                 return survey(sky, is_corrected=bool(self.gains))
             again = tuple(transients.refit(sky, each) for each in known.transients)
         return replace(known, transients=again)
+
+
+def _flux_about(facet: Facet, model: Input, l: float, m: float) -> float:
+    """Return the Jy that a model has within about a beam of a place."""
+    stored = model.image(facet.store)
+    size, pixel = stored.geometry.size, stored.geometry.pixel
+    middles = (min(max(round(size // 2 + each / pixel), 0), size - 1) for each in (m, -l))
+    y, x = (slice(max(e - _BEAM_REACH, 0), min(e + _BEAM_REACH + 1, size)) for e in middles)
+    return float(facet.read(stored, (y, x), "model").sum())
 
 
 @dataclass(frozen=True, kw_only=True)

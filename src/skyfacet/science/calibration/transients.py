@@ -23,14 +23,14 @@ _MAX_RUNS = 3  # that are tried along each axis, in one search
 _LOUDER, _LOUDER_SIGMAS = 1.1, 5.0  # times the usual median, and that median's own noise
 _MEDIAN_NOISE = 0.72  # relative, of the median size of one complex Gaussian
 PEAKS_TRIED = 4  # since the sidelobes of a snapshot are high
-_AS_HIGH = 0.8  # of the highest peak: errors can lift such a sidelobe above its source
+AS_HIGH = 0.8  # of the highest peak: errors can lift such a sidelobe above its source
 _MAX_UNEXPLAINED = 0.7  # of a run's excess power: errors of 30 degrees alone leave 0.4
 _LEAST = {False: 0.8, True: 0.3}
 """The shares of the data's usual amplitude that errors of gain may scatter into a false finding, by
 whether errors of phase are ruled out. A single dump averages few of them away."""
 
 _STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
-_ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
+ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
 
 
 def are_loud(sky: Pursuit) -> NDArray[np.bool_]:
@@ -65,10 +65,10 @@ def subtract(sky: Pursuit, transient: Transient, sign: int = 1) -> None:
 def refit(sky: Pursuit, transient: Transient) -> Transient:
     """Fit the place and fluxes of a transient that has been subtracted from a sample again."""
     subtract(sky, transient, -1)
-    part = _part_of(sky, transient.axis, transient.edges)
+    part = part_of(sky, transient.axis, transient.edges)
     point = part and part.fit(transient.l, transient.m, sky.image.pixel)
     if part and point:
-        transient = _measured(part, replace(transient, l=point.l, m=point.m))
+        transient = measured(part, replace(transient, l=point.l, m=point.m))
     subtract(sky, transient)
     return transient
 
@@ -98,7 +98,7 @@ def _fit(
     sky: Pursuit, axis: Axis, edges: tuple[float, ...], is_corrected: bool
 ) -> Transient | None:
     """Subtract the point that best explains a loud run of bins, if it explains most of it."""
-    part = _part_of(sky, axis, edges)
+    part = part_of(sky, axis, edges)
     if not part:
         return None
     peaks = part.peaks(1, 0)[:PEAKS_TRIED]
@@ -110,21 +110,21 @@ def _fit(
         return None
     share = _LEAST[is_corrected or _shows_in_power(part, data, point)]
     least = share * float(np.median(np.abs(sky.samples["value"])))
-    found = _measured(part, Transient(point.l, point.m, axis, edges, ()))
+    found = measured(part, Transient(point.l, point.m, axis, edges, ()))
     seen = (sky.samples["value"] * sky.wave(point.l, point.m).conj()).real
     usual, before = np.median(sky.sizes()[others]) ** 2, np.median(part.sizes()) ** 2
     subtract(part, found)
     is_explained = np.median(part.sizes()) ** 2 - usual < _MAX_UNEXPLAINED * (before - usual)
-    least = max(least, _ABOVE_STEADY * float(np.median(seen[others])))
+    least = max(least, ABOVE_STEADY * float(np.median(seen[others])))
     if not (is_explained and min(part.flux_of(point), np.median(seen[~others])) > least):
         return None
     if _flux_beside(sky, ~others, found) > _STEADY_SHARE * part.flux_of(point):
         return None
     found = replace(found, is_placed=_can_place(part, part.flux_of(point)))
-    if axis == "time" and len(peaks) > 1 and peaks[1].height > _AS_HIGH * peaks[0].height:
+    if axis == "time" and len(peaks) > 1 and peaks[1].height > AS_HIGH * peaks[0].height:
         subtract(part, found, -1)
         point = placed_by_closure(part, data, point)
-        found = _measured(part, replace(found, l=point.l, m=point.m))
+        found = measured(part, replace(found, l=point.l, m=point.m))
     subtract(sky, found)
     return found
 
@@ -167,14 +167,14 @@ def _within(sky: Pursuit, axis: Axis, edges: tuple[float, ...]) -> NDArray[np.bo
     return np.asarray((edges[0] < sky.samples[axis]) & (sky.samples[axis] <= edges[-1]))
 
 
-def _part_of(sky: Pursuit, axis: Axis, edges: tuple[float, ...]) -> Pursuit | None:
+def part_of(sky: Pursuit, axis: Axis, edges: tuple[float, ...]) -> Pursuit | None:
     own = _within(sky, axis, edges)
     part = sky.samples[own]
     part["value"] = sky.left[own]
     return Pursuit(part, sky.image, sky.band, sky.invert) if len(part) >= FEWEST_SAMPLES else None
 
 
-def _measured(part: Pursuit, transient: Transient) -> Transient:
+def measured(part: Pursuit, transient: Transient) -> Transient:
     """Give a transient the flux that each of its bins has left towards it."""
     edges, seen = transient.edges, part.seen_at(transient.l, transient.m)
     bins = np.searchsorted(edges[1:-1], part.samples[transient.axis])

@@ -3,6 +3,7 @@
 import math
 from dataclasses import replace
 
+from skyfacet.operations import SkySurvey
 from skyfacet.operations.base import Dataset
 from skyfacet.science.calibration import safeguards
 from skyfacet.science.calibration.selfcal import FINAL
@@ -66,6 +67,7 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
             break
         major_cycle = MajorCycle(stage, place, _is_last(imager, attempt, major_cycle))
         attempt = _solve_and_subtract(imager, attempt, major_cycle)
+        attempt = _with_faint_flares(imager, attempt, major_cycle)
         must_follow = _has_moved_sky(attempt.solves[-1:]) and not imager.settings.max_reads
         if major_cycle.is_last and not must_follow:
             break
@@ -168,6 +170,21 @@ def _solve_and_subtract(imager: Imager, attempt: Attempt, major_cycle: MajorCycl
     if (solves and fused) or not attempt.in_cycle:
         return attempt
     return imager.make_residual(attempt, f"residual-{major_cycle.label}", data, stage.series)
+
+
+def _with_faint_flares(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
+    """Survey the residuals if the last solve saw a flare in them, before later ones absorb it."""
+    settings, stage, solve = imager.settings, major_cycle.stage, attempt.last
+    is_new = "may_flare" in solve.statistics and not (attempt.survey or attempt.screened)
+    goes_on = attempt.in_cycle and (attempt.stages or not major_cycle.is_last)
+    if not (is_new and goes_on and settings.surveys):
+        return attempt
+    if not imager.may_read(settings.share(solve.data) + FULL_READS):
+        return attempt
+    search = SkySurvey(solver=stage.solver, model=attempt.model, gains=attempt.gains)
+    attempt = imager.run(attempt, imager.history.unused(SURVEY), search, solve.data, stage.series)
+    found = attempt.last
+    return replace(attempt, survey=found.result) if found.statistics["transients"] else attempt
 
 
 def _needs_no_more_gains(imager: Imager, attempt: Attempt, data: Dataset) -> bool:

@@ -1,0 +1,47 @@
+# Lines and flares in cubes
+
+## The problem
+
+A self-calibration and one more command should give each plane within 1.1 times its thermal noise, line fluxes within 4%, an absorption line's depth within 5% and a flare's flux within 7%.
+Nobody had tried. `benchmarks.line_science` does, with 32 antennas, 24 dumps, 64 channels, errors of 8 to 25 degrees and 3 to 10%, and targets that peak at 40 to 200 sigmas of a plane.
+
+Its first form held each plane against the expected noise. The worst of 64 small planes was then 8% above it largely by chance, so it now uses the image of the very noise that was added.
+
+## What it found, on seeds 1 to 3
+
+| case | worst plane's excess noise | worst flux |
+|---|---|---|
+| lines named, and two sources with gains of their own | 7.5% | 3.2% |
+| lines not named, with `--fit-order 1` | 9.9% | 4.3%, of the absorption |
+| lines not named, and no fit | 93% | -22%, of the galaxy |
+| a flare of three dumps | 55% | -27% |
+
+Unnamed lines leave their mean in the model, and the run warns of that. The fit is the remedy. The flare's miss had no warning.
+
+## The flare
+
+The survey takes a flare only if it has 0.3 of the data's usual amplitude, since errors of gain can fake a fainter one. A flare that it missed lost 6% as its mean in the model, and up to 19% to that dump's gains.
+N gains have 2N of a dump's N(N - 1) numbers, and so take about 2 / N of any faint source. We suppose that the directions took the rest, but did not measure that apart.
+
+Once a cycle has removed most of the errors, the flare is plain in the residuals. Another survey in every run would cost a read. But the solves that look for sources outside already keep a sample of residuals.
+They now make a rough snapshot of each bin of time from it, by one FFT. Only if a few have a peak of 8 sigmas does the run survey again, and later solves subtract what that finds.
+
+| error of the flux in dirty snapshots, by seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| at first | -25% | -20% | -13% | | | |
+| surveying between cycles | -9% | -20% | -11% | | | |
+| surveying at once, since some show only in the last cycle | -11% | -12% | | -11% | -10% | -13% |
+| and with surveyed flares kept out of the model | -0.6% | -1.8% | -1.2% | -1.5% | -2.0% | -4.2% |
+
+The flare is measured after the gains have taken some of it, so they still take a share of that share.
+
+## Not done
+
+The sample has a fixed size. In large data it therefore shows only flares far above a snapshot's noise, and fainter ones still lose their share. That was not measured, and nor was the time of the snapshots.
+A run that knows of one line or flare does not look for another. A flare on a steady source of over half its flux is not taken, and nor is one that a snapshot cannot place, as on an east-west array.
+Faint or resolved lines are not searched for.
+
+## Real data
+
+Each of 109 channels of the OVRO-LWA set, 11 of the MWA's and 5 intervals of the VLBA's agreed with WSClean's dirty planes to 1.3e-6. The ALMA set's intervals begin at other times than WSClean's,
+which counts each distinct time as a dump, so those were not compared.
