@@ -177,8 +177,10 @@ class FailureWatch:
 
     # Lost workers
 
-    def worker_lost(self, worker: Worker, is_facet_worker: bool, stalled: bool) -> None:
-        quarantined = {} if stalled else self._report_death(worker, is_facet_worker)
+    def worker_lost(
+        self, worker: Worker, is_facet_worker: bool, stalled: bool, heard: float
+    ) -> None:
+        quarantined = {} if stalled else self._report_death(worker, is_facet_worker, heard)
         schedules = [each.schedule for each in self._queue.passes]
         was_alone = any(attempt.alone for each in schedules for attempt in each.attempts_on(worker))
         if not (was_alone or stalled):
@@ -194,7 +196,9 @@ class FailureWatch:
             else:
                 self._queue.suspend(id, "to try it alone")
 
-    def _report_death(self, worker: Worker, is_facet_worker: bool) -> dict[str, Schedule]:
+    def _report_death(
+        self, worker: Worker, is_facet_worker: bool, heard: float
+    ) -> dict[str, Schedule]:
         """Record a worker's death, and return the runs that may well have caused it."""
         if not is_facet_worker:
             self.table.excuse_deaths(Part.WORKERS)
@@ -204,7 +208,7 @@ class FailureWatch:
             if entry.active and entry.active.schedule.facets.on(worker):
                 runs[id] = entry.reach, now - entry.active_since
                 schedules[id] = entry.active.schedule
-        return {id: schedules[id] for id in self.table.report_crash(worker.node, now, runs)}
+        return {id: schedules[id] for id in self.table.report_crash(worker.node, now, runs, heard)}
 
     def on_memory_overflow(self, worker: Worker) -> None:
         active = {id: entry.active for id, entry in self._queue.entries.items() if entry.active}

@@ -77,7 +77,7 @@ class WorkerFleet:
         fence: int,
         clock: PauseAwareClock,
         spawn: Spawn,
-        on_loss: Callable[[Worker, bool, bool], None],
+        on_loss: Callable[[Worker, bool, bool, float], None],
     ) -> None:
         """Make a fleet with no workers.
 
@@ -86,8 +86,8 @@ class WorkerFleet:
             fence: The version of `leader` that this coordinator was started with.
             clock: By which deadlines expire.
             spawn: Starts a task whose failure ends the coordinator.
-            on_loss: Told of each retired worker, whether it was a facet worker, and whether it
-                was stalled by the store.
+            on_loss: Told of each retired worker, whether it was a facet worker, whether it was
+                stalled by the store, and when it last answered.
         """
         self.members: dict[Worker, Member] = {}
         """Every worker, with those that have yet to answer their first call."""
@@ -255,7 +255,7 @@ class WorkerFleet:
         if not any(each.node == worker.node for each in (*self.facet_workers, *self.gridders)):
             self.heard.pop(worker.node, None)
         self.speeds.forget(worker)
-        self._on_loss(worker, was_facet_worker, stalled)
+        self._on_loss(worker, was_facet_worker, stalled, member.heard)
         for outcome in member.calls:
             if not outcome.done():
                 outcome.set_exception(WorkerLostError())

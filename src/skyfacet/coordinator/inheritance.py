@@ -46,7 +46,7 @@ class InheritedJob:
     def occupied_demand(self, demand: FacetMemoryDemand) -> FacetMemoryDemand:
         """Return the part of a run's need for memory that its inherited facets already occupy."""
         hosts = Counter(incarnation.host for incarnation in self.facets.values())
-        return replace(demand, homeless=(), held=hosts)
+        return replace(demand, homeless=(), spare=(), held=hosts)
 
 
 class InheritedJobs:

@@ -164,10 +164,12 @@ class Coordinator:
     def _may_be_planned(self, id: str) -> bool:
         return not self._sharing.tickets[id].paused and self._dispatcher.has_gridder(0)
 
-    def _worker_lost(self, worker: Worker, is_facet_worker: bool, stalled: bool) -> None:
+    def _worker_lost(
+        self, worker: Worker, is_facet_worker: bool, stalled: bool, heard: float
+    ) -> None:
         self._staffing.worker_lost(worker, is_facet_worker)
         self._context.released.pop(worker, None)
-        self._watch.worker_lost(worker, is_facet_worker, stalled)
+        self._watch.worker_lost(worker, is_facet_worker, stalled, heard)
 
     async def _follow_nodes(self) -> None:
         catalog = self._runs.catalog

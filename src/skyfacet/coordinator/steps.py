@@ -35,6 +35,7 @@ from skyfacet.errors import (
 from skyfacet.operations import shards_of
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.scheduler.messages import describe_error
+from skyfacet.scheduler.model_copies import spare_copies
 from skyfacet.scheduler.placement import (
     FacetMemoryDemand,
     Homes,
@@ -172,7 +173,7 @@ class StepRunner:
             active.adopt(inherited)
         else:
             log.info("Run %s starts its %s on %d nodes", id, step, len(homes), extra={"run": id})
-        active.schedule.place(homes)
+            active.schedule.place(homes)
         self._queue.passes.append(active)
         try:
             self._dispatcher.share()  # or a small pass's units would queue behind long ones
@@ -194,9 +195,11 @@ class StepRunner:
         The whole plan is read only on admission, because a long queue's plans would fill memory.
         """
         plan = self._runs.plan_header(run)
-        facets = self._watch.facet_order(run.id, shards_of(run.step, plan, self._runs.store).count)
+        shards = shards_of(run.step, plan, self._runs.store)
+        facets = self._watch.facet_order(run.id, shards.count)
         sizes, by_plane = (plan.facet_bytes, plan.overhead_bytes), plan.shards_per_facet > 1
-        demand = FacetMemoryDemand(*sizes, facets, {}, by_plane=by_plane)
+        spare = spare_copies(shards, set(facets))
+        demand = FacetMemoryDemand(*sizes, facets, {}, by_plane=by_plane, spare=spare)
         return demand, plan.gridder_bytes
 
     async def _await_gridder(self, fenced: FencedRun, size: int) -> None:

@@ -68,7 +68,7 @@ class Shards:
     def copies_of(self, shard: int) -> list[int]:
         """Return a shard that serves the model, and then the others that hold the same."""
         serving = self.serving
-        steps = range(0, len(serving), len(serving) // self.copies)
+        steps = range(0, len(serving), self.terms * self.facets or len(serving))
         return [serving[(shard - serving.start + step) % len(serving)] for step in steps]
 
     def reach(self, plan: Plan) -> NDArray[np.bool_]:

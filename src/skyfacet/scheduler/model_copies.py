@@ -1,5 +1,6 @@
 """Choosing the copies of the model that a unit may read, while some of them are away."""
 
+from collections.abc import Set
 from functools import lru_cache
 
 from skyfacet.planning.shards import Shards
@@ -18,3 +19,13 @@ def shards_to_read(shards: Shards, first_copy: int, away: frozenset[int]) -> fro
             return frozenset()
         chosen += serving[:COPIES_OFFERED]
     return frozenset(chosen)
+
+
+def spare_copies(shards: Shards, homeless: Set[int], left_out: Set[int] = frozenset()) -> list[int]:
+    """Return those of the `homeless` shards without which every term would still have a copy."""
+
+    def is_needed(shard: int) -> bool:
+        copies = set(shards.copies_of(shard)) - left_out
+        return copies <= homeless and shard == min(copies)
+
+    return [each for each in sorted(homeless) if each in shards.serving and not is_needed(each)]

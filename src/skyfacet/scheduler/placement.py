@@ -39,10 +39,11 @@ class FacetMemoryDemand:
     by_plane: bool = False  # its facets are shards, of which the last are the busiest
     model_hosts: Collection[Worker] = ()  # these serve terms already, and so are the busiest
     copy_racks: Collection[str] = ()  # these have copies of the terms that need a place
+    spare: Sequence[int] = ()  # those of `homeless` that are only further copies of a term
 
     def housed(self, homes: Homes) -> "FacetMemoryDemand":
         placed = Counter({worker: len(facets) for worker, facets in homes.items()})
-        return replace(self, homeless=(), held=Counter(self.held) + placed)
+        return replace(self, homeless=(), spare=(), held=Counter(self.held) + placed)
 
     def bytes_on(self, worker: Worker) -> int:
         count = self.held.get(worker, 0)
@@ -71,7 +72,7 @@ def fits_alone(demand: FacetMemoryDemand, workers: Iterable[Worker]) -> bool:
     """Return whether all of a run's facets would fit on these workers, if no other run did."""
     free = (max(0, each.memory - PROCESS_BYTES - demand.overhead_bytes) for each in workers)
     places = sum(each // max(1, demand.facet_bytes) for each in free)
-    return places >= len(demand.homeless) + sum(demand.held.values())
+    return places >= len(demand.homeless) - len(demand.spare) + sum(demand.held.values())
 
 
 def avoiding(
@@ -95,6 +96,8 @@ def assign_facets_to_workers(
     demand: FacetMemoryDemand, others: Iterable[FacetMemoryDemand], workers: Collection[Worker]
 ) -> Homes | None:
     """Assign a worker to each of a run's unplaced facets, or return None if they do not all fit.
+
+    Spare copies are left out if there is no room for them.
 
     Workers end up with counts as equal as their memory allows, and each gets a block of
     consecutive facets, which share rows. A large worker counts as several. A shunned worker is
@@ -125,13 +128,15 @@ def assign_facets_to_workers(
             counts[worker] += 1
             unplaced -= 1
             heapq.heappush(emptiest, rank(worker))
-    if unplaced:
+    if unplaced > len(demand.spare):
         return None
+    left_out = set(demand.spare[len(demand.spare) - unplaced :])
+    placed = [e for e in demand.homeless if e not in left_out] if left_out else demand.homeless
     if demand.by_plane:
-        return _dealt(demand.homeless, counts)
+        return _dealt(placed, counts)
     blocks, start = {}, 0
     for worker, count in sorted(counts.items()):
-        blocks[worker] = demand.homeless[start : start + count]
+        blocks[worker] = placed[start : start + count]
         start += count
     return blocks
 
@@ -227,7 +232,7 @@ def admit_runs(
             if _places_free(demand, others) <= 0:
                 blocked.append(run)
                 barred.add(demand.small)
-        elif found := _homes_beside(demand, others, workers):
+        elif (found := _homes_beside(demand, others, workers)) is not None:
             homes[run] = found
             demands[run] = demand.housed(found)
         elif assign_facets_to_workers(demand, (), workers):

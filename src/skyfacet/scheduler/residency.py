@@ -34,6 +34,8 @@ class FacetLocations:
         self.away = set(range(facet_count))
         """The facets that are not serving and not finished: unplaced, loading, or about to be
         moved."""
+        self.left_out: frozenset[int] = frozenset()
+        """The spare copies for which there was no room. They are neither homeless nor away."""
         self.current: dict[int, FacetIncarnation] = {}
         self._on: dict[Worker, dict[int, FacetIncarnation]] = {}  # the same, by host
         self.most_on_one_host = 0
@@ -70,6 +72,11 @@ class FacetLocations:
     def finish(self, facet: int) -> None:
         self._remove(facet)
         self.away.discard(facet)
+
+    def leave_out(self, facets: Iterable[int]) -> None:
+        self.left_out |= set(facets)
+        self.homeless -= self.left_out
+        self.away -= self.left_out
 
     def by_host(self) -> dict[Worker, list[FacetIncarnation]]:
         hosts: dict[Worker, list[FacetIncarnation]] = {}

@@ -24,7 +24,7 @@ from skyfacet.scheduler.failures.verdict import Quorum, Verdict, facet_due, unit
 from skyfacet.scheduler.fair_share import RunShare
 from skyfacet.scheduler.locality import UnitQueuesByNode
 from skyfacet.scheduler.messages import FacetIncarnation, UnitCoreTime, Worker
-from skyfacet.scheduler.model_copies import shards_to_read
+from skyfacet.scheduler.model_copies import shards_to_read, spare_copies
 from skyfacet.scheduler.placement import FacetMemoryDemand, Homes, assign_facets_to_workers
 from skyfacet.scheduler.racks import separate_copies
 from skyfacet.scheduler.residency import FacetLocations
@@ -480,7 +480,8 @@ class Schedule(ABC):
         return self.facets.hosts_of(self._model_shards(unit))
 
     def _model_shards(self, unit: int) -> frozenset[int]:
-        return shards_to_read(self.shards, unit % self.shards.copies, frozenset(self.facets.away))
+        absent = self.facets.left_out | self.facets.away
+        return shards_to_read(self.shards, unit % self.shards.copies, absent)
 
     def demand(self, now: float, leaving: Collection[FacetIncarnation] = ()) -> FacetMemoryDemand:
         """Return the run's need for facet memory, as it is now or once the facets `leaving` have
@@ -495,12 +496,14 @@ class Schedule(ABC):
         )
         if not (homeless and shards.terms):
             return demand
-        terms = {each: current[each].host for each in shards.serving if each not in homeless}
+        terms = {e: current[e].host for e in current.keys() - homeless if e in shards.serving}
         copies = (e for lost in homeless if lost in shards.serving for e in shards.copies_of(lost))
         racks = {terms[each].rack for each in copies if each in terms}
-        return replace(demand, model_hosts=set(terms.values()), copy_racks=racks)
+        spare = spare_copies(shards, homeless, self.facets.left_out)
+        return replace(demand, model_hosts=set(terms.values()), copy_racks=racks, spare=spare)
 
     def place(self, homes: Homes) -> None:
+        """Load facets in their new homes, and do without the spare copies that have none."""
         hosts = {facet: host for host, facets in homes.items() for facet in facets}
         staying = {facet: each.host for facet, each in self.facets.current.items()}
         separate_copies(self.shards, hosts, staying)
@@ -508,6 +511,7 @@ class Schedule(ABC):
             self._exchange_if_failed_there(facet, hosts)
         for facet, host in hosts.items():
             self.actions.append(LoadFacetOrder(self.facets.place(facet, host)))
+        self.facets.leave_out(spare_copies(self.shards, self.facets.homeless, self.facets.left_out))
 
     def _exchange_if_failed_there(self, facet: int, hosts: dict[int, Worker]) -> None:
         """Let a facet change places with another, if the only room for it is where it has failed.
@@ -592,7 +596,7 @@ class Schedule(ABC):
         fair = math.ceil(len(self.facets.current) / max(len(usable), 1))
         surplus = [incarnation for facets in hosts for incarnation in facets[fair:]]
         demand = self.demand(now, surplus)
-        homes = assign_facets_to_workers(replace(demand, barred=shunned), others, workers)
+        homes = assign_facets_to_workers(replace(demand, barred=shunned, spare=()), others, workers)
         if homes and max(demand.housed(homes).held.values()) < max(map(len, hosts)):
             self.move_facets_off_workers(surplus, now)
 

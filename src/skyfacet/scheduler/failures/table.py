@@ -92,14 +92,19 @@ class FailureTable:
                 self.nodes.hold(failure.node, reason, success.when)
 
     def report_crash(
-        self, node: str, now: float, runs: Mapping[str, tuple[float, float]]
+        self,
+        node: str,
+        now: float,
+        runs: Mapping[str, tuple[float, float]],
+        heard: float = math.inf,
     ) -> list[str]:
         """Add the rows for a facet worker's death, and return the runs that it quarantines.
 
         `runs` has those that the worker served: the share of its pass that each had done, durably
-        or not, and the seconds since it was admitted.
+        or not, and the seconds since it was admitted. A worker that was last `heard` before the
+        previous death may have died with it, as in a lost rack, and so adds none.
         """
-        if now < self._last_crash + ECHO_SECONDS:
+        if now < self._last_crash + ECHO_SECONDS or heard < self._last_crash:
             for *_, last in self.by_work[Part.WORKERS].values():
                 was_counted = last.weight not in (Weight.SHARED, Weight.SPARED)
                 if was_counted and last.when >= self._last_crash:
