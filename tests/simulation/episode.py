@@ -19,14 +19,13 @@ from skyfacet.runtime.simulated.backends import SimulatedStore
 from skyfacet.runtime.simulated.world import Machine, World
 from skyfacet.scheduler.links import SlowLinkDetector
 from skyfacet.service import sampling
-from skyfacet.state import saved_parts
 from skyfacet.store.hedged import HedgedStore
 from tests.faults.inside.bugs import BUGS, skip_reading_back
 from tests.simulation.cluster import Cluster, LogToTrace
 from tests.simulation.commands import Commander, weaken
 from tests.simulation.faults import Faults, kind_of_object
 from tests.simulation.judge import Judge, require
-from tests.simulation.shards import BUGS_OF_SHARDS, shard_as_if_large
+from tests.simulation.shards import BUGS_OF_SHARDS, shard_as_if_large, work_as_if_long
 from tests.simulation.sickness import BUGS_OF_BLAME, Sickness, make_unequal
 from tests.simulation.users import User
 
@@ -86,6 +85,8 @@ def play(episode: Episode) -> Outcome:
         weaken(episode.late_commands)
     if episode.vast:
         treat_as_vast()
+    if episode.shards and episode.vast:
+        work_as_if_long()
     random, counts, failure = world.random, Counter[str](), None
     nodes = episode.nodes or random.randint(2, 5)
     cores = episode.cores or random.randint(1, 2)
@@ -107,7 +108,6 @@ def play(episode: Episode) -> Outcome:
 def treat_as_vast() -> None:
     sampling.MANY_CHUNKS = sampling.SAMPLE_CHUNKS = 6
     map_pass.UNITS_CHECKED_AT_ONCE, map_pass.UNITS_IN_AN_ERRAND = 1, 2
-    saved_parts.SHORT_SECONDS = 0.0
 
 
 def _believe_the_first_put(is_chosen: Callable[[str], bool]) -> None:

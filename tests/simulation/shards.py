@@ -1,6 +1,8 @@
 """Shards in a small cluster, and bugs in their protocol that the checks must catch."""
 
+import random
 from dataclasses import replace
+from functools import wraps
 from itertools import starmap
 from typing import Any
 
@@ -10,9 +12,12 @@ from skyfacet.data.chunks import Chunk
 from skyfacet.operations import invert, slow_sums
 from skyfacet.planning import memory
 from skyfacet.scheduler.invert import InvertSchedule
+from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.scheduler.offers import Deliveries
 from skyfacet.scheduler.residency import FacetLocations
+from skyfacet.state import saved_parts
 from skyfacet.state.saved_parts import SavedParts
+from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.model_reader import ModelReader
 from tests.simulation import data
 
@@ -27,6 +32,22 @@ def shard_as_if_large() -> None:
     slow_sums.FEW_GAINS = 0
     observe = data.observe
     data.observe = lambda *arguments: list(starmap(_half_of, enumerate(observe(*arguments))))
+
+
+def work_as_if_long() -> None:
+    """Save every box of a minor cycle, and often take a copy of the model from a unit.
+
+    A simulated unit reads its model in an instant, which other faults would almost never hit.
+    """
+    saved_parts.SHORT_SECONDS, extract = 0.0, FacetWorker.extract
+
+    @wraps(extract)
+    def unless_dropped(self: FacetWorker, *arguments: Any) -> Any:
+        if random.random() < 0.02:
+            raise WorkAbandonedError
+        return extract(self, *arguments)
+
+    FacetWorker.extract = unless_dropped
 
 
 def _half_of(number: int, chunk: Chunk) -> Chunk:
@@ -106,6 +127,5 @@ BUGS_OF_SHARDS = {
         finish_sub_band_early,
         count_shards_as_facets,
         misread_the_other_copy,
-        reuse_boxes_of_any_round,
     )
 }

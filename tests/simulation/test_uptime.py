@@ -3,6 +3,9 @@
 import time
 from collections import Counter
 
+import pytest
+
+from skyfacet import reference
 from skyfacet.operations.minor_cycle import MinorCycle
 from skyfacet.planning import memory
 from skyfacet.runtime.simulated.world import this_thread
@@ -13,6 +16,7 @@ from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from tests.simulation.scenarios import Desk, play
+from tests.simulation.shards import reuse_boxes_of_any_round
 from tests.simulation.test_sick_nodes import before
 
 
@@ -35,24 +39,43 @@ def test_a_lost_copy_of_the_model_costs_no_unit() -> None:
     play(a_copy_of_the_model_dies_as_it_is_read, 4)
 
 
-def a_worker_dies_after_cleaning_its_boxes(desk: Desk) -> None:
-    saved_parts.SHORT_SECONDS, cleaned, deaths = 0.0, Counter[object](), list[object]()
+def workers_die_in_two_rounds(desk: Desk, has_bug: bool) -> None:
+    """One dies in the first round after it has cleaned its box, and one in the second before."""
+    saved_parts.SHORT_SECONDS, cleaned, deaths = 0.0, Counter[object](), list[tuple[str, int]]()
+    right, _ = desk._read_model(desk.completed(desk.submit("clean", "calm", facets=1)).id)
 
-    def die_once(facet: WorkerFacet, *rest: object, write=WorkerFacet.write_tile) -> object:
-        if isinstance(facet.job.operation, MinorCycle) and not deaths:
+    def die(facet: WorkerFacet, turn: int) -> None:
+        if len(deaths) == turn and facet.job.id not in dict(deaths):
             deaths.append((facet.job.id, facet.index))
             this_thread().process.kill()
+
+    def write_tile(facet: WorkerFacet, *rest: object, write=WorkerFacet.write_tile) -> object:
+        if isinstance(facet.job.operation, MinorCycle):
+            die(facet, 0)
         return write(facet, *rest)
 
-    WorkerFacet.write_tile = die_once
-    before(MinorCycle, "_clean_box", lambda own, *_: cleaned.update([(own.job.id, own.index)]))
-    desk._check_image(desk.completed(desk.submit("clean", "run")), "clean")
-    assert [cleaned[each] for each in deaths] == [1]
+    def clean_box(facet: WorkerFacet, *_: object) -> None:
+        cleaned[facet.job.id, facet.index] += 1
+        if deaths and facet.index == deaths[0][1]:
+            die(facet, 1)
+
+    WorkerFacet.write_tile = write_tile
+    before(MinorCycle, "_clean_box", clean_box)
+    if has_bug:
+        reuse_boxes_of_any_round()
+    model, _ = desk._read_model(desk.completed(desk.submit("clean", "run", facets=1)).id)
+    assert reference.error(model, right) <= 1e-6, "The model differs."
+    assert [cleaned[each] for each in deaths] == [1, 2]
     desk.wait(lambda: not list(desk.cluster.store.contents.keys("runs/run/parts/")))
 
 
 def test_a_round_of_minor_cycles_goes_on_from_its_saved_boxes() -> None:
-    play(a_worker_dies_after_cleaning_its_boxes, 3)
+    play(workers_die_in_two_rounds, 3, False)
+
+
+def test_reusing_the_boxes_of_another_round_is_caught() -> None:
+    with pytest.raises(AssertionError, match="AssertionError: The model differs"):
+        play(workers_die_in_two_rounds, 3, True)
 
 
 def a_seldom_pinged_worker_falls_silent(desk: Desk) -> None:
