@@ -80,3 +80,11 @@ The times run until everything has been read back and more has been written. All
 | seed | site | rounds | seconds after a power cut | after a clean stop of all | lost |
 |---|---|---|---|---|---|
 | 5201 | made by 111f88ec, three copies | 4 | 69 to 75 | 44 | none of 1,445 commits and 427 objects |
+| 5203 | a 2+2 code | 6 | 76 to 79 | 51 | none of 1,945 commits and 593 objects |
+
+Three of the second site's rounds struck only the two machines, and the restarted one served again after 17 to 31 s. The catalog alone returned in 12 to 13 s, also when its members had been killed 3 s apart, and when one answered for a lost rack of two.
+The rest of a power cut's time is Ceph's. Its monitors and then its OSDs each wait their 10 s, and each question to the absent OSD takes 10 s more until it is marked down.
+
+The campaign of three voters, `tests.faults.disks`, made 41 restarts with the new seeds 5211 and 5218, and kept all 1,794 commits and 685 objects. The second seed was chosen because it draws every kind of disk.
+
+Each of the three tests of a power cut in `tests/site/test_five_voters.py` failed when its part of the rule was taken out. Without the noted count, four members served while the only disk that remembered was away.
