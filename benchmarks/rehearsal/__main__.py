@@ -35,6 +35,8 @@ def parse() -> argparse.Namespace:
     add("--cores", type=int, default=8, help="of each node")
     add("--gib", type=float, default=64, help="of each node")
     add("--ingest", type=float, default=0, metavar="GB/S", help="beside the run, such as 20")
+    add("--link", type=float, default=Hardware.link / 1e6, metavar="MB/S", help="of each node")
+    add("--generating", type=float, default=0, metavar="NS", help="a visibility, if none is read")
     add(
         "--small-every",
         type=float,
@@ -62,10 +64,11 @@ def parse() -> argparse.Namespace:
     add("--seed", type=int, default=1)
     add("--keep", type=Path, metavar="FOLDER", help="keep the plans here, or use those kept")
     arguments = parser.parse_args()
-    if min(arguments.nodes, arguments.cores, arguments.gib, arguments.units_each) <= 0:
-        parser.error("--nodes, --cores, --gib and --units-each must be above 0")
-    if min(arguments.ingest, arguments.small_every) < 0:
-        parser.error("--ingest and --small-every must not be negative")
+    sizes = arguments.nodes, arguments.cores, arguments.gib, arguments.link, arguments.units_each
+    if min(sizes) <= 0:
+        parser.error("--nodes, --cores, --gib, --link and --units-each must be above 0")
+    if min(arguments.ingest, arguments.generating, arguments.small_every) < 0:
+        parser.error("--ingest, --generating and --small-every must not be negative")
     if arguments.rack_nodes < 1 or (arguments.faults and arguments.rack_nodes >= arguments.nodes):
         parser.error("--rack-nodes must be above 0, and with --faults below --nodes")
     return arguments
@@ -89,8 +92,13 @@ def admitted(
 
 
 def main(arguments: argparse.Namespace) -> None:
-    size = arguments.nodes, arguments.cores, arguments.gib
-    hardware = Hardware(*size, ingest=1e9 * arguments.ingest, rack_nodes=arguments.rack_nodes)
+    hardware = Hardware(
+        *(arguments.nodes, arguments.cores, arguments.gib),
+        rack_nodes=arguments.rack_nodes,
+        link=1e6 * arguments.link,
+        ingest=1e9 * arguments.ingest,
+        generating=1e-9 * arguments.generating,
+    )
     if min(hardware.left_by_ingest) <= 0:
         sys.exit("That ingest alone would take all of this cluster: give more nodes, or less.")
     options = {"dumps": TRUE_DUMPS} | parse_options(arguments.set)

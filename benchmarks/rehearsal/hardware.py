@@ -25,6 +25,7 @@ class Hardware:
     disk: float = 1e9
     copies: int = 3
     ingest: float = 0.0  # of visibilities at 8 bytes each, beside the run
+    generating: float = 0.0  # CPU seconds for a visibility, if the data are generated and not read
 
     is_remote: bool = True  # the store is Ceph, and not a folder
     fetch_cost: float = 7.6e-9  # on the reader's machine and the store's together

@@ -125,13 +125,15 @@ class Workload:
         if "visibilities" not in self.step.makes:
             overhead += hosts * sum(self.exchange_seconds(each * facets / hosts) for each in pulls)
         seconds = share * costs.transform_seconds + size * costs.other_seconds
+        if self.step.reads_visibilities and costs != PassCosts():
+            seconds += visibilities * hardware.generating
         return UnitWork(
             seconds, overhead, read, fetched, model, calls, image, terms, sub_bands, written
         )
 
     @cached_property
     def _bytes_read_of_each(self) -> float:
-        if self.costs == PassCosts():
+        if self.costs == PassCosts() or self.hardware.generating:
             return 0.0
         if "visibilities" in self.step.makes:
             return _COORDINATE_BYTES

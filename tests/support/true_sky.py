@@ -165,6 +165,14 @@ class TrueSky:
         return region, peak * np.exp(-(offsets * slopes).sum(axis=0) / 2), slopes
 
 
+class FlatSky(TrueSky):
+    """The same for a sky with flat spectra and no beam, whose `thermal` noise has been measured."""
+
+    def __init__(self, simulation: Simulation, thermal: float) -> None:
+        self.sources, self.geometry = simulation.sky.sources, simulation.image
+        self.fluxes, self.thermal = self.sources["flux"], thermal
+
+
 def _covariance(major: float, minor: float, angle: float) -> np.ndarray:
     """Return a Gaussian's covariance over (y, x). Its major axis is `angle` from +x towards +y."""
     axes = np.array([[math.sin(angle), math.cos(angle)], [math.cos(angle), -math.sin(angle)]])

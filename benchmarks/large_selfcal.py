@@ -1,0 +1,81 @@
+"""A default self-calibration of `karoo`, generated as it streams, and judged against the true sky.
+
+It uses the cluster at SKYFACET_URL, if that is set, so faults may be brought about meanwhile. Each
+step is printed as it ends. docs/scaling.md has the recipe, and the rehearsal to compare it with.
+"""
+
+import argparse
+import sys
+import time
+
+import numpy as np
+
+from benchmarks import setting
+from skyfacet.api.schemas import RunStatus, SimulationRecipe
+from skyfacet.client import Client, Weighting
+from skyfacet.simulate import Simulation
+from tests.support.true_sky import FlatSky
+
+OPTIONS = {"size": 16384, "channels": 4000, "dumps": 98, "sources": 1000, "noise": 40}
+OPTIONS |= {"gain_phase": 25, "gain_amplitude": 0.08}
+BRIGGS = Weighting("briggs", 0.0)
+
+_TIMED_CHUNKS = 12
+_FIGURES = (
+    *("load_seconds", "stream_seconds", "finish_seconds", "units", "gridder_busy_seconds"),
+    *("coordinator_cpu_seconds", "rms", "peak", "phase_rms", "iterations"),
+)
+
+
+def generating_ns(simulation: Simulation) -> float:
+    """Time the generating of a few chunks on one core, in nanoseconds for each visibility."""
+    places = np.linspace(0, simulation.first_chunk(1) - 1, _TIMED_CHUNKS).astype(int)
+    samplings, began = list(map(simulation.sampling, places)), time.process_time()
+    count = sum(simulation.observe(each).visibilities.size for each in samplings)
+    return 1e9 * (time.process_time() - began) / count
+
+
+def follow(client: Client, run: str) -> RunStatus:
+    began, printed = time.monotonic(), set[str]()
+
+    def print_finished(status: RunStatus | None) -> None:
+        for step in status.steps if status else ():
+            if step.statistics and step.name not in printed:
+                printed.add(step.name)
+                found = (f"{k} {step.statistics[k]:.3g}" for k in _FIGURES if k in step.statistics)
+                seconds = time.monotonic() - began
+                print(f"{seconds:6.0f} s  {step.name} (1/{step.thin}):", *found, flush=True)
+
+    return client.wait(run, watch=print_finished)
+
+
+def measure(client: Client, recipe: SimulationRecipe) -> list[str]:
+    """Return the aims of quality that the image misses, and any error in the run's counts."""
+    name, options = f"night-{recipe.seed}", OPTIONS | recipe.options
+    simulation = Simulation(recipe.preset, recipe.seed, **options)
+    print(f"Generating takes {generating_ns(simulation):.0f} ns a visibility here.", flush=True)
+    client.simulate(recipe.preset, name, seed=recipe.seed, options=options)
+    began = time.monotonic()
+    run = client.selfcal(name, simulation.image, weighting=BRIGGS)
+    print(f"Run {run.id} was accepted in {time.monotonic() - began:.1f} s.", flush=True)
+    run = follow(client, run.id)
+    print(f"{simulation.visibilities:.3g} visibilities took {time.monotonic() - began:.0f} s.")
+    print(*run.warnings, sep="\n", flush=True)
+
+    client.simulate(recipe.preset, f"no-{name}", seed=recipe.seed, options=options | {"sources": 0})
+    noise = client.wait(client.invert(f"no-{name}", simulation.image, weighting=BRIGGS).id)
+    sky = FlatSky(simulation, float(client.image(noise.id).std(dtype=np.float64)))
+    verdict = sky.judge(client.image(run.id), client.manifest(run.id).image.beam)
+    print(f"The thermal noise is {sky.thermal:.3g} Jy/beam, and the image has {verdict}.")
+    return verdict.misses + client.verify(run.id)
+
+
+def main(arguments: argparse.Namespace) -> None:
+    with setting.service(arguments) as client:
+        for recipe in setting.recipes(arguments):
+            if problems := measure(client, recipe):
+                sys.exit(f"Missed: {', '.join(problems)}.")
+
+
+if __name__ == "__main__":
+    main(setting.parser(__doc__).parse_args())
