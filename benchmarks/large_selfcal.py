@@ -22,8 +22,9 @@ BRIGGS = Weighting("briggs", 0.0)
 
 _TIMED_CHUNKS = 12
 _FIGURES = (
-    *("load_seconds", "stream_seconds", "finish_seconds", "units", "gridder_busy_seconds"),
-    *("coordinator_cpu_seconds", "rms", "peak", "phase_rms", "iterations"),
+    *("load_seconds", "stream_seconds", "finish_seconds", "gridder_busy_fraction"),
+    *("units_replayed", "facets_moved", "coordinator_cpu_seconds"),
+    *("rms", "peak", "phase_rms", "iterations"),
 )
 
 
@@ -44,7 +45,7 @@ def follow(client: Client, run: str) -> RunStatus:
                 printed.add(step.name)
                 found = (f"{k} {step.statistics[k]:.3g}" for k in _FIGURES if k in step.statistics)
                 seconds = time.monotonic() - began
-                print(f"{seconds:6.0f} s  {step.name} (1/{step.thin}):", *found, flush=True)
+                print(f"{seconds:6.0f} s  {step.name}:", *found, flush=True)
 
     return client.wait(run, watch=print_finished)
 

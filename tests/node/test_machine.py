@@ -24,8 +24,8 @@ def test_cores_are_left_idle_only_if_memory_is_too_short_for_them(memory, cores,
 
 def test_a_given_cap_is_kept_and_the_other_makes_room():
     usual_gridder, usual_facet = memory_caps(32 * GIB, 8)
-    gridder, facet = memory_caps(32 * GIB, 8, gridder=2 * GIB)
-    assert gridder == 2 * GIB and facet < usual_facet
+    gridder, facet = memory_caps(32 * GIB, 8, gridder=3 * GIB)
+    assert gridder == 3 * GIB and facet < usual_facet
     gridder, facet = memory_caps(32 * GIB, 8, facet=19 * GIB)
     assert facet == 19 * GIB and gridder < usual_gridder
 

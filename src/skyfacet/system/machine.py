@@ -30,6 +30,7 @@ _MAX_API_PROCESSES = 4  # more would each have too little of the budget for uplo
 _GRIDDERS_SHARE, _GRIDDERS_LARGEST_SHARE = 0.4, 0.75
 _SMALLEST_CAP = 640 * _MIB
 _USEFUL_GRIDDER_CAP = 1024 * _MIB  # with much less, wide fields of 4,096 pixels are refused
+_ROOMY_GRIDDER_CAP = 2048 * _MIB  # a self-calibration of 16,384 pixels needs over 1.3 GiB
 _LARGEST_GRIDDER_CAP = 12288 * _MIB  # 65,536 pixels with spectra need about 9 GiB
 _USEFUL_FACET_CAP = 16384 * _MIB  # for one facet of those, with a flat model and a few w-planes
 
@@ -53,7 +54,8 @@ def memory_caps(
     """
     budget = _memory_for_workers(memory)
     if gridder is None:
-        wanted = max(cores * _USEFUL_GRIDDER_CAP, budget - _USEFUL_FACET_CAP)
+        roomy = min(cores * _ROOMY_GRIDDER_CAP, budget - _USEFUL_FACET_CAP / 2)
+        wanted = max(cores * _USEFUL_GRIDDER_CAP, roomy, budget - _USEFUL_FACET_CAP)
         usual = max(_GRIDDERS_SHARE * budget, min(wanted, _GRIDDERS_LARGEST_SHARE * budget))
         for_gridders = usual if facet is None else budget - facet
         gridder = _rounded_memory_limit(min(for_gridders / max(cores, 1), _LARGEST_GRIDDER_CAP))
