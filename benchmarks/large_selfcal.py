@@ -7,8 +7,10 @@ step is printed as it ends. docs/scaling.md has the recipe, and the rehearsal to
 import argparse
 import sys
 import time
+from functools import partial
 
 import numpy as np
+from threadpoolctl import threadpool_limits
 
 from benchmarks import setting
 from skyfacet.api.schemas import RunStatus, SimulationRecipe
@@ -55,7 +57,8 @@ def measure(client: Client, recipe: SimulationRecipe) -> list[str]:
     name, options = f"night-{recipe.seed}", OPTIONS | recipe.options
     simulation = Simulation(recipe.preset, recipe.seed, **options)
     print(f"Generating takes {generating_ns(simulation):.0f} ns a visibility here.", flush=True)
-    client.simulate(recipe.preset, name, seed=recipe.seed, options=options)
+    simulate = partial(client.simulate, recipe.preset, seed=recipe.seed, streamed=True)
+    simulate(name, options=options)
     began = time.monotonic()
     run = client.selfcal(name, simulation.image, weighting=BRIGGS)
     print(f"Run {run.id} was accepted in {time.monotonic() - began:.1f} s.", flush=True)
@@ -63,7 +66,7 @@ def measure(client: Client, recipe: SimulationRecipe) -> list[str]:
     print(f"{simulation.visibilities:.3g} visibilities took {time.monotonic() - began:.0f} s.")
     print(*run.warnings, sep="\n", flush=True)
 
-    client.simulate(recipe.preset, f"no-{name}", seed=recipe.seed, options=options | {"sources": 0})
+    simulate(f"no-{name}", options=options | {"sources": 0})
     noise = client.wait(client.invert(f"no-{name}", simulation.image, weighting=BRIGGS).id)
     sky = FlatSky(simulation, float(client.image(noise.id).std(dtype=np.float64)))
     verdict = sky.judge(client.image(run.id), client.manifest(run.id).image.beam)
@@ -79,4 +82,5 @@ def main(arguments: argparse.Namespace) -> None:
 
 
 if __name__ == "__main__":
+    threadpool_limits(1)
     main(setting.parser(__doc__).parse_args())
