@@ -8,6 +8,8 @@ from pathlib import Path
 import pytest
 
 from benchmarks.rehearsal.hardware import Hardware
+from benchmarks.rehearsal.observation import SimulatedTable, admit
+from skyfacet.state.records import SimulationSpec
 from tests.support.rehearsals import UNIT_SECONDS, rehearse
 
 TINY = [
@@ -50,3 +52,11 @@ def test_a_lost_facet_costs_its_unsaved_work_and_a_lost_leader_does_not():
     added = {each.fault: each.seconds / UNIT_SECONDS for each in outcome.faults}
     assert added["leader"] < 1
     assert all(2 < added[fault] < 6 for fault in ("machine", "rack"))
+
+
+def test_nodes_of_4_gib_a_core_accept_a_self_calibration_of_16384_pixels():
+    table = SimulatedTable(
+        SimulationSpec("karoo", 1, {"size": 16384, "channels": 4000, "dumps": 14})
+    )
+    run = admit("selfcal", table, Hardware(32, 8, 32)).submission.run
+    assert run.state == "queued" and not run.provisional
