@@ -68,6 +68,22 @@ The last three had given up their gains. In 840263 the judge had refused a shift
 
 Nine images became over 5% better, and four worse. The worst was seed 851069, from 1.18 to 3.92 sigmas, where cleaning alone has 46. Seed 851032 went from 1.52 to 2.07, and 851122 from 1.61 to 2.19.
 
+## Sources outside pulled the sky back
+
+Seed 851069 and two of a later trial were worse with the fit, and all three have a source outside the image. The survey had placed it in the displaced sky, and no later step moves it.
+So a move of the sky spoilt its subtraction, and the next solve, in which it is the brightest part, asked for the shift back. In seed 861059 the sky moved in every other solve, and ever farther.
+
+Such a source now has no say in where the sky lies. The shift that it asks for stays in its own gains, unshrunk, and so does whatever shift is taken out of the common gains. In effect its place is fitted again in every solve. The two halves were not tried apart.
+
+| seed | error in sigmas: before the fit, with it, now |
+|---|---|
+| 851069 | 1.18, 3.92, 1.49 |
+| 861059 | 1.55, 3.01, 1.01 |
+| 861075 | 1.38, 2.12, 1.38 |
+
+The first 40 steady skies from seed 880100 with such a source and errors of 4 degrees or more were then run once before and once after. Nine became over 5% better, the best from 5.76 to 1.55, and the mean went from 1.87 to 1.73.
+Two became worse, and were not traced: 880660 from 3.21 to 4.24, and 880112 from 2.62 to 2.95, where cleaning alone has 52 and 8.7. None came to harm.
+
 ## What is left
 
 A table of over 16,384 gains is fitted in blocks of time, none of which sees the whole track, so there only delays move the sky. It would need the antennas' modes summed across the blocks, and the shift applied as the gains are read.

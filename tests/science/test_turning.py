@@ -85,3 +85,8 @@ def test_steady_errors_in_a_narrow_band_do_not_move_the_sky():
     case = replace(case, sources=tuple(each for each in case.sources if each.dump is None))
     found = case.errors(case.service.selfcal(**case.request))
     assert found.position < 0.04 and found.image < 8  # the plain fit gives 0.10 and 21.6
+
+
+def test_a_source_outside_does_not_pull_the_sky_back_from_its_place():
+    case = Case.random(861059)
+    assert case.errors(case.service.selfcal(**case.request)).image < 1.5  # or it swings, to 3.0

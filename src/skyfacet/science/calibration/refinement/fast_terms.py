@@ -117,6 +117,12 @@ def refine_fast_terms(
 
     before = _referred_to_mean_phase(logarithms[0], good & trusted)
     offered = [change + own for change, own in zip(changes[1:], logarithms[1:], strict=True)]
+    # A source outside cannot follow the model, so its own gains hold how far it is out of place.
+    misplaced = np.zeros_like(logarithms)
+    outside = [part for part, in_image in enumerate(inside, 1) if not in_image]
+    for part in outside * model_moves:
+        misplaced[part] = 1j * fitted_patterns(offered[part - 1].imag, precisions[part], shifts)
+        offered[part - 1] -= misplaced[part]
     asked, combined = [changes[0], *offered], np.sum(precisions, axis=0)
     varying = [
         cautious and in_image and sky_varies(step, own, only_decorrelates(part, good))
@@ -141,12 +147,16 @@ def refine_fast_terms(
             # The phases rule out the place where the sky is, or to which the delays would move it.
             hidden, turning = 0 * hidden, turning_shift(estimate.imag, combined, shifts)
     recentred = hidden.any() or turning.any()
-    new[0] = new[0] - 1j * hidden
+    misplaced[0] -= 1j * hidden
+    misplaced[outside] += 1j * hidden
+    new = list(new + misplaced)
     held_back = (1 - share) * trusted[..., None] * (np.array([before, *logarithms[1:]]) - new)
     fitted = np.where(good[..., None], new + held_back, np.where(drowned[..., None], new, 0))
-    fitted[0] -= 1j * turning * (good | drowned)[..., None]
+    shift = turning * (good | drowned)[..., None]
     if holds_sky and not (centred or recentred):
-        fitted[0] -= 1j * pulled_shift(fitted[0].imag, combined, shifts, good)
+        shift = pulled_shift(fitted[0].imag, combined, shifts, good)
+    fitted[0] -= 1j * shift
+    fitted[outside] += 1j * shift
     wild = ~is_usable(fitted).all(axis=0)
     fitted[:, wild], flags[wild], good[wild], drowned[wild] = 0, Flag.NOT_CONVERGED, False, False
 
