@@ -104,8 +104,14 @@ class TeamJudge(Judge):
                 kept &= first.setdefault(name, read["answer"]) == read["answer"]
                 self._hold(kept, "products are listed, and stay the same", read)
             elif read["status"] in (404, 409):
-                due = "listed" in before and after != {"expired"}
-                self._hold(not due, "listed products can be read", read)
+                is_gone = after == {"expired"} if after else "expired" in before
+                self._hold(is_gone or "listed" not in before, "listed products can be read", read)
+        expiries: dict[str, float] = {}
+        for status, each in stages:
+            gone = {step for step, stage in each.items() if stage == "expired"}
+            back = {step for step, moment in expiries.items() if moment < status["start"]} - gone
+            self._hold(not back, "an expired product stays expired", (path, back))
+            expiries |= {step: min(status["end"], expiries.get(step, np.inf)) for step in gone}
         for read in self._got("GET", f"{path}/tiles/0"):
             if manifest := first.get(read["path"].rpartition("=")[2]):
                 self._hold(read["answer"] == manifest["image"]["tiles"][0], "tiles match", read)
