@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 from fractions import Fraction
+from functools import cache, partial
+from urllib.parse import parse_qsl
 
 import numpy as np
 
@@ -38,6 +40,7 @@ class CubeJudge(PushJudge):
         if last["state"] == "complete":
             listed = set(last["products"]) == {name for each in products for name in each}
             self._hold(listed, "a complete cube has every plane", last)
+        self._views_are_of_the_planes(path, products)
         for names, bands in zip(products, _samples_of_planes(request, data), strict=False):
             if names[0] in last["products"]:
                 self._plane_is_right(path, names, data, bands, model or NO_MODEL, table)
@@ -86,6 +89,31 @@ class CubeJudge(PushJudge):
                 self._hold(kept and (all(after) or plane >= count), "planes stay the same", read)
             elif read["status"] in (404, 409):
                 self._hold(not (any(before) or name in first), "finished planes can be read", read)
+
+    def _views_are_of_the_planes(self, path: str, products: list[list[str]]) -> None:
+        """A pixel's spectrum and a Zarr cube have the very values of the planes that are judged."""
+        prefixes = [names[0].removesuffix("image") for names in products if "MFS" not in names[0]]
+        listings, image = self._got("GET", f"{path}/planes"), cache(partial(self._image, path))
+        for read in self._got("GET", f"{path}/spectrum"):
+            asked, values = dict(parse_qsl(read["path"].split("?")[1])), read["answer"]["values"]
+            rest = len(values) if len(values) < len(prefixes) else None
+            self._hold(bool(values) and read["answer"]["next"] == rest, "spectra are whole", read)
+            before = [s["answer"]["finished"] for s in listings if s["end"] < read["start"]]
+            after = [s["answer"]["finished"] for s in listings if s["start"] > read["end"]]
+            for plane, value in enumerate(values):
+                if value is None:  # every plane of a night has data
+                    kept = not any(plane in each for each in before)
+                else:
+                    pixels = image(prefixes[plane] + asked["product"])
+                    kept = all(plane in each for each in after)
+                    kept &= value == pixels[int(asked["y"]), int(asked["x"])]
+                self._hold(kept, "a spectrum has just the finished planes' pixels", (plane, read))
+            self.evidence["spectra of part of a cube"] += 0 < values.count(None) < len(values)
+        for line in self._events["zarr"]:
+            if path == f"/runs/{line['run']}":
+                planes = np.array([image(f"{prefix}image") for prefix in prefixes])
+                same = planes[:, : nights.SIZE, : nights.SIZE].tobytes() == self._body(line)
+                self._hold(same, "a Zarr cube has every plane", line)
 
     def _plane_is_right(
         self,

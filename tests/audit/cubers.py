@@ -1,10 +1,15 @@
 """Users who make cubes and dynamic spectra, and read each plane as soon as it is finished."""
 
 import itertools
+import shutil
 from collections.abc import Callable
 from functools import partial
+from random import Random
 
-from tests.audit import sky
+import zarr
+
+from tests.audit import nights, sky
+from tests.audit.operators import command
 from tests.audit.team import Astronomer, Team
 from tests.audit.users import Line
 
@@ -39,9 +44,11 @@ class Cuber(Astronomer):
 
     def __init__(self, team: Team, token: str, seed: int) -> None:
         super().__init__(team, token, seed)
+        self._token = token
         self._products: dict[str, list[list[str]]] = {}
         self._read: set[int] = set()
         self._spoils = self._dice.random() < 0.5
+        self._pixels = Random(f"{seed}/pixels")
 
     def _programmes(self) -> list[Callable[[], list[Line]]]:
         cubes = [self._snapshots, self._cleaned, self._corrected, self._channels]
@@ -61,7 +68,7 @@ class Cuber(Astronomer):
 
     def _corrected(self) -> list[Line]:
         solve, invert = self._solving()
-        planes = {"selection": {}, "intervals_out": 4, "subtract": self._model}
+        planes = {"selection": {}, "intervals_out": 4, "subtract": self._model, "psf": True}
         return [solve, invert | planes]
 
     def _cleaned(self) -> list[Line]:
@@ -77,6 +84,29 @@ class Cuber(Astronomer):
         self._products[run] = plane_products(request)
         return super().submit(run, request, intent)
 
+    def _follow(self, run: str, needs: list[str]) -> None:
+        super()._follow(run, needs)
+        status = self._insist("GET", f"/runs/{run}")["answer"]
+        if status["planes"] and status["kind"] != "dynspec":
+            self._read_spectrum(run)
+            if status["state"] == "complete" and "t0000-image" in status["products"]:
+                self._export_snapshots(run)
+
+    def _read_spectrum(self, run: str) -> None:
+        x, y = (self._pixels.randrange(nights.SIZE) for _ in "xy")
+        product = self._pixels.choice(self._products[run][0]).rpartition("-")[2]
+        self._insist("GET", f"/runs/{run}/spectrum?x={x}&y={y}&product={product}")
+
+    def _export_snapshots(self, run: str) -> None:
+        """Repeat the export until there is a group, which must be whole however it ended."""
+        record = self._team.record
+        (folder := record.folder / run).mkdir()
+        while not (group := folder / "a-cube-image.zarr").exists():
+            command(self._team, self._token, "export", run, "--cube", "-o", folder / "a.zarr")
+        pixels = zarr.open_group(group, mode="r")["image"][:]
+        record.note("zarr", run=run, answer=record.keep(pixels.astype("<f4").tobytes()))
+        shutil.rmtree(folder)
+
     def _peek(self, run: str, status: Line) -> None:
         if not status["planes"]:
             return super()._peek(run, status)
@@ -89,6 +119,7 @@ class Cuber(Astronomer):
         for plane in set(finished) - self._read:
             self._read.add(plane)
             self._team.read_image(run, products[plane][0])
+        self._read_spectrum(run)
         early = self._dice.choice(self._dice.choice(products))
         self._insist("GET", f"{path}/manifest?product={early}", intent="early")
         return None

@@ -1,6 +1,7 @@
 """A short record with no faults is judged sound, and is not once it has been tampered with."""
 
 import json
+import re
 import time
 from collections.abc import Callable
 from fractions import Fraction
@@ -23,7 +24,7 @@ SHIFTING, REFINING = 24, 10
 """A specialist's seeds, for a model with spectra in another direction, and for chains of gains."""
 OUTSIDE, FLARE, INTERFERENCE = 300_000, 300_001, 300_020
 """A surveyor's seeds, whose runs it does not cancel."""
-SNAPSHOTS, CLEANED, SPECTRA = 900_000, 900_002, 900_008
+SNAPSHOTS, CLEANED, CORRECTED, SPECTRA = 900_000, 900_002, 900_004, 900_008
 """A cuber's seeds, likewise."""
 
 
@@ -126,7 +127,26 @@ def another_place(line: Line) -> None:
         line["sent"]["places"][1][0] += 1e-8
 
 
+def a_spectrum_backwards(line: Line) -> None:
+    if "/spectrum?" in line["path"] and None not in line["answer"]["values"]:
+        line["answer"]["values"].reverse()
+
+
+def a_gap_in_a_spectrum(line: Line) -> None:
+    if "/spectrum?" in line["path"]:
+        line["answer"]["values"][0] = None
+
+
+def two_snapshots_swapped(line: Line) -> None:
+    line["path"] = re.sub(
+        "=t000([01])-image", lambda m: f"=t000{1 - int(m[1])}-image", line["path"]
+    )
+
+
 CUBE_TAMPERINGS = {
+    a_spectrum_backwards: "a spectrum has just the finished planes' pixels",
+    a_gap_in_a_spectrum: "a spectrum has just the finished planes' pixels",
+    two_snapshots_swapped: "a Zarr cube has every plane",
     another_place: "spectral dumps are within 1e-6",
     other_weights_in_planes: "residual planes are within 1e-6",
     a_sample_counted_twice: "a plane's weight is exact",
@@ -174,7 +194,7 @@ def submissions_win(monkeypatch) -> None:
         (Surveyor, [OUTSIDE], {a_brighter_source_outside: "the survey adds its sources"}),
         (Surveyor, [FLARE], {a_flare_elsewhere: "residuals are within 1e-6"}),
         (Surveyor, [INTERFERENCE], {no_wish_to_reject: "residual-flagged-"}),
-        (Cuber, [SNAPSHOTS, CLEANED, SPECTRA], CUBE_TAMPERINGS),
+        (Cuber, [SNAPSHOTS, CLEANED, CORRECTED, SPECTRA], CUBE_TAMPERINGS),
     ],
     ids=["astronomer", "specialist", "outside", "flare", "interference", "cubes"],
 )
