@@ -269,7 +269,7 @@ def test_a_run_without_gains_has_its_line_and_none_of_its_artefacts(shape):
     case = Case(6, (*FAINT, Source(20, 10, 0.2, channel=9)), **shape)
     run = case.service.selfcal(**case.request)
     assert not run.has_gains and not run.history.latest("image").operation.outliers
-    assert case.errors(run).image < 1.5
+    assert case.errors(run).image < 1.15
     assert run.image[64 + 10, 64 + 20] == pytest.approx(0.2, rel=0.05)
 
 

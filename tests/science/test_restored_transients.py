@@ -26,7 +26,7 @@ def test_it_is_drawn_and_listed_with_the_peak_of_its_dirty_image(source):
     y, x = 64 + source.y, 64 + source.x
     mean = alone.service.pixels(dirty)[y, x]
     assert run.image[y, x] == pytest.approx(mean, rel=0.03)
-    assert abs(run.model[y - 3 : y + 4, x - 3 : x + 4].sum()) < 0.1 * mean  # what the point misses
+    assert abs(run.model[y - 3 : y + 4, x - 3 : x + 4].sum()) < 0.05 * mean  # the point's misfit
     [ref] = run.history.outcomes[-1].result.read(case.service.store).sources
     rows = np.frombuffer(read(case.service.store, ref), SOURCE)
     [listed] = rows[np.hypot(rows["y"] - y, rows["x"] - x) < 0.5]

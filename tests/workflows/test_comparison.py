@@ -248,6 +248,7 @@ def test_a_clean_that_is_still_falling_needs_a_clear_lead_at_the_same_depth(as_d
     assert bool(objection(Evidence(image=image, solve=slight, alone=alone, as_deep=fair))) != kept
 
 
+UNPLACED = "unplaced_transients"
 FINDINGS = {
     "rms": [0.3, 0.9, 1, 3],
     "noise": [1] * 20 + [0.5, 9],
@@ -291,7 +292,7 @@ def test_whatever_is_surveyed_the_final_image_has_its_lines_and_flares(kind):
         while not state.over:
             found = {name: dice.choice(each) for name, each in findings.items()}
             if "Survey" in state.run.step.operation["type"]:
-                found["unplaced_transients"] = found["transients"] * (seed % 3 > 0)
+                found[UNPLACED] = found["transients"] * (seed % 3 > 0)
                 found["transients"] *= 1 + seed % 2
                 state = state.end(**found, outside_sources=dice.choice([0, 1]))
             else:
@@ -300,7 +301,11 @@ def test_whatever_is_surveyed_the_final_image_has_its_lines_and_flares(kind):
         assert len(set(names)) == len(names), seed
         assert state.name == "image" and not state.run.step.thin, seed
         is_told = HAS_TRANSIENTS in state.run.warnings
-        assert bool(state.latest("image").operation.survey) == is_told, seed
+        subtracted = state.latest("image").operation.survey
+        assert bool(subtracted) == is_told, seed
+        surveys = {e.result: e for e in state.history.outcomes if UNPLACED in e.statistics}
+        if subtracted and all(each.statistics[UNPLACED] for each in surveys.values()):
+            assert surveys[subtracted].operation.only_placed, seed
         assert reads(state) <= (state.workflow.max_reads or math.inf), seed
 
 
