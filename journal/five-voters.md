@@ -13,8 +13,8 @@ machine did not return stopped a site of any size twice over: every voter waited
 
 ## What cannot be had
 
-Take a power cut at noon, from which E does not return. Now take a site where C and D fail at noon, just as A and B are snapshotted. A, B and E work on, and then both snapshots are put back and E is lost.
-The four disks are the same in both. So whatever serves in the first loses commits in the second, where the old rule waited for E. Three disks of five are bad there, which the guides never promised to survive.
+Take a power cut at noon, from which E does not return. Now take a site where C and D fail at noon, just as A and B are snapshotted. A, B and E work on, and then both snapshots are put back and E is late.
+The four disks are the same in both. So whatever serves in the first loses commits in the second, where the old rule waited for E. We first counted three bad disks there. But an independent review saw that E's may be sound, so this narrows the promise that five survive two.
 The aim was to give up only such histories, and to go on waiting in those that can be told from a power cut.
 
 | option | against |
@@ -69,6 +69,7 @@ The OSDs still wait for an operator if two machines or a whole rack do not retur
 
 - Two bad disks beside the absent one lose commits if a second disk bears the snapshot out: both snapshots are of the same moment, or one is of the moment when a lagging voter lost touch.
   Two voters must also have lagged.
+- An OSD's last two seconds are lost if it is rolled back, a second copy's disk is emptied, and the third is late. A power cut alone does not force that, since the emptied disk is seen. It is the price of serving with one machine away and another emptied.
 - If the machines stop one by one, and of the last three one stays away and one is emptied or rolled back, the site waits. That cannot be told from two rollbacks.
 - Four members whose site's file lacks the generation of a restore on the silent fifth serve the old catalog, until they are given that file.
 
