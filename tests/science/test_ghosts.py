@@ -1,0 +1,25 @@
+"""The allowance for false peaks leaves the judge of a self-calibration able to see a real loss."""
+
+import numpy as np
+import pytest
+
+from skyfacet.science.calibration.judge import MAX_FLUX_LOST
+from skyfacet.science.calibration.safeguards import SourceSums, ghost_share
+
+PEAKS = np.array([1.0, 0.25])
+
+
+@pytest.mark.parametrize(
+    ("degrees", "antennas", "kept", "is_seen"),
+    [
+        (40, 8, [1, 0], False),
+        (40, 64, [1, 0], True),
+        (10, 8, [1, 0], True),
+        (100, 4, [0.9, 1], True),
+    ],
+    ids=["a ghost", "many antennas", "slight errors", "the brightest"],
+)
+def test_only_a_peak_that_the_errors_could_make_may_be_lost(degrees, antennas, kept, is_seen):
+    ghosts = ghost_share({"phase_rms": degrees, "antennas": antennas})
+    lost = SourceSums.shares([SourceSums.of(PEAKS, PEAKS * kept, 1e-3, ghosts)])["flux_lost"]
+    assert (lost > MAX_FLUX_LOST) == is_seen
