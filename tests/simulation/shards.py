@@ -103,11 +103,18 @@ def count_shards_as_facets() -> None:
 
 
 def misread_the_other_copy() -> None:
-    """A gridder that loses a term asks the other copy for its subgrids in the wrong order."""
+    """A gridder that loses a term reads the other copy of the first facet, whichever it lost."""
     turn = ModelReader._turn_to_other_copies
-    ModelReader._turn_to_other_copies = lambda self, failed, error: turn(
-        self, failed._replace(batch=failed.batch[::-1]), error
-    )
+
+    def misread(self: ModelReader, failed: Any, error: Exception) -> bool:
+        if has_copy := turn(self, failed, error):
+            _, shards, batch = self._requests.pop()
+            first = min(min(own) for own in self._servers(batch[0].image_plane).values())
+            [wrong] = self._request(batch, {first.host: [first] * len(shards)})
+            self._requests.append(wrong._replace(shards=shards))
+        return has_copy
+
+    ModelReader._turn_to_other_copies = misread
 
 
 def reuse_boxes_of_any_round() -> None:

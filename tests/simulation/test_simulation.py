@@ -156,3 +156,11 @@ def test_a_bug_of_shards_is_caught(bug: str, evidence: str) -> None:
     outcome = simulate("--faults", 10_000, "--shards", "--bug", bug)
     assert re.search(evidence, outcome.stdout), outcome.stdout
     assert outcome.returncode == 1
+
+
+def test_a_misread_copy_of_the_model_is_caught() -> None:
+    bug = "--bug", "misread-the-other-copy"
+    outcome = simulate(
+        "--seed", 5203, "--faults", 10_000, "--by-kind", "nothing", "--shards", "--vast", *bug
+    )
+    assert re.search("Promise [13] is broken", outcome.stdout), outcome.stdout
