@@ -300,10 +300,10 @@ def free_port_base() -> int:
 
 
 @contextmanager
-def node(folder: Path, name: str, *flags: str) -> Iterator[psutil.Popen]:
+def node(folder: Path, name: str, *flags: str, **variables: str) -> Iterator[psutil.Popen]:
     command = [sys.executable, "-m", "skyfacet", "node", f"--name={name}"]
     command += [f"--catalog=sqlite://{folder}/catalog", f"--store={folder}/store", *flags]
-    environment = client_environment(folder) | {"SKYFACET_TOKEN": "a token"}
+    environment = client_environment(folder) | {"SKYFACET_TOKEN": "a token"} | variables
     process = psutil.Popen(command, env=environment, stdin=subprocess.DEVNULL)
     try:
         yield process

@@ -31,7 +31,7 @@ def main() -> int:
     parser.add_argument("--cores", type=int, help="gridders on each node; by default 1 or 2")
     parser.add_argument(
         "--bug",
-        choices=[*BUGS, *BUGS_OF_BLAME, *BUGS_OF_SHARDS],
+        choices=[*BUGS, *BUGS_OF_BLAME, *BUGS_OF_SHARDS, "ignore-builds"],
         help="plant this bug, which must be caught",
     )
     parser.add_argument(
@@ -52,6 +52,7 @@ def main() -> int:
     )
     parser.add_argument("--shards", action="store_true", help="make each plane of a facet a shard")
     parser.add_argument("--vast", action="store_true", help="have workers plan every run")
+    parser.add_argument("--upgrades", action="store_true", help="keep changing nodes' builds")
     parser.add_argument("--episode", type=int, help="play only this one")
     parser.add_argument("--trace", action="store_true", help="print every event and log line")
     parser.add_argument("--keep-going", action="store_true", help="do not stop at a violation")
@@ -69,6 +70,7 @@ def main() -> int:
             flags.sick,
             flags.shards,
             flags.vast,
+            flags.upgrades,
         )
         for number, size in enumerate(sizes)
         if flags.episode in (None, number)

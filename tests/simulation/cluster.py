@@ -64,6 +64,7 @@ class Node:
     relay: SimulatedRelay = field(default_factory=SimulatedRelay)
     redis: HeadState = field(default_factory=HeadState)  # what its latest Redis holds
     primary: str | None = None  # the node whose Redis that one replicates
+    build: str = "old"
 
 
 class Cluster:
@@ -100,6 +101,7 @@ class Cluster:
             patch.object(supervisor, "RayHeadRelay", lambda _: self._own_node().relay),
             patch.object(supervisor, "RedisServer", lambda *_: _Redis(self, self._own_node())),
             patch.object(supervisor, "redis_server", lambda: self._redis_server),
+            patch.object(membership, "own_build", lambda: self._own_node().build),
             patch.object(membership, "redis_server", lambda: self._redis_server),
             patch.multiple(dismissals, children_of=_children_of, name_of_process=_name, kill=_kill),
             patch.object(supervisor.MemoryLimitEnforcer, "enforce", _nothing),

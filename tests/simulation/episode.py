@@ -27,6 +27,7 @@ from tests.simulation.faults import Faults, kind_of_object
 from tests.simulation.judge import Judge, require
 from tests.simulation.shards import BUGS_OF_SHARDS, shard_as_if_large, work_as_if_long
 from tests.simulation.sickness import BUGS_OF_BLAME, Sickness, make_unequal
+from tests.simulation.upgrades import ignore_builds, upgrade_at_random
 from tests.simulation.users import User
 
 STALL_SECONDS = 1500.0
@@ -52,6 +53,7 @@ class Episode:
     sick: str | None = None  # one of `SICKNESSES`, or "any"; the nodes are then unequal too
     shards: bool = False  # plan as for a vast cluster, with a shard for each plane
     vast: bool = False  # runs are accepted by a sample, and workers plan them and check predicts
+    upgrades: bool = False  # nodes keep changing their build
 
 
 @dataclass(frozen=True)
@@ -75,7 +77,7 @@ def play(episode: Episode) -> Outcome:
         BUGS_OF_BLAME[episode.bug]()
     elif episode.bug in BUGS_OF_SHARDS:
         BUGS_OF_SHARDS[episode.bug]()
-    elif episode.bug:
+    elif episode.bug in BUGS:
         BUGS[episode.bug](SimulatedStore)
     if episode.shards:
         shard_as_if_large()
@@ -96,6 +98,10 @@ def play(episode: Episode) -> Outcome:
     with cluster.running(), _counting_slow_links(counts):
         if episode.sick:
             Sickness(cluster).strike_at_random(episode.sick, counts)
+        if episode.upgrades:
+            upgrade_at_random(cluster, counts, episode.faults)
+        if episode.bug == "ignore-builds":
+            ignore_builds(cluster)
         try:
             _use(cluster, episode, counts)
         except Exception:

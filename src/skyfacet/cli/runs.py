@@ -44,6 +44,11 @@ def nodes(json: Json = False) -> None:
     for node in found:
         if node.set_aside:
             print(f"{node.name} is set aside. {node.set_aside}")
+    leading = next((node.build for node in found if node.leader), None)
+    if idle := [node.name for node in found if leading and node.build != leading]:
+        print(
+            f"These lack the leader's build, {leading}, and only serve the API: {', '.join(idle)}."
+        )
 
 
 def runs(

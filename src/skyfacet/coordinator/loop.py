@@ -174,19 +174,21 @@ class Coordinator:
     async def _follow_nodes(self) -> None:
         catalog = self._runs.catalog
         leader = await retry_until_available(leader_of, catalog)
+        build = leader.build if leader else ""
         rosters = await retry_until_available(all_rosters, catalog)
         self._staffing.adopt_earlier_workers(rosters, leader)
         nodes = await retry_until_available(live_nodes, catalog)
-        self._drainer.heed(await retry_until_available(all_drains, catalog), nodes)
+        self._drainer.heed(await retry_until_available(all_drains, catalog), nodes, build)
         while True:
             self._watch.note_nodes(nodes)
-            self._staffing.sync_with_live_nodes(await asyncio.to_thread(self._runtime.nodes), nodes)
+            alike = [node for node in nodes if node.build == build]
+            self._staffing.sync_with_live_nodes(await asyncio.to_thread(self._runtime.nodes), alike)
             await asyncio.sleep(max(NODES_SECONDS, len(nodes) / 200))
             with suppress(UnavailableError):
                 await asyncio.to_thread(check_fence, catalog, self._fence)
                 nodes = await asyncio.to_thread(live_nodes, catalog)
                 self._staffing.liveness.reports_read = self._clock.now()
-                self._drainer.heed(await asyncio.to_thread(all_drains, catalog), nodes)
+                self._drainer.heed(await asyncio.to_thread(all_drains, catalog), nodes, build)
                 if not any(entry.is_starting_or_ending for entry in self._queue.entries.values()):
                     await self._drainer.report([each.schedule for each in self._queue.passes])
 
@@ -248,6 +250,8 @@ class Coordinator:
             self._sharing.shares.entitled = {user.name: user.share for user in users}
             standing, now = self._sharing.standing(self._queue.admitted()), self._clock.now()
             standing = self._watch.added_to(standing)
+            if self._drainer.gives_way:
+                standing = replace(standing, gives_way=self._fence)
             has_news = replace(standing, use=told.use) != told
             if has_news or (now >= due and standing != told):
                 await retry_until_available(publish_standing, catalog, self._fence, standing)

@@ -59,6 +59,8 @@ class LeadershipFitness:
     relieved_fence: int | None = None  # its coordinator has saved all, because it is being drained
     holds_epoch: int | None = None  # its Redis has the state of that epoch's head
     standbys: tuple[str, ...] = ()  # whom it has chosen, if it leads
+    next_build: str | None = None  # that it wants to lead next, if it leads
+    defers: bool = False  # a live node has the build that the lease wants, and this one has not
 
 
 @dataclass(frozen=True)
@@ -77,10 +79,16 @@ class Election:
     """
 
     def __init__(
-        self, name: str, engine: str, may_lead: bool = True, redis: str | None = None
+        self,
+        name: str,
+        engine: str,
+        may_lead: bool = True,
+        redis: str | None = None,
+        build: str = "",
     ) -> None:
         """Take the node's name, and the addresses of its Ray head and Redis for when it leads."""
-        self._name = name
+        self._name, self._build = name, build
+        self._next_build = build
         self._engine, self._redis = engine, redis
         self._beat, self._since_beat = 0, 0.0
         self._may_lead = may_lead
@@ -93,6 +101,11 @@ class Election:
 
     def leads(self, view: LeaderRecords) -> bool:
         return self._claim is not None and view.leader == self._claim
+
+    def may_open(self, view: LeaderRecords) -> bool:
+        """Tell whether the next `step` of a follower might claim the lead."""
+        is_released = view.lease is not None and view.lease.released
+        return not self._last or is_released or self._silence + _LONGEST_STEP >= LEASE_SECONDS
 
     def step(
         self, view: LeaderRecords, now: float, health: LeadershipFitness
@@ -108,12 +121,13 @@ class Election:
         elapsed = min(now - then, _LONGEST_STEP)
         self._silence = self._silence + elapsed if view == previous else 0.0
         self._beat = view.lease.beat if view.lease else self._beat
+        self._next_build = health.next_build or self._build
         if self.leads(view):
             return self._lead(view, elapsed, health)
         self._unfit_for = 0.0
         if not self._may_lead:
             return None
-        if self._is_own_remnant(view, just_started=previous is None):
+        if self._is_own_remnant(view, just_started=previous is None and not health.defers):
             return self._propose_epoch_after_head_failure(view, health)
         return self._open_epoch(view, health) if self._is_vacant(view, health) else None
 
@@ -146,7 +160,7 @@ class Election:
             return self._propose_epoch_after_head_failure(view, health)
         self._since_beat += elapsed
         beats, self._since_beat = divmod(self._since_beat, BEAT_SECONDS)
-        lease = Lease(self._beat + int(beats), standbys=health.standbys)
+        lease = Lease(self._beat + int(beats), standbys=health.standbys, build=self._next_build)
         return LeadershipProposal(
             view, lease, view.leader if health.spent_fence == view.fence else None
         )
@@ -164,7 +178,8 @@ class Election:
     def _is_vacant(self, view: LeaderRecords, health: LeadershipFitness) -> bool:
         if view.fence == ABSENT:
             return True
-        if health.unfit or (view.leader and self._gave_way_in == view.leader.epoch):
+        has_given_way = view.leader and self._gave_way_in == view.leader.epoch
+        if health.unfit or health.defers or has_given_way:
             return self._silence >= RELUCTANT_SECONDS
         wait = 0.0 if view.lease and view.lease.released else LEASE_SECONDS
         return self._silence >= wait + HEAD_START_SECONDS * self._defers_to_standby(view, health)
@@ -189,7 +204,9 @@ class Election:
 
     def _release(self, view: LeaderRecords) -> LeadershipProposal:
         standbys = view.lease.standbys if view.lease else ()
-        return LeadershipProposal(view, Lease(self._beat + 1, released=True, standbys=standbys))
+        return LeadershipProposal(
+            view, Lease(self._beat + 1, released=True, standbys=standbys, build=self._next_build)
+        )
 
     def _open_epoch(self, view: LeaderRecords, health: LeadershipFitness) -> LeadershipProposal:
         last = view.leader
@@ -198,8 +215,10 @@ class Election:
         session = last.session if last and _is_warm(view, health) else epoch
         fell_silent = last and last.node != self._name and self._silence >= LEASE_SECONDS
         deposed = last.node if last and fell_silent else None
-        self._claim = Leader(epoch, self._name, self._engine, session, self._redis, deposed)
-        return LeadershipProposal(view, Lease(self._beat + 1), self._claim)
+        self._claim = Leader(
+            epoch, self._name, self._engine, session, self._redis, deposed, self._build
+        )
+        return LeadershipProposal(view, Lease(self._beat + 1, build=self._build), self._claim)
 
 
 def _is_warm(view: LeaderRecords, health: LeadershipFitness) -> bool:
@@ -223,7 +242,8 @@ def choose_standbys(
         is_ready = node.epoch == leader.epoch and node.reaches_store
         return is_ready, node.rack != rack, node.name in present, not node.cores, node.name
 
-    others = (n for n in heirs if n.may_lead and n.has_redis and n.name != leader.node)
+    alike = (n for n in heirs if n.build == leader.build)
+    others = (n for n in alike if n.may_lead and n.has_redis and n.name != leader.node)
     able = sorted((n for n in others if n.epoch in (0, leader.epoch)), key=rank, reverse=True)
     return tuple(sorted(node.name for node in able[:STANDBYS]))
 
@@ -235,6 +255,6 @@ def should_give_way(leader: Node, epoch: int, live: Sequence[Node], failing: boo
     """
     rivals = [n for n in live if n.name != leader.name and n.may_lead and n.reaches_store]
     joined = sum(node.epoch == epoch for node in live)
-    absent = sum(node.epoch != epoch and node.reaches_store for node in live)
+    absent = sum(n.epoch != epoch and n.reaches_store and n.build == leader.build for n in live)
     cut_off = joined < absent  # a node without the store stays away under any leader
     return bool(rivals) and (cut_off or failing or not leader.reaches_store)

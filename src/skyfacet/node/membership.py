@@ -31,7 +31,8 @@ from skyfacet.node.election import (
 )
 from skyfacet.node.head_state import redis_server
 from skyfacet.node.settings import NodeSettings
-from skyfacet.state.drains import DRAINS, all_drains
+from skyfacet.state.builds import build_to_lead, own_build
+from skyfacet.state.drains import DRAINS, all_drains, possible_next_leaders
 from skyfacet.state.fences import WATCH_SECONDS, FenceWatch
 from skyfacet.state.identity import MARK_SECONDS, IdentifiedStore, OldStoreError, WrongStoreError
 from skyfacet.state.nodes import LEADER, LEASE, ROSTERS, lease_beat, live_nodes, report, withdraw
@@ -46,6 +47,7 @@ from skyfacet.state.records import (
     encode,
 )
 from skyfacet.state.runs import Runs
+from skyfacet.state.versions import FORMAT_VERSION
 from skyfacet.system.logs import identify
 
 T = TypeVar("T")
@@ -69,6 +71,7 @@ class LeaderTerm:
     leading: bool
     standby: bool = False  # it is to replicate the head's state
     roster: Roster | None = None
+    takes_part: bool = True  # or the leader has another build, and this node only serves the API
 
 
 @dataclass(frozen=True)
@@ -87,6 +90,15 @@ class NodeProcessStatus:
     gridder_resident: int = field(default=0, compare=False)
     facet_resident: int = field(default=0, compare=False)
     failed_starts: int = field(default=0, compare=False)
+
+
+@dataclass(frozen=True)
+class _Succession:
+    """A leader's finding of which build should lead."""
+
+    fence: int | None = None  # under which it was found
+    build: str | None = None
+    is_saved: bool = False  # the coordinator has saved all work, so the time has come
 
 
 class Membership:
@@ -108,7 +120,11 @@ class Membership:
         self._catalog = catalog
         self._store = store
         self._redis = settings.redis if redis_server() else None
-        self._election = Election(settings.name, settings.engine, settings.may_lead, self._redis)
+        self._build = own_build()
+        self._election = Election(
+            settings.name, settings.engine, settings.may_lead, self._redis, self._build
+        )
+        self._succession = _Succession()
         self._proposals: list[threading.Thread] = []
         self._standbys: tuple[int, tuple[str, ...]] = (0, ())  # with the epoch that they are for
         self._beat: int | None = None
@@ -203,14 +219,26 @@ class Membership:
     def _health(self, view: LeaderRecords, drain: Drain | None) -> LeadershipFitness:
         condition, leading = self.condition, self._election.leads(view)
         epoch, standbys = self._standbys
+        succession = found if (found := self._succession).fence == view.fence else _Succession()
+        drained_fence = drain.stand_down if drain else None
         return LeadershipFitness(
             spent_epoch=condition.spent_epoch,
             spent_fence=condition.spent_fence,
             unfit=self._outdone if leading else drain is not None or not self._reaches_store(),
-            relieved_fence=drain.stand_down if drain else None,
+            relieved_fence=view.fence if succession.is_saved else drained_fence,
             holds_epoch=condition.holds_epoch,
             standbys=standbys if view.leader and view.leader.epoch == epoch else (),
+            next_build=succession.build,
+            defers=not leading and self._defers_to_another_build(view),
         )
+
+    def _defers_to_another_build(self, view: LeaderRecords) -> bool:
+        """The nodes are listed only if the lead may be free, since hundreds would do so."""
+        lease = view.lease
+        if not (lease and lease.build not in ("", self._build) and self._election.may_open(view)):
+            return False
+        heirs = possible_next_leaders(live_nodes(self._catalog), all_drains(self._catalog))
+        return any(each.build == lease.build and each.name != self._settings.name for each in heirs)
 
     def _resign(self) -> None:
         if proposal := self._election.resign(read_view(self._catalog)):
@@ -220,12 +248,15 @@ class Membership:
         self._beat = view.lease.beat if view.lease else self._beat or 0
         if view.leader is not None:
             standby = view.lease is not None and self._settings.name in view.lease.standbys
-            term = LeaderTerm(view.leader, view.fence, self._election.leads(view), standby, roster)
+            leads, takes_part = self._election.leads(view), view.leader.build == self._build
+            term = LeaderTerm(view.leader, view.fence, leads, standby, roster, takes_part)
             if self.term is None or term.fence != self.term.fence:
                 identify(epoch=term.leader.epoch)
                 log.info(
                     "%s leads epoch %d, fence %d", term.leader.node, term.leader.epoch, term.fence
                 )
+                if not takes_part:
+                    log.info("The leader lacks build %s, so no workers run here", self._build)
             self.term = term
 
     def _report(self) -> None:
@@ -244,12 +275,16 @@ class Membership:
         if (term := self.term) and term.leading:
             standing = Runs(self._catalog, self._store).standing()
             sick = standing.set_aside
-            live = [each for each in live_nodes(self._catalog) if each.name not in sick]
+            everyone = live_nodes(self._catalog)
+            live = [each for each in everyone if each.name not in sick]
             drained = all_drains(self._catalog)
             has_heir = any(
                 each.may_lead and each.name not in {node.name, *drained} for each in live
             )
             is_asked = has_heir and standing.gives_way == term.fence
+            build = build_to_lead(everyone, drained, self._build)
+            is_saved = standing.gives_way == term.fence and build != self._build
+            self._succession = _Succession(term.fence, build, is_saved)
             failing = condition.failing or node.name in sick or is_asked
             self._outdone = should_give_way(node, term.leader.epoch, live, failing)
             # A state on which no coordinator has run yet may be why none can, so it is not copied.
@@ -264,6 +299,8 @@ class Membership:
             name=node.name,
             host=node.host,
             rack=node.rack,
+            build=self._build,
+            format=FORMAT_VERSION,
             pid=os.getpid(),
             cores=node.cores,
             gridder_memory=node.gridder_memory,

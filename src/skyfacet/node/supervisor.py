@@ -154,7 +154,11 @@ class Supervisor:
     def _match_processes(self, term: LeaderTerm | None) -> NodeProcessStatus:
         self._api.match_launch_spec(self._api_launch())
         epoch, spent_epoch = 0, None
-        if term is not None:
+        if term is not None and not term.takes_part:
+            for managed in (self._coordinator, self._raylet, self._head):
+                managed.match_launch_spec(None)
+            self._keep_redis(None)
+        elif term is not None:
             self._relay.point_at(term.leader.engine, term.leader.epoch)
             spent_epoch = self._start_or_stop_ray_head(term)
             self._raylet.match_launch_spec(self._raylet_launch(term))

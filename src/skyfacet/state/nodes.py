@@ -6,12 +6,14 @@ lease. The beat stops while the catalog is out of reach, so an outage makes no n
 
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from statistics import median_high
 
 from skyfacet.catalog import Catalog
-from skyfacet.errors import UnavailableError
+from skyfacet.errors import UnavailableError, UnreadableError
+from skyfacet.state import versions
 from skyfacet.state.records import (
     Leader,
     Lease,
@@ -54,7 +56,11 @@ def _decode_node(record: bytes) -> Node:
 
 
 def _is_earlier(record: bytes) -> bool:
-    return b'"rack":' not in record  # a field of every report since format 4
+    if b'"rack":' not in record:  # a field of every report since format 4
+        return True
+    with suppress(UnreadableError):
+        return decode(Node, record).format < versions.FORMAT_VERSION
+    return False
 
 
 def require_no_earlier_node(catalog: Catalog) -> None:

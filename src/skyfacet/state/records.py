@@ -83,6 +83,7 @@ class Leader:
     session: int = 0  # the epoch of the last cold start. Raylets and workers last as long as this.
     redis: str | None = None  # host:port of the Redis that holds the head's state
     deposed: str | None = None  # the previous leader, if it fell silent
+    build: str = ""  # of its software, and so of every worker
 
 
 @dataclass(frozen=True)
@@ -92,6 +93,7 @@ class Lease:
     beat: int = 0  # goes up by one about every second, whoever leads: the cluster's own clock
     released: bool = False  # the leader has stood down, so nobody need wait for it
     standbys: tuple[str, ...] = ()  # the nodes that are to replicate the head's state
+    build: str = ""  # that the next leader should have
 
 
 @dataclass(frozen=True)
@@ -132,6 +134,8 @@ class Node:
     load: float = 0.0  # of the machine, over the last minute
     failed_starts: int = 0  # workers that it awaits, whose processes died while they were starting
     rack: str | None = None
+    build: str = ""  # see `builds`
+    format: int = 4  # that it stores. Reports before format 4 are told by their lack of `rack`.
 
     @property
     def can_work(self) -> bool:

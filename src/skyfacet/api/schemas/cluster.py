@@ -21,6 +21,7 @@ class NodeInfo(ResponseBody):
     url: str | None
     leader: bool
     rack: str | None = Field(default=None, description="As given to `skyfacet node --rack`.")
+    build: str = Field(default="", description="Only nodes with the leader's build run workers.")
     state: NodeState = "active"
     alive: bool = Field(default=True, description="Whether it has reported lately.")
     reaches_store: bool = True
