@@ -4,6 +4,7 @@ import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import cache
 from itertools import count, takewhile
 from pathlib import Path
 from threading import Event
@@ -35,10 +36,11 @@ def test_a_run_and_ingests_go_on_while_every_node_is_upgraded(tmp_path: Path) ->
     old = cluster.holds.environment
     new = old | {"PYTHONPATH": os.pathsep.join([str(tmp_path / "new"), old["PYTHONPATH"]])}
     build_with_other_messages(tmp_path / "new")
+    port_base = cache(lambda _: free_port_base())  # a node keeps its address
     with ExitStack() as stack:
 
         def start(name: str, variables: dict[str, str]) -> psutil.Popen:
-            flags = "--cores=1", "--gridder-memory=1GiB", f"--port-base={free_port_base()}"
+            flags = "--cores=1", "--gridder-memory=1GiB", f"--port-base={port_base(name)}"
             process = stack.enter_context(node(tmp_path, name, *flags, **variables))
             wait_for(lambda: (own := cluster.nodes().get(name)) and own.reaches_store, name)
             with Client(cluster.nodes()[name].url, "a token", patience=120) as alone:
@@ -50,7 +52,7 @@ def test_a_run_and_ingests_go_on_while_every_node_is_upgraded(tmp_path: Path) ->
             made = (
                 client.simulate("standin", f"o{n}", options=SMALL, processes=1) for n in numbers
             )
-            return {each.visibilities for each in made}
+            return {each.accepted.visibilities for each in made}
 
         processes = {name: start(name, old) for name in NAMES}
         first = cluster.await_engine(NAMES)
