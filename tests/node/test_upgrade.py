@@ -67,7 +67,7 @@ def test_a_run_and_ingests_go_on_while_every_node_is_upgraded(tmp_path: Path) ->
                 wait_for(lambda: cluster.leader().build != first.build, "the new build to lead")
                 run = service.runs.get(id)
                 assert len(run.checkpoints) == 4 and not run.finished
-                wait_for(lambda: not cluster.processes(name, "raylet"), "the old workers to end")
+                wait_for(lambda: not cluster.processes(first.node, "raylet"), "its workers to end")
             client.drain(name, force=True)
             client.await_drain(name)
             processes[name].terminate()

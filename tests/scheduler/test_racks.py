@@ -80,3 +80,12 @@ def test_a_rack_whose_nodes_are_given_up_in_turn_quarantines_no_run(are_silent_t
         heard = 0.0 if are_silent_together else now - 1
         quarantined += table.report_crash(f"node{now}", now, {"run": (0.5, now)}, heard)
     assert bool(quarantined) != are_silent_together
+
+
+def test_a_small_run_keeps_off_the_hosts_of_a_large_ones_model() -> None:
+    shards, workers = Shards(64, sub_bands=6, terms=3, copies=2), in_racks(500)
+    large = FacetMemoryDemand(5 * GIB, 2 * GIB, range(shards.count), {}, by_plane=True)
+    homes = assign_facets_to_workers(large, (), workers)
+    small = FacetMemoryDemand(GIB // 8, 0, range(16), {})
+    for worker in assign_facets_to_workers(small, [large.housed(homes)], workers):
+        assert not any(each in shards.serving for each in homes[worker])

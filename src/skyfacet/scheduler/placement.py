@@ -133,7 +133,7 @@ def assign_facets_to_workers(
     left_out = set(demand.spare[len(demand.spare) - unplaced :])
     placed = [e for e in demand.homeless if e not in left_out] if left_out else demand.homeless
     if demand.by_plane:
-        return _dealt(placed, counts)
+        return _dealt(placed, counts, places)
     blocks, start = {}, 0
     for worker, count in sorted(counts.items()):
         blocks[worker] = placed[start : start + count]
@@ -141,9 +141,11 @@ def assign_facets_to_workers(
     return blocks
 
 
-def _dealt(shards: Sequence[int], counts: Counter[Worker]) -> Homes:
+def _dealt(shards: Sequence[int], counts: Counter[Worker], order: Mapping[Worker, int]) -> Homes:
     """Give the busiest shards to the workers that another run would choose last."""
-    places = [(-turn, count, each) for each, count in counts.items() for turn in range(count)]
+    places = [
+        (-turn, count, order[each], each) for each, count in counts.items() for turn in range(count)
+    ]
     homes: dict[Worker, list[int]] = {}
     for (*_, worker), shard in zip(sorted(places), shards, strict=True):
         homes.setdefault(worker, []).append(shard)
