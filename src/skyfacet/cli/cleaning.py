@@ -8,7 +8,7 @@ import typer
 from skyfacet.api.schemas import ObservationInfo, RunObservation
 from skyfacet.cli import gains, outputs
 from skyfacet.client import Client
-from skyfacet.client.wording import split_name
+from skyfacet.client.wording import beside
 from skyfacet.data.sky import Direction
 
 PRODUCTS = ("dirty", "psf", "model", "residual")
@@ -25,12 +25,6 @@ PrimaryBeam = Annotated[
         "none. By default it is chosen from the data.",
     ),
 ]
-
-
-def beside(image: Path, product: str, suffix: str | None = None) -> Path:
-    """Return the path of another product beside an image: OUT.fits gives OUT-model.fits."""
-    stem, own = split_name(image)
-    return image.with_name(f"{stem.removesuffix('-image')}-{product}{suffix or own}")
 
 
 def check_outputs(image: Path, calibrated: bool = False) -> None:
@@ -62,6 +56,7 @@ def write_outputs(
 ) -> None:
     """Write a cleaned run's restored image, and its other images and source lists beside it."""
     from skyfacet.client.primary_beam import beam_named, stated_aim
+    from skyfacet.client.results import spectral_products
     from skyfacet.formats.sources import write_catalogue
 
     status = client.status(run)
@@ -76,7 +71,7 @@ def write_outputs(
             )
         else:
             outputs.write_image(client, run, beside(image, product), product)
-    spectral = _spectral_products(client, run)
+    spectral = spectral_products(client, run)
     for name, product in spectral.items():
         outputs.write_image(client, run, beside(image, name), product)
     for name in ("pb", "alpha-pb")[: 1 + ("alpha" in spectral)] if beam else ():
@@ -94,15 +89,6 @@ def write_outputs(
     print(f"Wrote {catalogue}.")
     if status.chief_gains:
         gains.write_outputs(client, run, *_gain_files(image))
-
-
-def _spectral_products(client: Client, run: str) -> dict[str, str]:
-    """Return a run's restored sub-bands, spectral indices and model terms, by their files' ends."""
-    from skyfacet.client.results import RemoteImage
-
-    restored, model = (RemoteImage(client, run, x).further_planes() for x in ("image", "model"))
-    ends = {x if x == "alpha" else f"{x}-image": product for x, product in restored.items()}
-    return ends | {f"model-{name}": product for name, product in model.items()}
 
 
 def _source_files(image: Path) -> tuple[Path, Path]:

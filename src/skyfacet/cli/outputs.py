@@ -28,6 +28,17 @@ Cube = Annotated[
     typer.Option("--cube", help="Write the planes as IMAGE-cube-image.fits, or .zarr."),
 ]
 Product = Annotated[str | None, typer.Option(help="Which of its images or gains, such as psf.")]
+Products = Annotated[
+    str | None,
+    typer.Option(metavar="LIST", help="Write only these, such as image,noise,beam,pb,catalogue."),
+]
+CutCentre = Annotated[
+    tuple[str, str] | None,
+    typer.Option(metavar="RA DEC", help="Of a cut-out. Default: the image's."),
+]
+CutSize = Annotated[
+    str | None, typer.Option(help="Cut out a square: pixels, or an angle such as 10amin.")
+]
 ToMs = Annotated[
     list[Path] | None,
     typer.Option(

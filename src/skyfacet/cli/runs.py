@@ -8,7 +8,7 @@ import typer
 
 from skyfacet.cli import cleaning, files, gains, outputs, side_files
 from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
-from skyfacet.client import Client, RunStatus, display
+from skyfacet.client import Client, RunStatus, display, wording
 from skyfacet.client.options import Pointed
 from skyfacet.errors import BadInputError, DamagedError, UnavailableError
 
@@ -150,13 +150,17 @@ def export(
     table: gains.Table = None,
     plot: gains.Plot = None,
     product: outputs.Product = None,
+    products: outputs.Products = None,
+    centre: outputs.CutCentre = None,
+    size: outputs.CutSize = None,
     cube: outputs.Cube = False,
     primary_beam: cleaning.PrimaryBeam = "auto",
     aim: Pointed = None,
 ) -> None:
     """Write a complete run's image or gains to files, or its visibilities to a Measurement Set.
 
-    Unless a product is named, a run that has cleaned writes all its outputs beside the image.
+    Unless products or a size are given, a run that has cleaned writes all its outputs beside the
+    image. --plot also shows the latest gains of a run that is under way.
     """
     outputs.require_a_set(to_ms, write_flags, copy_to)
     if not any((output, table, plot, to_ms)) or ((to_column or residual) and not to_ms):
@@ -164,11 +168,20 @@ def export(
             "Give -o IMAGE.fits for an invert, --gains GAINS.zarr for a solve, "
             "or --to-ms OBS.ms for visibilities."
         )
+    is_chosen = any(each is not None for each in (products, centre, size))
+    if is_chosen and (not output or cube or (product and products is not None)):
+        raise BadInputError(
+            "Give --products, --centre and --size with -o IMAGE.fits, and no --cube or --product."
+        )
+    place = wording.direction(centre)
     if output:
         outputs.check_image_output(output)
     gains.check_outputs(table, plot)
     inputs = side_files.files_read(primary_beam, sets=to_ms)
     side_files.protect(inputs, [output, table, plot, *side_files.found_beside(output)])
+    names = [product or "image"] if products is None else products.replace(" ", "").split(",")
+    if output and is_chosen:
+        side_files.protect(inputs, [wording.beside(output, x) for x in names if "/" not in x])
     with connect_with_workers() as (client, ensure_workers):
         status = client.status(run)
         if to_ms:
@@ -177,11 +190,27 @@ def export(
             check_kind(status, residual, write_flags or bool(copy_to))
         # With -o, a product that is no table of gains names the image, and not the gains.
         applied = product if product in status.gain_tables or not output else None
-        if table or plot:
+        if table:
             client.check_gains(run, product)  # to be refused before any image is written
+        elif plot:
+            shown = client.gains_info(run, product).product
+            if status.state != "complete":
+                print(f"Run {run} is {status.state}, so the plot has {shown}, which is not final.")
         if to_ms and applied and status.kind == "predict":
             raise BadInputError(f"Run {run} is a predict, with one result: leave out --product.")
-        if output and status.kind == "dynspec":
+        if output and is_chosen:
+            with side_files.replacing_earlier(output, run, inputs):
+                written = client.export(
+                    run,
+                    output,
+                    names,
+                    centre=place,
+                    size=size,
+                    primary_beam=primary_beam,
+                    pointing=aim,
+                )
+                outputs.print_written(written)
+        elif output and status.kind == "dynspec":
             client.export_dynamic_spectra(run, output)
             print(f"Wrote {output}.")
         elif output and (cube or (status.planes and not product)):

@@ -39,12 +39,14 @@ from skyfacet.store import checksum
 if TYPE_CHECKING:
     import numpy as np
     import xarray
+    from astropy.coordinates import SkyCoord
     from astropy.table import QTable
     from numpy.typing import NDArray
 
     from skyfacet.client.parallel import Progress
     from skyfacet.client.primary_beam import BeamCorrected
     from skyfacet.data.chunks import Chunk
+    from skyfacet.data.quantities import Written
     from skyfacet.data.sky import Direction
     from skyfacet.formats.ms import CorrectionReport
     from skyfacet.formats.sorting import ChunkedFile
@@ -281,6 +283,36 @@ class Client(Jobs):
 
         image = RemoteImage(self, run, product)
         image.write(path, reporting(image.pieces(), len(image.info.tiles), progress), image.label())
+
+    def export(
+        self,
+        run: str,
+        path: str | Path,
+        products: str | Sequence[str] = "image",
+        *,
+        centre: SkyCoord | Direction | None = None,
+        size: Written | None = None,
+        primary_beam: str = "auto",
+        pointing: Direction | None = None,
+    ) -> list[Path]:
+        """Write some products of a complete run, whole or cut out, and list the files.
+
+        Args:
+            run: One that made an image.
+            path: The file for `image`. The others go beside it, such as OUT-noise.fits.
+            products: A list, or text with commas. Beside its stored images, a run that has cleaned
+                has `noise`, the primary `beam`, `pb`, `alpha-pb` and `catalogue`.
+            centre: That of a square cut-out, in J2000 radians. By default it is the image's.
+            size: Its side, in pixels or as an angle such as "10amin". It ends at the image's edge.
+            primary_beam: As for `export_beam_corrected`.
+            pointing: Likewise.
+        """
+        from skyfacet.client.products import Products
+
+        names = products.split(",") if isinstance(products, str) else products
+        corrected = cache(lambda: self._beam_corrected(run, primary_beam, pointing))
+        names = [each.strip() for each in names]
+        return Products(self, run, corrected).write(Path(path), names, centre, size)
 
     def export_planes(
         self,

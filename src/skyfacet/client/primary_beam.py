@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from itertools import product
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -14,7 +15,7 @@ from skyfacet.data import quantities
 from skyfacet.data.sky import SAME_POINTING, Direction, separation
 from skyfacet.data.spectra import weight_shares, weighted_bands
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
-from skyfacet.formats.output import ImageMetadata, Piece
+from skyfacet.formats.output import ImageMetadata, Part, Piece
 from skyfacet.science.primary_beam import (
     AiryBeam,
     BeamCorrection,
@@ -23,6 +24,7 @@ from skyfacet.science.primary_beam import (
     SampledBeam,
     has_stations,
 )
+from skyfacet.state.images import overlaps
 
 if TYPE_CHECKING:
     from astropy.table import QTable
@@ -153,18 +155,36 @@ class BeamCorrected:
         )
 
     def label(self, indices: bool = False) -> ImageMetadata:
-        label = (self.indices if indices and self.indices else self.image).label()
+        label = self._apparent(indices).label()
         return replace(label, provenance=label.provenance | {"primary_beam": self._name})
 
-    def pieces(self, indices: bool = False) -> Iterator[Piece]:
-        """Yield every tile of the corrected image in Jy/beam, or of its spectral indices."""
-        if indices and not self.indices:
+    def pieces(self, indices: bool = False, part: Part | None = None) -> Iterator[Piece]:
+        """Yield each tile of the corrected image in Jy/beam, or of its spectral indices."""
+        if indices:
+            for y, x, known in self._apparent(indices).pieces(part):
+                yield y, x, self._correction.of_region(y, x, known)[1]
+            return
+        for (y, x, pixels), beam in zip(
+            self.image.pieces(part), self.beam_pieces(part), strict=True
+        ):
+            yield y, x, pixels / beam[2]
+
+    def beam_pieces(self, part: Part | None = None) -> Iterator[Piece]:
+        """Yield each tile of the beam that the image is divided by."""
+        for y, x, known in self.indices.pieces(part) if self.indices else self._no_indices(part):
+            yield y, x, self._correction.of_region(y, x, known)[0]
+
+    def _no_indices(self, part: Part | None) -> Iterator[Piece]:
+        size, tile = self.image.info.geometry.size, self.image.info.tile
+        sides = (range(size)[each] for each in part or (slice(None),) * 2)
+        for y, x in product(*([side[to] for *_, to in overlaps(side, tile)] for side in sides)):
+            yield y.start, x.start, np.full((len(y), len(x)), np.nan, np.float32)
+
+    def _apparent(self, indices: bool) -> RemoteImage:
+        image = self.indices if indices else self.image
+        if image is None:
             raise BadInputError("This run has no spectral indices: clean a wider band.")
-        apparent = self.indices.pieces() if self.indices else None
-        for y, x, pixels in self.image.pieces():
-            known = next(apparent)[2] if apparent else np.full_like(pixels, np.nan)
-            power, true = self._correction.of_region(y, x, known)
-            yield y, x, true if indices else pixels / power
+        return image
 
     def add_columns(self, sources: "QTable") -> None:
         """Add `beam`, `flux_pb` and `spectral_index_pb` to a run's catalogue."""

@@ -18,7 +18,7 @@ from skyfacet.client.parallel import in_threads
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.merging import SourceFile
 from skyfacet.errors import BadInputError, DamagedError, NotFoundError
-from skyfacet.formats.output import ImageMetadata, Piece, image_format
+from skyfacet.formats.output import ImageMetadata, Part, Piece, image_format
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable, chain_dtype
@@ -75,16 +75,22 @@ class RemoteImage:
             raise DamagedError(f"Tile {index} does not match the manifest: verify run {self._run}.")
         return np.frombuffer(data, self._dtype).reshape(side, side)
 
-    def pieces(self) -> Iterator[tuple[int, int, NDArray[np.floating]]]:
-        """Download every tile of the image's square, and yield each as (y, x, pixels)."""
+    def pieces(self, part: Part | None = None) -> Iterator[tuple[int, int, NDArray[np.floating]]]:
+        """Download every tile of the image's square, and yield each as (y, x, pixels).
+
+        Given a `part` of the square, it yields only what each tile has of that.
+        """
         size, side = self.info.geometry.size, self.info.tile
+        rows, columns = (range(size)[each] for each in part or (slice(None),) * 2)
 
-        def piece(index: int) -> tuple[int, int, NDArray[np.floating]]:
-            row, column = divmod(index, self.tiles_per_side)
-            y, x = row * side, column * side
-            return y, x, self.tile(row, column)[: size - y, : size - x]
+        def piece(place: tuple[Overlap, Overlap]) -> tuple[int, int, NDArray[np.floating]]:
+            (row, from_y, to_y), (column, from_x, to_x) = place
+            y, x = rows[to_y], columns[to_x]
+            pixels = self._read(y, x) if part else self.tile(row, column)[from_y, from_x]
+            return y.start, x.start, pixels
 
-        return in_threads(piece, range(len(self.info.tiles)), self._parallel_transfers(side))
+        places = product(overlaps(rows, side), overlaps(columns, side))
+        return in_threads(piece, places, self._parallel_transfers(side))
 
     def pieces_of_terms(self) -> Iterator[tuple[int, int, NDArray[np.floating]]]:
         """Download every tile of a model with a spectrum, as (y, x, pixels[term, y, x])."""
@@ -93,8 +99,17 @@ class RemoteImage:
             y, x, _ = pieces[0]
             yield y, x, np.array([pixels for *_, pixels in pieces])
 
-    def write(self, path: str | Path, pieces: Iterable[Piece], label: ImageMetadata) -> None:
-        """Write pixels with this image's coordinates as FITS, or as Zarr if the path says so."""
+    def write(
+        self,
+        path: str | Path,
+        pieces: Iterable[Piece],
+        label: ImageMetadata,
+        part: Part | None = None,
+    ) -> None:
+        """Write pixels with this image's coordinates as FITS, or as Zarr if the path says so.
+
+        Only FITS can hold a `part`.
+        """
         from skyfacet.formats import fits
 
         info = self.info
@@ -105,7 +120,7 @@ class RemoteImage:
                 path, info.geometry, info.pointing, pieces, info.dtype, info.tile, label
             )
         else:
-            fits.write_image(path, info.geometry, info.pointing, pieces, info.dtype, label)
+            fits.write_image(path, info.geometry, info.pointing, pieces, info.dtype, label, part)
 
     def further_planes(self) -> dict[str, str]:
         """Return the products that follow the whole band's image, by the names of their files.
@@ -129,7 +144,9 @@ class RemoteImage:
             range(geometry.size)[window][each]
             for window, each in zip(geometry.window, (y, x), strict=True)
         )
+        return self._read(rows, columns)
 
+    def _read(self, rows: range, columns: range) -> NDArray[np.floating]:
         def pixels_fetched(side: int) -> int:
             return math.prod(side * len([*overlaps(each, side)]) for each in (rows, columns))
 
@@ -155,6 +172,13 @@ class RemoteImage:
 
     def _parallel_transfers(self, side: int) -> int:
         return min(_TRANSFERS_AT_ONCE, 1 + _BYTES_AT_ONCE // (side**2 * self._dtype.itemsize))
+
+
+def spectral_products(api: Api, run: str) -> dict[str, str]:
+    """Return a run's restored sub-bands, spectral indices and model terms, by their files' ends."""
+    restored, model = (RemoteImage(api, run, x).further_planes() for x in ("image", "model"))
+    ends = {x if x == "alpha" else f"{x}-image": product for x, product in restored.items()}
+    return ends | {f"model-{name}": product for name, product in model.items()}
 
 
 def fetch_gain_table(api: Api, run: str, info: GainsInfo) -> GainTable:

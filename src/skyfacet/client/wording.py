@@ -159,3 +159,9 @@ def split_name(path: Path) -> tuple[str, str]:
     """
     is_known = path.suffix.lower() in (".fits", ".zarr")
     return (path.stem, path.suffix) if is_known else (path.name, ".fits")
+
+
+def beside(image: Path, product: str, suffix: str | None = None) -> Path:
+    """Return the path of another product beside an image: OUT.fits gives OUT-model.fits."""
+    stem, own = split_name(image)
+    return image.with_name(f"{stem.removesuffix('-image')}-{product}{suffix or own}")

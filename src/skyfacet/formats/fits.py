@@ -31,6 +31,7 @@ from skyfacet.formats.fits_axes import Axes
 from skyfacet.formats.output import (
     UNLABELLED,
     ImageMetadata,
+    Part,
     Piece,
     atomic_output,
     checked_pieces,
@@ -102,11 +103,18 @@ def history_cards(label: ImageMetadata) -> list[tuple[str, str]]:
 
 
 def image_header(
-    geometry: ImageGeometry, pointing: Pointing, dtype: str, label: ImageMetadata
+    geometry: ImageGeometry,
+    pointing: Pointing,
+    dtype: str,
+    label: ImageMetadata,
+    part: Part | None = None,
 ) -> fits.Header:
     header = fits.PrimaryHDU(np.zeros((1, 1, 1, 1), dtype)).header
-    height, width = geometry.sides
-    header.update(sky_keywords(geometry, pointing), NAXIS1=width, NAXIS2=height)
+    header.update(sky_keywords(geometry, pointing))
+    # A cut-out keeps the point at which the projection touches the sky, even if that is outside it.
+    for axis, own in zip("21", part or geometry.window, strict=True):
+        header[f"NAXIS{axis}"] = own.stop - own.start
+        header[f"CRPIX{axis}"] = geometry.size / 2 + 1 - own.start
     header.update(label_keywords(label))
     header.extend(history_cards(label), end=True)
     return header
@@ -119,18 +127,20 @@ def write_image(
     pieces: Iterable[Piece],
     dtype: str = "float32",
     label: ImageMetadata = UNLABELLED,
+    part: Part | None = None,
 ) -> None:
     """Write a FITS image from pieces that cover its square once, in any order.
 
-    The file appears only when whole.
+    With a `part`, they need cover only that, which is all that the file has. It appears when whole.
     """
-    (height, width), stored = geometry.sides, np.dtype(dtype).newbyteorder(">")
-    head = image_header(geometry, pointing, dtype, label).tostring().encode("ascii")
+    header = image_header(geometry, pointing, dtype, label, part)
+    height, width, stored = header["NAXIS2"], header["NAXIS1"], np.dtype(dtype).newbyteorder(">")
+    head = header.tostring().encode("ascii")
     records = math.ceil(height * width * stored.itemsize / _RECORD_BYTES)
     with atomic_output(path, replace=True) as draft, draft.open("wb") as file:
         file.write(head)
         file.truncate(len(head) + records * _RECORD_BYTES)
-        for y, x, pixels in checked_pieces(geometry, pieces):
+        for y, x, pixels in checked_pieces(geometry, pieces, part):
             for row, values in enumerate([pixels] if pixels.shape[1] == width else pixels, start=y):
                 file.seek(len(head) + (row * width + x) * stored.itemsize)
                 file.write(values.astype(stored, order="C").data)

@@ -19,6 +19,9 @@ from skyfacet.errors import BadInputError, require_zarr_extra
 Piece = tuple[int, int, NDArray]
 """(y, x, pixels): part of an image, and where its first pixel lies."""
 
+Part = tuple[slice, slice]
+"""The [y, x] pixels of an image's square that are cut out of it."""
+
 
 @dataclass(frozen=True)
 class ImageMetadata:
@@ -137,12 +140,14 @@ def make_durable(paths: Iterable[Path]) -> None:
             os.close(descriptor)
 
 
-def checked_pieces(geometry: ImageGeometry, pieces: Iterable[Piece]) -> Iterator[Piece]:
+def checked_pieces(
+    geometry: ImageGeometry, pieces: Iterable[Piece], part: Part | None = None
+) -> Iterator[Piece]:
     """Cut the pieces of an image's square to its window, and yield them with their places there.
 
-    Raises at the end unless they have filled it.
+    Raises at the end unless they have filled it. A `part` takes the place of the window.
     """
-    size, (rows, columns), count = geometry.size, geometry.window, 0
+    size, (rows, columns), count = geometry.size, part or geometry.window, 0
     for y, x, padded in pieces:
         if not (0 <= y < size and 0 <= x < size):
             raise ValueError(f"A piece at ({y}, {x}) lies outside an image of {size} pixels.")
@@ -151,7 +156,7 @@ def checked_pieces(geometry: ImageGeometry, pieces: Iterable[Piece]) -> Iterator
         if pixels.size:
             count += pixels.size
             yield top - rows.start, left - columns.start, pixels
-    if count != (wanted := math.prod(geometry.sides)):
+    if count != (wanted := math.prod(each.stop - each.start for each in (rows, columns))):
         raise ValueError(f"The pieces hold {count} pixels, but the image has {wanted}.")
 
 

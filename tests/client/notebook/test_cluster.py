@@ -91,6 +91,10 @@ def test_a_run_says_how_it_is(cluster):
     assert run == cluster.run(run.id) and run in cluster.runs()
     with pytest.raises(TimeoutError):
         run.wait("50ms")
+    run.pause()
+    assert "paus" in repr(run)
+    run.resume()
+    assert "queued" in repr(run)
     run.cancel()
     assert "cancelled" in repr(run)
     with pytest.raises(RunEndedError):

@@ -5,20 +5,20 @@ from __future__ import annotations
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-import numpy as np
 from astropy import units
 from astropy.coordinates import SkyCoord
 from astropy.io.fits import Header
 from astropy.nddata import CCDData
-from astropy.nddata.utils import NoOverlapError, overlap_slices
 from astropy.wcs import WCS
 
 from skyfacet.client import Client, display
+from skyfacet.client.products import part_around
 from skyfacet.client.results import RemoteImage
 from skyfacet.data import quantities
 from skyfacet.data.quantities import Written
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits import image_header
+from skyfacet.science.deconvolution.minor_cycles import relative_slices
 
 if TYPE_CHECKING:
     import xarray
@@ -33,7 +33,7 @@ class Image:
     `image[y0:y1, x0:x1]` cuts out by pixels, and `cutout` on the sky.
 
     A cut-out is astropy's `CCDData`, with its own `wcs` and `unit`. If the run fitted a beam,
-    its `meta` has BMAJ, BMIN and BPA, in degrees. Its `write` method makes a FITS file.
+    its `meta` has BMAJ, BMIN and BPA, in degrees. FREQ is in Hz. Its `write` makes a FITS file.
     """
 
     def __init__(self, client: Client, run: str, product: str) -> None:
@@ -64,24 +64,16 @@ class Image:
             raise BadInputError("Give slices that hold some pixels, and have no step.")
         where = slice(y.start, y.stop), slice(x.start, x.stop)
         meta = Header([card for card in self.header.cards if card.keyword in _ALONE])
+        # It has no axis of frequency, and these are where source finders then look.
+        meta["FREQ"] = meta["RESTFREQ"] = self._remote.info.pointing.frequency
         return CCDData(self._remote.region(*where), unit=self.unit, wcs=self.wcs[where], meta=meta)
 
     def cutout(self, centre: SkyCoord, width: Written) -> CCDData:
         """Download a square cut-out of this angular width around a position, clipped at the image's
         edge.
         """
-        pixels = round(quantities.angle(width) / self._remote.info.geometry.pixel)
-        x, y = self.wcs.world_to_pixel(centre)
-        if pixels < 1 or not centre.isscalar:
-            raise BadInputError("Give one position, and a width of at least a pixel.")
-        beyond = BadInputError("That region lies outside the image: check its centre.")
-        if not np.isfinite([x, y]).all():  # it is on the far side of the sky
-            raise beyond
-        try:
-            where, _ = overlap_slices(self.shape, (pixels, pixels), (y, x), mode="trim")
-        except NoOverlapError:
-            raise beyond from None
-        return self[where]
+        part = part_around(self._remote, centre, width)
+        return self[relative_slices(part, self._remote.info.geometry.window)]
 
     def open(self) -> xarray.DataArray:
         """Open the whole image lazily, as an xarray array over the direction cosines `m` and `l`.

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING, Self, cast
 
+from astropy.coordinates import SkyCoord
 from astropy.table import QTable
 
 from skyfacet.client import Client, RunStatus, display
@@ -55,6 +57,36 @@ class Run:
     def cancel(self) -> None:
         """End the run, if it is queued or running."""
         self.client.cancel(self.id)
+
+    def pause(self) -> None:
+        """Have the run save its work and free its workers, until it is resumed."""
+        self.client.pause(self.id)
+
+    def resume(self) -> None:
+        """Let a paused run go on."""
+        self.client.resume(self.id)
+
+    def export(
+        self,
+        path: str | Path,
+        products: str | Sequence[str] = "image",
+        *,
+        centre: SkyCoord | str | tuple[Written, Written] | None = None,
+        size: Written | None = None,
+        primary_beam: str = "auto",
+        pointing: SkyCoord | str | tuple[Written, Written] | None = None,
+    ) -> list[Path]:
+        """Write some products, such as "image,noise", whole or cut out: see `Client.export`."""
+        is_written = centre is not None and not isinstance(centre, SkyCoord)
+        return self.client.export(
+            self.id,
+            path,
+            products,
+            centre=quantities.direction(centre) if is_written else cast("SkyCoord | None", centre),
+            size=size,
+            primary_beam=primary_beam,
+            pointing=None if pointing is None else quantities.direction(pointing),
+        )
 
     def image(self, product: str = "image") -> Image:
         """Return one of the run's images, such as `"psf"`. No pixel is fetched yet."""

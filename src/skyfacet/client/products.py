@@ -1,0 +1,182 @@
+"""Writing chosen products of a run, whole or cut out, from only the tiles that they need."""
+
+import math
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import replace
+from functools import partial
+from itertools import product
+from pathlib import Path
+
+import numpy as np
+from astropy.coordinates import SkyCoord
+from astropy.nddata.utils import NoOverlapError, overlap_slices
+from astropy.wcs import WCS
+
+from skyfacet.client.api import Api
+from skyfacet.client.primary_beam import BeamCorrected
+from skyfacet.client.results import RemoteImage, fetch_sources, spectral_products
+from skyfacet.client.wording import beside
+from skyfacet.data import quantities
+from skyfacet.data.quantities import Written
+from skyfacet.data.sky import Direction, check_direction
+from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.formats.fits import sky_keywords
+from skyfacet.formats.output import ImageMetadata, Part, Piece, check_destination, image_format
+from skyfacet.formats.sources import write_catalogue
+from skyfacet.science.deconvolution.minor_cycles import boxes, robust_deviation
+from skyfacet.science.noise_map import NoiseCells
+
+_DERIVED = ("noise", "beam", "pb", "alpha-pb", "catalogue")
+"""The products that are worked out from what a cleaned run has stored."""
+
+
+def part_around(image: RemoteImage, centre: SkyCoord | Direction | None, size: Written) -> Part:
+    """Find the pixels of a square cut-out, clipped at the image's edge.
+
+    Args:
+        image: What is to be cut.
+        centre: A place on the sky, or radians in the image's own frame, or None for its middle.
+        size: A whole number of pixels, or an angle.
+    """
+    geometry, pointing = image.info.geometry, image.info.pointing
+    if isinstance(size, int | np.integer | str) and str(size).isdecimal():
+        pixels = float(size)
+    else:
+        pixels = (quantities.angle.read(size) or 0) / geometry.pixel
+    if not isinstance(centre, SkyCoord):
+        check_direction(centre)
+        centre = SkyCoord(*centre or pointing.direction, unit="rad", frame=pointing.frame.lower())
+    if not (0.5 < pixels < 2**53 and centre.isscalar):
+        raise BadInputError(
+            "Give one position, and a size of at least a pixel, like 512 or 10amin."
+        )
+    x, y = WCS(sky_keywords(geometry, pointing), fix=False).celestial.world_to_pixel(centre)
+    beyond = BadInputError("That region lies outside the image: check its centre.")
+    if not np.isfinite([x, y]).all():  # it is on the far side of the sky
+        raise beyond
+    place = np.round([y, x], 6)  # or rounding would choose between two cut-outs of an even size
+    try:
+        where, _ = overlap_slices(geometry.sides, (round(pixels),) * 2, place, mode="trim")
+    except NoOverlapError:
+        raise beyond from None
+    rows, columns = (
+        slice(window.start + own.start, window.start + own.stop)
+        for window, own in zip(geometry.window, where, strict=True)
+    )
+    if rows.start == rows.stop or columns.start == columns.stop:
+        raise beyond
+    return rows, columns
+
+
+def noise_pieces(residual: RemoteImage, beam: float, part: Part | None) -> Iterator[Piece]:
+    """Yield the map of a residual's noise in Jy/beam, given the beam's width in pixels."""
+    geometry, tile = residual.info.geometry, residual.info.tile
+    part = part or geometry.window
+    rows, columns = (NoiseCells(*x, tile, beam) for x in zip(geometry.window, part, strict=True))
+    noise = np.empty((len(rows.cells), len(columns.cells)), np.float32)
+    for top, left, pixels in residual.pieces((rows.extent, columns.extent)):
+        cells = product(rows.within(top, len(pixels)), columns.within(left, pixels.shape[1]))
+        for (row, y), (column, x) in cells:
+            noise[row, column] = robust_deviation(pixels[y, x].astype(np.float32))
+    for y, x in (box.core for box in boxes(part, geometry.size, tile)):
+        yield y.start, x.start, rows.interpolate(columns.interpolate(noise.T, x).T, y)
+
+
+class Products:
+    """The products of a complete run, by the ends of their files' names."""
+
+    def __init__(self, api: Api, run: str, corrected: Callable[[], BeamCorrected | None]) -> None:
+        """`corrected` gives the run's correction for the primary beam, if that is known."""
+        self._api, self._run, self._corrected = api, run, corrected
+        status = api.status(run)
+        if status.state != "complete":
+            raise ConflictError(f"Run {run} is {status.state}: name one that is complete.")
+        self._stored, last = dict[str, str](), status.steps[-1]
+        self._is_cleaned = last.kind == "restored" and not status.planes
+        if self._is_cleaned:  # self-calibration may have made the PSF again
+            self._stored = spectral_products(api, run) | {"psf": last.psf or "psf"}
+        usual = ["image", *["dirty"] * ("dirty" in status.products), "model", "residual"]
+        self._offered, self._steps = [*usual, *self._stored, *_DERIVED], status.products
+
+    def write(
+        self,
+        path: Path,
+        names: Sequence[str],
+        centre: SkyCoord | Direction | None,
+        size: Written | None,
+    ) -> list[Path]:
+        """Check every product and its place, and only then write them: see `Client.export`."""
+        if not (names and all(names)):
+            raise BadInputError("Name each product to write, as in image,noise,beam.")
+        if centre is not None and size is None:
+            raise BadInputError(
+                "A cut-out needs a size as well as a centre, such as 512 or 10amin."
+            )
+        is_zarr = image_format(path) == "zarr"
+        if is_zarr and size is not None:
+            raise BadInputError("A cut-out is written as FITS: name a .fits.")
+        writers = {}
+        for name in names:
+            image = self._source_of(name)
+            place = beside(path, name, ".ecsv" if name == "catalogue" else None)
+            place = path if name == "image" else place
+            part = None if size is None else part_around(image, centre, size)
+            writers[place] = self._writer(name, image, part)
+            check_destination(place, replace=name == "catalogue" or not is_zarr)
+        for place, write in writers.items():
+            write(place)
+        return list(writers)
+
+    def _source_of(self, name: str) -> RemoteImage:
+        """Open the stored image that has a product's coordinates."""
+        if self._is_cleaned and name not in (*self._offered, *self._steps):
+            raise BadInputError(
+                f"Run {self._run} has no {name}: choose from {', '.join(self._offered)}."
+            )
+        if name in _DERIVED and not self._is_cleaned:
+            raise BadInputError(
+                f"Run {self._run} has no {name}: name one that has cleaned a single image."
+            )
+        stored = "image" if name in _DERIVED else self._stored.get(name, name)
+        return RemoteImage(self._api, self._run, stored)
+
+    def _writer(self, name: str, image: RemoteImage, part: Part | None) -> Callable[[Path], None]:
+        if name == "catalogue":
+            return partial(self._write_catalogue, image, part, self._corrected())
+        pieces, label = self._pixels(name, image, part)
+        if self._is_cleaned and not label.beam:  # source finders refuse an image that has none
+            label = replace(label, beam=RemoteImage(self._api, self._run).info.beam)
+        if name in ("noise", "beam"):
+            label = replace(label, provenance=label.provenance | {"product": name})
+        return lambda path: image.write(path, pieces(), label, part)
+
+    def _pixels(
+        self, name: str, image: RemoteImage, part: Part | None
+    ) -> tuple[Callable[[], Iterable[Piece]], ImageMetadata]:
+        if name not in _DERIVED:
+            return partial(image.pieces, part), image.label()
+        if name == "noise":
+            beam, residual = image.info.beam, RemoteImage(self._api, self._run, "residual")
+            assert beam
+            width = math.sqrt(beam.major * beam.minor) / image.info.geometry.pixel
+            return partial(noise_pieces, residual, width, part), image.label()
+        corrected = self._corrected()
+        if corrected is None:
+            raise BadInputError(
+                f"The product {name} needs a primary beam: give one like --primary-beam airy:13.5m."
+            )
+        if name == "beam":
+            return partial(corrected.beam_pieces, part), replace(corrected.label(), unit="")
+        indices = name == "alpha-pb"
+        return partial(corrected.pieces, indices, part), corrected.label(indices)
+
+    def _write_catalogue(
+        self, image: RemoteImage, part: Part | None, corrected: BeamCorrected | None, path: Path
+    ) -> None:
+        table = fetch_sources(self._api, self._run)
+        if corrected:
+            corrected.add_columns(table)
+        for axis, own, window in zip("yx", part or (), image.info.geometry.window, strict=False):
+            table[axis] -= own.start - window.start
+            table = table[(table[axis] >= -0.5) & (table[axis] < own.stop - own.start - 0.5)]
+        write_catalogue(path, table)

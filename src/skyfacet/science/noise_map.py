@@ -1,0 +1,54 @@
+"""A map of an image's noise: measured in cells of its residual, and interpolated between them."""
+
+import math
+from itertools import pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+CELL_BEAMS = 20
+"""The side of the square in which the local noise is measured, in widths of the beam."""
+
+
+class NoiseCells:
+    """The cells along one axis that the noise in a span of pixels depends on.
+
+    They are laid over the whole image, so a cut-out has the values of the whole map. None crosses
+    the edge of a tile, so tiles are measured one at a time.
+    """
+
+    def __init__(self, whole: slice, span: slice, tile: int, beam: float) -> None:
+        """All are in pixels: the image's extent, the part of it, a tile's side and the beam."""
+        seams = [
+            whole.start,
+            *range((whole.start // tile + 1) * tile, whole.stop, tile),
+            whole.stop,
+        ]
+        cuts = (
+            np.linspace(start, stop, max(1, round((stop - start) / (CELL_BEAMS * beam))) + 1)
+            for start, stop in pairwise(seams)
+        )
+        edges = np.unique(np.concatenate([*cuts]).astype(int)).tolist()
+        widest = max(np.diff(edges))  # a sliver of a tile has too few pixels to measure
+        cells = [slice(a, b) for a, b in pairwise(edges) if 3 * (b - a) >= widest]
+        middles = [(each.start + each.stop - 1) / 2 for each in cells]
+        places = np.interp(np.arange(span.start, span.stop), middles, np.arange(len(cells)))
+        first = math.floor(places[0])
+        self.cells = cells[first : math.ceil(places[-1]) + 1]
+        self.extent = slice(self.cells[0].start, self.cells[-1].stop)
+        self._places, self._start = places - first, span.start
+
+    def within(self, start: int, length: int) -> list[tuple[int, slice]]:
+        """List the cells of a piece of a tile: their numbers, and their places in the piece."""
+        return [
+            (number, slice(each.start - start, each.stop - start))
+            for number, each in enumerate(self.cells)
+            if start <= each.start < start + length
+        ]
+
+    def interpolate(self, values: NDArray[np.float32], pixels: slice) -> NDArray[np.float32]:
+        """Turn values [cell, any] into [pixel, any], linearly between the cells' middles."""
+        places = self._places[pixels.start - self._start : pixels.stop - self._start]
+        below, above = np.floor(places).astype(int), np.ceil(places).astype(int)
+        share = (places - below).astype(np.float32)[:, None]
+        return values[below] * (1 - share) + values[above] * share
