@@ -43,14 +43,16 @@ def part_around(image: RemoteImage, centre: SkyCoord | Direction | None, size: W
         pixels = float(size)
     else:
         pixels = (quantities.angle.read(size) or 0) / geometry.pixel
-    if not isinstance(centre, SkyCoord):
+    if isinstance(centre, SkyCoord):
+        sky = centre
+    else:
         check_direction(centre)
-        centre = SkyCoord(*centre or pointing.direction, unit="rad", frame=pointing.frame.lower())
-    if not (0.5 < pixels < 2**53 and centre.isscalar):
+        sky = SkyCoord(*centre or pointing.direction, unit="rad", frame=pointing.frame.lower())
+    if not (0.5 < pixels < 2**53 and sky.isscalar):
         raise BadInputError(
             "Give one position, and a size of at least a pixel, like 512 or 10amin."
         )
-    x, y = WCS(sky_keywords(geometry, pointing), fix=False).celestial.world_to_pixel(centre)
+    x, y = WCS(sky_keywords(geometry, pointing), fix=False).celestial.world_to_pixel(sky)
     beyond = BadInputError("That region lies outside the image: check its centre.")
     if not np.isfinite([x, y]).all():  # it is on the far side of the sky
         raise beyond
