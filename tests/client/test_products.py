@@ -2,6 +2,7 @@
 
 from contextlib import nullcontext
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -14,7 +15,7 @@ from skyfacet.cli import app
 from skyfacet.client import Client
 from skyfacet.client.notebook.runs import Run
 from skyfacet.data.sky import Beam, ImageGeometry
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.state.runs import Runs
 from tests.support.images import name_as_result, store_image
@@ -120,3 +121,14 @@ def test_bad_choices_write_nothing(export, tmp_path, line, sentence):
     with pytest.raises(BadInputError, match=sentence):
         export(line)
     assert not list(tmp_path.iterdir())
+
+
+def test_the_gains_of_a_run_under_way_are_plotted_but_not_written(export, monkeypatch, capsys):
+    running = SimpleNamespace(state="running", gain_tables=["gains-1"])
+    monkeypatch.setattr(Cleaned, "status", lambda *_: running)
+    monkeypatch.setattr(Cleaned, "gains_info", lambda *_: SimpleNamespace(product="gains-1"))
+    monkeypatch.setattr("skyfacet.cli.gains.write_outputs", lambda *given: print(given[3]))
+    export("--plot g.png")
+    assert capsys.readouterr().out.endswith("gains-1, which is not final.\ng.png\n")
+    with pytest.raises(ConflictError, match="no final gains"):
+        export("--plot g.png --gains g.h5")

@@ -160,7 +160,7 @@ def export(
     """Write a complete run's image or gains to files, or its visibilities to a Measurement Set.
 
     Unless products or a size are given, a run that has cleaned writes all its outputs beside the
-    image. --plot also shows the latest gains of a run that is under way.
+    image. --plot also shows the gains that a run under way is using.
     """
     outputs.require_a_set(to_ms, write_flags, copy_to)
     if not any((output, table, plot, to_ms)) or ((to_column or residual) and not to_ms):
