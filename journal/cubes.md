@@ -30,6 +30,26 @@ read whole for each strip. On 3,000 simulated spectra, a Gaussian line that peak
 **Dynamic spectra are a cube of snapshots.** Summing in the read itself would spare the scratch, but needs sums of places times dumps times channels on the facets. As planes, they have the same
 receipts, digests and recovery for nothing. The sum is NumPy, with a recurrence along even channels: 2.4 ns for a sample at a place, where a native prototype took 0.2. At 1,000 places it would be worth writing that.
 
+## The true run's planes
+
+A default gridder of the true run has 4.3 GiB, and a cleaned plane of 8,192 pixels wanted 12. For each pixel it held 56 bytes of earlier steps' images, 16 of sums and model, and 36 for each w-plane's two spectra.
+
+| way | verdict |
+|---|---|
+| a task takes three gridders' memory | not built. Two cores in three would idle unless every step had threads, and the scheduler and the caps would both change |
+| predict first, store the residuals, and then invert | not built. It halves the spectra, but writing and reading 8 bytes a sample on Ceph is about 200 ns, more than gridding it |
+| spectra for a strip of the uv plane at a time, and images in the store | chosen. A facet goes from strip to strip by its own snapshot, so neither the transform nor any operation changed |
+
+Loads are dealt from the pieces in rows along v, so the strip seldom moves, and each load transforms little of the grid.
+The first try left the number of w-planes to the planner. Strips then had one slot, every unit folded each plane again, and the PSF of 1.1e7 samples took 8 minutes. Now a plane has no more w-planes than slots, if that fits.
+
+**Admission looks at no data.** A plane halves its chunks until its plan fits, down to a fixed size. The trial plans chunks of that size in the grid's corners, with the finest kernel too.
+A first version stopped at the limits of ordinary parts, which refused cleaning 1,024 pixels in 1 GiB.
+
+**The list of scratch is shared.** A unit's objects go to one facet, which its first chunk chooses, so that every attempt chooses alike. An object takes 48 bytes there, and begins with an entry of
+fixed size for each of its planes. So a plane reads its pages of the list, and then 108 bytes of each object, where it read a directory as long as its piece.
+A vast scatter keeps blocks of channels in different units, and writes objects of 128 MiB, since pieces would otherwise have a few hundred rows.
+
 ## Speed
 
 [The guide](../docs/cubes.md#speed) has the times. All were taken on four cores of a machine whose others were busy, and repeats differ by 10 to 20%.
@@ -59,8 +79,8 @@ Closing that gap takes a kernel without layers, such as separable w-projection. 
 
 ## What failed
 
-- A plane was first given the least memory in which a trial plan fitted. The trial has the stored chunks, which are sorted, and a small plane's rows are not. So snapshots that had
-  been accepted were refused on the gridder. A plane now has the whole gridder, the trial has nine tenths, and a plane that still does not fit sorts its rows.
+- A plane was first given the least memory in which a plan for the stored chunks fitted. Those are sorted, and a small plane's rows are not, so snapshots that had
+  been accepted were refused on the gridder. A margin of a tenth only hid that.
 - Joining a plane's four tiles, and writing its FITS rows at once, showed no gain beyond the noise: 11.9 s before, and 12.5 and 13.9 after, while WSClean's time rose as much.
 
 ## The common beam
@@ -70,4 +90,4 @@ That needs no solver.
 
 ## Not tried
 
-Planes that are too large for a gridder but many, cleaning with a spectrum in each snapshot, more than one machine, and the true run's rehearsal.
+Planes that are too large for a gridder but many, cleaning with a spectrum in each snapshot, and more than one machine.
