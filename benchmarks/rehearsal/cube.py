@@ -41,6 +41,9 @@ from skyfacet.workers.gridder import READ_THREADS
 
 PLANES_PER_CHANNEL, FEWER_PIXELS = 4096 / 16_000, 8
 CLEANING = Cleaning(niter=1_000_000, auto_mask=5, auto_threshold=1)
+LONGEST_PLANE = 150.0
+"""Planes are shortened to so many seconds, since hours of pings would take long to rehearse."""
+
 _WEIGHED_UNITS = 200  # from which the bytes of the model that all of them pull are found
 _SAMPLE_BYTES, _ROW_BYTES = 12, 24  # in the scratch
 
@@ -118,7 +121,8 @@ class PlanesWorkload(Workload):
         overhead += pieces * (1 + 2 * costs.reads) * hardware.call_seconds
         overhead += pieces * hardware.store_latency / READ_THREADS  # entries are not read ahead
         seconds = costs.fixed_seconds + rows * costs.row_seconds
-        return UnitWork(seconds, overhead, read, read, 0, 0, 0, 0, 0, costs.written_bytes)
+        work = seconds, overhead, read, read, 0, 0, 0, 0, 0, costs.written_bytes
+        return UnitWork(*(each / self.hastened for each in work))
 
 
 class CubeDirector(Director):
@@ -147,7 +151,9 @@ class CubeDirector(Director):
             f"The mean has {plane.rows.mean():.2g} rows, in pieces of {self._piece_rows:,.0f}."
         )
         sizes = {"plane": plane, "channels": channels, "piece_rows": self._piece_rows}
-        return PlanesWorkload(step, plan, axes.count, PassCosts(), *means, **sizes)
+        true = PlanesWorkload(step, plan, axes.count, PassCosts(), *means, **sizes)
+        hastened = max(max(each.seconds for each in true.units) / LONGEST_PLANE, 1)
+        return replace(true, whole=replace(plan, costs=plan.costs / hastened), hastened=hastened)
 
     def _survey_scratch(self, plan: Plan, scatter: ScatterPlanes) -> tuple[NDArray, float]:
         """Return which units reach the planes' grid, and the bytes that they write."""

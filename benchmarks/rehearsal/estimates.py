@@ -61,6 +61,7 @@ def extrapolate(workload: Workload, used: Reading, idle_share: float) -> StepEst
         used: What rehearsing the sample took.
         idle_share: Of its time for which the coordinator is busy even with nothing to do.
     """
+    used = Reading(*(workload.hastened * each for each in used))
     step, scale, hardware = workload.step, workload.scale, workload.hardware
     for_units = max(used.coordinator - idle_share * used.seconds, 0)
     links = np.maximum(used.links_in, used.links_out)

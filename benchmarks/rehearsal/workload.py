@@ -66,6 +66,7 @@ class Workload:
         most_units: In the sample.
         is_cached: Whether an earlier pass has left the data in the nodes' caches.
         finishing_seconds: For each facet, besides its FFTs: to solve, clean or restore.
+        hastened: How many times shorter than in truth its units are.
     """
 
     step: Step
@@ -76,6 +77,7 @@ class Workload:
     shards: Shards
     is_cached: bool = False
     finishing_seconds: float = 0.0
+    hastened: float = 1.0
 
     @cached_property
     def sampled(self) -> NDArray[np.int64]:
