@@ -50,6 +50,22 @@ A first version stopped at the limits of ordinary parts, which refused cleaning 
 fixed size for each of its planes. So a plane reads its pages of the list, and then 108 bytes of each object, where it read a directory as long as its piece.
 A vast scatter keeps blocks of channels in different units, and writes objects of 128 MiB, since pieces would otherwise have a few hundred rows.
 
+## The rehearsal
+
+The aim was 1.5 hours, and the estimate is 17.5, from one rehearsal on a crowded Xeon. The sampled plane's times were carried over from a run of it that was stopped after measuring them.
+
+| part | hours | roofline | why |
+|---|---|---|---|
+| planning | 0.04 | | the run is accepted after 0.8 s |
+| `pieces` | 0.98 | 0.90 | disks. Four fifths of the data are off the planes' grid, and are read only to be counted |
+| `planes` | 16.5 | 6.0 | 6.2e8 rows a plane at 24.5 microseconds, in 10 reads, and 1,300 s besides |
+
+The sampled plane of 8,192 pixels peaked at 2.9 GiB. We had guessed at three major cycles and 8 microseconds a row.
+The step takes nearly three times its roofline because a plane is six hours of one core: 96 must wait for a second round, and the end waits for the slowest. A lost machine would cost as long, since a plane has no checkpoints.
+
+Nothing was done about it yet. In the order of their likely gain: share a plane's loads among gridders; take middle major cycles on a sample of the rows; keep sorted loads on the node's disk;
+the separable w-kernel; and leave chunks off the grid unread. All were estimated only by this table.
+
 ## Speed
 
 [The guide](../docs/cubes.md#speed) has the times. All were taken on four cores of a machine whose others were busy, and repeats differ by 10 to 20%.

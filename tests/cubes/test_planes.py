@@ -296,3 +296,9 @@ def test_a_mean_that_cancels_states_its_error(client):
     assert client.manifest(run.id, "0000-image").accuracy == 1e-6 < client.manifest(run.id).accuracy
     assert error <= client.manifest(run.id).accuracy
     assert any("mean of the sub-bands is so faint" in each for each in run.warnings)
+
+
+def test_sub_bands_that_were_made_one_by_one_say_how_to_get_a_cube(client, tmp_path):
+    run = client.wait(client.invert("sky", IMAGE, channels_out=2).id)
+    with pytest.raises(BadInputError, match="one by one: invert again with --cube"):
+        client.export_cube(run.id, tmp_path / "a.fits")

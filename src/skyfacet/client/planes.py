@@ -28,7 +28,9 @@ _POLL_SECONDS = 0.1, 5.0  # the least and the most. Between them it is a fiftiet
 def names_of(status: RunStatus) -> PlaneNames:
     if status.planes is None:
         raise BadInputError(
-            f"Run {status.id} made no cube: give --channels-out or --intervals-out."
+            f"Run {status.id} made its sub-bands one by one: invert again with --cube."
+            if status.provenance.settings.get("channels_out", 1) > 1
+            else f"Run {status.id} made no cube: give --channels-out or --intervals-out."
         )
     return status.planes
 
