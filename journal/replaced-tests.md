@@ -242,3 +242,47 @@ But nearly all of the error is the line's artefacts, since the steady image has 
 
 The first explains the run's 0.11 beams, and the second would all but remove it. It was not tried on solved gains, where the steady share would have to be estimated. [That has since been built](steady-errors.md).
 Without its flare the case also ends at 21.6 sigmas, where faultless data give 1.1, which the table of positions does not show.
+
+## Restored lines, five voters and builds
+
+An independent review read every change to an existing test from 5eb12ed9 to dae6708f. No fault test's limit, timing or seed was changed. Two workloads grew, and three loose checks were tightened.
+
+| Change | Verdict |
+|---|---|
+| The audit's judge excuses a missing product if the last status before the read had it expired | As strict. The old clause wanted a later status, which the last read of a record cannot have. The excuse holds only if none follows, and an expiry may now never be undone. `test_expiry.py` has eight orders of events. The review made this change itself. |
+| The audit's users of cubes read spectra, export Zarr, and ask for one more PSF | This only adds to the workload, and every seed keeps its draws. The review made it, after its run of seed 5531. |
+| The audit keeps lines and flares subtracted, and expects them in the restored image | As strict. It works out their means itself, at the same tolerance. Its arrays can place every flare, so a flare that is put back is no longer audited. |
+| A run without gains is held to the true sky, where it had to equal cleaning alone | **Looser, and tightened** from 1.5 sigmas to 1.15. The review measured 0.96 and 1.02. |
+| `test_comparison.py` lets a final image lack a survey's sources if the run says so | **Looser, and put back** for flares that cannot be placed, which it no longer demanded in the data. |
+| The new `test_restored_transients.py` was eased before it landed, to allow 10% of the source in the model | **Tightened** to 5%. The review measured 0 and 3.2%. Its resolved line was also made brighter, and its interference fainter, because the survey missed it. That miss is open. |
+| The flare whose every sample is an outlier is held to 10% of the truth, where it had 15% of cleaning alone | Stricter. It is 7.7% too faint. |
+| Seeds 800213, 820145, 840229 and 840263 | Stricter. Two expected failures are gone, and the first must now do no harm at all. |
+| The small array's diffuse flux no longer demands exactly three whole reads | Accepted, since that is the behaviour that changed. The limit and the aims stay, a seed is added, and `test_refining.py` counts the reads exactly. |
+| `test_loudness.py` has an east-west flare in place of a line | As strict. Only such a flare still makes the final clean start over. |
+| `test_pieces.py` follows the new scratch | Stricter: five places are damaged, where one was. The test of sorting went with its code, and one of cutting has the same bound. |
+| With `--shards --vast`, the simulation saves every box and drops 2% of the reads of a model | Accepted. It only adds faults, and a seed gave the same digest twice. It shifts those seeds' draws. |
+| `racked_cluster.py` and `slow_links.py` pass for sites that already exist | As strict, since they keep three voters. So no campaign loses a rack of a site with five, which is what a new site must have. |
+| A blank plane has a neighbour's beam, and a cube may be Zarr | As strict, for documented changes. |
+| `test_site.py`, `test_supervisor.py`, `test_adoption_window.py`, `disks.py`, `writers.py`, the simulation's `cubes.py` and `tests/support` | As strict. Only names and set-ups changed. |
+
+### The allowance for false peaks
+
+The judge of a self-calibration no longer counts the loss of a peak that the solved errors could have made. **That is looser.** The gains on trial set their own allowance, which is 23% of the brightest source with eight antennas and 30 degrees, and at most half.
+The review ran eight seeds that reach it, with and without it: 820145, 840263, 850077, 870035, 870036, 870052, 870121 and 870130. No verdict and no image's error differed.
+So it let no harm through there, but none of them needs it either, although it took two losses from over 20% to under 6%. `test_ghosts.py` now shows that real losses are still seen.
+
+### Misses that were said to be beyond the data
+
+**Seed 861056 is closed.** It keeps no gains, and its error is what cleaning gives if the line was never there. Subtracting the true line in place of the survey's gave 1.01 for the first draw, so the thinned measurement is not the cause.
+
+| error in sigmas, by the draw of the noise | 0 | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|---|
+| cleaning alone | 0.97 | 1.06 | 1.01 | 0.91 | 0.95 | 1.01 |
+| self-calibration | 1.02 | 1.10 | 1.05 | 0.96 | 1.03 | 0.97 |
+| cleaning the same data without the line | 1.01 | 1.10 | 1.06 | 0.96 | 1.02 | 0.98 |
+
+**Seeds 840098 and 860216 are not closed by that argument.** The flare's place truly cannot be decided, since its dump's baselines have a rank of one, to 1e-15. But the harm is not scatter: five draws all gave 6% more error than cleaning alone, and 0.6 to 1.8% more than the true gains.
+Nor is it forced. The review kept each final image within 1.5 beams of the true strip, and took the run's own steady image elsewhere. The errors fell from 25.9 to 24.5 and 22.9, where cleaning alone has 24.4 and 24.5, and the fluxes improved too. That was one draw of each, and no other seed.
+
+**Diffuse flux under `--max-reads 4.3` is the price of the limit.** Seed 953 has -9.4% at 1.33 times the noise, and with no limit it has -2.0% at 1.02, after 17.7 reads. Seed 405 has +7.6%, and -5.7% after 8.3 reads.
+So the data can decide the first. Both are within the aim of 10%, and both runs warn. The first misses the aim of 1.2 times the noise, which stays open.

@@ -49,4 +49,4 @@ The same five came to harm before and after. Four have a flare on an east-west a
 So the rate of harm on these seeds did not fall. They had also served to choose between the strips above.
 
 In seeds 861000 to 861099, of all kinds, harm beyond the true gains' rose from one case to two. Seed 861029 has a source on the edge and no transient, and is as before: 1.23 sigmas by cleaning alone, and 1.66 with gains.
-**Seed 861056 is new, and open:** 0.97 by cleaning alone, and now 1.02. It keeps no gains, so its line's flux was measured only once, on thinned data. Measuring it again on all the data may mend that, and was not tried.
+Seed 861056 is new: 0.97 by cleaning alone, and now 1.02. We blamed the line's one measurement on thinned data, but [cleaning gives the same error without the line](replaced-tests.md#misses-that-were-said-to-be-beyond-the-data).
