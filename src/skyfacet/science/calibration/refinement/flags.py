@@ -13,6 +13,7 @@ from skyfacet.science.calibration.chain import (
 )
 from skyfacet.science.calibration.refinement.newton import SIGNIFICANT_SIGMAS, Step, chi_squares
 from skyfacet.science.calibration.refinement.silence import find_silent
+from skyfacet.science.calibration.shrinkage import times
 from skyfacet.science.calibration.stefcal import WEAKEST
 
 
@@ -42,9 +43,22 @@ def new_flags(
     typical = np.median(found[standard] / expected[standard])
     if typical > 0:  # or else most antennas are lost in the noise, and none is clearly weaker
         excess = (found - WEAKEST**2 * typical * expected) * present
-        always = excess.sum(axis=0) < -doubt * np.sqrt(present.sum(axis=0))
+        count, noise = present.sum(axis=0), _share_of_noise(step, present)
+        always = excess.sum(axis=0) + freedom * count * (1 - noise) < -doubt * noise * count**0.5
         flags[present & ((excess < -doubt) | (always & (excess < 2 * doubt)))] = Flag.WEAK
     return np.where(flagged & silent, earlier, flags)
+
+
+def _share_of_noise(step: Step, present: NDArray[np.bool_]) -> Floats:
+    """Return how much of the solve's noise each antenna has, by its scatter across the band.
+
+    A solve counts its model's misfit as noise too. Taking all of that from the power of an antenna
+    with little weight would leave less than none.
+    """
+    pulls = times(step.precisions, step.linear)[..., 0]
+    of_means = np.abs(pulls) ** 2 / step.precisions[..., 0, 0].clip(1e-300)
+    scatter = (chi_squares(step.linear, step.precisions) - of_means).sum(axis=0)
+    return (scatter / (2 * (FAST_TERMS - 1) * present.sum(axis=0).clip(1))).clip(0, 1)
 
 
 def flag_digest(spans: Floats, flags: NDArray[np.uint8]) -> int:
