@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 import scipy
 
+from skyfacet.api.schemas import RunOptions
+from skyfacet.science.calibration import antenna_sums
 from skyfacet.science.calibration.refinement.sky_shift import turning_shift
 from skyfacet.science.calibration.refinement.turning import likeliest_shift
 from tests.support.random_skies import Case
@@ -90,3 +92,10 @@ def test_steady_errors_in_a_narrow_band_do_not_move_the_sky():
 def test_a_source_outside_does_not_pull_the_sky_back_from_its_place():
     case = Case.random(861059)
     assert case.errors(case.service.selfcal(**case.request)).image < 1.5  # or it swings, to 3.0
+
+
+def test_a_table_of_several_blocks_places_the_sky_too(monkeypatch):
+    monkeypatch.setattr(antenna_sums, "BLOCK_SOLUTIONS", 160)
+    case = Case.random(883397)
+    found = case.errors(case.service.selfcal(**case.request, options=RunOptions(facets=4)))
+    assert found.position < 0.03 and found.image < 2  # or 0.06 and 3.4

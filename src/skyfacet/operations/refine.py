@@ -44,6 +44,7 @@ from skyfacet.science.calibration.antenna_sums import (
     UnitAntennaSums,
     blocks_of_shard,
     columns_for,
+    time_blocks,
     weights_beside,
 )
 from skyfacet.science.calibration.chain import BandpassBins, Floats, flux_of
@@ -71,6 +72,7 @@ from skyfacet.science.calibration.refinement import (
     refine_fast_terms,
     refine_spectrum,
 )
+from skyfacet.science.calibration.refinement.pooled_track import Pools, pooled, pooled_offset
 from skyfacet.science.calibration.samples import SAMPLE, Indices, Reservoir, Samples, draw_sample
 from skyfacet.science.calibration.subtraction import Block, Residuals, Subtraction
 from skyfacet.science.calibration.sweep import Singles, Swept
@@ -118,6 +120,7 @@ class _RefinedShard(NamedTuple):
     levels: Floats = np.zeros(0)  # as in `SlowSums`
     may_flare: bool = False  # by the sample of a solve that searches
     slow: Floats = np.zeros(0)  # its share of the slow sums, for the last facet
+    pools: Sequence[tuple[int, Floats]] = ()  # see `pooled_track`
 
 
 class ChainRefinement:
@@ -166,6 +169,8 @@ class ChainRefinement:
         self.bins = BandpassBins(solving.bins)
         self.solved_bins = self.bins if settings.bandpass else BandpassBins(())
         self.shares_sums = shares_slow_sums(settings, solving)
+        self.pools_track = settings.holds_sky and len(time_blocks(solving.intervals)) > 1
+        self.sky_offset = self.chain.sky_offset if self.pools_track else None
         names = {each.name for each in self.table.directions}
         self.new_regions = [each for each in settings.regions if each.name not in names]
         chosen = sum(each.is_automatic for each in self.table.directions)
@@ -229,7 +234,9 @@ class ChainRefinement:
         levels = usual_levels(
             last.levels, median_levels(medians), math.exp(-2 * common[0]), self.solving.weight_scale
         )
-        chain = replace(chain, levels=levels)
+        offset = pooled_offset(each for shard in shards for each in shard.pools)
+        settled = (0.0, 0.0) if self.sky_offset else None
+        chain = replace(chain, levels=levels, sky_offset=offset or settled)
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
         tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
         antennas = total.good / len(self.solving.intervals.times) or 1
@@ -242,7 +249,7 @@ class ChainRefinement:
             "least_shift": least_shift,
             "possible_shift": possible_shift,
             "antennas": antennas,
-            "moved_sky": float(total.recentred > 0),
+            "moved_sky": float(bool(total.recentred or offset)),
             "change_significance": total.change_chi_squares / good / len(offsets),
             "flag_digest": float(total.flag_digest),
             "varying_sources": total.varying,
@@ -414,15 +421,18 @@ class _FacetSums:
         return np.concatenate(parts)[None]
 
     def finish(self, tally: Tally) -> _RefinedShard:
-        tiles, statistics = [], []
+        tiles, statistics, pools = [], [], Pools()
+        times = self._refinement.solving.intervals.times
         for block in self._blocks:
             solutions, found = self._refine_block(block)
             step = max(TILE_BYTES // solutions[0].nbytes, 1)
             for first in range(0, len(block), step):
                 tiles.append(self._facet.write("gains", solutions[first : first + step].tobytes()))
-            spans = np.array(self._refinement.solving.intervals.times[block.start : block.stop])
+            if self._refinement.pools_track:
+                pools += pooled(solutions, self._sums_of(block), block, len(times))
+            spans = np.array(times[block.start : block.stop])
             statistics.append(found._replace(flag_digest=flag_digest(spans, solutions["flag"])))
-        shard = _RefinedShard(tiles, statistics, *self._patches())
+        shard = _RefinedShard(tiles, statistics, *self._patches(), pools=pools)
         if not self._is_last:
             return shard._replace(slow=self._share)
         slow = self._whole_slow_sums()
@@ -450,15 +460,17 @@ class _FacetSums:
                 raise StoppedError
             yield
 
+    def _sums_of(self, block: range) -> Floats:
+        return self._fast[block.start - self._blocks[0].start :][: len(block)]
+
     def _refine_block(self, block: range) -> tuple[NDArray[np.void], RefinementStatistics]:
-        table, first = self._table, block.start - self._blocks[0].start
+        table, settings = self._table, self._refinement.settings
         times = np.array(self._refinement.solving.intervals.times[block.start : block.stop])
         places = find_spans(np.transpose(table.intervals.times), times.mean(axis=1))
         old = np.stack([table.row(place) for place in places.clip(0).tolist()])
-        inside, sums = [each.inside for each in table.directions], self._fast[first:][: len(block)]
+        inside, sums = [each.inside for each in table.directions], self._sums_of(block)
         freedoms = self._refinement.amplitudes, self._refinement.imaging
-        settings, intervals = self._refinement.settings, self._refinement.solving.intervals
-        holds_sky = settings.holds_sky and len(block) == len(intervals.times)
+        holds_sky = settings.holds_sky and not self._refinement.pools_track
         cautious = self._refinement.solving.calibration.cautious
         with self._turn_to_fit():
             return refine_fast_terms(
@@ -471,6 +483,7 @@ class _FacetSums:
                 holds_sky,
                 cautious,
                 settings.sky_has_moved,
+                self._refinement.sky_offset,
             )
 
     def _bandpasses(self, slow: SlowSums) -> list[NDArray[np.complex64]]:

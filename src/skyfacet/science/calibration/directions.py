@@ -75,6 +75,9 @@ class Chain:
     to a chain that leaves its run, whose own steps all have the same."""
     stokes: str | None = None  # the parameter that the directions' fluxes are of
     levels: UsualLevels | None = None  # formats 1 to 3 have none, here or in their tiles
+    sky_offset: tuple[float, float] | None = None
+    """The shift of the sky that the phases still hold, in radians for each metre of u and v. It is
+    None until a table of several blocks has shown one: see `pooled_track`."""
 
     @property
     def solved(self) -> int:

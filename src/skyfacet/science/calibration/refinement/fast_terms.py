@@ -33,6 +33,7 @@ from skyfacet.science.calibration.refinement.sky_shift import (
     fitted_patterns,
     hidden_shift,
     mean_square,
+    phases_of_offset,
     pulled_shift,
     shift_patterns,
     turning_shift,
@@ -62,6 +63,7 @@ def refine_fast_terms(
     holds_sky: bool = False,
     cautious: bool = False,
     centred: bool = False,
+    sky_offset: tuple[float, float] | None = None,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -79,6 +81,7 @@ def refine_fast_terms(
         cautious: Whether the sky may have a line or a flare. A part of the image that does then has
             no gains of its own, and no say in the common ones.
         centred: Whether an earlier solve has moved the sky, which then is not pulled back.
+        sky_offset: As in `Chain`. It is taken out, and the delays then have no say.
 
     Returns:
         The new solutions, as [interval, antenna], and their statistics.
@@ -140,7 +143,9 @@ def refine_fast_terms(
         new.append(was + no_more_than_asked(own * (not varies) - was))
     hidden = np.zeros(estimate.shape)
     turning = np.zeros(estimate.shape)
-    if mean_square(new[0].imag, good) > DISPLACING_PHASE**2:
+    if sky_offset:
+        turning = phases_of_offset(sky_offset, combined, shifts)
+    elif mean_square(new[0].imag, good) > DISPLACING_PHASE**2:
         if model_moves and band[1] > _WIDE_BAND * band[0]:
             hidden = hidden_shift(estimate.imag, combined, shifts)
         if holds_sky and turning_shift(estimate.imag - hidden, combined, shifts).any():

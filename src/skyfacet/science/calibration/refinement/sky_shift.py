@@ -3,7 +3,7 @@
 import math
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.data.linear import lstsq
 from skyfacet.science.calibration import Span
@@ -28,11 +28,21 @@ _HARMLESS_SHIFT = MAX_SHIFT / 3  # a tenth of a beam's mean width, if its axes a
 _UNWRAPPED_PHASE = 0.7  # rms radians, of which half a turn is 4.5 times
 
 
+def antenna_places(sums: Floats) -> Floats:
+    """Return the antennas' places in metres, as [(u, v), interval, antenna]."""
+    return np.moveaxis(sums[..., columns.PLACE] / sums[..., columns.ROWS, None].clip(1), -1, 0)
+
+
 def shift_patterns(sums: Floats, band: Span) -> Floats:
     """Return the phases, [(l, m), interval, antenna, term], that would move the sky."""
-    places = sums[..., columns.PLACE] / sums[..., columns.ROWS, None].clip(1)
     low, high = band
-    return np.moveaxis(places, -1, 0)[..., None] * [1, (high - low) / (high + low), 0]
+    return antenna_places(sums)[..., None] * [1, (high - low) / (high + low), 0]
+
+
+def phases_of_offset(offset: ArrayLike, precisions: Floats, patterns: Floats) -> Floats:
+    """Return the phases of a shift of so many radians for each unit of the two patterns."""
+    phases = np.tensordot(np.asarray(offset), patterns, 1)
+    return phases - weighted_mean(phases, precisions, 1)
 
 
 def fitted_patterns(values: Floats, precisions: Floats, patterns: Floats) -> Floats:
@@ -65,7 +75,12 @@ def hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Floats
 
 
 def turning_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Floats:
-    """Return the part of the phases that turns with the Earth, if that is significant.
+    """Return the part of the phases that turns with the Earth, if that is significant."""
+    return phases_of_offset(turning_offset(phases, precisions, patterns), precisions, patterns)
+
+
+def turning_offset(phases: Floats, precisions: Floats, patterns: Floats) -> Floats:
+    """Return how much of each pattern the phases' turning shows, or zeros if it is in doubt.
 
     It only follows a model which steady errors have displaced. A shift that is large by the plain
     fit too is left for `safeguards` to see, since the gains are then of another source.
@@ -82,13 +97,13 @@ def turning_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Float
     steady = np.angle((weights * phasors).sum(axis=0))
     varying = np.angle(phasors * np.exp(-1j * steady))
     if not (weights * varying**2).sum() < _UNWRAPPED_PHASE**2 * weights.sum():
-        return np.zeros(phases.shape)
+        return np.zeros(2)
     patterns = np.array([each - weighted_mean(each, precisions, 1) for each in patterns])
     offset, sigmas = likeliest_shift(steady + varying, weights, patterns[..., 0])
     shift, plain = np.tensordot(offset, patterns, 1), fitted_patterns(phases, precisions, patterns)
     size, plain_size = (math.sqrt(2 * mean_square(each, used)) for each in (shift, plain))
     is_near = min(size, plain_size) < MAX_SHIFT and size < FARTHEST
-    return shift * (is_near and sigmas > _TURNING_SIGMAS)
+    return offset * (is_near and sigmas > _TURNING_SIGMAS)
 
 
 def pulled_shift(
