@@ -77,6 +77,15 @@ def test_reaching_the_noise_excuses_only_the_ghosts_that_phases_make(degrees, lo
     assert (objection(evidence) is None) == kept
 
 
+@pytest.mark.parametrize(
+    ("as_deep", "quiet", "kept"), [(2, True, True), (1.2, True, False), (2, False, False)]
+)
+def test_a_rival_does_not_win_by_rounds_that_follow_the_noise(as_deep, quiet, kept):
+    image, solve = {"rms": 1.15, "deepest_negative": -4}, {"phase_rms": 4, "phase_significance": 9}
+    rivals = {"alone": image | {"rms": 1}, "alone_as_deep": image | {"rms": as_deep}}
+    assert (objection(Evidence(image=image, solve=solve, is_quiet=quiet, **rivals)) is None) == kept
+
+
 @each_kind
 def test_clear_errors_that_leave_the_sources_in_place_need_no_deep_clean_without_gains(kind):
     state = finished(kind, {})

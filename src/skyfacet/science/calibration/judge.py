@@ -40,6 +40,7 @@ class Evidence:
     solve: Figures  # of its gains, with the PSF's highest `sidelobe`; empty if it has none
     alone: Figures  # of the last residual without gains; empty if there has been no such clean
     as_deep: Figures | None = None  # of the residual with gains after as many rounds, if it went on
+    alone_as_deep: Figures | None = None  # the converse, if the clean with gains began again
     solves: Sequence[Figures] = ()  # all that led to the gains
     anchored: bool = False  # the user's model, and not the data, says where the sky lies
     centred: bool = False  # the antennas' delays, or their turning phases, have shown where it lies
@@ -95,6 +96,15 @@ class Evidence:
         """The residual with gains that is compared, since more rounds lower any residual."""
         return self.as_deep if self.as_deep and not self.is_clear else self.image
 
+    @property
+    def reached_the_noise_first(self) -> bool:
+        """Whether the clean with gains stopped at the noise, over a round ahead of its rival.
+
+        The rival's further rounds then only fit the noise, or the errors.
+        """
+        rival = self.alone_as_deep
+        return bool(rival and self.is_quiet and self.image["rms"] < _FALLING * rival["rms"])
+
     def has_halved(self, residual: Figures) -> bool:
         """Return whether the sources stand twice as far above a residual as without gains."""
         return residual["rms"] < DECISIVE_NOISE * self.rival["rms"] * (1 - self.lost)
@@ -122,7 +132,7 @@ def _sky_stays_in_place(run: Evidence) -> str | None:
 
 
 def _residual_falls(run: Evidence) -> str | None:
-    if _is_lower(run.image, run.rival):
+    if _is_lower(run.image, run.rival) or run.reached_the_noise_first:
         return None
     ours, theirs = run.image["rms"], run.rival["rms"]
     return f"the residual was {ours:.3g} Jy/beam with gains and {theirs:.3g} without"
@@ -130,6 +140,8 @@ def _residual_falls(run: Evidence) -> str | None:
 
 def _residual_falls_as_soon(run: Evidence) -> str | None:
     """While each round still lowers the residual, any two cleans differ by a part of a round."""
+    if run.reached_the_noise_first:
+        return None
     is_falling = run.image["rms"] < _FALLING * run.fair["rms"]
     is_close = is_falling and run.fair["rms"] > _FALLING * run.rival["rms"]
     if is_close or not _is_lower(run.fair, run.rival):

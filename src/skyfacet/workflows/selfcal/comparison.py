@@ -229,6 +229,7 @@ def _evidence(imager: Imager, attempt: Attempt) -> judge.Evidence:
         solve=solve and solving.as_evidence(settings, attempt, solve),
         alone=_figures_of_alone(imager, attempt),
         as_deep=final[depth] if depth < len(final) else None,
+        alone_as_deep=_alone_as_deep(attempt),
         solves=(*settings.inherited_solves, *(each.statistics for each in attempt.solves)),
         anchored=settings.anchored,
         centred=solving.is_centred(settings, attempt),
@@ -240,6 +241,16 @@ def _evidence(imager: Imager, attempt: Attempt) -> judge.Evidence:
         is_noisy=ended_freely and not is_at_the_noise(image, thermal),
         is_quiet=bool(thermal) and is_at_the_noise(image, thermal),
     )
+
+
+def _alone_as_deep(attempt: Attempt) -> Figures | None:
+    """Return cleaning alone's figures after as many rounds as a final clean that began again."""
+    alone = attempt.alone
+    if not (alone and any(each.name == CORRECTED_DIRTY for each in attempt.steps)):
+        return None
+    depth = sum(e.series == FINAL and isinstance(e.operation, Residual) for e in attempt.steps)
+    rounds = [each.statistics for each in alone.rounds if each.series == alone.residual.series]
+    return rounds[depth] if depth < len(rounds) else None
 
 
 def _figures_of_alone(imager: Imager, attempt: Attempt) -> Figures:
