@@ -131,13 +131,14 @@ def test_what_true_gains_take_from_a_pixel_is_not_counted_as_lost(seed):
 
 @pytest.mark.parametrize(
     ("seed", "most"),
-    [(800184, 1.2), (700039, 1.4), (700205, 15), (810174, 6), (840263, 2)],
+    [(800184, 1.2), (700039, 1.4), (700205, 15), (810174, 6), (840263, 2), (840215, 2)],
     ids=[
         "as deep as its rival",
         "ghosts of steady errors",
         "taper and diffuse",
         "taper and few",
         "large steady phases",
+        "at the noise before its rival",
     ],
 )
 def test_good_gains_are_not_given_up(seed, most):
@@ -340,6 +341,11 @@ def test_a_starting_model_that_is_far_too_bright_does_no_harm(monkeypatch):
     run = from_model(monkeypatch, case, tuple(e._replace(flux=1000 * e.flux) for e in BRIGHT))
     assert run.has_gains and not run.history.warnings
     assert case.errors(run).image < 1.2 and case.errors(run).flux < 0.005
+
+
+def test_gains_do_not_make_up_for_a_point_just_beyond_the_last_pixel():
+    case = Case.random(861029)
+    assert case.errors(case.service.selfcal(**case.request)).image < 1.2  # or 1.66
 
 
 def branch_of(monkeypatch, case: Case, parent: Run, count: int, cycle: int = 2):
