@@ -147,8 +147,31 @@ Seeds 840000 to 840299 were run once, on the code of `f386d3de`. Three came to a
 | 840229 | 2.88, 3.68, 2.88 | **open**, and not traced. It has a line, and 37 Jy on the edge. It keeps gains of 0.04 degrees and 0.3%, where at `7da4e3db` it kept none, and all three had 3.53 |
 | 840098 | 24.4, 25.9, 25.6 | **open**, and as at `7da4e3db`. It has a flare, and is 1% above the true gains |
 | 840263 | 10.5, 10.5, 1.13 | gave up good gains, and [now has 1.29](steady-errors.md) |
-| 840215 | 2.27, 2.26, 1.37 | gives up good gains |
+| 840215 | 2.27, 2.26, 1.37 | gave up good gains, and [now has 1.67](bugs/good-gains-thrown-away.md#a-rival-with-more-rounds) |
 
 In seed 840084 only the line's own channel was spared, and the final clean rejected 14% of the data. A model with a spectrum spreads a line over its sub-band, so the channels beside it become outliers, and no later round could take that flux back.
 Residuals up to twice the line's mean over a sub-band are now spared in every channel. In this seed nothing is then rejected, so its interference stays too. We first blamed the levels that the solves had measured, but ignoring them changed nothing.
 The trial was not repeated after this repair.
+
+## A point just beyond the last pixel
+
+Seed 861029 has no errors, and 8 Jy a fifth of a pixel beyond the middle of the last row. It kept amplitudes of 0.4%, and its error was 1.66 sigmas against 1.23 for cleaning alone. Three other draws of its noise gave those gains up.
+The amplitudes fell as the square of each antenna's v, to -1%. A model can only extrapolate to such a point, which is too bright on long baselines, and the gains made up for that. It left a hole of 33 mJy beside the source.
+
+Points up to a quarter of a pixel out had counted as inside. That allowance is gone, so the survey subtracts and restores them, and the error is 1.03. Like any source outside, they are then not in the model.
+On 12 new skies from seed 882300, each given such a point, the mean error went from 2.78 to 1.97, and the reads from 20.0 to 16.8. Four became over 5% better, the best from 12.6 to 1.89. Three became worse, the worst from 3.35 to 4.98. Those have errors of 15 or 30 degrees, and over 23 sigmas with cleaning alone.
+
+| also tried | result |
+|---|---|
+| Confirming the gains by a solve against the model of cleaning alone | that model has the same fault, and gave the same amplitudes |
+| Fitting [points between pixels](between-pixels.md) up to the edge, with lopsided kernels | no change, since this PSF's sidelobes forbid that fit. Of 24 other skies two were better, but one plain clean went from 7.4 to 21 sigmas |
+| The same, whatever the sidelobes | 1.14, but the false amplitudes were still there, and only happened to be given up. Another plain clean went from 18 to 75 |
+| Restoring a source outside where its own gains put it, for the three that became worse | 4.62, 4.93 and 1.92, from 5.35, 4.98 and 1.97. So that explains only the first, and it was not kept |
+
+## A sound antenna was flagged as weak
+
+Seed 870022 was the one harm in seeds 870000 to 870299: 81.5 sigmas against 75.6, and alike in three draws. Its gains were all but 1, and the harm came from flagging one of six antennas.
+The test for a weak antenna takes the noise from its power. But a solve counts its model's misfit as noise, and here that was most of it, so an antenna of little weight was left with less than no power. Over 107 intervals that was significant.
+That test now takes only the noise that the antenna shows across the band, and the error is 75.5.
+
+It stays far from the true gains' 13.9. Within its `--max-uv` it has so few baselines that a solve from the start flagged every gain, and a refinement finds its errors of 30 degrees insignificant. I first blamed the lack of that first solve.

@@ -84,6 +84,10 @@ Such a source now has no say in where the sky lies. The shift that it asks for s
 The first 40 steady skies from seed 880100 with such a source and errors of 4 degrees or more were then run once before and once after. Nine became over 5% better, the best from 5.76 to 1.55, and the mean went from 1.87 to 1.73.
 Two became worse, and were not traced: 880660 from 3.21 to 4.24, and 880112 from 2.62 to 2.95, where cleaning alone has 52 and 8.7. None came to harm.
 
-## What is left
+## Large tables
 
-A table of over 16,384 gains is fitted in blocks of time, none of which sees the whole track, so there only delays move the sky. It would need the antennas' modes summed across the blocks, and the shift applied as the gains are read.
+A table of over 16,384 gains is fitted in blocks of time, none of which sees the whole track. Each block now pools its solved phases into some of 32 parts of the track, and the same fit is made to all the pools (`refinement/pooled_track.py`).
+The tiles are written by then, so the table records the shift, and the next solve takes it out. From then on the delays have no say, since they could otherwise undo each move. A shift that only the last solve finds is not applied.
+
+The first 24 steady, unthinned skies from seed 883000 with errors of 15 or 30 degrees, at least 8 antennas and 9 dumps were run once before and once after, with `BLOCK_SOLUTIONS` lowered to give three blocks.
+Ten became over 5% better, and none worse. The mean error went from 2.45 to 1.76 sigmas, that of seed 883243 from 13.2 to 3.09, and the mean reads from 12.2 to 12.9. No table of the real size was tried.

@@ -51,5 +51,9 @@ The test is `test_the_ghosts_of_large_steady_errors_are_not_counted_as_lost_sour
 [Placing the sky](../steady-errors.md) had by itself let that seed keep its gains, but only because a shift excuses some loss. It also mended seeds 840263 and 910280.
 
 **What is left.** Seed 820145 ends at 17.3 sigmas, where the true gains give 1.4, since its cycles stop far above the noise.
-Seed 840215 still gives up gains that would take its error from 2.26 to 1.67. Its final clean stops at the noise after 7 rounds, and cleaning alone, which comes later, has 12 and so a lower residual.
-Skipping no round [let seed 33103 keep harmful gains](../known-misses.md#what-failed). Comparing the two after 7 rounds has not been tried.
+
+## A rival with more rounds
+
+Seed 840215's final clean stopped at the noise after 7 rounds. Cleaning alone came later, had 12, and so won with a residual of 1.23 mJy/beam against 1.41. After 7 it had 2.46.
+A clean that began again and has reached the noise now also passes if it is over a round ahead of its rival at the same depth, by the 10% that the judge already takes for a round. The error is 1.67 sigmas, where it was 2.26 and the true gains give 1.37, and it costs no read.
+Skipping no round gave 1.51, for 3 more reads, but [again](../known-misses.md#what-failed) let seed 33103 keep harmful gains: 2.60 against 2.22. That seed still gives them up.
