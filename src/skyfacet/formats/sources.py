@@ -48,7 +48,33 @@ def source_table(
     if not np.isnan(sources["island_flux"]).any():
         columns["blended"] = sources["island_sources"] > 1
         columns["island_flux"] = sources["island_flux"] * units.Jy
+    if not np.isnan(sources["noise"]).any():
+        columns |= _fitted_columns(sources, geometry, pointing)
     return QTable(columns, meta={"frequency": pointing.frequency})
+
+
+def _fitted_columns(
+    sources: NDArray[np.void], geometry: ImageGeometry, pointing: Pointing
+) -> dict[str, units.Quantity]:
+    """Return the local noise, and each source's Gaussian with its errors along the image's axes."""
+    wcs, pixel = _celestial_wcs(geometry, pointing), (geometry.pixel * units.rad).to(units.arcsec)
+    ra, dec = wcs.pixel_to_world_values(sources["fit_x"], sources["fit_y"])
+    columns = {
+        "noise": sources["noise"] * (units.Jy / units.beam),
+        "fit_ra": ra % 360 * units.deg,
+        "fit_ra_error": sources["fit_x_error"] * pixel,
+        "fit_dec": dec * units.deg,
+        "fit_dec_error": sources["fit_y_error"] * pixel,
+    }
+    radian = (1 * units.rad).to(units.deg)
+    for name, unit in {
+        "fit_flux": units.Jy,
+        "major": pixel,
+        "minor": pixel,
+        "angle": radian,
+    }.items():
+        columns |= {each: sources[each] * unit for each in (name, f"{name}_error")}
+    return columns
 
 
 def write_catalogue(path: str | Path, table: QTable) -> None:

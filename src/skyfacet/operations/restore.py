@@ -112,7 +112,7 @@ class Restore(ResidualOperation):
             cores = [x[scene.box.inner].copy() for x in (pixels, indices) if x is not None]
             model = with_points(scene.model, scene.box.whole, points, facet.job.layout.image)
             flat = BoxImages(scene.box, scene.residual, model, None, scene.beam)
-            find = partial(find_sources, flat, pixels, orders, indices)
+            find = partial(find_sources, flat, pixels, orders, indices, materials.beam, pixel)
             # It is mostly Python, so threads would take turns.
             return cores, (in_child(facet, find, math.inf) if side_by_side else find()).tobytes()
 
@@ -148,9 +148,8 @@ class Restore(ResidualOperation):
             peaks = (peak for each in gathered.reports for peak in each.model_peaks)
             statistics |= ModelPeak.figures(peaks, statistics["rms"])
         manifest = replace(manifest, sources_have_indices=True, sources_have_islands=True)
-        return Result(
-            replace(manifest, sources=sources, transients=materials.transients), statistics
-        )
+        manifest = replace(manifest, sources=sources, sources_have_fits=True)
+        return Result(replace(manifest, transients=materials.transients), statistics)
 
 
 def _outside_sources(gains: StoredGains, materials: CleaningInputs) -> Iterator[tuple[float, ...]]:

@@ -166,6 +166,7 @@ class Manifest:
     scattered: tuple[Ref, ...] = ()  # where a regrouping's blocks of loads are, or a cube's pieces
     sources_have_indices: bool = False  # a sixth column
     sources_have_islands: bool = False  # a seventh and an eighth
+    sources_have_fits: bool = False  # thirteen more
     accuracy: float | None = None
     """The relative error that the step is within, if it has bounded that. It is the accuracy that
     was asked for, unless the result cancels so nearly that no kernel could reach it."""
@@ -176,7 +177,8 @@ class Manifest:
 
     @property
     def source_columns(self) -> int:
-        return 5 + self.sources_have_indices + 2 * self.sources_have_islands
+        later = 2 * self.sources_have_islands + 13 * self.sources_have_fits
+        return 5 + self.sources_have_indices + later
 
 
 def refs_in(value: object, is_described: bool = False) -> Iterator[Ref]:

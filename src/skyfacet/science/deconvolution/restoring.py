@@ -14,6 +14,7 @@ from skyfacet.science.deconvolution.deblending import (
     SourcePixels,
     separate_sources,
 )
+from skyfacet.science.deconvolution.gaussian_fits import fit_gaussian
 from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import (
     MARGIN,
@@ -22,10 +23,12 @@ from skyfacet.science.deconvolution.minor_cycles import (
     Region,
     boxes,
     relative_slices,
+    robust_deviation,
 )
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.science.deconvolution.spectral_index import FAINTEST_INDEX, spectral_indices
 from skyfacet.science.deconvolution.subpixel import FAINTEST, bright_patches
+from skyfacet.science.noise_map import CELL_BEAMS
 
 _REACH = 3  # widths of the beam, where it is 1e-11
 _FITS_AT_ONCE = 8192  # pixels
@@ -35,6 +38,8 @@ _RINGING_POINT = 500.0  # sigmas: the ripples of a fainter point are below the n
 _RINGING_REACH = 24  # pixels
 _SEEN_SCALES = 0.27, 0.37  # turns a pixel, between which the data give way to the Gaussian
 _MAX_TRIALS = 96  # of the misfit, which each step needs four times
+_FIT_REACH = 1.5  # widths of a source, where a Gaussian is 0.002 of its peak
+_FIT_SIDE = 48  # pixels, at most, across the patch to which a Gaussian is fitted
 _POINT_LIKE = 0.005  # of its flux: a source that differs more from a point is left as it is
 
 
@@ -241,14 +246,22 @@ def _regions_with_components(model: Pixels, reach: int) -> Iterator[Region]:
 
 
 def find_sources(
-    scene: BoxImages, restored: Pixels, noise: float, indices: Pixels | None = None
+    scene: BoxImages,
+    restored: Pixels,
+    noise: float,
+    indices: Pixels | None = None,
+    beam: Beam | None = None,
+    pixel: float = 1.0,
 ) -> NDArray[np.void]:
     """Find the sources in a box, by joining components within about a beam of each other.
 
     Those that stand out from wider emission are listed apart from it. A source belongs to the box
     whose core has its peak. Its flux is that of its components, and what cleaning has left at that
-    peak. Its spectral index is that of `indices` there.
+    peak. Its spectral index is that of `indices` there. Each is also fitted with a Gaussian, for
+    which `beam` is the restoring one, on pixels of `pixel` radians. By default it is round.
     """
+    beam = beam or Beam(scene.beam * pixel, scene.beam * pixel, 0)
+    beam = Beam(beam.major / pixel, beam.minor / pixel, beam.angle)
     inner, corner = scene.box.inner, [side.start for side in scene.box.whole]
     found = []
     for island in separate_sources(scene, restored, noise):
@@ -266,10 +279,42 @@ def find_sources(
                     source, int(top), flux, restored, noise, scene.beam
                 )
                 index = np.nan if indices is None else indices[*place]
-                found.append(
-                    (*(middle + corner), flux, peak, width, index, island_flux, len(listed))
-                )
+                summary = *(middle + corner), flux, peak, width, index, island_flux, len(listed)
+                found.append((*summary, *_noise_and_fit(scene, source, middle, width, beam)))
     return np.array(found, SOURCE)
+
+
+def _noise_and_fit(
+    scene: BoxImages, source: SourcePixels, middle: NDArray[np.float64], width: float, beam: Beam
+) -> tuple[float, ...]:
+    """Return the columns of `SOURCE` from `noise` on, given a beam in pixels.
+
+    The source is restored without its neighbours. A wide one is fitted on every few pixels.
+    """
+
+    def around(reach: float) -> Region:
+        y, x = (
+            slice(max(0, math.floor(at - reach)), min(side, math.ceil(at + reach) + 1))
+            for at, side in zip(middle, scene.residual.shape, strict=True)
+        )
+        return y, x
+
+    middle = middle.clip(0, np.subtract(scene.residual.shape, 1))
+    area, extent = beam.major * beam.minor, math.hypot(width, beam.major)
+    noise = robust_deviation(scene.residual[around(CELL_BEAMS / 2 * math.sqrt(area))])
+    region = around(max(_FIT_REACH * extent, 3))
+    corner = np.array([side.start for side in region])
+    own = np.zeros_like(scene.residual[region])
+    places = source.places - corner
+    inside = ((places >= 0) & (places < own.shape)).all(axis=1)
+    own[*places[inside].T] = source.components[inside]
+    pixels = _add_convolved(scene.residual[region].copy(), own, beam_pixels(beam, 1))
+    step = math.ceil(min(own.shape) / _FIT_SIDE)
+    guess = (middle - corner) / step, math.sqrt(width**2 + area) / step
+    both = fit_gaussian(pixels[::step, ::step], *guess, beam_pixels(beam, step), noise)
+    fit, errors = np.multiply(both, [step, step, step**2 / area, step, step, 1])
+    fit[:2] += corner + [side.start for side in scene.box.whole]
+    return noise, *fit, *errors
 
 
 def _middle_and_width(

@@ -12,6 +12,20 @@ SOURCE = np.dtype(
         ("spectral_index", "<f4"),  # at its peak; NaN if it is too faint, or the model is flat
         ("island_flux", "<f4"),  # Jy, of all the components that touch its own
         ("island_sources", "<f4"),  # how many listed sources share that flux
+        ("noise", "<f4"),  # Jy/beam, of the residual around it
+        # The rest describe the Gaussian that fits it in the restored image, or are NaN.
+        ("fit_y", "<f8"),
+        ("fit_x", "<f8"),
+        ("fit_flux", "<f4"),  # Jy
+        ("major", "<f4"),  # FWHM in pixels, with the beam
+        ("minor", "<f4"),
+        ("angle", "<f4"),  # of the major axis, in radians from north through east
+        ("fit_y_error", "<f4"),  # standard errors
+        ("fit_x_error", "<f4"),
+        ("fit_flux_error", "<f4"),
+        ("major_error", "<f4"),
+        ("minor_error", "<f4"),
+        ("angle_error", "<f4"),
     ]
 )
 

@@ -276,7 +276,10 @@ def get_sources(
 
     Each is packed little-endian: float64 y and x in pixels, then float32 flux in Jy, peak in
     Jy/beam, width in pixels and spectral index. With `columns=8` there follow the flux of its
-    island in Jy, and the number of sources in that. What a run did not measure is NaN.
+    island in Jy, and the number of sources in that. With `columns=21` there follow the local noise
+    in Jy/beam; a fitted Gaussian's float64 y and x, and float32 flux, major and minor widths in
+    pixels, and angle in radians; and the float32 errors of those six.
+    What a run did not measure is NaN.
     """
     manifest = context.runs.manifest(context.runs.get(id))
     if facet >= len(manifest.sources):
