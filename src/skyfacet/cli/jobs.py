@@ -11,8 +11,18 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from skyfacet.api.schemas import NewInvert, NewSelfcal, SelfcalPlanRequest
-from skyfacet.cli import cleaning, files, gains, outputs, selecting, settings, side_files, sizing
-from skyfacet.cli.runs import Json, follow
+from skyfacet.cli import (
+    cleaning,
+    files,
+    gains,
+    outputs,
+    runs,
+    selecting,
+    settings,
+    side_files,
+    sizing,
+)
+from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import Client, RunStatus, display
 from skyfacet.client.options import (
@@ -42,6 +52,9 @@ Sky = Annotated[
     str, typer.Option(help="MODEL.fits in Jy/pixel, a cube, a source list, or a complete run's id.")
 ]
 Detach = Annotated[bool, typer.Option("--detach", help="Print the run's id, and do not wait.")]
+Follow = Annotated[
+    bool, typer.Option("--follow", help="Begin while NAME is being ingested, and end after that.")
+]
 
 
 def plan(
@@ -155,6 +168,7 @@ def invert(
     with_psf: Annotated[
         bool, typer.Option("--make-psf", help="Make the PSF, and leave it for `export`.")
     ] = False,
+    follow: Follow = False,
     detach: Detach = False,
     options: Running,
     _file: settings.File = None,
@@ -195,7 +209,7 @@ def invert(
     )
     with connect_with_workers() as (client, ensure_workers):
         cleaning.check_beam(client, client.find(names, stokes), primary_beam, aim)
-        image = sizing.geometry(client, names, size, scale, stokes, height)
+        image = sizing.geometry(client, names, size, scale, stokes, height, follow)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
             status = client.invert(
@@ -219,19 +233,22 @@ def invert(
                 mask=window,
                 continue_from=start,
                 pointing=aim,
+                follow=follow,
                 progress=update,
             )
         run = status.id
         if detach:
             leave(run)
             return
+        if follow and has_planes and not status.planes:  # they are planned only after the seal
+            status = runs.watch_to_the_end(client, run, ensure_workers)
         if status.planes and output:
             with side_files.replacing_earlier(output, run, inputs):
                 write_while_following(client, status, places, ensure_workers)
             return
         if places:
             import_module("skyfacet.formats.fits")  # slow, so better done while the run goes
-        follow(client, run, ensure_workers)
+        runs.follow(client, run, ensure_workers)
         if not output:
             say_how_to_export(run, "its image", "-o IMAGE.fits")
         with side_files.replacing_earlier(output, run, inputs):
@@ -250,7 +267,7 @@ def write_while_following(
         in_daemon_thread(partial(client.plane_exporter(status), status.id, path), kinds[product])
         for product, path in places.items()
     ]
-    follow(client, status.id, ensure_workers)
+    runs.follow(client, status.id, ensure_workers)
     for each in writers:
         outputs.print_written(each.result())
 
@@ -283,7 +300,7 @@ def predict(
         if detach:
             leave(run)
             return
-        follow(client, run, ensure_workers)
+        runs.follow(client, run, ensure_workers)
         if to_ms:
             outputs.write_ms(client, run, to_ms, to_column)
         else:
@@ -343,7 +360,7 @@ def solve(
         if detach:
             leave(run)
             return
-        follow(client, run, ensure_workers)
+        runs.follow(client, run, ensure_workers)
         gains.report(client, run)
         gains.write_outputs(client, run, table, plot)
         if not table:
@@ -367,7 +384,7 @@ def regroup(
         if detach:
             leave(run)
             return
-        follow(client, run, ensure_workers)
+        runs.follow(client, run, ensure_workers)
 
 
 def model_named(text: str, role: "Role" = "model") -> "AnyModel":

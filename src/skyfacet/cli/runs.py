@@ -246,6 +246,13 @@ def export(
 
 def follow(client: Client, run: str, ensure_workers: Callable[[], None]) -> None:
     """Show a run's progress until it is complete; raise if it ends in another way."""
+    ended = watch_to_the_end(client, run, ensure_workers)
+    display.print_warnings(ended)
+    print(display.outcome(ended))
+    display.print_cycles(ended)
+
+
+def watch_to_the_end(client: Client, run: str, ensure_workers: Callable[[], None]) -> RunStatus:
     with display.watching(run) as show:
 
         def watch(seen: RunStatus | None) -> None:
@@ -256,13 +263,10 @@ def follow(client: Client, run: str, ensure_workers: Callable[[], None]) -> None
                 ensure_workers()
 
         try:
-            ended = client.wait(run, watch=watch)
+            return client.wait(run, watch=watch)
         except KeyboardInterrupt:
             print(f"Run {run} is kept: `skyfacet wait` or `cancel` it.", file=sys.stderr)
             raise
-    display.print_warnings(ended)
-    print(display.outcome(ended))
-    display.print_cycles(ended)
 
 
 def _current_step_name(run: RunStatus) -> str:

@@ -10,12 +10,12 @@ from skyfacet.cli import (
     gains,
     jobs,
     outputs,
+    runs,
     selecting,
     settings,
     side_files,
     sizing,
 )
-from skyfacet.cli.runs import follow
 from skyfacet.cli.service import connect, connect_with_workers
 from skyfacet.client import cycles, wording
 from skyfacet.client.options import (
@@ -71,6 +71,7 @@ def selfcal(
     mask: cleaning.Mask = None,
     primary_beam: cleaning.PrimaryBeam = "auto",
     aim: Pointed,
+    follow: jobs.Follow = False,
     detach: jobs.Detach = False,
     options: Running,
     _file: settings.File = None,
@@ -112,7 +113,7 @@ def selfcal(
         if parent:
             image = cycles.image_of(client, parent, size, wording.pixel(scale), height)
         else:
-            image = sizing.geometry(client, names, size, scale, height=height)
+            image = sizing.geometry(client, names, size, scale, height=height, follow=follow)
         ensure_workers()
         run = client.selfcal(
             names,
@@ -126,13 +127,14 @@ def selfcal(
             parent=parent,
             model=sky,
             pointing=aim,
+            follow=follow,
             strategy=strategy,
             regions=gains.regions_in(regions, client, client.find(names)[0].name, selection),
         ).id
         if detach:
             jobs.leave(run)
             return
-        follow(client, run, ensure_workers)
+        runs.follow(client, run, ensure_workers)
         gains.say_which_regions_lack_gains(client, run)
         if output:
             with side_files.replacing_earlier(output, run, inputs):

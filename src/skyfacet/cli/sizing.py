@@ -52,8 +52,9 @@ def geometry(
     scale: str | None,
     stokes: str | None = None,
     height: int | None = None,
+    follow: bool = False,
 ) -> ImageGeometry:
-    suggestion = client.suggest(names, size, wording.pixel(scale), stokes, height)
+    suggestion = client.suggest(names, size, wording.pixel(scale), stokes, height, follow)
     if suggestion.reasons:
         print(*suggestion.reasons, f"Using {suggestion.options}.", sep="\n", file=sys.stderr)
     return suggestion.image

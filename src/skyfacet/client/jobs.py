@@ -71,21 +71,28 @@ class Jobs(Api):
         pixel: float | None = None,
         stokes: str | None = None,
         height: int | None = None,
+        follow: bool = False,
     ) -> ImageSuggestion:
         """Suggest an image's size and scale for the observations, keeping whichever of them is
         given.
 
-        With a `height`, the image is not square, and `size` is its width.
+        With a `height`, the image is not square, and `size` is its width. A run that is to `follow`
+        an ingest must be given both.
         """
         if height is not None:
             if size is None:
                 raise BadInputError("An image's height needs its width: give --size too.")
-            square = self.suggest(names, max(size, height), pixel, stokes)
+            square = self.suggest(names, max(size, height), pixel, stokes, follow=follow)
             image = ImageGeometry.rectangle(size, height, square.image.pixel)
             return ImageSuggestion(image, square.reasons)
         if size is not None and pixel is not None:
             return ImageSuggestion(ImageGeometry(size, pixel), ())
-        extents = [self.extent(each.name) for each in self.find(names, stokes)]
+        found = self.find(names, stokes)
+        if follow and any(each.state == "open" for each in found):
+            raise BadInputError(
+                "No image can be suggested until all the data are here: give --size and --scale."
+            )
+        extents = [self.extent(each.name) for each in found]
         # With no nodes, the command is about to start its own on this machine.
         memory = (
             sum(each.facet_memory for each in self.nodes() if each.cores) or usable_memory() / 3
@@ -136,6 +143,7 @@ class Jobs(Api):
         mask: AnyModel | None = None,
         continue_from: AnyModel | None = None,
         pointing: Direction | None = None,
+        follow: bool = False,
         progress: Progress | None = None,
     ) -> RunStatus:
         """Queue a run that makes the dirty image, and return without waiting for it.
@@ -150,7 +158,8 @@ class Jobs(Api):
         With `cube` the planes suit `export_cube`, whose file has the `rest_frequency` in Hz, and
         with `common_beam` their images are smoothed to one beam. `fit_order` is that of a
         polynomial to take out of each pixel's spectrum. A `spectral_frame`, "barycentric" or
-        "lsrk", aligns the sub-bands of all times in that frame.
+        "lsrk", aligns the sub-bands of all times in that frame. With `follow`, the observation may
+        still be open, and the run completes after its seal.
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
@@ -162,6 +171,7 @@ class Jobs(Api):
             selection.centre,
             weighting.max_uv,
             may_sum=continue_from is None,
+            follow=follow,
         ) as stored:
             new = NewInvert(
                 owner=self.owner,
@@ -186,6 +196,7 @@ class Jobs(Api):
                 fit_order=fit_order,
                 stokes=list(stokes_in(stokes)) if stokes is not None else [],
                 pointing=pointing,
+                follow=follow,
             )
             return self._queue(new)
 
@@ -235,18 +246,19 @@ class Jobs(Api):
         strategy: Strategy | None = None,
         regions: Sequence[SkyCircle] = (),
         pointing: Direction | None = None,
+        follow: bool = False,
         progress: Progress | None = None,
     ) -> RunStatus:
         """Queue a run that cleans and solves for gains in `cycles`, and ends with `cleaning`.
 
         With a `parent`, it goes on from the end of one of that run's cycles. With a `model`,
-        the first gains are solved against that.
+        the first gains are solved against that. With `follow`, it waits for an ingest's seal.
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names))
         defaults = default_cycles(done=parent.cycle if parent else 0)
         with self._model_uploader(
-            [name, *combined], options, progress, image, selection.centre
+            [name, *combined], options, progress, image, selection.centre, follow=follow
         ) as stored:
             new = NewSelfcal(
                 owner=self.owner,
@@ -264,6 +276,7 @@ class Jobs(Api):
                 strategy=strategy or Strategy(),
                 regions=list(regions),
                 pointing=pointing,
+                follow=follow,
             )
             return self._queue(new)
 
@@ -412,6 +425,7 @@ class Jobs(Api):
         max_uv: float | None = None,
         flagged: bool = False,
         may_sum: bool = False,
+        follow: bool = False,
     ) -> Iterator[Callable[..., str]]:
         """Yield a function that uploads a model and returns its id.
 
@@ -455,7 +469,7 @@ class Jobs(Api):
         def upload(model: Model, pointing: Pointing, any_pixels: bool = False) -> str:
             if image and not any_pixels:
                 image.require_pixels_of(model.geometry)
-            sent.append(self._upload(names[0], model, options, progress, pointing))
+            sent.append(self._upload(names[0], model, options, progress, pointing, follow))
             return sent[-1]
 
         try:
@@ -475,14 +489,16 @@ class Jobs(Api):
         options: RunOptions,
         progress: Progress | None,
         pointing: Pointing,
+        follow: bool = False,
     ) -> str:
         from skyfacet.client.models import upload_model
 
         if model.check_pointing:
             model.check_pointing(pointing)
         request = PlanRequest(observation=name, image=model.geometry, options=options)
-        chunks = self.observation(name).accepted.chunks
-        self.estimate(request, chunks, check=True)  # to be refused before anything is stored
+        found = self.observation(name)
+        if found.state == "sealed" or not follow:  # to be refused before anything is stored
+            self.estimate(request, found.accepted.chunks, check=True)
         self.nodes()
         if model.centre and not is_rounding_of(model.centre, pointing.direction):
             pointing = pointing.at(model.centre)

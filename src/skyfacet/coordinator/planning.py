@@ -17,6 +17,7 @@ from skyfacet.coordinator.passes.base import (
 from skyfacet.coordinator.run_queue import RETRY_SECONDS
 from skyfacet.scheduler.messages import describe_error
 from skyfacet.state.commits import FencedRun
+from skyfacet.state.records import BATCH, Run
 from skyfacet.state.runs import Refusal, Submission
 from skyfacet.store import Ref
 from skyfacet.workers.errands import PLAN_SECONDS, MakePlans
@@ -29,6 +30,10 @@ NODES_TRIED = 3  # before a rest, if planning raises an error on each
 REST_FOR_EACH_SECOND = 2  # of a try that came to nothing
 
 _REFUSED = "Skyfacet was upgraded, and this version refuses the run. "
+
+
+def _is_in_batches(run: Run) -> bool:
+    return run.steps[0].kind == BATCH
 
 
 class RunPlanner:
@@ -56,6 +61,8 @@ class RunPlanner:
         rest = max(RETRY_SECONDS, REST_FOR_EACH_SECOND * (self._now() - began))
         await self._await_turn(run.id)
         match made:
+            case Submission() if run.awaits_ingest and _is_in_batches(made.run):
+                await retry_until_available(fenced.take_batch, made)
             case Submission():
                 await retry_until_available(fenced.begin_again, made)
             case Ref():

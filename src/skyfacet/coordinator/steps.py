@@ -8,6 +8,7 @@ from functools import partial
 
 from skyfacet.coordinator.dispatcher import UnitDispatcher
 from skyfacet.coordinator.failures import FailureWatch, UnconfirmedError
+from skyfacet.coordinator.following import await_ingest
 from skyfacet.coordinator.housing import FacetHousing
 from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
 from skyfacet.coordinator.pacing import RUN
@@ -143,6 +144,8 @@ class StepRunner:
     async def _carry_out(self, fenced: FencedRun, entry: QueuedRun) -> None:
         if fenced.run.lacks_plan:
             entry.reserved = None
+            if fenced.run.awaits_ingest:
+                await await_ingest(self._runs, fenced, self._clock.now)
             await self._planner.advance(fenced)
             return
         demand, gridder_bytes = await retry_until_available(self._memory_needs_of, fenced.run)

@@ -11,6 +11,7 @@ import msgspec
 from skyfacet.errors import UnreadableError
 from skyfacet.operations.average import Average
 from skyfacet.operations.base import Map, Operation, Reduce
+from skyfacet.operations.batches import InvertBatch, JoinBatches
 from skyfacet.operations.copy import Copy
 from skyfacet.operations.density import Density
 from skyfacet.operations.invert import Invert, Psf
@@ -36,6 +37,8 @@ OPERATIONS: list[type[Operation]] = [
     Gather,
     Invert,
     InvertAndSurvey,
+    InvertBatch,
+    JoinBatches,
     MeasureOutliers,
     MinorCycle,
     Predict,

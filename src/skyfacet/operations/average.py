@@ -32,6 +32,11 @@ class Average(PerFacet):
     def kind(self) -> str:
         return "psf" if self.of_psfs else "image"
 
+    @property
+    def may_be_empty(self) -> bool:
+        """Whether images that have no weight give zeros, and not an error."""
+        return False
+
     def effort(self, data: Dataset) -> float:
         return len(self.images) * super().effort(data)
 
@@ -46,9 +51,9 @@ class Average(PerFacet):
                 total, read_region(facet.store, manifest.image, y, x), strict=True
             ):
                 sums += weight * row
-        if not tally.gridded_weight:
+        if not (tally.gridded_weight or self.may_be_empty):
             raise BadInputError(NOTHING_TO_IMAGE)
-        total /= float(tally.gridded_weight)
+        total /= float(tally.gridded_weight or 1)
         return facet.write_tile(total), tally, seen_peak(facet, total)
 
     def result(self, gathered: PassResults) -> Result:
@@ -62,9 +67,13 @@ class Average(PerFacet):
         manifest = replace(gathered, counted=tallies).manifest(image=image, accuracy=accuracy)
         return Result(manifest, {"accuracy": accuracy} if accuracy else {})
 
+    def error(self, store: Store) -> ImageError:
+        """Estimate the error that the mean inherits from the images."""
+        weights = [float(each.read(store).counted[0].gridded_weight) for each in self.images]
+        return error_of_mean(self.errors, weights)
+
     def _accuracy(self, store: Store, peak: float) -> float | None:
         if not self.precision:
             return None
-        weights = [float(each.read(store).counted[0].gridded_weight) for each in self.images]
-        error = error_of_mean(self.errors, weights).relative_to(peak)
+        error = self.error(store).relative_to(peak)
         return max(error, self.precision.wanted, self.precision.of_model)

@@ -1,5 +1,6 @@
 """Checking and planning a submitted run, before it joins the queue."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -12,6 +13,7 @@ from skyfacet.api.schemas import (
     NewInvert,
     NewRegroup,
     NewRun,
+    NewSelfcal,
     PlanRequest,
     Priority,
     RunOptions,
@@ -28,6 +30,7 @@ from skyfacet.planning.parts import (
 from skyfacet.planning.planner import too_little_memory_error
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.service.context import Context
+from skyfacet.service.following import early_submission, is_early, with_next_batch
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.quotas import (
     Usage,
@@ -45,13 +48,14 @@ from skyfacet.service.workflows.cube import cube_figures
 from skyfacet.state.drains import all_drains
 from skyfacet.state.nodes import all_nodes, live_nodes
 from skyfacet.state.observations import copy_bytes
-from skyfacet.state.records import Node, Observation, Provenance, Run
+from skyfacet.state.records import Node, Observation, Provenance, Run, Step
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.users import User
 from skyfacet.system.machine import affordable_cores, memory_caps
 from skyfacet.workflows import SelfCalibrate, new_submission
 from skyfacet.workflows.base import Workflow
+from skyfacet.workflows.following import Follow
 
 _MANY_PARTS = 1000
 _MAX_REPLANS = 4
@@ -107,6 +111,8 @@ def _submit_regrouping(
 
 def quick_submission(context: Context, id: str, new: NewRun) -> Submission:
     """Check a request, and plan its run, or only a sample of its chunks if they are many."""
+    if isinstance(new, NewInvert | NewSelfcal) and is_early(context, new):
+        return early_submission(_builder_for(context, id, new, may_refold=False), new)
 
     def build(context: Context) -> Submission:
         made = build_submission(context, id, new)
@@ -120,11 +126,7 @@ def check_fit(context: Context, request: PlanRequest) -> None:
     on_a_sample_if_vast(context, request, partial(forecast, request=request))
 
 
-def build_submission(
-    context: Context, id: str, new: NewRun, may_refold: bool = False
-) -> Submission:
-    """Check a request and plan its run. This stores nothing."""
-
+def _builder_for(context: Context, id: str, new: NewRun, may_refold: bool) -> WorkflowBuilder:
     plan_for = partial(plan_pass, context, new.options, may_refold=may_refold)
 
     def planner(*arguments: Any) -> tuple[Plan, WorkerResources]:
@@ -136,6 +138,14 @@ def build_submission(
         return plan, resources
 
     builder = WorkflowBuilder(context, id, planner)
+    return builder
+
+
+def build_submission(
+    context: Context, id: str, new: NewRun, may_refold: bool = False
+) -> Submission:
+    """Check a request and plan its run. This stores nothing."""
+    builder = _builder_for(context, id, new, may_refold)
     workflow: Workflow
     if isinstance(new, NewRegroup):
         observation, resources = (
@@ -148,11 +158,29 @@ def build_submission(
             workflow, observation = build_workflow(builder, new), builder.observation
         except TooLittleMemoryError as refusal:
             raise _refusal_of_whole_run(context, new, refusal) from None
-    members = observation.originals
+    return _submission(builder, new, workflow, observation)
+
+
+def batch_submission(context: Context, run: Run, new: NewInvert, flow: Follow) -> Submission:
+    """Cut and plan the next batch of a run that follows an ingest."""
+    builder = _builder_for(context, run.id, new, may_refold=True)
+    flow = with_next_batch(builder, run, new, flow)
+    return _submission(builder, new, flow, builder.observation, run.steps[:-1])
+
+
+def _submission(
+    builder: WorkflowBuilder,
+    new: NewRun,
+    workflow: Workflow,
+    observation: Observation,
+    done: Sequence[Step] = (),
+) -> Submission:
+    context, members = builder.context, observation.originals
     inputs = {f"observation {each.name}": context.observations.origin(each) for each in members}
     return new_submission(
         workflow,
         builder.documents,
+        done,
         owner=new.owner,
         kind=new.kind,
         observation=observation,

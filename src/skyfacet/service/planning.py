@@ -2,7 +2,8 @@
 
 A run lacks its plans if it was accepted by a sample of its chunks, or by an earlier version. It is
 then planned afresh from its own request, so no workflow need know another version's rules. Or it
-may lack a spare plan. Either way this only stores objects, and the coordinator commits.
+may lack a spare plan, or that of an ingest's next batch. This only stores objects, and the
+coordinator commits.
 """
 
 import os
@@ -11,29 +12,34 @@ from functools import partial
 
 from pydantic import TypeAdapter, ValidationError
 
-from skyfacet.api.schemas import NewRun, NewSelfcal, RunOptions
+from skyfacet.api.schemas import NewInvert, NewRun, NewSelfcal, RunOptions
 from skyfacet.errors import (
     ConflictError,
     DamagedError,
+    ForbiddenError,
     SkyfacetError,
+    StoreFullError,
     SuspectObjectError,
     UnavailableError,
 )
 from skyfacet.planning.parts import TooManyPartsError
 from skyfacet.planning.planner import GridderMemoryError
 from skyfacet.planning.request import TooLittleMemoryError
-from skyfacet.service.admission import build_submission, plan_pass
+from skyfacet.service.admission import batch_submission, build_submission, plan_pass
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
+from skyfacet.service.quotas import Usage, receipt_bytes
 from skyfacet.service.spares import SpareOrder
 from skyfacet.state.backends import NODE_CATALOG, NODE_STORE, open_catalog
 from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.records import Run, decode
-from skyfacet.state.runs import Refusal, Submission
+from skyfacet.state.runs import Refusal, Submission, abandonment
+from skyfacet.state.users import CLUSTER
 from skyfacet.state.views import open_source
 from skyfacet.store import Ref, read, write
 from skyfacet.workflows import register_workflow, workflow_of
 from skyfacet.workflows.base import RunDocuments
+from skyfacet.workflows.following import Follow
 
 
 def plan_on_this_node(run: Run) -> Submission | Ref | Refusal:
@@ -63,13 +69,33 @@ def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
     except ValidationError:
         return Refusal("Submit it again with the options that this version has.", may_pass=False)
     try:
-        submission = _build(context, run, new)
+        submission = (_follow if run.awaits_ingest else _build)(context, run, new)
+    except (ForbiddenError, StoreFullError) as no_room:
+        return Refusal(str(no_room), may_pass=True)
     except SkyfacetError as error:
         if isinstance(error, UnavailableError) and not isinstance(error, SuspectObjectError):
             raise
+        for each in run.observation.originals if run.awaits_ingest else ():
+            if context.observations.is_gone(each):
+                return Refusal(abandonment(each), may_pass=False)
         return Refusal(str(error), _may_pass(context, new, error))
     _store(context, submission.documents)
     return replace(submission, documents={})
+
+
+def _follow(context: Context, run: Run, new: NewRun) -> Submission:
+    """Plan the next batch of a run that was submitted early, or all of it if it has had none."""
+    found = [context.observations.get(each.name, each.id) for each in run.observation.originals]
+    flow = workflow_of(context.store, run)
+    assert isinstance(flow, Follow)
+    if flow.batches or any(each.state == "open" for each in found):
+        assert isinstance(new, NewInvert)
+        return batch_submission(context, run, new, flow)
+    submission = _build(context, run, new)
+    more = max(submission.run.stored_bytes - run.stored_bytes, 0)  # than it was accepted with
+    owner = context.users.find(run.owner) or CLUSTER
+    context.holdings.require_room(owner, Usage(more, receipts=receipt_bytes(submission.run)))
+    return submission
 
 
 def _build(context: Context, run: Run, new: NewRun) -> Submission:

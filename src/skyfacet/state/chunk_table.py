@@ -109,7 +109,11 @@ def whole_page(page: Ref) -> Ref:
 
 def page_ref(observation_id: str, number: int, data: Bytes) -> Ref:
     """Return the reference to an encoded page."""
-    key = f"{folder(observation_id)}table/{number}-{checksum(data)}"
+    return page_ref_under(f"{folder(observation_id)}table/", number, data)
+
+
+def page_ref_under(prefix: str, number: int, data: Bytes) -> Ref:
+    key = f"{prefix}{number}-{checksum(data)}"
     size = len(data) // (SUMMARY.itemsize + _CHECKED_LOCATION.itemsize) * SUMMARY.itemsize
     return Ref(key, size, checksum(data[:size]))
 

@@ -69,6 +69,7 @@ NEARLY_COMPLETE = 0.999
 MAX_WARNINGS = 100
 
 _KEPT_ON_BEGINNING_AGAIN = "submitted", "started", "state", "priority", "paused", "progress"
+_TAKEN_WITH_A_BATCH = "workflow", "agenda", "observation", "provenance", "dishes"
 _BEGUN_AGAIN = (
     "Skyfacet was upgraded, so this run has begun again. Each product that it had finished is kept "
     f"as {EARLIER}NAME."
@@ -295,6 +296,22 @@ class FencedRun:
         ticket = partial(self._runs.ticket_with_effort, before.id, submission.ticket.effort)
         self._commit(change, ends_wait=True, also=ticket)
         self.delete(refs_in(before.checkpoints))
+
+    def take_batch(self, submission: Submission) -> None:
+        """End a wait for an ingest, with the workflow and the step that `submission` has.
+
+        This commit fixes which chunks the batch holds.
+        """
+        new = submission.run
+
+        def change(run: Run) -> Run:
+            if not run.awaits_ingest:
+                return run
+            fields = {name: getattr(new, name) for name in _TAKEN_WITH_A_BATCH}
+            return _with_warnings(replace(run, provisional=False, **fields), new.warnings)
+
+        ticket = partial(self._runs.ticket_with_effort, new.id, submission.ticket.effort)
+        self._commit(change, ends_wait=True, also=ticket)
 
     def warn(self, warning: str) -> None:
         """Add a sentence to the run's warnings, unless it is there already."""

@@ -128,7 +128,10 @@ class Deletion:
             self._discard_unfinished_copy(decode(Run, record))  # it may not have been swept
             self._runs.delete_objects(record)
         elif place.startswith("observations/"):
-            Observations(self._catalog, self._store).delete_objects(decode(Observation, record))
+            observation = decode(Observation, record)
+            if observation.state == "open":
+                self._runs.fail_followers(observation)
+            Observations(self._catalog, self._store).delete_objects(observation)
         else:
             tiles = filter(None, decode(StoredImage, record).tiles)
             delete_many(self._store, (tile.key for tile in tiles))

@@ -63,6 +63,9 @@ Priority = Literal["low", "normal", "high", "urgent"]
 THIN_DIRTY = "thin-dirty"
 """The name of the dirty image of thinned data."""
 
+BATCH = "batch"
+"""The kind of step that images a part of an ingest. Its image goes when the run ends."""
+
 EARLIER = "earlier-"
 """What is put before the name of a step that was finished before its run began again."""
 
@@ -183,6 +186,7 @@ class Observation:
     copy_of: str | None = None  # and the id of the observation that its samples first came in
     digest: str = ""  # of every chunk that was sent to it; set by sealing
     is_metered: bool = False  # meters have counted all its chunks, as they have since format 4
+    is_batch: bool = False  # it is only some of the chunks, with a table that its run keeps
 
     @property
     def originals(self) -> tuple["Observation", ...]:
@@ -282,6 +286,9 @@ class Agenda:
     held_bytes: int = 0  # what the finished steps count for against a quota
     abandoned: AbandonedSteps = AbandonedSteps()
     planes: PlaneNames | None = None  # if the run makes a cube
+    awaited_bytes: int | None = None
+    """If the step under way only waits for an ingest: the bytes of chunks that must have been
+    accepted for there to be another batch, or 0 if nothing but the seal will do."""
 
     @property
     def step_number(self) -> int:
@@ -317,7 +324,7 @@ class Run:
     id: str
     owner: str
     kind: RunKind
-    observation: Observation  # as sealed
+    observation: Observation  # as sealed; or if the run follows its ingest, as far as it has come
     checkpoint_seconds: float
     workflow: Ref  # see `workflows.workflow_of`
     agenda: Agenda
@@ -397,7 +404,12 @@ class Run:
     @property
     def lacks_plan(self) -> bool:
         """Whether a worker must plan before it can go on: see `service.planning`."""
-        return self.provisional or self.must_begin_again or self.held is not None
+        return self.provisional or self.must_begin_again or self.awaits_ingest or bool(self.held)
+
+    @property
+    def awaits_ingest(self) -> bool:
+        """Whether it has done all that it can until more chunks arrive, or they are sealed."""
+        return self.agenda.awaited_bytes is not None
 
     @property
     def cleans(self) -> bool:

@@ -41,6 +41,7 @@ from skyfacet.state.planes import (
 )
 from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_index
 from skyfacet.state.records import (
+    BATCH,
     EARLIER,
     VISIBILITY_BYTES,
     Agenda,
@@ -150,6 +151,10 @@ def bytes_written(run: Run) -> int:
 
 def with_final_state(run: Run, state: RunState, now: float | None = None) -> Run:
     """Return the record in a final state. It now counts for only what it has stored."""
+    batches = tuple(step.name for step in run.steps if step.kind == BATCH and step.manifest)
+    if batches and state != "complete":
+        expired = tuple(dict.fromkeys((*run.agenda.expired, *batches)))
+        run = replace(run, agenda=replace(run.agenda, expired=expired, held_bytes=0))
     run = replace(run, state=state, finished=now or time.time(), stored_bytes=bytes_written(run))
     keeps_receipts = run.kind != "regroup" and run.progress > 0  # see `Runs.sweep`
     return replace(
@@ -226,6 +231,14 @@ class Refusal:
 
     sentence: str
     may_pass: bool
+
+
+def abandonment(observation: Observation) -> str:
+    """Return the error of a run that followed this ingest, which has been abandoned."""
+    return (
+        f"The ingest of {observation.name} was abandoned, so this run has no result: "
+        "begin the ingest again, and submit a new run."
+    )
 
 
 def _no_result(run: Run) -> ConflictError:
@@ -326,7 +339,7 @@ class Runs:
         new = replace(submission.run, submitted=time.time())
         needs = set(submission.ticket.needs or ())
         id, observation = new.id, new.observation
-        if observation.state != "sealed":
+        if observation.state != "sealed" and not new.awaits_ingest:
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
         intent, is_stored = intent_key(folder(id)), False
         free = dict.fromkeys([f"runs/{id}", f"deleted/{folder(id)}"], ABSENT)
@@ -400,6 +413,19 @@ class Runs:
                 del put[f"sweep/{id}"]
             if self.catalog.commit({f"runs/{id}": version}, put, delete) is not None:
                 return run
+
+    def fail_followers(self, abandoned: Observation) -> None:
+        """Fail every run that follows this ingest, whatever it is doing, and even if paused."""
+        for id, ticket in self.tickets().items():
+            if chunk_objects.folder(abandoned.id) not in (ticket.needs or ()):
+                continue
+            with suppress(NotFoundError, UnreadableError):
+                run, version = self.versioned(id)
+                while run.state in ACTIVE and run.observation.state == "open":
+                    failed = with_final_state(run, "failed", cluster_time(self.catalog))
+                    failed = replace(failed, error=abandonment(abandoned))
+                    self.catalog.commit({f"runs/{id}": version}, *catalog_changes_for(failed))
+                    run, version = self.versioned(id)
 
     def get(self, id: str) -> Run:
         return self.versioned(id)[0]

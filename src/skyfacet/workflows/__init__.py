@@ -4,6 +4,7 @@ A workflow is pure, so every coordinator decides alike: see `base`. This module 
 and joins them to the commit protocol, which knows nothing of them.
 """
 
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
@@ -12,7 +13,7 @@ import msgspec
 from skyfacet.errors import ConflictError
 from skyfacet.operations.base import Map, Rewrite
 from skyfacet.state.commits import FencedRun
-from skyfacet.state.records import HeldResult, QueueEntry, Run, decode, encode
+from skyfacet.state.records import HeldResult, QueueEntry, Run, Step, decode, encode
 from skyfacet.state.runs import Submission
 from skyfacet.state.versions import FORMAT_VERSION
 from skyfacet.store import Ref, Store, read
@@ -21,6 +22,7 @@ from skyfacet.workflows.calibrate import Calibrate
 from skyfacet.workflows.clean import Clean
 from skyfacet.workflows.cube import Cube
 from skyfacet.workflows.cube.dynspec import DynamicSpectra
+from skyfacet.workflows.following import Follow
 from skyfacet.workflows.image import Image
 from skyfacet.workflows.predict import Prediction
 from skyfacet.workflows.regroup import Regroup
@@ -31,6 +33,7 @@ WORKFLOWS: list[type[Workflow]] = [
     Clean,
     Cube,
     DynamicSpectra,
+    Follow,
     Image,
     Prediction,
     Regroup,
@@ -38,12 +41,14 @@ WORKFLOWS: list[type[Workflow]] = [
 ]
 
 
-def new_submission(workflow: Workflow, documents: RunDocuments, **fields: Any) -> Submission:
-    """Return a run at the first step of its workflow. `fields` are the rest of its record."""
-    history = workflow.replay(())
+def new_submission(
+    workflow: Workflow, documents: RunDocuments, done: Sequence[Step] = (), **fields: Any
+) -> Submission:
+    """Return a run at its first step that is not `done`. `fields` are the rest of its record."""
+    history = workflow.replay(done)
     document = register_workflow(workflow, documents)
     stored_bytes = workflow.max_bytes(history.forecast)
-    agenda = workflow.agenda(())
+    agenda = workflow.agenda(done)
     run = Run(documents.run, workflow=document, agenda=agenda, stored_bytes=stored_bytes, **fields)
     writing = (each for each in history.forecast if isinstance(each.operation, Map | Rewrite))
     receipts = sum(documents.unit_counts[each.data.plan] for each in writing)

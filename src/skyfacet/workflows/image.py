@@ -48,7 +48,7 @@ class Image(Workflow):
             average = Average(images=tuple(e.result for e in parts), of_psfs=name == "psf", psf=psf)
             directly = None
             if data.precision and all(each.finished for each in parts):
-                errors = tuple(map(_error_of, parts))
+                errors = tuple(map(error_of, parts))
                 average = replace(average, precision=data.precision, errors=errors)
                 directly = self._whole_band(made, psf)
             mean = history.run(f"MFS-{name}", average, data, directly=directly)
@@ -87,7 +87,7 @@ class Image(Workflow):
         return made
 
 
-def _error_of(image: StepOutcome) -> ImageError:
+def error_of(image: StepOutcome) -> ImageError:
     found = image.statistics  # which lack these if the sub-band is empty
     return ImageError(found.get("steady_error", 0.0), found.get("random_error", 0.0))
 

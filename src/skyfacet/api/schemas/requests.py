@@ -34,6 +34,13 @@ Priority = Literal["low", "normal", "high", "urgent"]
 
 _PLANNED = Option("How many in all, which must be a square. Default: planned.")
 
+# Has the image ready soon after an ingest ends. It is off because a run would otherwise wait for
+# ever on an ingest that was interrupted and forgotten. Turn it on while the data are arriving. See
+# journal/following.md.
+_Follow = Annotated[
+    bool, Field(description="The observation may be open. The run completes after its seal.")
+]
+
 
 class RunOptions(RequestBody):
     """The options that every run has: its priority, checkpoints, accuracy and layout."""
@@ -99,6 +106,7 @@ class PlanRequest(RequestBody):
 class NewInvert(PlanRequest):
     kind: Literal["invert"] = "invert"
     owner: Owner
+    follow: _Follow = False
     cleaning: Cleaning | None = Field(default=None, description="`image` is then the restored one.")
     mask: Identifier | None = Field(default=None, description="A model, 0 where not to clean.")
     continue_from: Identifier | None = Field(
@@ -236,6 +244,7 @@ class Parent(RequestBody):
 class NewSelfcal(PlanRequest):
     kind: Literal["selfcal"] = "selfcal"
     owner: Owner
+    follow: _Follow = False
     cycles: list[Cycle] = Field(default=default_cycles(), max_length=MAX_CYCLES)
     cleaning: Cleaning = Field(default=FINAL_CLEANING, description="After the last cycle.")
     mask: Identifier | None = Field(default=None, description="A model, 0 where not to clean.")

@@ -119,6 +119,7 @@ class Cluster:
         gains: Run | str | None = None,
         mask: Sky | None = None,
         continue_from: Sky | None = None,
+        follow: bool = False,
         selection: Selecting,
         weighting: Weights,
         cleaning: AnyCleaning,
@@ -128,12 +129,13 @@ class Cluster:
         """Image one or more observations, and with `niter` clean the image.
 
         A size or a scale that is left out is as `suggest` gives it. With a `height`, the image is
-        not square, and `size` is its width.
+        not square, and `size` is its width. With `follow`, the observation may still be open.
         """
+        image = self.client.suggest(names, size, wording.pixel(scale), stokes, height, follow).image
         with display.progress_bar("Sending the model") as update:
             status = self.client.invert(
                 names,
-                self.client.suggest(names, size, wording.pixel(scale), stokes, height).image,
+                image,
                 options,
                 selection=selection,
                 channels_out=channels_out,
@@ -147,6 +149,7 @@ class Cluster:
                 stokes=stokes,
                 weighting=weighting,
                 psf=make_psf,
+                follow=follow,
                 subtract=None if subtract is None else _model(subtract),
                 gains=gains.id if isinstance(gains, Run) else gains,
                 continue_from=None if continue_from is None else _model(continue_from),
@@ -188,6 +191,7 @@ class Cluster:
         parent: Run | str | None = None,
         model: Sky | None = None,
         mask: Sky | None = None,
+        follow: bool = False,
         selection: Selecting,
         weighting: Weights,
         solving: SolvingInCycles,
@@ -200,6 +204,7 @@ class Cluster:
 
         Each text in `cycle` changes one cycle, as in `"2:seconds=5min"`. `parent` is the command's
         `--from`: a run, or `"RUN:CYCLE"`, to go on from. `model` is a sky to begin with.
+        With `follow`, the run waits for an ingest's seal.
         """
         cycle = [cycle] if isinstance(cycle, str) else cycle
         origin = parent.id if isinstance(parent, Run) else parent
@@ -207,7 +212,8 @@ class Cluster:
         if start:
             image = cycling.image_of(self.client, start, size, wording.pixel(scale), height)
         else:
-            image = self.client.suggest(names, size, wording.pixel(scale), height=height).image
+            pixel = wording.pixel(scale)
+            image = self.client.suggest(names, size, pixel, height=height, follow=follow).image
         with display.progress_bar("Sending the mask") as update:
             status = self.client.selfcal(
                 names,
@@ -221,6 +227,7 @@ class Cluster:
                 parent=start,
                 model=None if model is None else _model(model),
                 strategy=strategy,
+                follow=follow,
                 pointing=aim,
                 progress=update,
             )

@@ -58,6 +58,6 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
     assert isinstance(operation, Reduce)
     awaited = await retry_until_available(operation.awaited_by, job, store)
     reduce, observation = ReducePass(context, fenced, job, plan, model, awaited), job.observation
-    if store.remote and not observation.streamed:
+    if store.remote and not (observation.streamed or observation.is_batch):
         await reduce.follow(context.locality.holders(observation.id, observation.accepted.chunks))
     return reduce

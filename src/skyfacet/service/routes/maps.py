@@ -13,7 +13,7 @@ from skyfacet.data.chunks import FOOTPRINT, Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.service.context import Context, Shared
-from skyfacet.state.records import Observation
+from skyfacet.state.records import Observation, Run
 from skyfacet.state.views import open_source
 
 UV_CELLS = 256
@@ -103,10 +103,18 @@ def _is_deleted(context: Context, observation: Observation) -> bool:
     return False
 
 
+def _lacks_chunks(context: Context, run: Run, observation: Observation) -> bool:
+    """Return whether the chunks of one of a run's steps cannot be read, as yet or any longer."""
+    is_early = run.provisional or observation.state == "open"
+    is_swept = observation.is_batch and run.finished is not None
+    return is_early or is_swept or _is_deleted(context, observation)
+
+
 def _coverage(context: Context, id: str) -> Coverage:
     run = context.runs.get(id)
-    observation = max((each.observation for each in run.steps), key=lambda x: x.accepted.chunks)
-    if run.provisional or _is_deleted(context, observation):
+    observations = (each.observation for each in run.steps)
+    observation = max(observations, key=lambda each: (each.accepted.chunks, not each.is_batch))
+    if _lacks_chunks(context, run, observation):
         return Coverage(reach=1.0, counts=[0] * UV_CELLS**2, share=0.0)
     source, farthest, total = open_source(context.store, observation), 0.0, 0
     for page in source.footprint_pages():  # a mean of sub-bands accepts some chunks twice
@@ -115,7 +123,7 @@ def _coverage(context: Context, id: str) -> Coverage:
     pixel = context.runs.plan(run).layout.image.pixel
     pixel = (
         run.provenance.settings["image"]["pixel"]
-        if run.kind == "invert" and run.agenda.planes
+        if run.kind == "invert" and (run.agenda.planes or run.awaits_ingest)
         else pixel
     )
     reach = 1.06 * min(farthest, 0.5 / pixel) or 1.0
@@ -145,7 +153,7 @@ def _outline(context: Context, id: str) -> PassOutline:
     run = context.runs.get(id)
     plan = context.runs.plan(run)
     has_tasks = run.kind == "regroup" or "planes" in run.step.makes  # which are not chunks
-    if has_tasks or run.provisional or _is_deleted(context, run.step.observation):
+    if has_tasks or _lacks_chunks(context, run, run.step.observation):
         sample = np.empty(0, FOOTPRINT)
     else:
         sample = open_source(context.store, run.step.observation).footprints(plan.sample()[0])

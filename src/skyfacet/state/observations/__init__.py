@@ -7,6 +7,7 @@ So a chunk that races with sealing is either in the table or was never acknowled
 
 from skyfacet.catalog import Catalog
 from skyfacet.state.observations.accepting import Accepting
+from skyfacet.state.observations.batches import Batches, TakenChunks
 from skyfacet.state.observations.damage import Damage
 from skyfacet.state.observations.discarding import Discarding
 from skyfacet.state.observations.keys import check_name
@@ -18,6 +19,7 @@ from skyfacet.store import Store
 
 __all__ = [
     "Observations",
+    "TakenChunks",
     "check_name",
     "copy_bytes",
     "copy_id",
@@ -43,6 +45,7 @@ class Observations:
         self.get = names.get
         self.all = names.all
         self.versioned = names.versioned
+        self.is_gone = names.is_gone
         self.open = names.open
         self.declare = names.declare
         self.deliveries = names.deliveries
@@ -57,6 +60,9 @@ class Observations:
         self.stored_chunks = rows.stored_chunks
         self.stored_pages = rows.stored_pages
         self.stored_bytes = rows.stored_bytes
+        self.accepted_bytes = rows.accepted_bytes
+
+        self.cut_batch = Batches(store, names, rows).cut
 
         self.chunk_checksum = damage.chunk_checksum
         self.find_damage = damage.find_damage

@@ -121,11 +121,12 @@ class Rows:
         size = observation.chunk_bytes
         if observation.state == "open" and not observation.made_by:
             with suppress(NoLongerOpenError, ConflictError, NotFoundError):
-                size = self._accepted_bytes(observation)
+                size = self.accepted_bytes(observation)
         size += self._senders.stored_bytes(observation)
         return size + (observation.contents.size if observation.contents else 0)
 
-    def _accepted_bytes(self, opened: Observation) -> int:
+    def accepted_bytes(self, opened: Observation) -> int:
+        """Count the bytes of the chunks that an ingest has accepted so far, with their rows."""
         metered = self._meters.total(opened.id)
         observation, version = self._names.versioned(opened.name, opened.id)
         if observation.state == "sealed":  # by now, which may have cleared the meters
