@@ -60,6 +60,7 @@ nav:
       - docs/beams.md
       - docs/formats.md
       - docs/exports.md
+      - docs/following.md
       - docs/regrouping.md
       - docs/queue.md
       - docs/page.md

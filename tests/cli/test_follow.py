@@ -84,7 +84,7 @@ def test_runs_that_cannot_follow_go_on_after_the_seal(cluster, client, tmp_path)
     image = fits.getdata(tmp_path / "briggs.fits")[0, 0]
     assert reference.error(image, DATA.dirty_image(briggs=True)) < 1e-6
     assert (tmp_path / "cube-0007-image.fits").exists()
-    assert "residual" in client.wait(selfcal).products
+    assert client.wait(selfcal).cycles and client.verify(selfcal) == []
 
 
 def test_a_run_keeps_its_model_until_it_is_cancelled(client):
