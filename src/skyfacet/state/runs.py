@@ -1,20 +1,16 @@
-"""Submitting and cancelling runs, and reading their results, in the catalog and the store.
+"""Submitting, cancelling and listing runs. `run_results` reads what they have made.
 
 What the coordinator writes while a run goes on is in `commits`.
 """
 
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from typing import Any, TypeVar
 
-import msgspec
-
 from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Catalog, Change, Entry, delete_all, get_all
-from skyfacet.data.chunks import Sampling, Tally
-from skyfacet.data.planes import PlaneNames, PlaneProduct
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import (
     BadInputError,
@@ -23,26 +19,14 @@ from skyfacet.errors import (
     NotFoundError,
     UnreadableError,
 )
-from skyfacet.planning import Plan
-from skyfacet.planning.plan import HEADER_BYTES
-from skyfacet.state import chunk_objects, migration
-from skyfacet.state.artifacts import Manifest, Receipt, refs_in
-from skyfacet.state.chunk_objects import StoredChunk
+from skyfacet.state import chunk_objects
 from skyfacet.state.intents import intent_key
 from skyfacet.state.nodes import cluster_time
-from skyfacet.state.observations import Observations
 from skyfacet.state.planes import (
-    MEANS,
     PLANES,
-    PlaneRecord,
-    plane_objects,
-    plane_problems,
-    read_plane,
 )
-from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_index
 from skyfacet.state.records import (
     BATCH,
-    EARLIER,
     VISIBILITY_BYTES,
     Agenda,
     LivePassProgress,
@@ -56,25 +40,46 @@ from skyfacet.state.records import (
     decode_readable_entries,
     encode,
 )
-from skyfacet.state.regrouping import sorted_chunks
-from skyfacet.state.views import open_source
+from skyfacet.state.run_keys import (
+    document_ref,
+    folder,
+    folders_of,
+    keys_after_end,
+    receipt_key,
+    step_key,
+    use_key,
+    write_document,
+)
+from skyfacet.state.run_records import ACTIVE, require_run_entry
+from skyfacet.state.run_results import RunResults, count_mismatches
 from skyfacet.store import (
     Ref,
     Store,
-    checksum,
-    damage_to,
-    delete_many,
-    find_damage,
-    read,
-    read_unchecked,
     write,
 )
 
-T = TypeVar("T")
+__all__ = [
+    "ACTIVE",
+    "Refusal",
+    "Runs",
+    "Submission",
+    "abandonment",
+    "bytes_written",
+    "catalog_changes_for",
+    "count_mismatches",
+    "document_ref",
+    "folder",
+    "folders_of",
+    "is_lost_to_restore",
+    "keys_after_end",
+    "receipt_key",
+    "step_key",
+    "use_key",
+    "with_final_state",
+    "write_document",
+]
 
-ACTIVE: tuple[RunState, ...] = ("queued", "running")
-"""The states of a run that has not ended. In any other, its record and receipts never change
-again."""
+T = TypeVar("T")
 
 RECENT = 100
 """The number of ended runs in a quick listing. Twice as many are kept, as some are deleted."""
@@ -88,53 +93,6 @@ _RESTORED = (
     "did after the backup is not known, and is done again."
 )
 _UNREADABLE = "The record of this run could not be read."
-
-
-def folder(run_id: str) -> str:
-    """Return the prefix of the keys of everything that a run writes to the store."""
-    return f"runs/{run_id}/"
-
-
-def folders_of(*needs: Observation | Ref) -> set[str]:
-    """Return the folders of the observations, uploads and runs that hold these things."""
-    folders = set()
-    for need in needs:
-        if isinstance(need, Ref):
-            folders.add("/".join([*need.key.split("/")[:2], ""]))
-        else:
-            folders |= {chunk_objects.folder(each.id) for each in need.members or [need]}
-    return folders
-
-
-def use_key(place: str) -> str:
-    """Return the catalog key that a new run rewrites to show that it needs this folder.
-
-    There are only 16, to fit in any commit.
-    """
-    return f"used/{checksum(place.encode())[0]}"
-
-
-def keys_after_end(run_id: str) -> list[str]:
-    """Return catalog keys of which one exists from a run's end until it has been cleared up."""
-    return [f"sweep/{run_id}", f"deleted/{folder(run_id)}"]
-
-
-def receipt_key(run_id: str, step: str, unit: int) -> str:
-    return f"predicted/{run_id}/{step}/{unit:09d}"
-
-
-def step_key(run_id: str, number: int) -> str:
-    return f"steps/{run_id}/{number:06d}"
-
-
-def document_ref(run_id: str, name: str, data: bytes) -> Ref:
-    """Return where a run keeps a plan, a manifest or the like. The key depends on the content."""
-    digest = checksum(data)
-    return Ref(f"{folder(run_id)}{name}-{digest}", len(data), digest)
-
-
-def write_document(store: Store, run_id: str, name: str, data: bytes) -> Ref:
-    return write(store, document_ref(run_id, name, data).key, data)
 
 
 def bytes_written(run: Run) -> int:
@@ -185,22 +143,6 @@ def catalog_changes_for(run: Run) -> tuple[dict[str, bytes], list[str]]:
     return put, [f"queue/{run.id}", f"live/{run.id}"]
 
 
-def count_mismatches(step: Step, manifest: Manifest) -> list[str]:
-    """List the ways in which a manifest fails to show that every chunk was counted exactly once."""
-    by_facet = "visibilities" not in step.makes
-
-    def counts(tally: Tally) -> str:
-        weights = f" of weight {tally.weight_sum}" if by_facet else ""
-        return f"{tally.chunks} chunks with {tally.visibilities} visibilities{weights}"
-
-    return [
-        f"{f'Facet {index}' if by_facet else 'The pass'} counted {counts(tally)}, "
-        f"but ingest accepted {counts(manifest.accepted)}."
-        for index, tally in enumerate(manifest.counted)
-        if counts(tally) != counts(manifest.accepted)
-    ]
-
-
 @dataclass(frozen=True)
 class Submission:
     """A new run, with the objects that must be stored before it is queued."""
@@ -241,20 +183,9 @@ def abandonment(observation: Observation) -> str:
     )
 
 
-def _no_result(run: Run) -> ConflictError:
-    state = "paused" if run.paused else run.state
-    return ConflictError(f"Run {run.id} has no result: its state is {state}.")
-
-
 def _decode_ticket(entry: Entry) -> QueueEntry:
     ticket = _decode_or(QueueEntry(), entry)
     return ticket if ticket.accepted else replace(ticket, accepted=entry.version)
-
-
-def _require_run_entry(id: str, entry: Entry | None) -> Entry:
-    if entry is None:
-        raise NotFoundError(f"There is no run {id}: `skyfacet runs` lists them.")
-    return entry
 
 
 def _decode_live_progress(entry: Entry | None) -> LivePassProgress | None:
@@ -290,43 +221,12 @@ def _placeholder_run(id: str, entry: Entry, ticket: Entry | None) -> Run:
     return run if ticket else replace(run, state="failed")
 
 
-class _StepsGoneError(NotFoundError, UnreadableError):
-    """The run was deleted just after its record had been read."""
-
-
-def _decode_steps(entries: Mapping[str, Entry], id: str, numbers: range) -> tuple[Step, ...]:
-    keys = [step_key(id, number) for number in numbers]
-    if not all(key in entries for key in keys):
-        raise _StepsGoneError(f"There is no run {id}: `skyfacet runs` lists them.")
-    return tuple(decode(Step, entries[key].value) for key in keys)
-
-
-def _with_abandoned_renamed(agenda: Agenda) -> Agenda:
-    """Give each abandoned step a name of its own, however often the run has begun again."""
-    if not agenda.abandoned.steps:
-        return agenda
-    steps = dict[str, Step]()
-    for step in reversed(agenda.abandoned.steps):
-        name = EARLIER + step.name
-        while name in steps:
-            name = EARLIER + name
-        steps[name] = replace(step, name=name)
-    abandoned = replace(agenda.abandoned, steps=tuple(reversed(steps.values())))
-    return replace(agenda, abandoned=abandoned)
-
-
-class Runs:
-    """The runs in the catalog: submitting, changing and cancelling them, and reading
-    their results.
-    """
+class Runs(RunResults):
+    """The runs in the catalog: submitting, changing, cancelling and listing them."""
 
     def __init__(self, catalog: Catalog, store: Store) -> None:
-        self.catalog = catalog
-        self.store = store
-        self._predicted_chunks = lru_cache(maxsize=8)(self._read_predicted_chunks)
-        self._chunk_index = lru_cache(64)(partial(read_index, store))
+        super().__init__(catalog, store)
         self._decode_queued = lru_cache(maxsize=4 * RECENT)(self.decode)  # most of them only wait
-        self._earlier_steps = lru_cache(maxsize=4 * RECENT)(self._read_earlier_steps)
         self._lately_ended: dict[str, Run] = {}
 
     def submit(
@@ -427,45 +327,13 @@ class Runs:
                     self.catalog.commit({f"runs/{id}": version}, *catalog_changes_for(failed))
                     run, version = self.versioned(id)
 
-    def get(self, id: str) -> Run:
-        return self.versioned(id)[0]
-
-    def complete(self, id: str) -> Run:
-        """Return a run whose results another run wants to use, or raise if it is not complete."""
-        run = self.get(id)
-        if run.state != "complete":
-            raise _no_result(run)
-        return run
-
-    def versioned(self, id: str) -> tuple[Run, int]:
-        entry = _require_run_entry(id, self.catalog.get(f"runs/{id}"))
-        return self.decode(entry.value), entry.version
-
-    def decode(self, record: bytes, steps: Mapping[str, Entry] | None = None) -> Run:
-        """Decode a run's record, and add its earlier steps from the catalog or from `steps`."""
-        run = migration.with_request_renamed(decode(Run, record))
-        agenda, count = run.agenda, run.agenda.abandoned.count
-        if numbers := range(agenda.step_number - bool(run.step.manifest)):
-            read = self._earlier_steps if steps is None else partial(_decode_steps, steps)
-            found = read(run.id, numbers)
-            abandoned = replace(agenda.abandoned, steps=found[:count])
-            agenda = replace(agenda, steps=(*found[count:], run.step), abandoned=abandoned)
-        return replace(run, agenda=_with_abandoned_renamed(migration.with_sample_named(agenda)))
-
-    def _read_earlier_steps(self, id: str, numbers: range) -> tuple[Step, ...]:
-        """Read a run's finished steps from the catalog.
-
-        They can be cached, because they never change and an id is never used again.
-        """
-        return _decode_steps(self.catalog.scan(f"steps/{id}/"), id, numbers)
-
     def versioned_or_placeholder(self, id: str) -> tuple[Run, int]:
         """Return a run and its version, with a placeholder if its record is unreadable.
 
         Only for ending a run.
         """
         found = self.catalog.get_many([f"runs/{id}", f"queue/{id}"])
-        entry = _require_run_entry(id, found.get(f"runs/{id}"))
+        entry = require_run_entry(id, found.get(f"runs/{id}"))
         try:
             return self.decode(entry.value), entry.version
         except UnreadableError:
@@ -480,7 +348,7 @@ class Runs:
         keys = f"runs/{id}", f"live/{id}", "standing"
         run, live, standing = map(self.catalog.get_many(keys).get, keys)
         return (
-            self.decode(_require_run_entry(id, run).value),
+            self.decode(require_run_entry(id, run).value),
             _decode_live_progress(live),
             _decode_queue_state(standing),
         )
@@ -548,246 +416,3 @@ class Runs:
 
     def live(self, id: str) -> LivePassProgress | None:
         return _decode_live_progress(self.catalog.get(f"live/{id}"))
-
-    def plan(self, run: Run, step: Step | None = None) -> Plan:
-        """Read the plan of a step, by default the one under way."""
-        return Plan.decode(bytes(read(self.store, (step or run.step).plan)))
-
-    def plan_header(self, run: Run) -> Plan:
-        """Read the present step's layout and memory, and not its units, which may be many."""
-        ref = run.step.plan
-        with suppress(DamagedError):
-            start = read_unchecked(self.store, ref.key, 0, min(ref.size, HEADER_BYTES))
-            if header := Plan.decode_header(bytes(start)):
-                return header
-        return self.plan(run)  # which names the damage
-
-    def manifest(self, run: Run, product: str = "image") -> Manifest:
-        """Read a finished step's manifest, with its image from the plane that `product` names.
-
-        See `Run.products`. The first plane comes with the others behind it.
-        """
-        name, _, plane = run.resolve_product(product).partition(":")
-        cube = run.agenda.planes
-        if cube and cube.products and all(name != each.name for each in run.all_steps):
-            return self._plane_manifest(run, cube, product)
-        planes = {each.name: 1 for each in run.agenda.forecast}
-        planes |= {each.name: each.planes for each in run.steps_ever}
-        if plane not in ("", *map(str, range(planes.get(name, 0)))) or name not in planes:
-            names = ", ".join(each.name for each in run.all_steps if each.kind != "density")
-            raise NotFoundError(f"Run {run.id} has no product {product}: choose from {names}.")
-        manifest = self._manifest(run, name)
-        if manifest.image and int(plane or 0):
-            return replace(manifest, image=manifest.image.plane(int(plane)))
-        return manifest
-
-    def _plane_manifest(self, run: Run, names: PlaneNames, product: str) -> Manifest:
-        """Read the manifest of one image of a cube, which it has once its plane has a receipt."""
-        if (wanted := names.find(run.resolve_product(product).removesuffix(":0"))) is None:
-            first, last = (PlaneProduct(each, names.products[-1]) for each in (0, names.count - 1))
-            raise NotFoundError(
-                f"Run {run.id} has no product {product}: "
-                f"choose one such as {names.name(first)} to {names.name(last)}."
-            )
-        return self.plane(run, wanted.plane, wanted.is_mean).images[wanted.product]
-
-    def plane(self, run: Run, number: int, is_mean: bool = False) -> PlaneRecord:
-        """Read the record of one plane or mean of a cube, or raise if it has no receipt."""
-        steps = [each for each in run.steps if each.kind == (MEANS if is_mean else PLANES)]
-        for step in steps[-1:] if is_mean else steps:  # a mean may have been made again
-            entry = self.catalog.get(receipt_key(run.id, step.name, number))
-            if entry and (record := decode(Receipt, entry.value).index):
-                return read_plane(self.store, record)
-        raise _no_result(run)
-
-    def finished_planes(self, run: Run) -> list[int]:
-        """List the planes of a cube that can be read so far."""
-        steps = (each for each in run.steps if each.kind == PLANES)
-        return sorted(unit for s in steps for unit, each in self.receipts(run, s) if each.index)
-
-    def _manifest(self, run: Run, step: str) -> Manifest:
-        if (ref := run.result_of(step)) is None:
-            raise _no_result(run)
-        manifest = decode(Manifest, read(self.store, ref))
-        return replace(manifest, image=None) if run.has_expired(step) else manifest
-
-    def predicting_step(self, run: Run) -> Step:
-        """Return the run's latest step that makes visibilities."""
-        for step in reversed(run.steps):
-            if "visibilities" in step.makes:
-                return step
-        raise NotFoundError(f"Run {run.id} made no visibilities: export it with -o or --gains.")
-
-    def receipts(self, run: Run, step: Step | None = None) -> Iterator[tuple[int, Receipt]]:
-        """Yield the number and receipt of each committed unit of a step, by default the latest."""
-        prefix = f"predicted/{run.id}/{(step or run.step).name}/"
-        for key, entry in self.catalog.scan(prefix).items():
-            yield int(key.removeprefix(prefix)), decode(Receipt, entry.value)
-
-    def predicted(self, run: Run) -> list[int]:
-        """List the indices of the predicted chunks that can be read so far."""
-        step = self.predicting_step(run)
-        units = [unit for unit, _ in self.receipts(run, step)]
-        return self._predicted_chunks(step.plan).complete(units) if units else []
-
-    def predicted_chunk(self, run: Run, index: int) -> memoryview | None:
-        """Read a predicted chunk as complex64 [row, channel], or return None if it is not written
-        yet.
-        """
-        step = self.predicting_step(run)
-        if run.provisional and 0 <= index < run.observation.accepted.chunks:
-            return None
-        chunks = self._predicted_chunks(step.plan)
-        if not 0 <= index < len(chunks):
-            last = run.observation.accepted.chunks - 1
-            raise NotFoundError(f"Run {run.id} has chunks 0 to {last}, not {index}.")
-        keys = {unit: receipt_key(run.id, step.name, unit) for unit in chunks.units(index)}
-        entries = get_all(self.catalog, list(keys.values()))
-        if len(entries) < len(keys):
-            return None
-        refs = {unit: decode(Receipt, entries[key].value).index for unit, key in keys.items()}
-        indices = {unit: self._chunk_index(ref) for unit, ref in refs.items()}
-
-        def coordinates() -> Sampling:
-            return open_source(self.store, step.observation).sampling(index)
-
-        return chunks.read(self.store, index, indices, coordinates)
-
-    def verify(self, run: Run) -> list[str]:
-        """Read every result back, and check the counts. Returns a sentence for each problem."""
-        found = {step.name: list(self._verify(run, step)) for step in run.steps_ever}
-        now = self.get(run.id)  # what was deleted or has expired meanwhile is not damaged
-        for step in now.steps:
-            if now.has_expired(step.name) and found.get(step.name):
-                found[step.name] = list(self._verify(now, step))
-        problems = [problem for each in found.values() for problem in each]
-        return list(dict.fromkeys([*problems, *self._verify_own_objects(now)]))
-
-    def _verify_own_objects(self, run: Run) -> Iterator[str]:
-        """Read the plans, the workflow and whatever else a complete run's record names itself."""
-        if run.state == "complete":
-            own = (ref for ref in refs_in(run) if ref.key.startswith(folder(run.id)))
-            found = {ref: damage_to(self.store, ref) for ref in dict.fromkeys(own)}
-            named = set(refs_in(self.get(run.id))) if any(found.values()) else set()
-            yield from (problem for ref, problem in found.items() if problem and ref in named)
-
-    def _verify(self, run: Run, step: Step) -> Iterator[str]:
-        try:
-            manifest = self._manifest(run, step.name)
-        except (ConflictError, DamagedError) as error:
-            yield str(error)
-            return
-        if "visibilities" in step.makes:
-            tally = sum((receipt.tally for _, receipt in self.receipts(run, step)), Tally())
-            manifest = replace(manifest, counted=(tally,))
-        for problem in count_mismatches(
-            step, replace(manifest, accepted=step.observation.accepted)
-        ):
-            yield f"In the step {step.name}: {problem}" if len(run.all_steps) > 1 else problem
-        if manifest.planes:
-            yield from plane_problems(self.store, manifest.planes, dict(self.receipts(run, step)))
-        yield from find_damage(self.store, self._artifacts(run, step, skip_damaged=True))
-        if run.kind == "regroup" and run.state == "complete" and step is run.steps[-1]:
-            yield from self._verify_copy(step.operation["copy_name"], step.operation["copy_id"])
-
-    def _verify_copy(self, name: str, id: str) -> Iterator[str]:
-        """Read a regrouping's copy, which is its real result, unless that has been deleted."""
-        observations = Observations(self.catalog, self.store)
-        try:
-            yield from observations.find_damage(name, read_all=True, id=id)
-        except (NotFoundError, ConflictError):
-            return
-        except DamagedError as error:
-            yield str(error)
-
-    def referenced_objects(self, run: Run) -> list[Ref]:
-        """Return every object in a run's folder that its record leads to, the manifests last.
-
-        This is the one rule for keeping things. A commit frees what is no longer reachable, a sweep
-        deletes what never was, and deleting a run deletes all that is.
-        """
-        named = [ref for step in run.steps_ever for ref in self._artifacts(run, step)]
-        if run.held:
-            named += refs_in(decode(Manifest, read(self.store, run.held.manifest)))
-        named += refs_in(run)
-        return [ref for ref in dict.fromkeys(named) if ref.key.startswith(folder(run.id))]
-
-    def needed_objects(self, run: Run) -> list[Ref]:
-        """Add to `referenced_objects` what only the workflow names, if later steps may yet need it.
-
-        Those need no rule for keeping them, since no run is swept before it has ended.
-        """
-        refs = self.referenced_objects(run)
-        if run.state in ACTIVE:
-            _, settings = msgspec.json.decode(read(self.store, run.workflow))
-            named = refs_in(msgspec.json.decode(settings), is_described=True)
-            refs += [ref for ref in named if ref.key.startswith(folder(run.id))]
-        return list(dict.fromkeys(refs))
-
-    def unsealed_chunks(self, run: Run) -> Iterator[list[StoredChunk]]:
-        """Give the chunks of each unit that a regrouping has by now, which no table names yet."""
-        step = run.step
-        is_sorting = run.state in ACTIVE and run.kind == "regroup" and step.kind != "scatter"
-        receipts = [receipt for _, receipt in self.receipts(run)] if is_sorting else []
-        return (sorted_chunks(self.store, step.operation["copy_id"], each) for each in receipts)
-
-    def _indices(self, run: Run, step: Step) -> list[Ref]:
-        """List the index of each unit that has predicted chunks, or made a plane, in this step."""
-        receipts = self.receipts(run, step) if {"visibilities", "planes"} & {*step.makes} else ()
-        return [receipt.index for _, receipt in receipts if receipt.index]
-
-    def _indexed(self, run: Run, indices: list[Ref], skip_damaged: bool) -> Iterator[Ref]:
-        objects = plane_objects if run.agenda.planes else indexed_objects
-        return objects(self.store, indices, skip_damaged)
-
-    def _artifacts(self, run: Run, step: Step, skip_damaged: bool = False) -> Iterator[Ref]:
-        """Yield a step's objects. With `skip_damaged`, a damaged index hides only its own."""
-        if indices := self._indices(run, step):
-            yield from self._indexed(run, indices, skip_damaged)
-            yield from indices
-        if step.manifest:
-            yield from refs_in(self._manifest(run, step.name))
-
-    def unswept(self) -> list[str]:
-        """List the ended runs that may have left unreferenced objects in the store."""
-        return [key.removeprefix("sweep/") for key in self.catalog.scan("sweep/")]
-
-    def sweep(self, id: str) -> None:
-        """Delete the objects of an ended run that its record does not refer to.
-
-        The record can no longer change, so any process may do this.
-        """
-        run = self.get(id)
-        if run.state in ACTIVE:
-            raise ConflictError(f"Run {id} has not ended, so it cannot be swept.")
-        try:
-            named = {ref.key for ref in self.referenced_objects(run)}
-        except DamagedError:
-            pass  # Without its manifest we cannot tell results from orphans, so we keep both.
-        else:
-            # A viewer may just now be writing a tile's zoom levels, under its key and a suffix.
-            keys = self.store.keys(folder(id))
-            orphans = (key for key in keys if named.isdisjoint([key, key.rpartition(".")[0]]))
-            delete_many(self.store, orphans)
-        for step in run.steps if run.kind == "regroup" else ():  # only a predict's are read again
-            delete_all(self.catalog, list(self.catalog.versions(f"predicted/{id}/{step.name}/")))
-        self.catalog.commit({}, {}, [f"sweep/{id}"])
-
-    def delete_objects(self, record: bytes) -> None:
-        """Delete every stored object that the record of a deleted run leads to."""
-        run = self.decode(record)
-        # Indices go after their chunks, so that a try which is cut short can be continued.
-        indices = [index for step in run.steps for index in self._indices(run, step)]
-        chunks = list(self._indexed(run, indices, skip_damaged=True))
-        for refs in (chunks, indices):
-            delete_many(self.store, (ref.key for ref in refs))
-        named = list(refs_in(run))
-        with suppress(DamagedError):  # an earlier try has got as far as the manifests
-            named += refs_in([self._manifest(run, s.name) for s in run.steps_ever if s.manifest])
-        own = [ref.key for ref in named if ref.key.startswith(folder(run.id))]
-        documents = {ref.key for ref in refs_in(run)}
-        delete_many(self.store, (key for key in own if key not in documents))
-        delete_many(self.store, (key for key in own if key in documents))
-
-    def _read_predicted_chunks(self, ref: Ref) -> PredictedChunks:
-        return PredictedChunks(Plan.decode(bytes(read(self.store, ref))))

@@ -1,0 +1,106 @@
+"""Reading a run's record from the catalog, with the earlier steps that are kept apart from it."""
+
+from collections.abc import Mapping
+from dataclasses import replace
+from functools import lru_cache, partial
+
+from skyfacet.catalog import Catalog, Entry
+from skyfacet.errors import (
+    ConflictError,
+    NotFoundError,
+    UnreadableError,
+)
+from skyfacet.state import migration
+from skyfacet.state.records import (
+    EARLIER,
+    Agenda,
+    Run,
+    RunState,
+    Step,
+    decode,
+)
+from skyfacet.state.run_keys import (
+    step_key,
+)
+
+ACTIVE: tuple[RunState, ...] = ("queued", "running")
+"""The states of a run that has not ended. In any other, its record and receipts never change
+again."""
+
+_CACHED_RUNS = 400
+
+
+def no_result(run: Run) -> ConflictError:
+    state = "paused" if run.paused else run.state
+    return ConflictError(f"Run {run.id} has no result: its state is {state}.")
+
+
+def require_run_entry(id: str, entry: Entry | None) -> Entry:
+    if entry is None:
+        raise NotFoundError(f"There is no run {id}: `skyfacet runs` lists them.")
+    return entry
+
+
+class _StepsGoneError(NotFoundError, UnreadableError):
+    """The run was deleted just after its record had been read."""
+
+
+def _decode_steps(entries: Mapping[str, Entry], id: str, numbers: range) -> tuple[Step, ...]:
+    keys = [step_key(id, number) for number in numbers]
+    if not all(key in entries for key in keys):
+        raise _StepsGoneError(f"There is no run {id}: `skyfacet runs` lists them.")
+    return tuple(decode(Step, entries[key].value) for key in keys)
+
+
+def _with_abandoned_renamed(agenda: Agenda) -> Agenda:
+    """Give each abandoned step a name of its own, however often the run has begun again."""
+    if not agenda.abandoned.steps:
+        return agenda
+    steps = dict[str, Step]()
+    for step in reversed(agenda.abandoned.steps):
+        name = EARLIER + step.name
+        while name in steps:
+            name = EARLIER + name
+        steps[name] = replace(step, name=name)
+    abandoned = replace(agenda.abandoned, steps=tuple(reversed(steps.values())))
+    return replace(agenda, abandoned=abandoned)
+
+
+class RunRecords:
+    """A reader of single runs' records."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self.catalog = catalog
+        self._earlier_steps = lru_cache(_CACHED_RUNS)(self._read_earlier_steps)
+
+    def get(self, id: str) -> Run:
+        return self.versioned(id)[0]
+
+    def complete(self, id: str) -> Run:
+        """Return a run whose results another run wants to use, or raise if it is not complete."""
+        run = self.get(id)
+        if run.state != "complete":
+            raise no_result(run)
+        return run
+
+    def versioned(self, id: str) -> tuple[Run, int]:
+        entry = require_run_entry(id, self.catalog.get(f"runs/{id}"))
+        return self.decode(entry.value), entry.version
+
+    def decode(self, record: bytes, steps: Mapping[str, Entry] | None = None) -> Run:
+        """Decode a run's record, and add its earlier steps from the catalog or from `steps`."""
+        run = migration.with_request_renamed(decode(Run, record))
+        agenda, count = run.agenda, run.agenda.abandoned.count
+        if numbers := range(agenda.step_number - bool(run.step.manifest)):
+            read = self._earlier_steps if steps is None else partial(_decode_steps, steps)
+            found = read(run.id, numbers)
+            abandoned = replace(agenda.abandoned, steps=found[:count])
+            agenda = replace(agenda, steps=(*found[count:], run.step), abandoned=abandoned)
+        return replace(run, agenda=_with_abandoned_renamed(migration.with_sample_named(agenda)))
+
+    def _read_earlier_steps(self, id: str, numbers: range) -> tuple[Step, ...]:
+        """Read a run's finished steps from the catalog.
+
+        They can be cached, because they never change and an id is never used again.
+        """
+        return _decode_steps(self.catalog.scan(f"steps/{id}/"), id, numbers)
