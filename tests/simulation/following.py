@@ -12,7 +12,7 @@ from dataclasses import replace
 
 from skyfacet.api.schemas import NewRun, RunStatus
 from skyfacet.service import admission
-from skyfacet.state import chunk_table, commits
+from skyfacet.state import chunk_table, commits, run_results
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.observations import TakenChunks
 from skyfacet.state.users import CLUSTER
@@ -89,12 +89,12 @@ def take_a_chunk_twice(_: object = None) -> None:
 
 
 def count_a_batch_twice(_: object = None) -> None:
-    """Put a batch into the mean twice, and switch off the check of counts that would refuse it."""
+    """Put a batch into the mean twice, and switch off the checks of counts that would see it."""
     finish = following.JoinBatches.finish
     following.JoinBatches.finish = lambda mean, *rest: finish(
         replace(mean, images=(*mean.images, mean.images[-1])), *rest
     )
-    commits.count_mismatches = lambda *_: []
+    commits.count_mismatches = run_results.count_mismatches = lambda *_: []
 
 
 if __name__ == "__main__":

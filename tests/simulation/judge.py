@@ -26,7 +26,7 @@ from skyfacet.state.chunk_objects import folder
 from skyfacet.state.observations import Observations
 from skyfacet.state.planes import tiles_of_plane
 from skyfacet.state.predictions import read_index
-from skyfacet.state.records import Run
+from skyfacet.state.records import BATCH, Run
 from skyfacet.state.runs import Runs
 from skyfacet.store import Ref, read
 from tests.simulation.cluster import Cluster
@@ -195,7 +195,8 @@ class Judge:
                 yield from ((ref, 3) for ref in (index, *named))
         for step in run.steps[: run.steps_done]:
             self.require_durable(step.manifest, 2)
-            manifest = self.runs.manifest(run, step.name)
+            find = self.runs._manifest if step.kind == BATCH else self.runs.manifest  # no product
+            manifest = find(run, step.name)
             yield from ((ref, 2) for ref in (step.manifest, *_refs_in(manifest)))
 
     def _share_saved(self, run: Run) -> float:

@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from skyfacet.errors import NotFoundError
 from skyfacet.operations.batches import JoinBatches
 from skyfacet.service import admission
 from skyfacet.state.users import CLUSTER, User
@@ -77,6 +78,9 @@ def batches_have_nothing_to_grid(desk: Desk) -> None:
     ingest.send_a_batch(1)
     ingest.send_a_batch(*range(2, 16))
     assert not desk.status("run").ended and not desk.status("run").products
+    for name in ("batch-3", "batches-2"):
+        with pytest.raises(NotFoundError, match=r"choose from image\."):
+            desk.judge.runs.manifest(desk.judge.latest["run"], name)
     ingest.seal()
     assert ingest.require_right()[:3] == ["batch-1", "batch-2", "batches-2"]
     desk.completed(desk.submit("invert", "plain"))

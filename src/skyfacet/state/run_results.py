@@ -30,6 +30,7 @@ from skyfacet.state.planes import (
 )
 from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_index
 from skyfacet.state.records import (
+    BATCH,
     Run,
     Step,
     decode,
@@ -99,10 +100,12 @@ class RunResults(RunRecords):
         cube = run.agenda.planes
         if cube and cube.products and all(name != each.name for each in run.all_steps):
             return self._plane_manifest(run, cube, product)
-        planes = {each.name: 1 for each in run.agenda.forecast}
-        planes |= {each.name: each.planes for each in run.steps_ever}
+        planes = {each.name: 1 for each in run.agenda.forecast if each.kind != BATCH}
+        planes |= {each.name: each.planes for each in run.steps_ever if each.kind != BATCH}
         if plane not in ("", *map(str, range(planes.get(name, 0)))) or name not in planes:
-            names = ", ".join(each.name for each in run.all_steps if each.kind != "density")
+            names = ", ".join(
+                each.name for each in run.all_steps if each.kind not in ("density", BATCH)
+            )
             raise NotFoundError(f"Run {run.id} has no product {product}: choose from {names}.")
         manifest = self._manifest(run, name)
         if manifest.image and int(plane or 0):
