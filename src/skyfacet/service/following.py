@@ -51,9 +51,9 @@ def early_submission(builder: WorkflowBuilder, new: NewInvert | NewSelfcal) -> S
     _keep_inputs(builder, new)
     in_batches = _is_plain(new) and not observation.made_by
     stand_in = documents.dataset(observation, task_plan(np.ones(1, np.int64), np.ones(1), 0))
-    workflow = Follow(
-        whole=replace(stand_in, pixels=new.image.size**2), awaited_bytes=int(in_batches)
-    )
+    precision = Precision(new.options.accuracy, new.options.accuracy)
+    stand_in = replace(stand_in, pixels=new.image.size**2, precision=precision)
+    workflow = Follow(whole=stand_in, awaited_bytes=int(in_batches))
     submission = new_submission(
         workflow,
         documents,
