@@ -61,7 +61,11 @@ The second window of that test now has noise of its own, as a correlator's has, 
 
 **Why that was not enough.** An interpolated copy that was then compressed with loss, calibrated, shifted or averaged in time is no longer an exact sum, and nor is one of fewer than four channels shown to be. Two real windows on one band also share much of their noise.
 We tried looser limits, in steps of half a decade. A simulated copy in Dysco was recognised from 1e-3 or 3e-4 of the noise's power at 10 bits, and from 1e-2 at 8. But 3e-4 also refused two windows that a simulated FX correlator had made 0.005 of a channel apart,
-and 1e-2 refused those 0.02 apart, and a second window of four channels on a sky without noise. No limit parted the copies from those, so it stays as it was. The last case of `test_a_copy_with_other_channels_is_known_by_its_values` shows it, and is expected to fail. A copy that has
+and 1e-2 refused those 0.02 apart, and a second window of four channels on a sky without noise. No limit parted the copies from those, so it stays as it was. The last case of `test_a_copy_with_other_channels_is_known_by_its_values` showed it, and was expected to fail. A copy that has
 [lost its pointing](beam-at-phase-centre.md) is taken for another beam. A sliver of a recording that holds the middle of none of its averages can pass for dumps beside them.
 
-**Review.** An independent review concatenated two overlapping parts of a set, and 25,344 samples were imaged as 32,000. An ingest now refuses a file in which unflagged rows repeat a window, time, baseline and uvw, with the same values and weights. Labels alone were tried first, and refused the real ALMA set, which has 6,084 further measurements under labels that other rows have. It compares 262,144 rows, chosen by their hashes, so a few repeats in a larger file may pass. It also found consecutive scans refused because averaging had left the last dump of one short. Files are now compared by each dump's own length, though observations with different names are not, and still need `--independent`. The tests are in `tests/formats/test_overlaps.py`.
+**Review.** An independent review concatenated two overlapping parts of a set, and 25,344 samples were imaged as 32,000. An ingest now refuses a file in which unflagged rows repeat a window, time, baseline and uvw, with the same values and weights. Labels alone were tried first, and refused the real ALMA set, which has 6,084 further measurements under labels that other rows have. It compared 262,144 rows, chosen by their hashes, so a few repeats in a larger file could pass. It also found consecutive scans refused because averaging had left the last dump of one short. Files are now compared by each dump's own length, though observations with different names are not, and still need `--independent`. The tests are in `tests/formats/test_overlaps.py`.
+
+**Every row.** That search also stopped after 128 pairs, and compared only neighbours among rows of one label. Now every row is hashed, and every row that shares its labels is read and compared with all the others that do.
+Beyond a million rows the hashes are sorted through a scratch file, at 24 bytes a row. Comparing only blocks whose times overlap would need no scratch, but all of them overlap in a set that is in baseline order.
+The tests are `test_one_repeated_row_is_found_among_more_than_memory_holds` and the one after it.

@@ -7,7 +7,7 @@ from casacore.tables import table
 from skyfacet.client.ingest import open_files
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
-from skyfacet.formats import repeats
+from skyfacet.formats import repeats, sorting
 from skyfacet.formats.recordings import open_chunked_file
 from tests.support.measurement_sets import build, edit
 
@@ -31,6 +31,25 @@ def test_combined_windows_may_leave_two_measurements_under_one_label(tmp_path, d
         main.copyrows(main, nrow=30)
         main.putcol(differs, 2 * main.getcol(differs, 120), 120)
     assert open_files([path])[0].visibilities == 150 * 6
+
+
+@pytest.mark.parametrize("row", [0, 31, 62, 119])
+def test_one_repeated_row_is_found_among_more_than_memory_holds(tmp_path, monkeypatch, row):
+    monkeypatch.setattr(repeats, "_MAX_ROWS", 7)
+    monkeypatch.setattr(sorting, "MAX_SORTED_ROWS", 25)
+    assert open_chunked_file(path := build(tmp_path / "a.ms", blemished=False)).repeated_row is None
+    with edit(path) as main:
+        main.copyrows(main, startrowin=row, nrow=1)
+    assert open_chunked_file(path).repeated_row == 120
+
+
+def test_a_repeat_is_found_among_many_other_measurements_under_the_same_labels(tmp_path):
+    with edit(path := build(tmp_path / "a.ms", blemished=False)) as main:
+        for copy in (1, 2):
+            main.copyrows(main, nrow=120)
+            main.putcol("DATA", (1 + copy) * main.getcol("DATA", 0, 120), 120 * copy)
+        main.copyrows(main, startrowin=31, nrow=1)
+    assert open_chunked_file(path).repeated_row == 360
 
 
 def test_a_scan_whose_last_average_is_short_does_not_overlap_the_next(tmp_path):

@@ -1,21 +1,28 @@
 """Finding rows that one file holds twice, as after sets that overlap have been concatenated.
 
-A row is known by a hash of its window, time, antennas and uvw. Of a large file only the lowest
-hashes are kept, which is a sample that has either both copies of a row or neither.
+A row is known by a hash of its window, time, antennas and uvw. A large file's hashes are set down
+in sorted runs in a scratch file, and are then compared one range of values at a time.
 
 Equal labels prove nothing, since windows that CASA has combined leave several measurements under
-one. So the samples must be equal too.
+one. So the rows that share a hash are read, and their samples must be equal too.
 """
 
+import math
+from bisect import bisect_left
+from collections.abc import Iterator
+from itertools import pairwise
+
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import Stokes
 from skyfacet.formats.archive import Rows, VisibilityReader
 from skyfacet.formats.dumps import SCRAMBLE
+from skyfacet.formats.staging import ScratchFile
 
-_MAX_ROWS = 2**18
-_MAX_COMPARED = 128  # pairs of rows
+_MAX_ROWS = 2**20  # whose hashes are in memory, besides those of one block
+_SAMPLES_AT_ONCE = 2**20
 _ROW = np.dtype([("hash", np.uint64), ("setup", np.int64), ("row", np.int64)])
 
 
@@ -23,8 +30,9 @@ class RepeatedRows:
     """A search for repeated rows, which is shown a file a block at a time."""
 
     def __init__(self, archive: VisibilityReader) -> None:
-        self._archive, self._kept = archive, np.empty(0, _ROW)
-        self._highest = np.uint64(2**64 - 1)
+        self._archive, self._held, self._held_rows = archive, [np.empty(0, _ROW)], 0
+        self._scratch: ScratchFile | None = None
+        self._run_edges = [0]
 
     def add(self, setup: int, rows: Rows, uvw: NDArray[np.float64]) -> None:
         if not len(rows):
@@ -34,29 +42,56 @@ class RepeatedRows:
         for column in (labels["time"], *labels["antennas"].T, *uvw.T):
             hashes = (hashes * SCRAMBLE ^ column.astype(np.float64).view(np.uint64)) * SCRAMBLE
             hashes ^= hashes >> np.uint64(32)
-        chosen = (hashes <= self._highest) & ~labels["excluded"] & uvw.any(axis=1)
+        chosen = ~labels["excluded"] & uvw.any(axis=1)
         new = np.empty(np.count_nonzero(chosen), _ROW)
         new["hash"], new["setup"], new["row"] = hashes[chosen], setup, rows[chosen]
-        self._kept = np.concatenate([self._kept, new])
-        if len(self._kept) > _MAX_ROWS:
-            self._highest = np.partition(self._kept["hash"], _MAX_ROWS)[_MAX_ROWS]
-            self._kept = self._kept[self._kept["hash"] <= self._highest]
+        self._held.append(new)
+        self._held_rows += len(new)
+        if self._held_rows > _MAX_ROWS:
+            self._set_down()
 
     def find(self, stokes: Stokes) -> int | None:
         """Return a row whose unflagged samples and their weights are another's, if there is one."""
-        kept = self._kept[np.argsort(self._kept["hash"], kind="stable")]
-        places = np.flatnonzero(np.diff(kept["hash"]) == 0)[:_MAX_COMPARED]
-        twins = np.column_stack([kept[places], kept[places + 1]])
-        for setups in np.unique(twins["setup"], axis=0).tolist():
-            rows = twins["row"][(twins["setup"] == setups).all(axis=1)]
-            one, other = (self._read(setups[end], rows[:, end], stokes) for end in (0, 1))
-            is_copy = (one == other).all(axis=(0, 2)) & np.any(one.all(axis=0), axis=1)
-            if is_copy.any():
-                return int(rows[is_copy, 1].min())
+        for some in self._ranges():
+            hashes, seen = np.sort(some["hash"]), set[bytes]()
+            suspects = some[np.isin(some["hash"], hashes[1:][hashes[1:] == hashes[:-1]])]
+            for row, digest in self._digests(suspects[suspects["row"].argsort()], stokes):
+                if digest in seen:
+                    return row
+                seen.add(digest)
         return None
 
-    def _read(self, setup: int, rows: Rows, stokes: Stokes) -> NDArray[np.complex64]:
-        """Read rows in any order, as [(visibility, weight), row, channel]."""
-        ascending, places = np.unique(rows, return_inverse=True)
-        _, [samples] = self._archive.read(setup, ascending, [stokes])
-        return np.stack(np.broadcast_arrays(*samples))[:, places]
+    def _set_down(self) -> None:
+        run = np.concatenate(self._held)
+        self._held, self._held_rows = [np.empty(0, _ROW)], 0
+        self._scratch = self._scratch or ScratchFile()
+        with self._scratch.open() as file:
+            file.seek(self._run_edges[-1] * _ROW.itemsize)
+            file.write(run.take(run["hash"].argsort()).data)
+        self._run_edges.append(self._run_edges[-1] + len(run))
+
+    def _ranges(self) -> Iterator[NDArray[np.void]]:
+        """Yield every row, about `_MAX_ROWS` at a time, and those of one hash together."""
+        if self._scratch is None:
+            yield np.concatenate(self._held)
+            return
+        self._set_down()
+        with self._scratch.open() as file:
+            stored = np.asarray(np.memmap(file, _ROW, "r"))
+        runs, count = np.split(stored, self._run_edges[1:-1]), math.ceil(len(stored) / _MAX_ROWS)
+        for ends in pairwise(2**64 * number // count for number in range(count + 1)):
+            places = ([bisect_left(run["hash"], end, key=int) for end in ends] for run in runs)
+            yield np.concatenate([run[a:b] for run, (a, b) in zip(runs, places, strict=True)])
+
+    def _digests(self, rows: NDArray[np.void], stokes: Stokes) -> Iterator[tuple[int, bytes]]:
+        """Yield each of these rows that has any data, with a digest of its labels and samples."""
+        for setup in np.unique(rows["setup"]).tolist():
+            own = rows[rows["setup"] == setup]
+            step = max(1, _SAMPLES_AT_ONCE // self._archive.setups[setup].cell_shape[0])
+            for batch in np.split(own, range(step, len(own), step)):
+                _, [samples] = self._archive.read(setup, batch["row"].copy(), [stokes])
+                # [row, (visibility, weight), channel]. Adding zero leaves no negative zeros.
+                values = np.stack(np.broadcast_arrays(*samples), axis=1) + 0
+                for place in np.flatnonzero(np.any(values.all(axis=1), axis=1)):
+                    labels, _, row = batch[place].item()
+                    yield row, xxhash.xxh3_128_digest(values[place].tobytes(), seed=labels)
