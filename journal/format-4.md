@@ -58,6 +58,11 @@ All its processes but the supervisor ended within a second, no object was lost, 
 **What is left.** Its supervisor starts the API again, which still paused a run and opened an ingest when it was asked at its own address. With the cluster's token, that API's commits
 expect no key that it does not itself rewrite, so nothing in the catalog can refuse them. What it writes is a record of format 3, which is read as any other is. The runbook states this limit.
 
+**That limit is a choice.** Two of the options above would close it, and were weighed again.
+A dead node and a frozen one leave the same record. So the stricter rule would stop the upgrade of every cluster that ever lost a machine, or whose `up` was killed, until an admin vouched for each, and a mistaken word would open the same gap.
+Moving the keys would put stored data at risk, to refuse commands that lose none. Such a command comes from a user who has the right to give it, and does what it did in 111f88ec.
+What it lacks is this version's fence: one that was held up in the frozen node can take effect after a later one.
+
 ## Tests
 
 `tests/state/earlier/111f88ec.tar.xz` was written by that commit. It has seven kinds of finished run, and unfinished inverts, a clean, a solve, a predict, a regrouping, a branch and two self-calibrations, one of them thinned.

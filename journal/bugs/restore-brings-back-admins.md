@@ -31,4 +31,5 @@ Putting back both SQLite and the store remains a limit, which [the runbook](../.
 
 **Review.** An independent review found a user's token refused after a real restore of etcd and Ceph, and after one of SQLite. But when `up` was killed just after a backup and a removal, the removed user's token worked after the restore, since the store was not yet two marks ahead.
 A removal or a revocation now marks a folder twice, and its answer waits up to a second for that: `test_a_backup_from_the_moment_before_a_revocation_revives_no_token`.
-SQLite with a store on S3 or Ceph keeps that gap of ten seconds, which the runbook states.
+At first a store on S3 or Ceph kept that gap of ten seconds. It is now marked in the same way, and the test has a case for it.
+A revocation must work while the store is away, so it does not wait longer. A store that takes no write before the crash has no trace of it, which the runbook states.

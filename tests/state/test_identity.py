@@ -27,6 +27,7 @@ from skyfacet.state.runs import Runs
 from skyfacet.state.users import User, Users, user_key
 from skyfacet.store import read, write
 from skyfacet.store.directory import DirectoryStore
+from skyfacet.store.memory import MemoryStore
 
 
 @pytest.fixture
@@ -391,10 +392,14 @@ def test_a_revived_token_is_never_honoured_though_the_api_starts_first(tmp_path,
 
 
 @pytest.mark.parametrize("removes_user", [True, False])
+@pytest.mark.parametrize("is_folder", [True, False])
 def test_a_backup_from_the_moment_before_a_revocation_revives_no_token(
-    tmp_path, catalog, removes_user
+    tmp_path, catalog, monkeypatch, removes_user, is_folder
 ):
     """The machine crashes at once, so no leader marks the store in between."""
+    if not is_folder:
+        remote = MemoryStore()
+        monkeypatch.setattr("skyfacet.state.identity.open_store", lambda *_, **__: remote)
     users, root = Users(catalog), str(tmp_path / "store")
     users.add(User("eve"))
     token, text = users.issue("eve", "")

@@ -258,15 +258,18 @@ class IdentifiedStore:
         return has_all
 
     def outdate_catalog_backups(self) -> None:
-        """Put a folder two marks ahead of every backup of the catalog, so that a restore shows.
+        """Put the store two marks ahead of every backup of the catalog, so that a restore shows.
 
-        It never fails, and waits only briefly, since the folder may be full or may hang.
+        It never fails, and waits only briefly, since the store may be full or may hang.
         """
+        if (catalog := self._catalog) is None:
+            return
 
         def mark_twice() -> None:
             with suppress(SkyfacetError):
-                self.confirm(())
-                self.confirm(())
+                for _ in range(2):
+                    with self._marking:
+                        self._outdate_copies(catalog)
 
         marking = threading.Thread(target=mark_twice, daemon=True)
         marking.start()
