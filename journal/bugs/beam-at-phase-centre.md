@@ -31,4 +31,4 @@ No set that CASA's `phaseshift` wrote was at hand.
 
 **Why no more is possible.** A shifted file that keeps no trace of its pointing has the same bytes as an observation that pointed at the new centre. Its uvw and phases are those of the new centre too. The sky's brightness does not tell, since the beam is what is needed to know the sky. Three of the four real sets have an empty `POINTING`, and one direction in their field, so refusing a beam to such files would refuse it to ordinary data. xradio's conversion of a shifted set is such a file, unless it has a table of pointings. So is a shifted observation that 30df955 ingested, which stored neither its pointing nor the path of its file. The file itself has a new fingerprint, so a job that is given it ingests it again. `test_a_shifted_set_with_no_record_of_its_pointing_gets_no_beam` and the second case of `test_a_file_that_was_ingested_without_its_pointing_gets_its_beam` are expected to fail.
 
-**Further expected failures.** `tests/client/test_reuse.py::test_a_shifted_copy_that_has_lost_its_pointing_is_a_repeat` shows that such a file is counted beside its original.
+**A former expected failure.** `tests/client/test_reuse.py::test_a_shifted_copy_that_has_lost_its_pointing_is_a_repeat` showed that such a file was counted beside its original.

@@ -30,6 +30,6 @@ Data that were given the corrected values of a solve for phases alone, which sca
 Such a set is now refused if its weights are the originals times a factor for each antenna: `test_an_earlier_versions_scaled_weights_are_not_trusted_for_being_copied_last`. So is one in which another program wrote such weights, and the corrected column too.
 
 **Why that was not enough.** If the corrected data are untouched, but are a residual of one correlation, they show no gains. We tried refusing later weights there too, but that refused a user's own, which three tests demand to be read.
-The two sets have the same times, and weights of the same form. `test_nor_are_they_if_its_corrected_data_are_a_residual_of_one_correlation` is expected to fail.
+The two sets have the same times, and weights of the same form. `test_nor_are_they_if_its_corrected_data_are_a_residual_of_one_correlation` was expected to fail.
 
 **Review.** An independent review of the new export [tried mixed histories](../one-column-exports.md#an-independent-review), and mended one fault, in `restore-ms`.

@@ -20,7 +20,7 @@ If neither has a length, a dump is an average only where one has its middle: on 
 
 **Cost.** If both were ingested without lengths, an average beside a sparse choice of its own dumps can pass, as it did before 633f903. Its times are those of the case above.
 
-**What is left.** Dumps 0 and 4 beside dump 2 are still refused, since they have the very times of two dumps and their average. Ingesting them again stores their lengths. The last case of the test is expected to fail.
+**What that left.** Dumps 0 and 4 beside dump 2 were still refused, since they have the very times of two dumps and their average. Ingesting them again stores their lengths. The last case of the test was expected to fail.
 
 **Why no rule can decide it.** Of a row, 30df955 stored only its time, antennas, uvw, weights and values. An average whose uvw were computed again has those of the dump at its middle. Its weights and values are no longer the sum and the mean of its dumps' once it
 has been calibrated or reweighted, which is what an average is made for. So any rule that accepts the sparse dumps also accepts some average, and counts its samples twice without a word. The refusal costs one more ingest.

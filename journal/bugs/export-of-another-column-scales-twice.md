@@ -25,7 +25,7 @@ Earlier versions recorded no such thing. After one of their exports, `DATA` is r
 **Cost.** An export reads each such column once. Opening one reads the weights and flags once more, and the column too if its files' times have changed. The record has the new field `older`.
 
 **Why that was not enough.** Nothing in an earlier version's set tells a column that is older than all its exports from one that was made between two of them from corrected data, and the two need different weights. Only `DATA` is seldom the second kind, so the others are read as they stand.
-So is `DATA` if its files have lost their times, and so is an older column in a deep copy of some rows, of which a checksum of the whole says nothing. The last cases of `test_older_columns_have_the_originals_after_an_earlier_versions_export` are expected to fail.
+So is `DATA` if its files have lost their times, and so is an older column in a deep copy of some rows, of which a checksum of the whole says nothing. The last cases of `test_older_columns_have_the_originals_after_an_earlier_versions_export` were expected to fail.
 Exporting a column that was made from corrected data still makes the earlier flags permanent, since that column needs them.
 
 **Review.** An independent review of the new export [tried mixed histories](../one-column-exports.md#an-independent-review), and mended one fault, in `restore-ms`.

@@ -18,10 +18,10 @@ Two tests had expected the catalog in use to give way on that evidence. In both 
 **Cost.** On a site that has been restored before, a restore on an empty disk waits if it meets a disk of the catalog in use, and must be made again, as its log says.
 The script `second-restore-on-a-new-disk-fails` does not repeat it, and so reports a bug. No rule can satisfy both scripts: each has a restored disk with the higher count and no former record, on a machine that the others have heard count.
 They differ only in the order of the two, which the restore cannot ask about, since every launcher is stopped. Only clocks could tell.
-`tests/site/test_restores.py::test_a_second_restore_on_an_empty_disk_need_not_be_repeated` is the expected failure for this wait. It can pass only once the records hold something that tells the two apart.
+`tests/site/test_restores.py::test_a_second_restore_on_an_empty_disk_need_not_be_repeated` was the expected failure for this wait. It can pass only once the records hold something that tells the two apart.
 
 **What that left.** If the old disk's restore was once in use and has the higher count, as with the script's `snapshot`, its member counts as silent. After a restart of the whole site the two current disks then wait, until that folder is moved away. They were then seen to serve every commit.
-`test_two_current_disks_start_beside_an_old_one_from_a_restore_on_a_fast_clock` is the expected failure. A disk that is known to be a copy could answer as an empty one does. That was not tried, since it would help to prove disks that a restore may have replaced.
+`test_two_current_disks_start_beside_an_old_one_from_a_restore_on_a_fast_clock` was the expected failure. A disk that is known to be a copy could answer as an empty one does. That was not tried, since it would help to prove disks that a restore may have replaced.
 
 **The last fix.** The site's file now [names the restore that is meant](../generations.md). That replaces the rules and the tests above. Both waits are gone: see `test_a_second_restore_on_an_empty_disk_and_a_slow_clock_wins_and_the_first_is_kept` and `test_two_current_disks_start_beside_an_old_one_from_a_restore_on_a_fast_clock` in `tests/site/test_generations.py`.
 

@@ -14,4 +14,4 @@ Found by: an independent tester of the core.
 
 **Cost.** A run that begins with a smooth model, with next to no compact flux, takes a finer kernel even if its short baselines are in the image. It is then several times as slow, and needs more memory.
 
-The warning that even the finest kernel misses still goes by all the coordinates, or it would be given for right images. That case is a part of [the known limit](source-outside-the-image.md), and `test_a_residual_that_misses_warns_though_the_baselines_that_see_its_model_are_flagged` is expected to fail.
+The warning that even the finest kernel misses still goes by all the coordinates, or it would be given for right images. That case was a part of [the known limit](source-outside-the-image.md), and `test_a_residual_that_misses_warns_though_the_baselines_that_see_its_model_are_flagged` was expected to fail.

@@ -16,6 +16,6 @@ It removes one copy of a volume at a time, and asks again before the next. If no
 **Cost.** A repair that changes something lists the objects up to nine times. Spare copies of a volume that holds no named object are kept.
 
 **What that left.** Two copies that each lack some of the other's objects are merged only if both are writable and were never vacuumed. Otherwise the store must be copied and restored.
-Nothing is lost meanwhile. To merge them would take a volume that is written to outside SeaweedFS's own replication, which was not tried. `test_copies_that_each_lack_objects_are_merged` is expected to fail.
+Nothing is lost meanwhile. To merge them would take a volume that is written to outside SeaweedFS's own replication, which was not tried. `test_copies_that_each_lack_objects_are_merged` was expected to fail.
 
 **Closed.** Skyfacet no longer runs SeaweedFS, so this code and its tests are gone. [The runbook](../../docs/runbook.md#leaving-seaweedfs) says how to move a site.

@@ -15,6 +15,6 @@ A copy with a damaged needle is not whole, so the sound one is kept, and is copi
 
 **Cost.** When a server returns after its copies were rebuilt, the repair reads all three copies of each of its volumes, from one process. That was not timed on a large store.
 
-**What that left.** `site status` still reads no bytes, so it can succeed while only one copy is sound, and an operator may then replace that one's machine. Only reading every copy would show it, which for 400 TB cannot be done before each stop. `test_the_survey_of_a_status_finds_a_flipped_bit` is expected to fail.
+**What that left.** `site status` still reads no bytes, so it can succeed while only one copy is sound, and an operator may then replace that one's machine. Only reading every copy would show it, which for 400 TB cannot be done before each stop. `test_the_survey_of_a_status_finds_a_flipped_bit` was expected to fail.
 
 **Closed.** Skyfacet no longer runs SeaweedFS, so this code and its tests are gone. [The runbook](../../docs/runbook.md#leaving-seaweedfs) says how to move a site.

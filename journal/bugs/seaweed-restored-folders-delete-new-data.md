@@ -18,6 +18,6 @@ The runbook also asks for `site repair --after-restore` there, which drops the n
 **What that left.** A key comes again if a master's clock goes back and it hands one out in the very millisecond of an earlier one, which does harm only in the same volume. Keys that an earlier version has already used twice stay so.
 Nodes do not notice that all the volumes are older than etcd, since the store's marks are kept there. Reads of the lost objects fail, and `skyfacet scrub` names them.
 A mark is an empty object. One with bytes would lie in a volume, but a gateway answers for lost bytes as it does in an outage, so a node still could not tell that the store is old.
-`test_a_node_refuses_volumes_that_are_all_older_than_their_names`, in the same file, is expected to fail.
+`test_a_node_refuses_volumes_that_are_all_older_than_their_names`, in the same file, was expected to fail.
 
 **Closed.** Skyfacet no longer runs SeaweedFS, so this code and its tests are gone. [The runbook](../../docs/runbook.md#leaving-seaweedfs) says how to move a site.

@@ -15,6 +15,6 @@ Found by: the independent review of commit 30df955.
 **Cost.** The command lists every object, needs the program `weed`, and waits for a repair that is under way.
 
 **What that left.** An object that no copy of its volume has, as when all were rolled back, does not fail `status`. Stopping a machine cannot harm it further, and `skyfacet scrub` names it.
-To count it would also fail `status` after a restore of etcd, which brings back the names of deleted objects, and only a repair with every node stopped clears those. `test_status_names_an_object_that_no_copy_has` is expected to fail.
+To count it would also fail `status` after a restore of etcd, which brings back the names of deleted objects, and only a repair with every node stopped clears those. `test_status_names_an_object_that_no_copy_has` was expected to fail.
 
 **Closed.** Skyfacet no longer runs SeaweedFS, so this code and its tests are gone. [The runbook](../../docs/runbook.md#leaving-seaweedfs) says how to move a site.

@@ -25,6 +25,6 @@ The script does not expect a refusal, and stops for want of the image. With that
 **Why that was not enough.** The refusal needs the second export's record, and a checksum of the whole column to show that no other program has written it since. An earlier version made no such record, and the checksum says nothing of a deep copy of some rows.
 In both cases Skyfacet reads the first column with the set's flags, as other programs always do, and as it does any column that was made from that one.
 Refusing every column that fails its checksum would also refuse one that another program has calibrated anew. A checksum of each row of each corrected column would settle the copy, and has not been tried.
-Both cases of `tests/formats/test_ms_corrected.py::test_samples_that_were_left_uncorrected_are_never_read_as_corrected` are expected to fail.
+Both cases of `tests/formats/test_ms_corrected.py::test_samples_that_were_left_uncorrected_are_never_read_as_corrected` were expected to fail.
 
 **Review.** An independent review of the new export [tried mixed histories](../one-column-exports.md#an-independent-review), and mended one fault, in `restore-ms`.

@@ -37,7 +37,7 @@ The expected failure for such a copy now removes the mark as well. A copy that h
 
 **Why that was not enough.** No rule can take back a deep copy's flags safely. A copy of an untouched set has the same values and keywords as a copy made after a user flagged the same samples again, and the first must lose those flags while the second must keep them.
 `test_such_a_copy_does_not_show_whether_the_user_flagged_the_same_samples` shows that they are equal. Keeping the flags leaves out data, but never images a sample that a user has condemned.
-`test_such_a_copy_is_read_without_the_exports_flags` and `test_a_copy_without_our_columns_is_read_without_the_exports_weights` are expected to fail.
+`test_such_a_copy_is_read_without_the_exports_flags` and `test_a_copy_without_our_columns_is_read_without_the_exports_weights` were expected to fail.
 
 **Review.** An independent review accepted that a deep copy must keep the export's flags, since it cannot show whether a user flagged those samples again. Its image can so differ from that of the original flags, by 0.27 in the script.
 

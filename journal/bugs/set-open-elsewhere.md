@@ -34,7 +34,7 @@ and the kills in `test_ms_corrected.py`, which still fall on both sides of the c
 A second review read the change to `tests/support/export_trial.py`. An export that left the old set is compared as strictly as ever. Only after two whole exports are the superseded flags and files left out.
 
 **Why that was not enough.** Nothing shows when such a program has gone, and the disk cannot hold every copy for ever. So when a column is replaced once more, the large files of its older copy are emptied, unless they have been written. If the program outlasts two exports of one column (or one of two fields) and then writes its table back, the set opens, with `DATA`, the flags and the kept originals whole. The columns that Skyfacet had written give an error when they are read. Writing the new values into the old files was rejected, since a killed export would leave a mixture, and an old table would lose the original weights.
-The last case of `test_a_set_still_opens_after_an_unseen_program_has_outlasted_two_exports` shows it, and is expected to fail.
+The last case of `test_a_set_still_opens_after_an_unseen_program_has_outlasted_two_exports` showed it, and was expected to fail.
 
 **Tried and undone.** 5157be0 emptied nothing, and that case passed. But every export then made the set larger for good, by about 50 bytes a visibility for corrected data, which is more than `DATA` itself.
 That would fill the disk of everyone who exports in a loop, to protect columns that one more export makes again. A lease on a file would show another user's program, but not another machine's, and a limit on age only moves the fault.

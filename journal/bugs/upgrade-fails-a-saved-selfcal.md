@@ -25,7 +25,7 @@ A run's agenda has the new field `abandoned`, and an earlier version would misre
 
 **A regression.** An independent tester found that such a run began again with the rules of the version that had stored it, and so kept gains that this version gives up. It now takes this version's safeguards. Two of its three seeds then gave the image of a new submission. The third was thinned, and still had an error of 3.0 sigmas against 2.3.
 
-**What that left.** A sample and a limit on reads are chosen and planned at submission, which the coordinator cannot repeat. So a thinned run of 30df955 does not begin again, and fails as it did. `test_an_earlier_versions_thinned_run_goes_on` is expected to fail.
+**What that left.** A sample and a limit on reads are chosen and planned at submission, which the coordinator cannot repeat. So a thinned run of 30df955 does not begin again, and fails as it did. `test_an_earlier_versions_thinned_run_goes_on` was expected to fail.
 A run begins again only once, so that no fault of a workflow can make it loop. A second such upgrade during the same run still fails it, with a sentence that says to submit it again.
 
 **The second fix.** Such a run is now [planned again from its request](../format-4.md), which replaces all of the above. A thinned run goes on, any number of upgrades may come, and its finished products stay readable.
