@@ -37,7 +37,8 @@ def test_combined_windows_may_leave_two_measurements_under_one_label(tmp_path, d
 def test_one_repeated_row_is_found_among_more_than_memory_holds(tmp_path, monkeypatch, row):
     monkeypatch.setattr(repeats, "_MAX_ROWS", 7)
     monkeypatch.setattr(sorting, "MAX_SORTED_ROWS", 25)
-    assert open_chunked_file(path := build(tmp_path / "a.ms", blemished=False)).repeated_row is None
+    path = build(tmp_path / "a.ms", blemished=False)
+    assert open_chunked_file(path).repeated_row is None
     with edit(path) as main:
         main.copyrows(main, startrowin=row, nrow=1)
     assert open_chunked_file(path).repeated_row == 120
