@@ -89,3 +89,19 @@ The first version gave every worker the method for errands, and only facet worke
 | the files of Ray's head | 65,536 | 1,048,576 | The site's unit allows them. This was not tried at that size. |
 
 The locations themselves are 7.9 GB. But they take 2.2e7 reads either way, of 7.6 KB each on average, and leaving out the gaps would take more.
+
+## When the sample fits and the whole does not
+
+A self-calibration of `karoo` (size=16384, channels=4000, dumps=24; 430,728 chunks; 32 nodes of 8 cores) was refused with gridders of 1,116 MiB, and advised 1,203.
+With 1,252 MiB its sample was accepted, and the whole was refused after 175 s. The whole has broader chunks than the sample, and merges its chunks into groups, which the sample never does.
+
+| the whole, for gridders of 1,252 MiB | the least cap that its first plans needed, in MiB |
+|---|---|
+| as usual | 1,472 |
+| groups limited to 0.4 of their room | 1,501, of the first two layouts |
+| no groups | 1,270 |
+| no groups, and chunks cut for 0.4 of the room | 1,251, in 32 s. Chosen, as a second try |
+| no groups, and chunks cut as for the smallest gridder | stopped after a minute, with no plan yet |
+
+These are single runs. The second try is a reserve and not a proof. It is made only for up to 2,097,152 chunks, since each is then held singly, so 400 TB does not have it.
+A safe bound there needs the broadest chunks to be noted at the seal, and groups that are no larger than those. Neither is built.

@@ -10,6 +10,7 @@ from skyfacet.data.parts import ChunkPart
 from skyfacet.operations.density import WeighingMemory
 from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, groups, make_plan, parts
+from skyfacet.planning.planner import GridderMemoryError
 from skyfacet.simulate import Simulation
 from skyfacet.transform import Unit
 
@@ -129,3 +130,24 @@ def test_chunks_of_every_batch_can_be_cut_into_parts(simulation, monkeypatch):
             plan.sizes[unit], rel=1e-3
         )
     assert np.array_equal(samples, footprints["rows"] * footprints["channels"])
+
+
+def test_a_long_table_that_does_not_fit_is_cut_finer_but_a_sample_is_not(simulation, monkeypatch):
+    counts, real = [], parts.plan_groups
+
+    def needing_finer_groups(image, found, *others):
+        counts.append(len(found.sizes))
+        if counts[-1] <= counts[0]:
+            raise GridderMemoryError("Too broad.")
+        return real(image, found, *others)
+
+    def plan(options):
+        readers = partial(sampling_of, simulation), None, partial(pages_of, simulation)
+        pages = pages_of(simulation)
+        return parts.plan_with_parts(simulation.image, pages, RESOURCES, options, *readers)
+
+    monkeypatch.setattr(parts, "_FEW_CHUNKS", 10)
+    monkeypatch.setattr(parts, "plan_groups", needing_finer_groups)
+    with pytest.raises(GridderMemoryError):
+        plan(PlanOptions(stands_for=2))
+    assert set(plan(PlanOptions()).chunks) == set(range(simulation.chunk_count))

@@ -74,7 +74,7 @@ class ChunkGroups:
             pages: The chunks' footprints in order, in arrays of any length. None is kept.
             resources: The workers, whose memory limits how broad a group may be.
             duties: What else the pass does. The chunks of a group have the same sub-bands.
-            single: So many of the first chunks, at most `MIN_GROUPS`, stay alone and in order.
+            single: So many of the first chunks, within one batch, stay alone and in order.
         """
         footprints, sizes = [np.empty(0, FOOTPRINT)], [np.empty(0, np.uint8)]
         chunks, count, visibilities = [np.empty(0, np.uint32)], 0, 0

@@ -25,7 +25,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning.bundles import NO_BUNDLES, find_bundles
 from skyfacet.planning.estimates import estimated_bytes
-from skyfacet.planning.groups import ChunkGroups, batches
+from skyfacet.planning.groups import CHUNKS_AT_ONCE, ChunkGroups, batches
 from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.planner import GridderMemoryError, plan_groups
@@ -48,7 +48,7 @@ _LEVEL_BYTES = 16  # of each row, in a pass that compares samples
 
 _PIXEL_BYTES, _SPECTRUM_BYTES = 16, 18  # that facets hold for each pixel of the image
 
-_FEW_CHUNKS = 2000  # so few can be cut and planned several times while the user waits
+_FEW_CHUNKS = 2000  # so few are held, in case they must be cut finer
 _MANY_TO_CUT = 20_000  # in one batch: the whole table's are then counted before any is read
 _MANY_READS = 8  # of one chunk in a pass. Those that ingest has made are cut into two or three.
 _SAMPLING_MARGIN = 2.0  # by which the parts that a sample shows may be too many, or too few
@@ -91,15 +91,15 @@ def plan_with_parts(
 ) -> Plan:
     """Make the plan for a pass over chunks of any shape.
 
-    How large a part may be is only estimated. So if a small observation's plan does not fit the
-    gridders, its chunks are cut finer, and at last as for the smallest gridder. The memory that a
-    refusal then asks for is therefore enough.
+    How large a part may be is only estimated. So if a plan does not fit the gridders, its chunks
+    are cut finer and left unmerged, and a small observation's at last as for the smallest gridder.
+    A sample must fit without that, which leaves it in reserve for the worse chunks of the whole.
 
     Args:
         whole: FOOTPRINT [chunk], or its pages in order, which are not all held at once.
         sampling: reads the coordinates of a chunk or of a part.
         weights: reads its weights too. Give this only if the pass leaves flagged rows out.
-        pages_again: gives the pages once more, so that too many parts are refused without delay.
+        pages_again: gives the pages once more, to cut them finer or to count those to be cut.
         last: what the plans of one request share.
     """
     pages = iter([whole] if isinstance(whole, np.ndarray) else whole)
@@ -119,17 +119,28 @@ def plan_with_parts(
     for page in pages:
         first.append(page)
         if (count := count + len(page)) > _FEW_CHUNKS:
-            return plan(chain(first, pages))
+            break
+    is_long = count > _FEW_CHUNKS
     refusal = None
-    for share in _SHARES_OF_ROOM:
+    # The last share would have nearly every chunk read.
+    for share in _SHARES_OF_ROOM[:-1] if is_long else _SHARES_OF_ROOM:
         try:
-            return plan(map(np.copy, first), share)
+            if not is_long:
+                return plan(map(np.copy, first), share)
+            if not refusal:
+                return plan(chain(first, pages))
+            if options.stands_for == 1 and _is_one_batch(pages_again()):
+                return plan(pages_again(), share)
         except GridderMemoryError as error:
             refusal = error
         except BadInputError as error:
             raise refusal or error from None
     assert refusal
     raise refusal
+
+
+def _is_one_batch(pages: Iterable[NDArray[np.void]]) -> bool:
+    return all(count <= CHUNKS_AT_ONCE for count in accumulate(map(len, pages)))
 
 
 def _cut_table(
@@ -191,7 +202,8 @@ def _cut_table(
             yield found[: len(batch)]
         yield from others
 
-    groups = ChunkGroups.merge(image, members(), resources, options.duties, len(bundles))
+    single = len(bundles) if share_of_room == 1 else CHUNKS_AT_ONCE
+    groups = ChunkGroups.merge(image, members(), resources, options.duties, single)
     return _CutTable(groups, numbering.joined(), bundles, held)
 
 
