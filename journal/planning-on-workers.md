@@ -105,3 +105,6 @@ With 1,252 MiB its sample was accepted, and the whole was refused after 175 s. T
 
 These are single runs. The second try is a reserve and not a proof. It is made only for up to 2,097,152 chunks, since each is then held singly, so 400 TB does not have it.
 A safe bound there needs the broadest chunks to be noted at the seal, and groups that are no larger than those. Neither is built.
+
+With both tries, the run at 1,252 MiB was planned in 142 s. At the advised 1,203 the second try still needed 1,211. So a sample's refusal now advises 25% more than its plan needs, and not 5%.
+That gave 1,432 MiB, with which the whole was planned in 54 s. The margin was chosen on this one case.

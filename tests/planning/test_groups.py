@@ -151,3 +151,12 @@ def test_a_long_table_that_does_not_fit_is_cut_finer_but_a_sample_is_not(simulat
     with pytest.raises(GridderMemoryError):
         plan(PlanOptions(stands_for=2))
     assert set(plan(PlanOptions()).chunks) == set(range(simulation.chunk_count))
+
+
+def test_a_samples_refusal_advises_room_for_the_broader_chunks_of_the_whole(simulation):
+    small, advised = WorkerResources(64, 16, 2**28, 2**32), []
+    for options in (PlanOptions(), PlanOptions(stands_for=2)):
+        with pytest.raises(GridderMemoryError) as refusal:
+            make_plan(simulation.image, simulation.footprints()[:8], small, options)
+        advised.append(refusal.value.enough.gridder_memory)
+    assert advised[1] > advised[0]

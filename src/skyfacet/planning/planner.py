@@ -53,6 +53,10 @@ _SHORT_PASS_SECONDS = 10  # in which trying every layout would take longer than 
 _TOWER_SHARE = 0.3  # of what a gridder has to work in
 _READY_SCRATCH = 128 * MIB  # about half of it is, since a pass may follow close upon another
 
+# Of the memory that a refusal advises. The whole table has broader chunks than a sample does:
+# see journal/planning-on-workers.md.
+_MARGIN, _SAMPLE_MARGIN = 1.05, 1.25
+
 _NO_ROOM_FOR_SPARE = "The cluster lacks the memory for this plan."
 
 
@@ -103,11 +107,11 @@ def plan_groups(
         sizes = np.add.reduceat(groups.sizes[plan.chunks], plan.edges[:-1], dtype=np.int64)
         return replace(plan, chunks=groups.chunks_of(plan.chunks), edges=np.r_[0, sizes.cumsum()])
     # A plan grows with the room that it has, so find caps that the next plan really fits.
-    enough = resources
+    enough, margin = resources, _SAMPLE_MARGIN if options.stands_for > 1 else _MARGIN
     while _memory_overrun(plan, enough) > 1:
         enough = replace(
             enough,
-            gridder_memory=_cap_for(plan.gridder_bytes, enough.gridder_memory),
+            gridder_memory=_cap_for(plan.gridder_bytes, enough.gridder_memory, margin),
             facet_memory=_cap_for(plan.facet_worker_bytes, enough.facet_memory),
         )
         plan = fit(enough)
@@ -540,11 +544,13 @@ def _memory_overrun(plan: Plan, resources: WorkerResources) -> float:
     return worst / memory.SLACK
 
 
-def _cap_for(peak: int, cap: int) -> int:
+def _cap_for(peak: int, cap: int, margin: float = _MARGIN) -> int:
     """Return a memory limit that `peak` fits in: `cap` if it does, or else a larger one in whole
     MiB.
     """
-    return cap if peak <= memory.SLACK * cap else math.ceil(1.05 * peak / memory.SLACK / MIB) * MIB
+    return (
+        cap if peak <= memory.SLACK * cap else math.ceil(margin * peak / memory.SLACK / MIB) * MIB
+    )
 
 
 def too_little_memory_error(
