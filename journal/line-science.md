@@ -21,7 +21,7 @@ Unnamed lines leave their mean in the model, and the run warns of that. The fit 
 ## The flare
 
 The survey takes a flare only if it has 0.3 of the data's usual amplitude, since errors of gain can fake a fainter one. A flare that it missed lost 6% as its mean in the model, and up to 19% to that dump's gains.
-N gains have 2N of a dump's N(N - 1) numbers, and so take about 2 / N of any faint source. We suppose that the directions took the rest, but did not measure that apart.
+N gains have 2N of a dump's N(N - 1) numbers, and so take about 2 / N of any faint source. We supposed that the directions took the rest, which [was wrong](bugs/unfound-flares-lose-flux.md).
 
 Once a cycle has removed most of the errors, the flare is plain in the residuals. Another survey in every run would cost a read. But the solves that look for sources outside already keep a sample of residuals.
 They now make a rough snapshot of each bin of time from it, by one FFT. Only if a few have a peak of 8 sigmas does the run survey again, and later solves subtract what that finds.
@@ -35,10 +35,23 @@ They now make a rough snapshot of each bin of time from it, by one FFT. Only if 
 
 The flare is measured after the gains have taken some of it, so they still take a share of that share.
 
+## Beside a known flare
+
+The pass that measures known lines and flares again before each cycle has the very sample that the search needs, so it now searches too, at no further read.
+These skies also have a flare of three times the brightest source. The flux is measured in the residual visibilities, less the known noise. Nothing was tuned.
+
+| error of the faint flare's flux, by seed | 1 | 885001 | 885002 | 885003 | 885004 |
+|---|---|---|---|---|---|
+| before | -25% | -26% | -13% | -26% | -19% |
+| after | -5.8% | -2.5% | -1.6% | -1.9% | -2.4% |
+| reads, before and after | 25, 19 | 29, 29 | 25, 16 | 33, 25 | 24, 15 |
+
+Two of them still end above the thermal noise, by 1.3 and 2.7 times, and say so. A faint flare beside a known line takes the same path, but was not measured.
+
 ## Not done
 
 The sample has a fixed size. In large data it therefore shows only flares far above a snapshot's noise, and fainter ones still lose their share. That was not measured, and nor was the time of the snapshots.
-A run that knows of one line or flare does not look for another. A flare on a steady source of over half its flux is not taken, and nor is one that a snapshot cannot place, as on an east-west array.
+A run that knows of one line or flare looks for another flare only between cycles, and at other times. A flare on a steady source of over half its flux is not taken, and nor is one that a snapshot cannot place, as on an east-west array.
 Faint or resolved lines are not searched for.
 
 ## Real data

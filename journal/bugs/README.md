@@ -406,3 +406,6 @@ Of 362 bugs, 335 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [Loud interference on few antennas can give false gains, which are kept](interference-on-few-antennas-gives-false-gains.md) | fixed |
 | [Rejected interference vouched for gains that had absorbed a line](interference-vouches-for-false-gains.md) | fixed |
 | [Interference alone can pass for a line or a flare, and is then kept](interference-passes-for-sky.md) | a stated limit remains |
+| [A flare that no search finds loses flux](unfound-flares-lose-flux.md) | partly fixed |
+| [Lines that are not named lose their mean](unnamed-lines-lose-their-mean.md) | open |
+| [A line in thinned data made an image noisier](line-in-thinned-data-adds-noise.md) | open |

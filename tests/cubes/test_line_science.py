@@ -1,9 +1,12 @@
 """A self-calibration and one more command, held to the aims for lines and flares."""
 
+from functools import cached_property
+
+import numpy as np
 import pytest
 
 from benchmarks.line_science import misses, trial
-from tests.support.line_skies import LineSky
+from tests.support.line_skies import LIMITS, LineSky
 
 
 @pytest.mark.parametrize(
@@ -16,3 +19,23 @@ def test_planes_reach_the_noise_and_keep_their_fluxes(client, sky):
 
     assert {"dirty", "dynspec"} <= found.keys()
     assert not any(map(misses, found.values())), found
+
+
+class TwoFlares(LineSky):
+    """It also has a flare that the first survey finds, at another time and place."""
+
+    @cached_property
+    def targets(self):
+        faint = super().targets["flare"]
+        lit = np.roll(faint.flux == faint.flux.max(), self.dumps // 2)
+        x, y = self._places[11]
+        bright = faint._replace(x=x, y=y, flux=3 * self.continuum[0].flux.max() * lit)
+        return {"flare": faint, "bright": bright}
+
+
+def test_a_faint_flare_keeps_its_flux_beside_a_bright_one(client):
+    sky = TwoFlares(1, flare=True, channels=8)
+
+    _, errors = next(trial(client, sky, named=False, cleaning=None))
+
+    assert max(abs(errors["flare"]), abs(errors["bright"])) < LIMITS["flare"]

@@ -51,8 +51,8 @@ _BEAM_REACH = 4  # pixels
 class SkySurvey(Reduce):
     """Find bright sources outside the image, lines and flares.
 
-    Given a `model` and an earlier `survey`, it only measures that one's lines and flares again.
-    Given a `model` alone, it looks for flares in the residuals.
+    Given a `model`, it measures any earlier `survey`'s lines and flares again, and looks for more
+    flares in the residuals.
     """
 
     KIND = "survey"
@@ -95,13 +95,12 @@ class SkySurvey(Reduce):
             return known
         with ONE_FIT:
             sky = Pursuit(samples, job.layout.image, band, coarse_image)
-            if self.model and not self.survey:
-                flares = find_flares(sky, partial(_flux_about, facet, self.model))
-                return replace(known, transients=tuple(flares))
-            if not self.survey:
+            if not (self.model or self.survey):
                 return survey(sky, is_corrected=bool(self.gains))
-            again = tuple(transients.refit(sky, each) for each in known.transients)
-        return replace(known, transients=again)
+            found = [transients.refit(sky, each) for each in known.transients]
+            if self.model and not self.only_placed:
+                found += find_flares(sky, partial(_flux_about, facet, self.model), found)
+        return replace(known, transients=tuple(found))
 
 
 def _flux_about(facet: Facet, model: Input, l: float, m: float) -> float:

@@ -4,7 +4,7 @@ Gains absorb the same share of a flare however faint it is: 2 / N with N antenna
 again for each direction. See journal/line-science.md.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -28,13 +28,19 @@ def may_hold_a_flare(residuals: Samples, image: ImageGeometry) -> bool:
     return bool(_peaked_bins(residuals, image, _time_edges(residuals)))
 
 
-def find_flares(sky: Pursuit, model_flux: Callable[[float, float], float]) -> list[Transient]:
+def find_flares(
+    sky: Pursuit, model_flux: Callable[[float, float], float], known: Sequence[Transient] = ()
+) -> list[Transient]:
     """Find and subtract the flares in a sample of residuals.
 
-    `model_flux` gives the Jy that the subtracted model has about a place (l, m).
+    `model_flux` gives the Jy that the subtracted model has about a place (l, m). The times of
+    `known` flares are not searched, since what is left of one would pass for another.
     """
     edges, found = _time_edges(sky.samples), []
-    for number in _peaked_bins(sky.samples, sky.image, edges)[:_MOST_FLARES]:
+    middles, peaked = (edges[:-1] + edges[1:]) / 2, _peaked_bins(sky.samples, sky.image, edges)
+    spans = [each.edges for each in known if each.axis == "time"]
+    new = [n for n in peaked if not any(span[0] < middles[n] < span[-1] for span in spans)]
+    for number in new[:_MOST_FLARES]:
         if flare := _flare_in(sky, edges, number, model_flux):
             transients.subtract(sky, flare)
             found.append(flare)

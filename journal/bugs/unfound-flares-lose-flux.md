@@ -1,0 +1,24 @@
+# A flare that no search finds loses flux
+
+State: partly fixed. Found by: `benchmarks.line_science`.
+
+**How it shows.** After `--gains` and `--subtract`, such a flare lacks 13 to 26% of its flux with 32 antennas and 24 dumps. Nothing warns of it.
+
+**Cause.** The model has the flare's mean, and the plain gains of its dumps fit a part of it. We had blamed the directions, since gains take only 2 / N on average.
+But the loss is no smaller without directions. The gains' share depends on where the flare lies beside the brightest source, and the worst sky was merely an unlucky place.
+
+| loss with the search turned off, by seed | 1 | 2 |
+|---|---|---|
+| measured, with directions | 25.5% | 15.7% |
+| measured, with none | 26.1% | 17.7% |
+| computed: the flare's mean | 8.3% | 8.3% |
+| computed: its projection on the gains of each dump | 16.4% | 4.3% |
+
+On 60 skies that projection had a median of 3.9%, a ninth decile of 10% and a maximum of 17%. Gains that are free in each dump must take it, unless the flare is in their model. So the remedy is to find the flare.
+
+**Fixed.** A run that knows of a line or a flare [now looks for more flares](../line-science.md#beside-a-known-flare) between its cycles.
+
+**Open.** The search sees a sample of fixed size, and so misses faint flares in large data. It takes none that a snapshot cannot place, as on an east-west array, none on a steady source of over half its flux, and none at the time of a known flare.
+Beside a known line or flare, it misses one that shows only in the last cycle.
+
+**Tried in vain.** Denying a direction any single large value unless its others have a spread changed neither loss by as much as 0.1%.
