@@ -409,3 +409,4 @@ Of 362 bugs, 335 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [A flare that no search finds loses flux](unfound-flares-lose-flux.md) | partly fixed |
 | [Lines that are not named lose their mean](unnamed-lines-lose-their-mean.md) | open |
 | [A line in thinned data made an image noisier](line-in-thinned-data-adds-noise.md) | fixed |
+| [Beside a flare on few antennas, gains made fluxes worse](flare-on-few-antennas-spoils-fluxes.md) | open |
