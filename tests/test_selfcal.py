@@ -302,6 +302,17 @@ def test_a_starting_model_calibrates_data_whose_own_image_shows_nothing(client):
     assert client.image(run.id)[y, x] == pytest.approx(fluxes, rel=0.03)
 
 
+def test_a_plan_follows_the_selection_and_the_cleaning_of_its_job(cluster, tmp_path):
+    shell = Shell(cluster.home, tmp_path)
+    flags = "plan drifting --size 256 --height 128 --scale 28.125asec --json"
+    whole = json.loads(shell.run(flags))
+    part = json.loads(shell.run(f"{flags} --channel-range 0 2"))
+    split = json.loads(shell.run(f"{flags} --selfcal --max-reads 7 --cycles 2 --sub-bands 3"))
+    assert part["visibilities"] < whole["visibilities"]
+    assert split["sub_bands"] == 3
+    assert "Give --selfcal too" in shell.refusal(f"{flags} --max-reads 7")
+
+
 def test_a_plan_gives_the_reads_and_time_of_a_longer_run_on_more_nodes(cluster, tmp_path):
     shell = Shell(cluster.home, tmp_path)
     flags = "plan drifting --size 256 --scale 28.125asec --selfcal --json"

@@ -22,6 +22,7 @@ from skyfacet.cli import (
     files,
     jobs,
     observations,
+    plan,
     queue,
     restoring,
     runs,
@@ -114,7 +115,7 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
         jobs.regroup,
         restoring.restore_ms,
     ],
-    "Jobs": [jobs.plan, jobs.invert, jobs.predict, jobs.solve, selfcal.selfcal, stimela.cabs],
+    "Jobs": [plan.plan, jobs.invert, jobs.predict, jobs.solve, selfcal.selfcal, stimela.cabs],
     "Runs": [
         runs.runs,
         runs.status,

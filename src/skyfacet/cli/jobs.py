@@ -1,6 +1,5 @@
-"""Commands that plan and queue runs. Whatever can be checked is checked before a submit."""
+"""Commands that queue runs. Whatever can be checked is checked before a submit."""
 
-import json as jsonlib
 import sys
 from collections.abc import Callable
 from functools import partial
@@ -10,7 +9,6 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet.api.schemas import NewInvert, NewSelfcal, SelfcalPlanRequest
 from skyfacet.cli import (
     cleaning,
     files,
@@ -22,7 +20,6 @@ from skyfacet.cli import (
     side_files,
     sizing,
 )
-from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import Client, RunStatus, display
 from skyfacet.client.options import (
@@ -38,7 +35,6 @@ from skyfacet.client.parallel import in_daemon_thread
 from skyfacet.data import quantities
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Refinement
-from skyfacet.science.deconvolution import Cleaning
 
 if TYPE_CHECKING:
     from skyfacet.client.models import AnyModel
@@ -55,81 +51,6 @@ Detach = Annotated[bool, typer.Option("--detach", help="Print the run's id, and 
 Follow = Annotated[
     bool, typer.Option("--follow", help="Begin while NAME is being ingested, and end after that.")
 ]
-
-
-def plan(
-    name: Name,
-    *,
-    size: sizing.Size = None,
-    scale: sizing.Scale = None,
-    weighting: Weights,
-    residual: Annotated[bool, typer.Option("--residual", help="As with --subtract.")] = False,
-    channels_out: selecting.ChannelsOut = 1,
-    intervals_out: selecting.IntervalsOut = 1,
-    cube: outputs.Cube = False,
-    niter: Annotated[int | None, typer.Option(help="With several planes: clean each.")] = None,
-    selfcal: Annotated[bool, typer.Option("--selfcal", help="A whole self-calibration.")] = False,
-    nodes: Annotated[
-        int | None,
-        typer.Option(min=1, max=10_000, help="With --selfcal: on so many nodes."),
-    ] = None,
-    cores_per_node: Annotated[int, typer.Option(min=1, max=1024, help="With --nodes.")] = 8,
-    gib_per_node: Annotated[float, typer.Option(min=1, max=1e5, help="With --nodes.")] = 128,
-    terabytes: Annotated[
-        float | None,
-        typer.Option(min=1e-6, max=1e4, help="With --selfcal: of a longer observation like it."),
-    ] = None,
-    options: Running,
-    _file: settings.File = None,
-    json: Json = False,
-) -> None:
-    """Show how a run would be laid out and what it would need, without running it."""
-    if (nodes or terabytes) and not selfcal:
-        raise BadInputError("Give --selfcal too, or leave out --nodes and --terabytes.")
-    has_planes = channels_out * intervals_out > 1
-    if (has_planes and (selfcal or residual)) or ((cube or niter) and not has_planes):
-        raise BadInputError(
-            "Plan a cube with --channels-out or --intervals-out, and no --selfcal or --residual."
-        )
-    with connect_with_workers() as (client, ensure_workers):
-        chunks = client.observation(name).accepted.chunks
-        image = sizing.geometry(client, name, size, scale)
-        ensure_workers()
-        if selfcal:
-            run = NewSelfcal(
-                owner=client.owner,
-                observation=name,
-                image=image,
-                options=options,
-                weighting=weighting,
-            )
-            request = SelfcalPlanRequest(
-                run=run,
-                nodes=nodes,
-                cores_per_node=cores_per_node,
-                gib_per_node=gib_per_node,
-                terabytes=terabytes,
-            )
-            summary = client.estimate_selfcal(request, chunks)
-        elif has_planes:
-            planes = NewInvert(
-                owner=client.owner,
-                observation=name,
-                image=image,
-                options=options,
-                weighting=weighting,
-                channels_out=channels_out,
-                intervals_out=intervals_out,
-                cube=cube,
-                cleaning=None if niter is None else Cleaning(niter),
-            )
-            summary = client.estimate_cube(planes, chunks)
-        else:
-            summary = client.plan(name, image, options, weighting=weighting, subtracting=residual)
-    if json:
-        print(jsonlib.dumps(summary, indent=2))
-    else:
-        display.print_figures(summary)
 
 
 def invert(

@@ -1,6 +1,6 @@
 """The command that cleans and calibrates in turn."""
 
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -27,6 +27,8 @@ from skyfacet.client.options import (
     SolvingInCycles,
     Weights,
 )
+from skyfacet.science.calibration.selfcal import Cycle
+from skyfacet.science.deconvolution import Cleaning
 
 Count = Annotated[int | None, typer.Option("--cycles", help="Before the final clean. Default: 3.")]
 Each = Annotated[
@@ -93,9 +95,6 @@ def selfcal(
     sky = None if model is None else jobs.model_named(model)
     window = None if mask is None else jobs.model_named(mask, "mask")
     sizing.check(size, scale)
-    flags, saved = settings.given_as_flags(context), (context.default_map or {}).get("cycle", [])
-    texts = (cycle or []) if "cycle" in flags else []
-    insisted = {name.removeprefix("solve_") for name in flags - {"min_uv"}}  # that is the image's
     parent, its_data = None, []
     if origin:
         with connect() as client:
@@ -109,7 +108,7 @@ def selfcal(
         if to_ms:
             outputs.check_corrected_output(client, names, to_ms, to_column, write_flags, copy_to)
         done = parent.cycle if parent else 0
-        chosen = cycles.cycles(count, final, solving, texts, done, saved, insisted)
+        chosen = cycles_asked(context, count, cycle, final, solving, done)
         if parent:
             image = cycles.image_of(client, parent, size, wording.pixel(scale), height)
         else:
@@ -151,3 +150,18 @@ def selfcal(
                 copy_to=copy_to,
                 ensure_workers=ensure_workers,
             )
+
+
+def cycles_asked(
+    context: typer.Context,
+    count: int | None,
+    cycle: list[str] | None,
+    final: Cleaning,
+    solving: dict[str, Any],
+    done: int = 0,
+) -> list[Cycle]:
+    """Return the cycles that a command asks for, with its flags overruling its file."""
+    flags, saved = settings.given_as_flags(context), (context.default_map or {}).get("cycle", [])
+    texts = (cycle or []) if "cycle" in flags else []
+    insisted = {name.removeprefix("solve_") for name in flags - {"min_uv"}}  # that is the image's
+    return cycles.cycles(count, final, solving, texts, done, saved, insisted)

@@ -57,7 +57,7 @@ class OptionGroup:
             raise explain(error.errors()) from None
 
 
-def _cleaning_if_asked(niter: int | None, **method: Any) -> Cleaning | None:
+def cleaning_if_asked(niter: int | None, **method: Any) -> Cleaning | None:
     """Build the settings of cleaning, or return None if `niter` does not ask for any.
 
     Other options of cleaning are refused without `niter`, unless it is an explicit 0.
@@ -83,7 +83,7 @@ Selecting = Annotated[Selection, OptionGroup.of(wording.selection)]
 Centred = Annotated[Direction | None, OptionGroup.of(wording.direction)]
 Pointed = Annotated[Direction | None, OptionGroup.of(wording.pointing)]
 Weights = Annotated[Weighting, OptionGroup.of(wording.weighting)]
-AnyCleaning = Annotated[Cleaning | None, OptionGroup.of(Cleaning, _cleaning_if_asked, niter=None)]
+AnyCleaning = Annotated[Cleaning | None, OptionGroup.of(Cleaning, cleaning_if_asked, niter=None)]
 FinalCleaning = Annotated[Cleaning, OptionGroup.of(Cleaning, **vars(FINAL_CLEANING))]
 Solving = Annotated[Calibration, OptionGroup.of(Calibration)]
 SelfcalStrategy = Annotated[Strategy, OptionGroup.of(Strategy)]
