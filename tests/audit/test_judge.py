@@ -9,8 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.audit.cube_judge import CubeJudge
 from tests.audit.cubers import Cuber
+from tests.audit.follow_judge import FollowJudge
+from tests.audit.followers import Follower
 from tests.audit.outsider import Outsider
 from tests.audit.specialists import Specialist
 from tests.audit.surveyors import Surveyor
@@ -26,6 +27,8 @@ OUTSIDE, FLARE, INTERFERENCE = 300_000, 300_001, 300_020
 """A surveyor's seeds, whose runs it does not cancel."""
 SNAPSHOTS, CLEANED, CORRECTED, SPECTRA = 900_000, 900_002, 900_004, 900_008
 """A cuber's seeds, likewise."""
+BATCHED, ABANDONED, WEIGHTED = 950_000, 950_002, 950_003
+"""A follower's seeds."""
 
 
 def other_weights(line: Line) -> None:
@@ -154,6 +157,21 @@ CUBE_TAMPERINGS = {
 }
 
 
+class HastyFollower(Follower):
+    PAUSE = 0.2
+
+
+def a_later_seal(line: Line) -> None:
+    if "/seal?" in line["path"]:
+        line["start"] += 1000
+
+
+FOLLOW_TAMPERINGS = {
+    a_later_seal: "a follower gives out no image of a part",
+    a_chunk_counted_twice: "counts are exact",
+}
+
+
 def tampered(folder: Path, copy: Path, tamper: Callable[[Line], None]) -> Path:
     lines = [json.loads(line) for line in (folder / "record.jsonl").read_text().splitlines()]
     for line in lines:
@@ -195,8 +213,9 @@ def submissions_win(monkeypatch) -> None:
         (Surveyor, [FLARE], {a_flare_elsewhere: "residuals are within 1e-6"}),
         (Surveyor, [INTERFERENCE], {no_wish_to_reject: "residual-flagged-"}),
         (Cuber, [SNAPSHOTS, CLEANED, CORRECTED, SPECTRA], CUBE_TAMPERINGS),
+        (HastyFollower, [BATCHED, ABANDONED, WEIGHTED], FOLLOW_TAMPERINGS),
     ],
-    ids=["astronomer", "specialist", "outside", "flare", "interference", "cubes"],
+    ids=["astronomer", "specialist", "outside", "flare", "interference", "cubes", "following"],
 )
 def test_the_judge_passes_a_true_record_and_no_other(tmp_path, user, seeds, tamperings) -> None:
     record, outsider = Record(tmp_path), Outsider(tmp_path / "home")
@@ -210,7 +229,7 @@ def test_the_judge_passes_a_true_record_and_no_other(tmp_path, user, seeds, tamp
         team.finish(60)
     finally:
         outsider.kill_everything()
-    assert CubeJudge(tmp_path).problems == []
+    assert FollowJudge(tmp_path).problems == []
     for tamper, promise in tamperings.items():
-        problems = CubeJudge(tampered(tmp_path, tmp_path / tamper.__name__, tamper)).problems
+        problems = FollowJudge(tampered(tmp_path, tmp_path / tamper.__name__, tamper)).problems
         assert any(promise in problem for problem in problems), tamper.__name__

@@ -48,6 +48,7 @@ def campaign(
     pushers: AuditCount = AuditUsers.pushers,
     specialists: AuditCount = AuditUsers.specialists,
     cubers: AuditCount = AuditUsers.cubers,
+    followers: AuditCount = AuditUsers.followers,
     operators: Annotated[
         bool, typer.Option(help="Add the audit's users who export corrected data and scrub.")
     ] = AuditUsers.operators,
@@ -90,7 +91,8 @@ def campaign(
         cap = tight_cap(shape, nodes)
         setup, shape = replace(setup, facet_memory=str(cap)), replace(shape, room=(nodes, cap))
     team = AuditUsers(imagers, astronomers, calibrators, pushers, specialists, operators, aim)
-    everyone = Users(users, shape, replace(team, cubers=cubers) if audit else None)
+    team = replace(team, cubers=cubers, followers=followers)
+    everyone = Users(users, shape, team if audit else None)
     plan = Campaign(seed, setup, everyone, faults, only.split(","), overlap, rest, settle, strand)
     folder = new_folder(out)
     conclude(folder, plan.run(folder))
