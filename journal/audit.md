@@ -17,7 +17,7 @@ Round 1 followed the code as it changed. Round 2 was on e704ce1, with new seeds.
 [a third](#a-third-audit-thinning-expiry-and-writing-behind) what came after that, and
 [a last round](#a-last-round-points-between-pixels) the changes since. [A fifth](#a-fifth-audit-spectra-chains-and-shifts) covers spectra and chains of gains.
 [The sixth](#a-sixth-audit-a-hundred-faults-on-separate-machines) ran on separate machines.
-**[The seventh audit](#a-seventh-audit-shards-errands-and-cubes) is the latest.**
+[The seventh](#a-seventh-audit-shards-errands-and-cubes) covers shards and cubes. **[The eighth](#an-eighth-audit-restored-lines-spectra-and-following) is the latest.**
 
 ## The promises
 
@@ -711,3 +711,49 @@ Each campaign had three cores of a busy machine, and each seed ran once. Request
 | 5517 | a folder; self-calibration with the native kernels | 18 | 20,526 | | 2.0e-7 | no breach, once the judge was corrected |
 
 The simulation ran seeds 551001 to 551003, 551011 to 551014 and 551021 to 551023, with about 40,000 faults, and found only the two stalls. They had shards, planning on workers, cubes, sick nodes, late commands and spoilt writes.
+
+## An eighth audit: restored lines, spectra and following
+
+By someone who wrote none of the product. No campaign lost data or gave a wrong answer. [The changes to tests](replaced-tests.md#restored-lines-five-voters-and-builds) were reviewed too.
+
+### The new promises
+
+| promise | how it was checked | verdict |
+|---|---|---|
+| A surveyed flare stays subtracted, and is drawn with its weighted mean | the judge's own mean, within 1e-6, under faults | kept. No night has a line, a faint flare or a strip |
+| A pixel's spectrum has just the finished planes, with their very values | it is asked for while planes finish, and afterwards | kept |
+| A Zarr cube has every plane | the command exports snapshots, which must equal the planes bit for bit | kept, twice. Its coordinates were not checked |
+| A pass goes on with the other copy of a model while a shard is rebuilt | sharded passes under kills, and the simulation | the results are right. How long a pass waits was not measured |
+| Five voters go on with one away and another on a current or rolled-back disk | `tests.faults.absences`, whose recorder is its author's | kept |
+| P107 Nodes change their builds while runs go on | the simulation only | kept |
+| P104 A run that follows an ingest completes after the seal, with each chunk once, or publishes nothing | `--followers` adds users who send chunks slowly, twice and out of order, and then seal or abandon | **broken**, and fixed before it landed |
+
+`--spectral-frame` was not checked, since the audit has no ephemeris of its own. Nor was anything that the seventh audit left out, but for P104.
+
+### Findings
+
+- **A batch's partial image could be read before the seal**, as `product=batch-1`, even if the ingest was then abandoned. No fault was needed.
+- **The guides understated what five voters give up.** To serve after a power cut without the fifth, four must accept some histories with two rollbacks. That is forced, but the fifth disk may be sound and only 10 s late, so the promise that five survive two bad disks became narrower. [The guides](../docs/storage.md#restarting-and-replacing-a-member) now say so.
+
+### Seed 5531 failed once
+
+On 55bdddf4, on five cores beside the whole test suite, three self-calibrations were still advancing 300 s after the last fault. The judge also rejected a 404 for an image that had expired, which was [its own mistake](replaced-tests.md#restored-lines-five-voters-and-builds).
+
+With that clause mended, the seed ran once more, on de236640, with the same flags and five cores of its own. The last run ended 222 s after the faults, and until then the cores were 93% busy.
+Serving the users' requests, etcd and the recorder took about two of the five. So we blame the load, but this does not prove it: the code had changed between the two runs, and a seed does not fix the timing. The margin is thin.
+
+### The runs
+
+Each seed ran once, but for 5531. Requests are those of the audit's users.
+
+| seed | flags of `campaign`, beside `--vast` | faults | requests | sharded steps | worst error | outcome |
+|---|---|---|---|---|---|---|
+| 5531 | `--faults 24 --cubers 2` | 30 | 51,659 | | 1.8e-7 | **failed**, as above |
+| 5531 | the same | 30 | 53,565 | 146 | 1.8e-7 | no breach |
+| 5543 | `--faults 20 --cluster ceph --cubers 3 --calibrators 0 --no-operators`, on 5fc48d41 | 27 | 34,520 | 38 | 2.2e-7 | no breach |
+| 5546 | `--faults 14 --cubers 1 --followers 4 --calibrators 0 --no-operators`, on 5fc48d41 with following added | 17 | 31,992 | 37 | 1.8e-7 | no breach |
+
+The last had seven runs that followed, but only six batches among them, so it says little about joining many under faults. None of these campaigns had the code for upgrading a few nodes at a time.
+
+The simulation, with `--shards --vast`, found no violation in 3,000 faults with seed 5541, 2,000 with 5542 and `--sick`, and 2,000 with 5544 and `--upgrades`, which changed a node's build 152 times.
+Three rounds of `tests.faults.absences` with seed 5545 kept all 1,025 commits and 262 objects.

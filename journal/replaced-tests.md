@@ -245,7 +245,7 @@ Without its flare the case also ends at 21.6 sigmas, where faultless data give 1
 
 ## Restored lines, five voters and builds
 
-An independent review read every change to an existing test from 5eb12ed9 to dae6708f. No fault test's limit, timing or seed was changed. Two workloads grew, and three loose checks were tightened.
+An independent review read every change to an existing test from 5eb12ed9 to 0a0623e1. No fault test's limit, timing or seed was changed. Two workloads grew, and three loose checks were tightened.
 
 | Change | Verdict |
 |---|---|
@@ -256,20 +256,23 @@ An independent review read every change to an existing test from 5eb12ed9 to dae
 | `test_comparison.py` lets a final image lack a survey's sources if the run says so | **Looser, and put back** for flares that cannot be placed, which it no longer demanded in the data. |
 | The new `test_restored_transients.py` was eased before it landed, to allow 10% of the source in the model | **Tightened** to 5%. The review measured 0 and 3.2%. Its resolved line was also made brighter, and its interference fainter, because the survey missed it. That miss is open. |
 | The flare whose every sample is an outlier is held to 10% of the truth, where it had 15% of cleaning alone | Stricter. It is 7.7% too faint. |
-| Seeds 800213, 820145, 840229 and 840263 | Stricter. Two expected failures are gone, and the first must now do no harm at all. |
+| Seeds 800213, 820145, 840215, 840229 and 840263 | Stricter. Two expected failures are gone, and the first must now do no harm at all. |
 | The small array's diffuse flux no longer demands exactly three whole reads | Accepted, since that is the behaviour that changed. The limit and the aims stay, a seed is added, and `test_refining.py` counts the reads exactly. |
 | `test_loudness.py` has an east-west flare in place of a line | As strict. Only such a flare still makes the final clean start over. |
 | `test_pieces.py` follows the new scratch | Stricter: five places are damaged, where one was. The test of sorting went with its code, and one of cutting has the same bound. |
 | With `--shards --vast`, the simulation saves every box and drops 2% of the reads of a model | Accepted. It only adds faults, and a seed gave the same digest twice. It shifts those seeds' draws. |
 | `racked_cluster.py` and `slow_links.py` pass for sites that already exist | As strict, since they keep three voters. So no campaign loses a rack of a site with five, which is what a new site must have. |
 | A blank plane has a neighbour's beam, and a cube may be Zarr | As strict, for documented changes. |
-| `test_site.py`, `test_supervisor.py`, `test_adoption_window.py`, `disks.py`, `writers.py`, the simulation's `cubes.py` and `tests/support` | As strict. Only names and set-ups changed. |
+| `test_site.py`, `test_supervisor.py`, `test_adoption_window.py`, `disks.py`, `writers.py`, the simulation's `cubes.py` and `judge.py`, and `tests/support` | As strict. Only names and set-ups changed. |
 
-### The allowance for false peaks
+### Two easings of the judge
 
 The judge of a self-calibration no longer counts the loss of a peak that the solved errors could have made. **That is looser.** The gains on trial set their own allowance, which is 23% of the brightest source with eight antennas and 30 degrees, and at most half.
 The review ran eight seeds that reach it, with and without it: 820145, 840263, 850077, 870035, 870036, 870052, 870121 and 870130. No verdict and no image's error differed.
 So it let no harm through there, but none of them needs it either, although it took two losses from over 20% to under 6%. `test_ghosts.py` now shows that real losses are still seen.
+
+The judge also keeps gains whose clean stopped at the noise over a round ahead of its rival. **That is looser too, but narrow.** Of 79 new skies from seed 557000, with up to 16 antennas and errors of 1 or 4 degrees, 56 were judged.
+The rule held for two, and changed no verdict. Nor does it hold for seed 33103, whose gains are harmful. So seed 840215 is the only case in which it is known to matter.
 
 ### Misses that were said to be beyond the data
 
