@@ -17,6 +17,7 @@ from skyfacet.client.notebook.runs import Run
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.science.deconvolution.sources import SOURCE
+from skyfacet.science.primary_beam import AiryBeam
 from skyfacet.state.runs import Runs
 from tests.support.images import name_as_result, store_image
 from tests.support.service import TOKEN, running_service
@@ -132,3 +133,14 @@ def test_the_gains_of_a_run_under_way_are_plotted_but_not_written(export, monkey
     assert capsys.readouterr().out.endswith("gains-1, which is not final.\ng.png\n")
     with pytest.raises(ConflictError, match="no final gains"):
         export("--plot g.png --gains g.h5")
+
+
+def test_python_never_writes_over_the_beam_that_it_reads(client, tmp_path, monkeypatch):
+    (cube := tmp_path / "a-beam.fits").write_text("measured")
+    monkeypatch.setattr("skyfacet.client.primary_beam.beam_named", lambda *_: ("", AiryBeam(9)))
+    client.fetched = set()
+    with pytest.raises(BadInputError, match="would destroy"):
+        client.export("made", tmp_path / "a.fits", "image,beam", primary_beam=str(cube))
+    with pytest.raises(BadInputError, match="would destroy"):
+        client.export_beam_corrected("made", cube, str(cube))
+    assert list(tmp_path.iterdir()) == [cube] and cube.read_text() == "measured"

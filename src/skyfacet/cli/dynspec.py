@@ -9,6 +9,7 @@ from skyfacet.cli import jobs, side_files
 from skyfacet.cli.runs import follow
 from skyfacet.cli.service import connect_with_workers
 from skyfacet.client import display
+from skyfacet.client.inputs import protect
 from skyfacet.client.options import Running, Selecting
 from skyfacet.data import quantities
 from skyfacet.errors import BadInputError
@@ -46,7 +47,7 @@ def dynspec(
         jobs.require_waiting(detach, "-o")
         require_fits(output)
         check_destination(output, replace=True)
-        side_files.protect(side_files.files_read(subtract, sources), [output])
+        protect(side_files.files_read(subtract, sources), [output])
     sky = None if subtract is None else jobs.model_named(subtract)
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)

@@ -22,6 +22,7 @@ from skyfacet.cli import (
 )
 from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import Client, RunStatus, display
+from skyfacet.client.inputs import protect
 from skyfacet.client.options import (
     AnyCleaning,
     Centred,
@@ -119,7 +120,7 @@ def invert(
         raise BadInputError("An image and the PSF would overwrite each other: name two files.")
     given = subtract, continue_from, applied, mask, primary_beam, _file
     inputs = side_files.files_read(*given, sets=files.files_among(names))
-    side_files.protect(inputs, written)
+    protect(inputs, written)
     sky = None if subtract is None else model_named(subtract)
     start = None if continue_from is None else model_named(continue_from)
     window = None if mask is None else model_named(mask, "mask")
@@ -257,7 +258,7 @@ def solve(
         raise BadInputError("Directions take several passes to find and solve: give --refine 6.")
     gains.check_outputs(table, plot)
     inputs = side_files.files_read(model, regions, _file, sets=files.files_among([name]))
-    side_files.protect(inputs, gains.files_of(table, plot, bool(directions or regions or search)))
+    protect(inputs, gains.files_of(table, plot, bool(directions or regions or search)))
     sky = model_named(model)
     [name] = files.observation_names(
         [name], column, field, selection=selection, weights=weights_from

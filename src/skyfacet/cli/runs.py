@@ -9,6 +9,7 @@ import typer
 from skyfacet.cli import cleaning, files, gains, outputs, side_files
 from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
 from skyfacet.client import Client, RunStatus, display, wording
+from skyfacet.client.inputs import protect
 from skyfacet.client.options import Pointed
 from skyfacet.errors import BadInputError, DamagedError, UnavailableError
 
@@ -178,10 +179,10 @@ def export(
         outputs.check_image_output(output)
     gains.check_outputs(table, plot)
     inputs = side_files.files_read(primary_beam, sets=to_ms)
-    side_files.protect(inputs, [output, table, plot, *side_files.found_beside(output)])
+    protect(inputs, [output, table, plot, *side_files.found_beside(output)])
     names = [product or "image"] if products is None else products.replace(" ", "").split(",")
     if output and is_chosen:
-        side_files.protect(inputs, [wording.beside(output, x) for x in names if "/" not in x])
+        protect(inputs, [wording.beside(output, x) for x in names if "/" not in x])
     with connect_with_workers() as (client, ensure_workers):
         status = client.status(run)
         if to_ms:

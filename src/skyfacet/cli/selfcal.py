@@ -18,6 +18,7 @@ from skyfacet.cli import (
 )
 from skyfacet.cli.service import connect, connect_with_workers
 from skyfacet.client import cycles, wording
+from skyfacet.client.inputs import protect
 from skyfacet.client.options import (
     FinalCleaning,
     Pointed,
@@ -91,7 +92,7 @@ def selfcal(
         jobs.require_waiting(detach, "--to-ms")
     sets = [*files.files_among(names), *(to_ms or ())]
     inputs = side_files.files_read(model, mask, regions, primary_beam, _file, sets=sets)
-    side_files.protect(inputs, [output, *side_files.found_beside(output)])
+    protect(inputs, [output, *side_files.found_beside(output)])
     sky = None if model is None else jobs.model_named(model)
     window = None if mask is None else jobs.model_named(mask, "mask")
     sizing.check(size, scale)

@@ -9,8 +9,8 @@ from itertools import count
 from pathlib import Path
 
 from skyfacet.cli.outputs import expand_patterns
+from skyfacet.client.inputs import input_holding
 from skyfacet.client.wording import split_name
-from skyfacet.errors import BadInputError
 
 _PLANE = r"(?:t\d{4,5}-)?(?:t?\d{4,5}|MFS|cube)-"
 
@@ -66,22 +66,6 @@ def files_read(*options: str | Path | None, sets: Iterable[str | Path] | None = 
     return [each for each in paths if each.exists()]
 
 
-def protect(inputs: Sequence[Path], written: Iterable[Path | None]) -> None:
-    """Refuse, before the run, to write over a file that the command reads."""
-    for path in filter(None, written):
-        if found := _input_holding(path, inputs):
-            raise BadInputError(
-                f"Writing {path} would destroy {found}, which this command reads: "
-                "give the output another name."
-            )
-
-
-def _input_holding(path: Path, inputs: Sequence[Path]) -> Path | None:
-    """Return the input that an existing file is, under any name, or lies within."""
-    places = [path, *path.resolve().parents] if path.exists() else []
-    return next((each for each in inputs if any(map(each.samefile, places))), None)
-
-
 @contextmanager
 def replacing_earlier(image: Path | None, run: str, inputs: Sequence[Path]) -> Iterator[None]:
     """Once a run's images are written, deal with the files beside them that are not its own.
@@ -110,7 +94,7 @@ def replacing_earlier(image: Path | None, run: str, inputs: Sequence[Path]) -> I
         elif mark:
             earlier.add(mark.run)
     for path, mark in left.items():
-        if (mark and mark.run == run) or _input_holding(path, inputs):
+        if (mark and mark.run == run) or input_holding(path, inputs):
             continue
         if mark and mark.run in earlier and counts[mark] == 1 and mark_of(path) == mark:
             folders = (path.with_name(f"skyfacet-earlier-{number}") for number in count(1))

@@ -25,6 +25,7 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.client.address import Locator, locator
 from skyfacet.client.connection import Connection
+from skyfacet.client.inputs import protect
 from skyfacet.client.jobs import Jobs
 from skyfacet.data.selection import Selection
 from skyfacet.errors import (
@@ -312,7 +313,8 @@ class Client(Jobs):
         names = products.split(",") if isinstance(products, str) else products
         corrected = cache(lambda: self._beam_corrected(run, primary_beam, pointing))
         names = [each.strip() for each in names]
-        return Products(self, run, corrected).write(Path(path), names, centre, size)
+        inputs = [Path(primary_beam)]
+        return Products(self, run, corrected).write(Path(path), names, centre, size, inputs)
 
     def export_planes(
         self,
@@ -400,6 +402,7 @@ class Client(Jobs):
         corrected = self._beam_corrected(run, primary_beam, pointing)
         if corrected is None:
             raise BadInputError("The data do not say what the beam is: give one like airy:13.5m.")
+        protect([Path(primary_beam)], [Path(path)])
         corrected.image.write(path, corrected.pieces(indices), corrected.label(indices))
 
     def _beam_corrected(

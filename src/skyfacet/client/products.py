@@ -13,6 +13,7 @@ from astropy.nddata.utils import NoOverlapError, overlap_slices
 from astropy.wcs import WCS
 
 from skyfacet.client.api import Api
+from skyfacet.client.inputs import protect
 from skyfacet.client.primary_beam import BeamCorrected
 from skyfacet.client.results import RemoteImage, fetch_sources, spectral_products
 from skyfacet.client.wording import beside
@@ -106,6 +107,7 @@ class Products:
         names: Sequence[str],
         centre: SkyCoord | Direction | None,
         size: Written | None,
+        inputs: Sequence[Path],
     ) -> list[Path]:
         """Check every product and its place, and only then write them: see `Client.export`."""
         if not (names and all(names)):
@@ -125,6 +127,7 @@ class Products:
             part = None if size is None else part_around(image, centre, size)
             writers[place] = self._writer(name, image, part)
             check_destination(place, replace=name == "catalogue" or not is_zarr)
+        protect(inputs, writers)
         for place, write in writers.items():
             write(place)
         return list(writers)
