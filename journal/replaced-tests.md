@@ -283,6 +283,9 @@ The rule held for two, and changed no verdict. Nor does it hold for seed 33103, 
 | cleaning alone | 0.97 | 1.06 | 1.01 | 0.91 | 0.95 | 1.01 |
 | self-calibration | 1.02 | 1.10 | 1.05 | 0.96 | 1.03 | 0.97 |
 | cleaning the same data without the line | 1.01 | 1.10 | 1.06 | 0.96 | 1.02 | 0.98 |
+| self-calibration, with [the line measured on all the data](bugs/line-in-thinned-data-adds-noise.md) | 0.96 | 1.10 | 1.05 | 0.97 | 1.02 | 0.99 |
+
+That later change costs a read or two, and helped only the first draw, which is the one that its test uses.
 
 **Seeds 840098 and 860216 are not closed by that argument.** The flare's place truly cannot be decided, since its dump's baselines have a rank of one, to 1e-15. But the harm is not scatter: five draws all gave 6% more error than cleaning alone, and 0.6 to 1.8% more than the true gains.
 Nor is it forced. The review kept each final image within 1.5 beams of the true strip, and took the run's own steady image elsewhere. The errors fell from 25.9 to 24.5 and 22.9, where cleaning alone has 24.4 and 24.5, and the fluxes improved too. That was one draw of each, and no other seed.
