@@ -35,6 +35,7 @@ from skyfacet.site.disks import UNCOUNTED, Disk, DiskReplacedError, Verdict
 from skyfacet.site.witness import COUNT_SECONDS, RETRY_SECONDS, Witness
 from skyfacet.store.ceph import CLIENT_SETTINGS, mon_host
 from skyfacet.store.rados import Connection
+from skyfacet.system.polling import is_running
 from skyfacet.system.tether import command_that_dies_with_parent, signal_when_parent_dies
 
 KeysFolder = Annotated[Path, typer.Option(help="Made by `skyfacet site keys`.")]
@@ -267,7 +268,7 @@ class MonitorLauncher:
         # A monitor that is not in the map yet would otherwise join it on Ceph's usual ports.
         options = "--mon-data=data", "--keyring=data/keyring", f"--public-addrv=[v2:{self._here}]"
         with _daemon("ceph-mon", self._name, *options) as daemon:
-            while daemon.poll() is None and self.witness.is_proved:
+            while is_running(daemon) and self.witness.is_proved:
                 if not self.witness.is_relied_on or self._disk.predecessors():
                     self._note_if_voting()
                 time.sleep(RETRY_SECONDS)
@@ -351,7 +352,7 @@ class OsdLauncher:
                 self._count(is_at_rest=False, witnessed=self._witnessed)
                 counter.start()
                 with _daemon("ceph-osd", self._number, *options) as daemon:
-                    while daemon.poll() is None and counter.is_alive():
+                    while is_running(daemon) and counter.is_alive():
                         time.sleep(RETRY_SECONDS / 3)
                 again = self._is_summoned or (self._is_held and self._disk.record.condemned)
         finally:

@@ -34,6 +34,7 @@ from skyfacet.site.disks import Disk, DiskReplacedError, Verdict
 from skyfacet.site.releases import ETCD
 from skyfacet.site.voters import Testimony
 from skyfacet.site.witness import RETRY_SECONDS, Witness, ask
+from skyfacet.system.polling import is_running
 from skyfacet.system.tether import command_that_dies_with_parent
 
 log = logging.getLogger("etcd launcher")
@@ -235,7 +236,7 @@ class Launcher:
         server = self._me.start(self._directory, peer_urls, f"--initial-cluster-state={state}")
         serving = False
         try:
-            while server.poll() is None and self.witness.is_proved:
+            while is_running(server) and self.witness.is_proved:
                 if not serving and (serving := self._serves()):
                     self.witness.note_voting()
                 time.sleep(RETRY_SECONDS)
