@@ -1,9 +1,9 @@
 # A line in thinned data made an image noisier
 
-State: fixed. Found by: `python -m benchmarks.no_harm 861056 861057`.
+State: no bug. Found by: `python -m benchmarks.no_harm 861056 861057`.
 
 **How it shows.** The image's error is 1.02 sigmas, where cleaning alone gives 0.97. It began when surveyed lines [stayed subtracted](../restored-transients.md).
 
-**Cause.** The line's place and fluxes were measured on the thinned data, and again only before each cycle. Data that need no gains have no cycles, so the image of all of them kept that sample's errors.
+**Cause.** An independent review cleaned the same data without their line, and got the same errors to 0.01 in six draws of the noise. So the image is as good as one of a sky with no line.
 
-**Fix.** One more read measures the line before all the data are cleaned without gains. The error is then 0.96 sigmas. That measurement still uses a sample of fixed size, whose effect on much larger data was not measured.
+**A wrong guess.** We thought that the line's fluxes carried the thinned sample's noise, and e71e6775 measured them again on all the data, for one or two reads. That helped only the one draw that it was tested on, and was taken out.

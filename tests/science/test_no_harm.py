@@ -241,11 +241,6 @@ def test_gains_beside_a_bright_line_do_the_steady_sky_no_harm():
     assert trial.calibrated.image < 1.5 and not trial.harms
 
 
-def test_a_line_that_was_found_in_thinned_data_brings_no_noise_from_them():
-    case = Case.random(861056)
-    assert not case.trial(case.service.selfcal(**case.request)).harms
-
-
 def test_a_line_that_is_left_out_as_outliers_gets_the_bandpass_of_its_neighbours():
     case = Case.random(20066)
     run = case.service.selfcal(**case.request)

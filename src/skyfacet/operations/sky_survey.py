@@ -51,8 +51,8 @@ _BEAM_REACH = 4  # pixels
 class SkySurvey(Reduce):
     """Find bright sources outside the image, lines and flares.
 
-    Given an earlier `survey`, it measures that one's lines and flares again. Given a `model`, it
-    looks only for more flares, in the residuals.
+    Given a `model`, it measures any earlier `survey`'s lines and flares again, and looks for more
+    flares in the residuals.
     """
 
     KIND = "survey"

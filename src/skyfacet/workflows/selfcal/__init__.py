@@ -48,7 +48,6 @@ class SelfCalibrate(SelfcalSettings):
         while attempt.stages:
             attempt = cycles.next_cycle(imager, surveying.with_transients_measured(imager, attempt))
             if attempt.first_cycle is FirstCycle.UNPROVEN:
-                attempt = surveying.with_transients_of_all_data(imager, attempt)
                 attempt = comparison.begin_from_cleaning_alone(imager, attempt)
             elif _is_time_to_judge_sample(imager, attempt):
                 attempt = comparison.screen_outliers(imager, attempt)

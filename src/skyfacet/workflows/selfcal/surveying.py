@@ -66,17 +66,6 @@ def with_transients_measured(imager: Imager, attempt: Attempt) -> Attempt:
     return _measured_again(imager, attempt, stage, stage.series)
 
 
-def with_transients_of_all_data(imager: Imager, attempt: Attempt) -> Attempt:
-    """Measure those of a thinned survey again, or its noise would join the image of all data."""
-    dirty, settings = attempt.dirty_image, imager.settings
-    if not (dirty.data.thin and attempt.survey == dirty.result):
-        return attempt
-    again = SkySurvey(solver=settings.stages[0].solver, survey=attempt.survey)
-    name = imager.history.unused(SURVEY)
-    attempt = imager.run(attempt.at_dirty_image(), name, again, settings.data)
-    return replace(attempt, survey=attempt.last.result)
-
-
 def has_unplaced_transients(imager: Imager, attempt: Attempt) -> bool:
     return bool(_figures_of_survey(imager, attempt).get("unplaced_transients"))
 
