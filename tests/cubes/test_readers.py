@@ -1,6 +1,9 @@
 """Cubes as their users open them: FITS in spectral-cube, and Zarr in xarray."""
 
+import subprocess
+import sys
 from dataclasses import astuple
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -22,6 +25,8 @@ from tests.support.commands import Shell
 
 HERTZ, REST = SKY.frequencies.reshape(5, 4).mean(axis=1), 1.42e9
 PRODUCTS = "dirty", "image", "model", "psf", "residual"
+PEERS_PYTHON = Path(sys.prefix, "xradio/bin/python")
+READ = Path(__file__).parents[1] / "support/read_with_spectral_cube.py"
 
 
 @pytest.fixture(scope="module")
@@ -49,24 +54,21 @@ def beams_in_degrees(client, run):
 def test_spectral_cube_finds_the_frequencies_velocities_unit_and_beams(
     client, cleaned, product, unit
 ):
-    from spectral_cube import SpectralCube  # which is slow to load
-
     run, folder = cleaned
-    cube = SpectralCube.read(folder / f"a-cube-{product}.fits")
+    path = folder / f"a-cube-{product}.fits"
+    subprocess.run([PEERS_PYTHON, "-I", READ, path], check=True)
+    cube = dict(np.load(path.with_suffix(".npz")))
 
-    assert cube.unit == units.Unit(unit) and cube.shape == (5, 64, 64)
-    np.testing.assert_allclose(cube.spectral_axis.to_value("Hz"), HERTZ, rtol=1e-12)
+    assert units.Unit(str(cube["unit"])) == units.Unit(unit) and cube["pixels"].shape == (5, 64, 64)
+    np.testing.assert_allclose(cube["hertz"], HERTZ, rtol=1e-12)
     for convention, shifts in ("radio", 1 - HERTZ / REST), ("optical", REST / HERTZ - 1):
-        moving = cube.with_spectral_unit(units.m / units.s, velocity_convention=convention)
-        np.testing.assert_allclose(moving.spectral_axis.value, SPEED_OF_LIGHT * shifts, rtol=1e-9)
+        np.testing.assert_allclose(cube[convention], SPEED_OF_LIGHT * shifts, rtol=1e-9)
     plane = client.image(run, f"0003-{product}")
-    assert plane.any() and np.array_equal(cube.filled_data[3].value, plane)
+    assert plane.any() and np.array_equal(cube["pixels"][3], plane)
     if product == "image":
-        beams = [getattr(cube.beams, each)[1:] for each in ("major", "minor", "pa")]
-        found = [each.to_value("deg") for each in beams]
-        np.testing.assert_allclose(found, beams_in_degrees(client, run), rtol=1e-6)
-        assert np.isnan(cube.filled_data[0]).all()
-        assert np.isfinite(cube.to(units.K).filled_data[1:]).all()
+        np.testing.assert_allclose(cube["beams"][:, 1:], beams_in_degrees(client, run), rtol=1e-6)
+        assert np.isnan(cube["pixels"][0]).all()
+        assert np.isfinite(cube["kelvin"][1:]).all()
 
 
 def test_xarray_finds_in_zarr_all_that_the_fits_files_have(client, cleaned):
