@@ -31,16 +31,13 @@ _MIN_SIGMAS_IN_REGION = 5.0
 _MAX_SIDELOBE = 0.1  # of a peak that the model has left: a fainter one may be its artefact
 MAX_ARTEFACT = 0.03  # of a source that was subtracted without gains of its own
 _KEEP_AWAY = 8  # pixels of the nearer search, around a source that is known
+_RIM = 0.25  # pixels: a bright source twice as far out has left an error of 100 sigmas
 _MAX_OTHERS = 16
 
 
 def is_outside(image: ImageGeometry, l: float, m: float) -> bool:
-    """Return whether a place is beyond the middles of the outermost pixels.
-
-    A model could only extrapolate to a point there. That is too bright on long baselines, and the
-    gains' amplitudes would make up for it.
-    """
-    return max(abs(l / image.pixel - 0.5), abs(m / image.pixel + 0.5)) > (image.size - 1) / 2
+    """Return whether a place is too far beyond the outermost pixels for a model to hold it."""
+    return max(abs(l / image.pixel - 0.5), abs(m / image.pixel + 0.5)) > (image.size - 1) / 2 + _RIM
 
 
 class Search:
