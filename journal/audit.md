@@ -757,3 +757,27 @@ The last had seven runs that followed, but only six batches among them, so it sa
 
 The simulation, with `--shards --vast`, found no violation in 3,000 faults with seed 5541, 2,000 with 5542 and `--sick`, and 2,000 with 5544 and `--upgrades`, which changed a node's build 152 times.
 Three rounds of `tests.faults.absences` with seed 5545 kept all 1,025 commits and 262 objects.
+
+## A ninth audit, after the last fixes
+
+By someone who wrote none of the product, on a308e155. Each seed ran once, and none lost data or gave a wrong answer. [The changes to tests](replaced-tests.md#from-0a0623e1-to-a308e155) were reviewed too.
+
+| seed | flags of `campaign`, beside `--vast --cubers 2 --followers 2` | cores | faults | requests | sharded steps | worst error | outcome |
+|---|---|---|---|---|---|---|---|
+| 5561 | `--faults 24 --cluster directory` | 7 | 30 | 58,624 | 130 | 1.7e-7 | **failed**, by a mistake of the judge |
+| 5562 | `--faults 20 --cluster ceph --calibrators 0 --no-operators` | 4 | 28 | 29,247 | 31 | 2.5e-7 | no breach |
+
+The audit's last runs ended 147 s and 103 s after the faults, of 300 s allowed. The simulation, with `--seed 5563 --faults 1500 --shards --vast --upgrades`, changed builds 116 times and found no violation.
+
+**Seed 5561's judge accused three scrubs of false alarms, but they were right.** They named 16 checkpoints. The history shows that `damage-checkpoints` had just deleted each one that was called lost, and altered each one that was called damaged.
+That fault joins its keys with commas, and `Judge._commands_are_sound` takes them for one key. With them split, the same record has no problem. The audit did not change the judge.
+
+**Exercised and kept** were P1 to P10, P15, P18 to P20 and P37 to P42, with cubes (P105), scrubs and exports (P80, P71), pausing, deleting, quotas and revoked tokens. Both campaigns resumed inverts after every node was killed.
+For P104, 11 runs followed their ingests with 30 batches among them, and eight of them met faults. Eight of the 11 completed, and the three whose ingests were abandoned published nothing.
+
+**Not exercised:**
+
+- P31. The run whose checkpoints were damaged had all nine facets adopted from living workers. It completed rightly, with no warning and no lost progress.
+- Damaged or missing chunks and a full store (P32, P33, P77), old or empty disks of etcd or Ceph (P16, P81), lost storage machines or racks (P82, P103), and backups (P83).
+- Upgrades on real nodes (P84). P107 was only simulated.
+- The bounds on memory and load (P11, P13, P14), most of security, and `--spectral-frame`.

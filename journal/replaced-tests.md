@@ -292,3 +292,15 @@ Nor is it forced. The review kept each final image within 1.5 beams of the true 
 
 **Diffuse flux under `--max-reads 4.3` is the price of the limit.** Seed 953 has -9.4% at 1.33 times the noise, and with no limit it has -2.0% at 1.02, after 17.7 reads. Seed 405 has +7.6%, and -5.7% after 8.3 reads.
 So the data can decide the first. Both are within the aim of 10%, and both runs warn. The first misses the aim of 1.2 times the noise, which stays open.
+
+## From 0a0623e1 to a308e155
+
+An independent review read these changes. All others only add tests or cases, and no fault test's limits, timing, default workload or seed changed.
+
+| Change | Verdict |
+|---|---|
+| `test_a_given_cap_is_kept_and_the_other_makes_room` gives 3 GiB in place of 2 (e0135259, which is earlier) | As strict. The default became 2 GiB, which leaves nothing to make room for. That commit adds no test of the new default. |
+| spectral-cube runs in xradio's environment (2ada60ea) | As strict. Every assertion and tolerance stays, and a missing reader fails the test. It passed with that environment built afresh. |
+| `FollowJudge` replaces `CubeJudge` (39e07023) | Stricter. It inherits every case, and adds those of following. |
+| `test_gains_do_not_make_up_for_a_point_just_beyond_the_last_pixel` is an expected failure (a308e155) | **Looser, and disclosed.** Its fix was undone, so [the bug](bugs/gains-make-up-for-a-point-past-the-edge.md) is open again. The seed and the limit stay, and the mark is strict, but an error worse than today's would go unnoticed. |
+| `test_a_line_that_was_found_in_thinned_data_brings_no_noise_from_them` came and went (e71e6775, c113ff42) | It went with the change that it tested, which had helped only its one draw of the noise. |
