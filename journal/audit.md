@@ -770,7 +770,7 @@ By someone who wrote none of the product, on a308e155. Each seed ran once, and n
 The audit's last runs ended 147 s and 103 s after the faults, of 300 s allowed. The simulation, with `--seed 5563 --faults 1500 --shards --vast --upgrades`, changed builds 116 times and found no violation.
 
 **Seed 5561's judge accused three scrubs of false alarms, but they were right.** They named 16 checkpoints. The history shows that `damage-checkpoints` had just deleted each one that was called lost, and altered each one that was called damaged.
-That fault joins its keys with commas, and `Judge._commands_are_sound` takes them for one key. With them split, the same record has no problem. The audit did not change the judge.
+That fault joins its keys with commas, and `Judge._commands_are_sound` takes them for one key. With them split, the same record has no problem. The judge has since been changed so.
 
 **Exercised and kept** were P1 to P10, P15, P18 to P20 and P37 to P42, with cubes (P105), scrubs and exports (P80, P71), pausing, deleting, quotas and revoked tokens. Both campaigns resumed inverts after every node was killed.
 For P104, 11 runs followed their ingests with 30 batches among them, and eight of them met faults. Eight of the 11 completed, and the three whose ingests were abandoned published nothing.

@@ -183,3 +183,12 @@ It stays far from the true gains' 13.9. Within its `--max-uv` it has so few base
 Seeds 881000 to 881123 were run once, at `3606a201`, until the time for them ran out. None came to harm beyond the true gains', none gave up good gains, and 116 of the 124 are near the ideal.
 The farthest is 881090, at 14.7 sigmas against the true gains' 1.61, and it was not traced. Seed 881029 has a flare on an east-west array, and goes from 39.8 to 51.1, as it does with the true gains.
 Another 36 from seed 884000, with slight errors and diffuse emission, a taper or a `--max-uv`, had no harm either. The comparison after as many rounds decided none of those, so only seed 840215 speaks for it.
+
+Two whole trials were each run once.
+
+| seeds | code | harm beyond the true gains' | good gains given up | near the ideal |
+|---|---|---|---|---|
+| 870000 to 870299 | de236640 | 870022, since mended | none of 54 | 283 |
+| 871000 to 871299 | a308e155 | [871081 and 871089](bugs/east-west-arrays-come-to-harm.md) | none of 50 | 286 |
+
+Those far from the ideal in the second end in 034, 038, 044, 045, 081, 116, 132, 168, 179, 203, 204, 245, 277 and 286.

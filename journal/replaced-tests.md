@@ -299,7 +299,7 @@ An independent review read these changes. All others only add tests or cases, an
 
 | Change | Verdict |
 |---|---|
-| `test_a_given_cap_is_kept_and_the_other_makes_room` gives 3 GiB in place of 2 (e0135259, which is earlier) | As strict. The default became 2 GiB, which leaves nothing to make room for. That commit adds no test of the new default. |
+| `test_a_given_cap_is_kept_and_the_other_makes_room` gives 3 GiB in place of 2 (e0135259, which is earlier) | As strict. The default became 2 GiB, which leaves nothing to make room for. The new default is tested in `tests/test_rehearsal.py`. |
 | spectral-cube runs in xradio's environment (2ada60ea) | As strict. Every assertion and tolerance stays, and a missing reader fails the test. It passed with that environment built afresh. |
 | `FollowJudge` replaces `CubeJudge` (39e07023) | Stricter. It inherits every case, and adds those of following. |
 | `test_gains_do_not_make_up_for_a_point_just_beyond_the_last_pixel` is an expected failure (a308e155) | **Looser, and disclosed.** Its fix was undone, so [the bug](bugs/gains-make-up-for-a-point-past-the-edge.md) is open again. The seed and the limit stay, and the mark is strict, but an error worse than today's would go unnoticed. |

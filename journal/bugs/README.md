@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 370 bugs, 339 are fixed, 11 went with their feature, 14 leave a stated limit, 3 are only partly fixed, and 3 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 371 bugs, 339 are fixed, 11 went with their feature, 14 leave a stated limit, 3 are only partly fixed, and 4 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -411,3 +411,4 @@ Of 370 bugs, 339 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [A line in thinned data made an image noisier](line-in-thinned-data-adds-noise.md) | no bug |
 | [Beside a flare on few antennas, gains made fluxes worse](flare-on-few-antennas-spoils-fluxes.md) | open |
 | [Gains make up for a bright point just past the last pixel](gains-make-up-for-a-point-past-the-edge.md) | open |
+| [Two east-west arrays came to harm](east-west-arrays-come-to-harm.md) | open |

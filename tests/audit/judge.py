@@ -165,7 +165,8 @@ class Judge:
             kind = "exported residual" if line["residual"] else "corrected column"
             self.worst[kind] = max(self.worst[kind], error)
             self._hold(error <= TOLERANCE, "an export is whole and right, or not made", line)
-        harmed = [line["target"] for line in self._events["fault"] if "/" in line.get("target", "")]
+        targets = (line.get("target", "") for line in self._events["fault"])
+        harmed = [key for each in targets for key in each.split(", ") if "/" in key]
         for line in self._events["scrubbed"]:
             known = [line["planted"], *harmed] if line["planted"] else harmed
             false = [each for each in line["problems"] if not any(key in each for key in known)]
