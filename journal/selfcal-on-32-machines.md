@@ -9,3 +9,58 @@ One machine cannot answer it. Its largest self-calibration had 2,048 pixels, the
         --small-every 0 --set size=16384 --set channels=4000 --set dumps=14
 
 It gives 37 minutes without a fault. For 24 dumps it had given 49 before the machines were started. That for 14 has the same settings, and was begun before the run.
+
+The first rehearsal was refused, since a node of 8 cores and 32 GiB gave its gridders only 1.2 GiB. They now get 2.
+
+## The machines
+
+There were 32 virtual machines of 8 AMD EPYC cores and 31 GiB, in eight racks, with five voters and an OSD of 16 GB on each. The code was de236640 with those larger gridders. The data were generated, at 340 to 380 ns a visibility, and only results were stored.
+Their links are tunnels that use their own cores, and carried 97 to 396 MB/s. Some machines lost up to half of their processor time to other tenants. Every figure is from one run. The machines were held for 356 core-hours.
+
+## 16,384 pixels: not finished
+
+| steps | estimate, s | measured, s |
+|---|---|---|
+| density | 23 | 45 |
+| thinned PSF and dirty image | 26, 34 | 33, 31 |
+| thinned solve | 51 | 70 |
+| each thinned residual that solves | 72 to 75 | 109 to 135 |
+| each round of minor cycles | 16 | 19 to 27 |
+| outliers, and restoring | 60, 21 | 76, 23 |
+| the whole PSF | 169 | 196 |
+| from acceptance to that PSF | about 960 | 1,246, with three steps fewer |
+
+**The store then filled, by our mistake.** The run kept about 99 GB of tiles, and a false start had left 13 GB of chunks, where the site held 130 GB at most.
+Checkpoints were already being skipped, with a warning, when the leader's rack was destroyed in the first full residual. A standby went on with the run 11 s later.
+But without that rack the store had no room for the pass's result, so we cancelled the run.
+
+Meanwhile the coordinator moved the shards of three hosts for being slow, although none could be saved, and the pass hardly advanced for four minutes. A move that is only a precaution should wait for its checkpoint. That is not mended.
+
+## 8,192 pixels, on the 28 that were left
+
+    python -m benchmarks.large_selfcal karoo --seed 7303 --set size=8192 --set channels=2000 --set dumps=26
+
+That is 1.04e11 visibilities. Its rehearsal had the same links and cost of generating, and gave 27 minutes without a fault.
+
+| steps | estimate, s | measured, s |
+|---|---|---|
+| density, PSF and dirty image | 14, 59, 318 | 36, 68, 465 |
+| each thinned residual that solves | 27 to 30 | 39 to 51 |
+| each round of minor cycles | 5 | 6 to 15 |
+| from acceptance to the first full residual | about 740 | 993, with four steps fewer |
+| that residual, in which a second rack was destroyed | 435 | 868 |
+| the second, on 24 machines, of which one was lost unplanned | 411 | 710 |
+| a third, on 23 | none | 666 |
+| in all | 1,610 | 3,322 |
+
+**The image met every aim.** Against the true sky its error was 1.01 times the thermal noise, which an image of the same data without sources gave. Its worst artefact was 6 sigmas, its fluxes were within 0.2%, and `verify` found no fault in the counts.
+
+## What it shows
+
+- **The rehearsal was too hopeful, and misses its aim of 25%.** Before any fault the runs took 29 and 34% longer, with fewer steps and cheaper generating than it allowed. It knows nothing of unequal machines, or of links that cost processor time. We did not separate those from errors of its model, so its hours for the true run may be too few.
+- **Two reads were not enough.** After the second, the rms was at the noise but the peak was 11 sigmas, so the run read a third time. That adds about 0.9 hours to the true run's estimate.
+- **Thinned passes wait for the exchange.** At 16,384 pixels their gridders were 10% busy, and at 8,192 about 20%. Finishing the facets took another 10 to 17 s each time.
+- **The second rack cost about 270 s**, beyond its share of the cores. It was lost that far into the pass, and so few hosts save only about that often. Streaming never stopped, and 2,300 units were gridded again.
+- **The coordinator took 30 to 45% of a core** in most passes, with under 250 gridders. The rehearsal gives it 14 to 15%, though the measured figure includes Ray's threads. This may limit the true run sooner than was estimated.
+- **Progress read 36% at the last step**, since the forecast allows for many more reads.
+- **Acceptance took 6.3 and 9.3 s**, where the aim is 5.

@@ -22,3 +22,5 @@ On 60 skies that projection had a median of 3.9%, a ninth decile of 10% and a ma
 Beside a known line or flare, it misses one that shows only in the last cycle.
 
 **Tried in vain.** Denying a direction any single large value unless its others have a spread changed neither loss by as much as 0.1%.
+
+**It can be far worse.** The figures above are for empty sky. In later trials a flare on a steady source lost up to 97% of its flux, and one on an east-west array lost 74 to 90%.
