@@ -862,3 +862,15 @@ def test_a_gain_that_would_overflow_is_flagged():
     new, statistics = refine_fast_terms(sums, old, (1e9, 1.4e9), [], True, False)
     assert (new["gain"] == 1).all() and (new["flag"] == Flag.NOT_CONVERGED).all()
     assert statistics.good == 0
+
+
+@open_bug("east-west-arrays-come-to-harm")
+def test_seven_antennas_in_a_line_come_to_no_harm():
+    case = Case.random(871081)
+    assert not case.trial(case.service.selfcal(**case.request)).own_harms
+
+
+@open_bug("flare-on-few-antennas-spoils-fluxes")
+def test_a_flare_on_seven_antennas_spoils_no_flux():
+    case = Case.random(885127)
+    assert not case.trial(case.service.selfcal(**case.request)).own_harms
