@@ -31,7 +31,7 @@ setup(
         Pybind11Extension(
             "skyfacet.science.calibration._loops",
             [f"{NATIVE}/gain_loops.cpp"],
-            depends=[f"{NATIVE}/sweep.hpp"],
+            depends=[f"{NATIVE}/choice.hpp", f"{NATIVE}/sweep.hpp"],
             cxx_std=17,
             extra_compile_args=[*FLAGS],
         ),

@@ -65,6 +65,8 @@ def ingest(
         str,
         typer.Option(metavar="I/N", help="N machines all name these files; send only share I."),
     ] = "0/1",
+    # Takes data that overlap, and has no gain to measure. It is off because a copy would count
+    # twice. Turn it on for separate beams or windows. See journal/overlapping-data.md.
     independent: Annotated[
         bool,
         typer.Option(

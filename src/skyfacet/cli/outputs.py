@@ -50,6 +50,8 @@ ToColumn = Annotated[
     str | None, typer.Option(metavar="COLUMN", help="For --to-ms to write instead.")
 ]
 Residual = Annotated[bool, typer.Option("--residual", help="Subtract the run's model as well.")]
+# Without it, every pixel of CASA's image was NaN. It is off because it changes the user's own
+# flags, and WSClean and DP3 need none. Turn it on for CASA. See journal/one-column-exports.md.
 WriteFlags = Annotated[
     bool,
     typer.Option(

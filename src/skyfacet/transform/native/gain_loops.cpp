@@ -111,24 +111,9 @@ INLINE __m512 joined(__m256 low, __m256 high) { return _mm512_insertf32x8(_mm512
 constexpr Loops LOOPS{"avx512", sweep, total_weights};
 }  // namespace avx512
 #pragma GCC pop_options
-
-std::vector<const Loops*> usable() {
-  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma")) return {&portable::LOOPS};
-  if (!__builtin_cpu_supports("avx512dq") || !__builtin_cpu_supports("avx512vl"))
-    return {&portable::LOOPS, &avx2::LOOPS};
-  return {&portable::LOOPS, &avx2::LOOPS, &avx512::LOOPS};
-}
-#else
-std::vector<const Loops*> usable() { return {&portable::LOOPS}; }
 #endif
 
-const Loops* loops = nullptr;
-
-void use_instruction_set(const std::string& name) {
-  for (const Loops* each : usable())
-    if (each->name == name) return void(loops = each);
-  throw py::value_error("this processor lacks that instruction set");
-}
+#include "choice.hpp"
 
 constexpr Index ANY = -1;
 

@@ -81,18 +81,9 @@ inline void finish_streaming() { _mm_sfence(); }
 #include "loops.hpp"
 }  // namespace avx512
 #pragma GCC pop_options
-
-std::vector<const Loops*> usable() {
-  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma")) return {&portable::LOOPS};
-  if (!__builtin_cpu_supports("avx512dq") || !__builtin_cpu_supports("avx512vl"))
-    return {&portable::LOOPS, &avx2::LOOPS};
-  return {&portable::LOOPS, &avx2::LOOPS, &avx512::LOOPS};
-}
-#else
-std::vector<const Loops*> usable() { return {&portable::LOOPS}; }
 #endif
 
-const Loops* loops = nullptr;
+#include "choice.hpp"
 
 template <typename T>
 using Packed = py::array_t<T, py::array::c_style>;
@@ -107,12 +98,6 @@ std::vector<std::string> instruction_sets() {
   std::vector<std::string> names;
   for (const Loops* option : usable()) names.push_back(option->name);
   return names;
-}
-
-void use_instruction_set(const std::string& name) {
-  for (const Loops* option : usable())
-    if (name == option->name) return void(loops = option);
-  throw std::invalid_argument("this processor lacks that instruction set");
 }
 
 using Triple = std::array<double, 3>;
