@@ -39,6 +39,7 @@ We drew the strip instead, with the fan beam's width, in the 26 such cases from 
 
 Cleaning builds the strip at [a quarter to three quarters](flux-of-lines-and-flares.md) of that height, so no fixed share is harmless. Such a flare is therefore still put back for the final clean, which then does just what it would do with the true gains. Any other line or flare stays subtracted.
 So seed 840098 remains a miss: 24.4 sigmas by cleaning alone, 25.9 with gains, and 25.6 with the true ones. Its errors of phase dim the strip, and gains that restore the flare's flux must brighten all of it.
+[A strip whose height is fitted](flares-on-strips.md) has since replaced this, and mends that seed.
 
 ## New seeds
 

@@ -1,8 +1,31 @@
 # Beside a flare on few antennas, gains made fluxes worse
 
-State: open. Found by: `python -m benchmarks.no_harm 885127 885128`, the one harm in 23 new skies with a line or a flare.
+State: fixed. Found by: `python -m benchmarks.no_harm 885127 885128`, the one harm in 23 new skies with a line or a flare.
 
 **How it shows.** There are seven antennas, errors of 30 degrees and thinned cycles. The image's error falls from 72 to 55 sigmas. But that of the fluxes rises from 34 to 44%, where the true gains give 25%, and positions are worse too.
 The run warns that its residual is 25 times the thermal noise.
 
-**Cause.** It has not been traced. The survey does find one flare, and the result is the same without the search for more.
+**Causes.** The flare has 142 Jy in one dump, beside a steady sky of about 1 Jy.
+
+- That dump's errors moved the flare's peak by 2.3 pixels. Only a rival peak made the survey place a flare by closure, and there was none.
+- The dump lost its gains. Its rows are weighted down for their power, their loudness and their misfit, so their signal to noise seemed to be under 1. Shrinking then drew the gains to the antennas' means, up to 58 degrees from the truth, and each new measurement moved the flare after them.
+
+**Fix.** A flare that at most 32 gains see is always placed by closure. In corrected data it may also move nearby, if that is significant at 4 sigmas.
+In the intervals of a flare that was found by its loudness, the gains take the whole step that the flare's part of the sky asks for, in proportion to the share of the flare's power that exceeds the steady sky's. Other solves are unchanged.
+We first did so for flares found in the residuals too. The gains then absorbed 8% and 14% of two, which failed their tests.
+
+| change | error in sigmas | of the fluxes |
+|---|---|---|
+| none | 54.9 | 44% |
+| the place by closure, which all the later rows have too | 54.1 | 43% |
+| the lesser of the caps on power and on misfit, in place of their product. Dropped, since it would change every run | 21.6 | 18% |
+| no shrinking in that dump. Its gains then followed the directions, whose sums the flare drowns | 42.3 | 18% |
+| no shrinking, and no say for the directions. Chosen | 7.85 | 2.9% |
+
+Seed 820061 had 12.1 sigmas with that choice, and 56 before. These figures and the trials weighed the step by the flare's share of all the power.
+
+Gains that are not shrunk also hold a flare wherever the survey has put it. One that lay 0.4 pixels off lost 3.3% at its true place, and failed a test. The move nearby halves that offset. Of ten other skies it made two better (1.27 to 1.16 sigmas, and 2.05 to 1.62) and one worse (1.80 to 2.07).
+
+**Test.** `test_large_errors_beside_a_bright_one_leave_only_a_share_of_cleanings_error`, in `tests/science/test_restored_transients.py`.
+
+**Cost.** More surveys fit a flare by closure, which was not timed.

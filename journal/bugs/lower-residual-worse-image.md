@@ -132,7 +132,7 @@ Most misses had a bright source on the edge or outside, and no rule could tell t
 [The known misses](../known-misses.md) that remained were then traced. Seeds 60005, 810006 and 820140 are mended, and so is the flare of 33033. The rest of that seed's miss is a shift that its long track could show, but which the run does not look for, and 800213's is the scatter of cleaning a line.
 
 - A flare that is a hundred times the steady sky, as in [seed 820061](../known-misses.md#seed-820061), is now placed rightly and keeps its gains.
-- Seeds 840229 and 800213 are mended by [restoring lines and flares](../restored-transients.md). Seed 840098, whose flare cannot be placed, stays 1% above the true gains.
+- Seeds 840229 and 800213 are mended by [restoring lines and flares](../restored-transients.md). Seed 840098, whose flare cannot be placed, is mended by [drawing its strip](../flares-on-strips.md).
 - Right gains alone cannot meet the aim. In seeds 61495 and 301557, cleaning the same sky with no errors at all leaves 25% more error than cleaning it with them, presumably since the errors dim a flare's artefacts.
 - With four channels, a line or a far source still raises the estimate of the thermal noise.
 - Under a firm limit on reads there is seldom room to begin again, and clear errors still excuse the comparison. A run with a `--model` keeps that model, and its own test of whether to compare. The trial has neither kind.

@@ -159,7 +159,7 @@ class TeamJudge(Judge):
             if (name in FRESH_STARTS or is_unrejected) and not step["discarded"]:
                 model = NO_MODEL if name in FRESH_STARTS else model
             if varies:  # the audit's arrays have baselines in all directions
-                placed = all(each["is_placed"] for each in surveyed["transients"])
+                placed = not any(each["strip"] for each in surveyed["transients"])
                 self._hold(placed, "outliers that are sky are kept", (path, name))
             if step["discarded"]:
                 due = due if "uncalibrated" in name else applied  # a rival clean changes nothing

@@ -12,6 +12,7 @@ from skyfacet.science.calibration.antenna_sums import LEVELS, UnitAntennaSums
 from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.gain_table import ChainTable, chain_dtype
 from skyfacet.science.calibration.loudness import mean_levels, median_levels, usual_levels
+from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.state.gains import open_gains
 from skyfacet.store import read, write
@@ -133,7 +134,7 @@ def test_a_chain_that_was_stored_without_levels_has_the_same_gains():
 def test_a_self_calibration_relies_on_levels_only_while_it_builds_on_their_model():
     sources = Source(10, -20, 1.0), Source(-30, 5, 0.3, dump=2)  # so the final clean starts over
     case = Case(1, sources, "east-west", antennas=12, degrees=30)
-    steps = case.service.selfcal(**case.request).history.outcomes
+    steps = case.service.selfcal(**case.request, strategy=Strategy(outside=False)).history.outcomes
     by_result, seen = {each.result: each.operation for each in steps}, set()
     for operation in (each.operation for each in steps if each.kind == "image"):
         if operation.model and operation.gains:

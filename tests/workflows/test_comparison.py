@@ -11,7 +11,7 @@ from skyfacet.operations.base import Input
 from skyfacet.science.calibration.judge import Evidence, objection
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, FLAGGED, UNCALIBRATED
 from skyfacet.service.cycles import cycle_infos
-from skyfacet.workflows.selfcal.surveying import HAS_TRANSIENTS
+from skyfacet.workflows.selfcal.surveying import HAS_STRIP, HAS_TRANSIENTS
 from tests.support.workflows import REF, THIN, Stepped
 from tests.workflows.test_refining import end, reads, workflow
 
@@ -309,12 +309,13 @@ def test_whatever_is_surveyed_the_final_image_has_its_lines_and_flares(kind):
         names = [cycle.name for cycle in cycle_infos(state.run)]
         assert len(set(names)) == len(names), seed
         assert state.name == "image" and not state.run.step.thin, seed
-        is_told = HAS_TRANSIENTS in state.run.warnings
         subtracted = state.latest("image").operation.survey
-        assert bool(subtracted) == is_told, seed
-        surveys = {e.result: e for e in state.history.outcomes if UNPLACED in e.statistics}
-        if subtracted and all(each.statistics[UNPLACED] for each in surveys.values()):
-            assert surveys[subtracted].operation.only_placed, seed
+        surveys = {e.result: e.statistics for e in state.history.outcomes if e.finished}
+        strips = surveys[subtracted].get(UNPLACED, 0) if subtracted else 0
+        told = {HAS_STRIP, HAS_TRANSIENTS}.intersection(state.run.warnings)
+        assert bool(subtracted) == bool(told) and bool(strips) == (HAS_STRIP in told), seed
+        if strips:
+            assert (HAS_TRANSIENTS in told) == (surveys[subtracted]["transients"] > strips), seed
         assert reads(state) <= (state.workflow.max_reads or math.inf), seed
 
 

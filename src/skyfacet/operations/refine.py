@@ -48,7 +48,7 @@ from skyfacet.science.calibration.antenna_sums import (
     weights_beside,
 )
 from skyfacet.science.calibration.chain import BandpassBins, Floats, flux_of
-from skyfacet.science.calibration.directions import Chain, Direction
+from skyfacet.science.calibration.directions import Chain, Direction, SurveyedSky
 from skyfacet.science.calibration.faint_flares import may_hold_a_flare
 from skyfacet.science.calibration.gain_sums import find_spans, weights_for_solving
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
@@ -76,6 +76,7 @@ from skyfacet.science.calibration.refinement.pooled_track import Pools, pooled, 
 from skyfacet.science.calibration.samples import SAMPLE, Indices, Reservoir, Samples, draw_sample
 from skyfacet.science.calibration.subtraction import Block, Residuals, Subtraction
 from skyfacet.science.calibration.sweep import Singles, Swept
+from skyfacet.science.calibration.transients import share_of_power
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import TILE_BYTES, open_gains
 from skyfacet.store import Ref, Store
@@ -135,7 +136,8 @@ class ChainRefinement:
         imaging: Whether the pass also images its residuals.
         scale: As for `Solver`. The new directions have fluxes on the scale that this pass finds.
         only_measures: As for `Solver`.
-        lines: Frequencies that have no say. Any delay would fit a line that ruled the sums.
+        surveyed: Any lines and flares in the model. The frequencies of lines have no say, since
+            any delay would fit one that ruled the sums.
     """
 
     def __init__(
@@ -150,7 +152,7 @@ class ChainRefinement:
         imaging: bool,
         scale: float | None = None,
         only_measures: bool = False,
-        lines: Sequence[Span] = (),
+        surveyed: SurveyedSky | None = None,
     ) -> None:
         if any(
             len(each.intervals.bands) > 1 for each in (solving, old.solving if old else solving)
@@ -159,7 +161,8 @@ class ChainRefinement:
         self.job, self.settings, self.solving, self.model = job, settings, solving, model
         self.amplitudes, self.chain = amplitudes, (old and old.chain) or Chain()
         self.imaging, self.scale, self._finds_scale = imaging, scale or 1.0, bool(scale)
-        self.only_measures, self.lines = only_measures, lines
+        self.only_measures, self.lines = only_measures, surveyed.lines if surveyed else []
+        self.flares = surveyed.loud_flares if surveyed else []
         self._had_amplitudes = bool(old and old.amplitudes_applied)
         self._was_absolute = bool(old and _is_absolute(old))
         self._old_amplitude = old.summary.mean_amplitude if old and self._was_absolute else 1.0
@@ -472,6 +475,7 @@ class _FacetSums:
         freedoms = self._refinement.amplitudes, self._refinement.imaging
         holds_sky = settings.holds_sky and not self._refinement.pools_track
         cautious = self._refinement.solving.calibration.cautious
+        power = self._refinement.chain.typical_power
         with self._turn_to_fit():
             return refine_fast_terms(
                 sums,
@@ -484,6 +488,7 @@ class _FacetSums:
                 cautious,
                 settings.sky_has_moved,
                 self._refinement.sky_offset,
+                share_of_power(self._refinement.flares, times.mean(axis=1), power),
             )
 
     def _bandpasses(self, slow: SlowSums) -> list[NDArray[np.complex64]]:

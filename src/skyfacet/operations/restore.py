@@ -101,7 +101,8 @@ class Restore(ResidualOperation):
     ) -> tuple[list[Ref | None], Ref]:
         materials, pixel = state.materials, facet.job.layout.image.pixel
         side_by_side = facet.job.slots > 1 and facet.job.layout.image.size > LARGEST_CORE
-        points = [(each.source.l, each.source.m, each.means[0]) for each in materials.transients]
+        placed = (each for each in materials.transients if not each.source.strip)
+        points = [(each.source.l, each.source.m, each.means[0]) for each in placed]
 
         def restore(scene: BoxImages) -> tuple[list[Pixels], bytes]:
             pixels, indices = state.restored(scene), None

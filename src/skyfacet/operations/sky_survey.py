@@ -37,6 +37,7 @@ from skyfacet.science.calibration.gain_table import SOLUTION, chain_dtype
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples
 from skyfacet.science.calibration.sky_survey import survey
+from skyfacet.science.calibration.strips import with_min_uv
 from skyfacet.science.calibration.subtraction import Block, Subtraction
 from skyfacet.science.calibration.sweep import Swept
 from skyfacet.state.artifacts import StoredGains
@@ -61,7 +62,6 @@ class SkySurvey(Reduce):
     solver: Solver  # whose band and limits on uv hold for the sample
     gains: Input | None = None  # by which the data are corrected
     survey: Input | None = None
-    only_placed: bool = False  # those of that survey whose place is unknown are left out
 
     def result_bytes(self, data: Dataset) -> int:
         return 0
@@ -78,7 +78,7 @@ class SkySurvey(Reduce):
     def result(self, gathered: PassResults) -> Result:
         sky: SurveyedSky = gathered.parts[-1]
         found = {"outside_sources": float(len(sky.outside)), "transients": len(sky.transients)}
-        found["unplaced_transients"] = sum(not each.is_placed for each in sky.transients)
+        found["unplaced_transients"] = sum(bool(each.strip) for each in sky.transients)
         return Result(gathered.manifest(surveyed=sky), found)
 
     def subtraction(self, job: Job, store: Store) -> Subtraction:
@@ -87,18 +87,17 @@ class SkySurvey(Reduce):
 
     def _search(self, facet: Facet, samples: Samples) -> SurveyedSky:
         job, store = facet.job, facet.store
-        [band] = self.solver.read(job, store).intervals.bands
+        solving = self.solver.read(job, store)
+        [band] = solving.intervals.bands
         known = surveyed_sky(self.survey, store) if self.survey else SurveyedSky(band)
-        if self.only_placed:
-            known = replace(known, transients=tuple(e for e in known.transients if e.is_placed))
         if len(samples) < FEWEST_SAMPLES:
             return known
         with ONE_FIT:
             sky = Pursuit(samples, job.layout.image, band, coarse_image)
             if not (self.model or self.survey):
-                return survey(sky, is_corrected=bool(self.gains))
+                return with_min_uv(survey(sky, is_corrected=bool(self.gains)), solving.min_uv)
             found = [transients.refit(sky, each) for each in known.transients]
-            if self.model and not self.only_placed:
+            if self.model:
                 found += find_flares(sky, partial(_flux_about, facet, self.model), found)
         return replace(known, transients=tuple(found))
 

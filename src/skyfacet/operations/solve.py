@@ -93,9 +93,9 @@ class Solver:
         amplitudes = calibration.mode == "amplitude" and supported
         imaging = "image" in job.operation.makes or self.refinement.model_moves
         sky, known = model.image(store), (self.scale, self.only_measures)
-        lines = surveyed_sky(survey, store).lines if survey else []
+        surveyed = surveyed_sky(survey, store) if survey else None
         return ChainRefinement(
-            job, store, self.refinement, solving, old, sky, amplitudes, imaging, *known, lines
+            job, store, self.refinement, solving, old, sky, amplitudes, imaging, *known, surveyed
         )
 
     def with_awaited(

@@ -14,7 +14,9 @@ from skyfacet.data.spectra import TaylorTerms, weighted_bands
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Dataset, Facet, Input, Job, PassResults, PerFacet
 from skyfacet.science.calibration.directions import SubtractedTransient
+from skyfacet.science.calibration.patches import cosines_of
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
+from skyfacet.science.calibration.strips import strip_pixels
 from skyfacet.science.deconvolution import Cleaning, ResidualStatistics, median_noise
 from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import (
@@ -134,7 +136,13 @@ class FacetBoxes:
         image = self._facet.job.layout.image
         for each in self.materials.transients:
             flux = each.means[0 if band is None else self.materials.joined[band]]
-            add_point(restored, scene.box.whole, (each.source.l, each.source.m, flux), beam, image)
+            source = each.source
+            if source.strip:
+                rows, columns = np.ogrid[scene.box.whole]
+                for row, pixels in zip(rows, restored, strict=True):  # which takes little memory
+                    pixels += flux * strip_pixels(source, *cosines_of(image, row, columns[0]), beam)
+            else:
+                add_point(restored, scene.box.whole, (source.l, source.m, flux), beam, image)
         for l, m, *fluxes in self.materials.outside:
             point = l, m, fluxes[-1 if band is None else band]
             add_point(restored, scene.box.whole, point, beam, image)

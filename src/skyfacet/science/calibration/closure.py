@@ -1,8 +1,8 @@
 """Placing a flare that outshines the sky, by what no gains can change.
 
-For one point alone, any place is exactly a set of the antennas' phases, and errors can raise a
-sidelobe of a snapshot above it. Only its beats with the steady sky then tell where it is. They are
-faint, so they show only in what is left once each antenna has the gain that fits best.
+For one point alone, any place is exactly a set of the antennas' phases, and errors can move a
+snapshot's peak, or raise a sidelobe above it. Only its beats with the steady sky then tell where it
+is. They are faint, so they show only once each antenna has the gain that fits best.
 """
 
 from dataclasses import replace
@@ -13,26 +13,35 @@ import scipy
 from skyfacet.science.calibration.chain import Visibilities
 from skyfacet.science.calibration.directions import PointSource
 from skyfacet.science.calibration.pursuit import Pursuit
+from skyfacet.science.calibration.samples import Samples
 
 _ITERATIONS = 40
 _PLACES_TRIED = 32
 _PLACES_FITTED = 4
 _CLEARLY_BETTER = 0.5  # of the misfit at the first place
+_NEARBY_SIGMAS = 4.0
+_FEW_GAINS = 32  # the errors of more average away in an image
 
 
-def placed_by_closure(part: Pursuit, data: Visibilities, point: PointSource) -> PointSource:
+def has_few_gains(samples: Samples) -> bool:
+    """Return whether errors of phase may have moved the peak of these samples' image."""
+    return bool(_gains_of(samples).max() < _FEW_GAINS)
+
+
+def placed_by_closure(
+    part: Pursuit, data: Visibilities, point: PointSource, is_corrected: bool
+) -> PointSource:
     """Return a flare at the place where it and the steady sky fit best, with any gains.
 
     Args:
         part: The samples of the flare's times, less the steady sky.
         data: [sample], their values with that sky, in Jy.
         point: The flare at the highest peak, where it stays unless another is clearly better.
+        is_corrected: Whether the data have gains, which were solved with the flare at that peak.
+            The steady sky is then known well enough for any significant move nearby.
     """
     steady, flux, pixel = data - part.left, part.flux_of(point), part.image.pixel
-    times = np.unique(part.samples["time"], return_inverse=True)[1]
-    antennas = part.samples["antennas"]
-    ends = np.unique(antennas + times[:, None] * (antennas.max() + 1), return_inverse=True)[1]
-    ends, weights = ends.reshape(-1, 2), part.samples["weight"]
+    ends, weights = _gains_of(part.samples), part.samples["weight"]
 
     def misfit(place: np.ndarray) -> float:
         model = steady + flux * part.wave(*(place * pixel))
@@ -49,10 +58,21 @@ def placed_by_closure(part: Pursuit, data: Visibilities, point: PointSource) -> 
     peaks = Pursuit(beats, part.image, part.band, part.invert).peaks(1, 0)[:_PLACES_TRIED]
     places = sorted((np.array([each.l, each.m]) / pixel for each in peaks), key=misfit)
     best = min(map(fit, places[:_PLACES_FITTED]), key=lambda each: each.fun, default=None)
-    if best is None or best.fun >= _CLEARLY_BETTER * misfit(np.array([point.l, point.m]) / pixel):
+    start = np.array([point.l, point.m]) / pixel
+    before = misfit(start)
+    if best is None or best.fun >= _CLEARLY_BETTER * before:
+        best = fit(start) if is_corrected else None
+    if best is None or 2 * len(data) * (before - best.fun) <= _NEARBY_SIGMAS**2 * best.fun:
         return point
     l, m = (best.x * pixel).tolist()
     return replace(point, l=l, m=m)
+
+
+def _gains_of(samples: Samples) -> np.ndarray:
+    """Number the gains of each antenna at each time, and return every sample's two."""
+    times, antennas = np.unique(samples["time"], return_inverse=True)[1], samples["antennas"]
+    keys = antennas + times[:, None] * (antennas.max() + 1)
+    return np.unique(keys, return_inverse=True)[1].reshape(-1, 2)
 
 
 def _with_best_gains(

@@ -112,6 +112,16 @@ class Chain:
 
 
 @dataclass(frozen=True)
+class Strip:
+    """The places that a flare may have, if all the baselines that saw it were parallel."""
+
+    baseline: tuple[float, ...]  # their direction, as a unit (u, v, w)
+    ends: tuple[float, float]  # radians along the strip, from the place at which it is subtracted
+    flux: float  # of the steady strip that fits the flare best, for each Jy of the flare's mean
+    min_uv: float = 0.0  # wavelengths, below which that fit had no data
+
+
+@dataclass(frozen=True)
 class Transient:
     """A point that shines only in some bins of time or of frequency: a flare or a line."""
 
@@ -120,7 +130,8 @@ class Transient:
     axis: Axis
     edges: tuple[float, ...]  # of the bins, ascending, in seconds since MJD 0 or in Hz
     fluxes: tuple[float, ...]  # [bin], Jy
-    is_placed: bool = True  # or else it may lie anywhere on a strip through (l, m)
+    strip: Strip | None = None  # through (l, m), if the data do not tell its place
+    is_loud: bool = False  # it stood out in the data themselves, before any model took its mean
 
 
 @dataclass(frozen=True)
@@ -153,6 +164,10 @@ class SurveyedSky:
     def lines(self) -> list[Span]:
         """The frequencies that hold a spectral line, in Hz."""
         return [(e.edges[0], e.edges[-1]) for e in self.transients if e.axis == "frequency"]
+
+    @property
+    def loud_flares(self) -> list[Transient]:
+        return [each for each in self.transients if each.axis == "time" and each.is_loud]
 
 
 def unused_name(prefix: str, names: Iterable[str]) -> str:

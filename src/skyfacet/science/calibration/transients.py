@@ -4,7 +4,7 @@ No model image holds one, so gains that were solved without it would absorb it. 
 of times or channels in which most of a sample is louder than usual, and which one point explains.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -13,9 +13,10 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration.chain import Floats, Visibilities
-from skyfacet.science.calibration.closure import placed_by_closure
+from skyfacet.science.calibration.closure import has_few_gains, placed_by_closure
 from skyfacet.science.calibration.directions import Axis, PointSource, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
+from skyfacet.science.calibration.strips import strip_of
 
 AXES: tuple[Axis, ...] = "time", "frequency"
 MAX_BINS = 512
@@ -29,6 +30,7 @@ _LEAST = {False: 0.8, True: 0.3}
 """The shares of the data's usual amplitude that errors of gain may scatter into a false finding, by
 whether errors of phase are ruled out. A single dump averages few of them away."""
 
+_TELLING_SHARE = 0.1  # of its peak: a fainter bin may hold only errors, and cannot tell its place
 _STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
 ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
 
@@ -79,6 +81,15 @@ def fluxes_of(transient: Transient, values: Floats) -> NDArray[np.float32]:
     return fluxes.take(np.searchsorted(transient.edges, values))
 
 
+def share_of_power(flares: Sequence[Transient], times: Floats, steady: float) -> Floats:
+    """Return the share of the flares' power at some times that exceeds a `steady` one, in Jy^2.
+
+    It is 0 for fainter flares, and until a solve has measured that power.
+    """
+    power = sum((fluxes_of(each, times) ** 2 for each in flares), np.zeros(len(times)))
+    return np.asarray(1 - steady / power.clip(steady) if steady else 0 * power, float)
+
+
 def _loud_runs(sky: Pursuit, axis: Axis) -> Iterator[tuple[float, ...]]:
     """Yield the edges of the bins of each run whose median is high, the loudest first."""
     distinct = np.unique(sky.samples[axis])
@@ -120,13 +131,16 @@ def _fit(
         return None
     if _flux_beside(sky, ~others, found) > _STEADY_SHARE * part.flux_of(point):
         return None
-    found = replace(found, is_placed=_can_place(part, part.flux_of(point)))
-    if axis == "time" and len(peaks) > 1 and peaks[1].height > AS_HIGH * peaks[0].height:
+    has_rival = len(peaks) > 1 and peaks[1].height > AS_HIGH * peaks[0].height
+    if axis == "time" and (has_rival or has_few_gains(part.samples)):
         subtract(part, found, -1)
-        point = placed_by_closure(part, data, point)
+        point = placed_by_closure(part, data, point, is_corrected)
         found = measured(part, replace(found, l=point.l, m=point.m))
+        subtract(part, found)
     subtract(sky, found)
-    return found
+    fluxes = fluxes_of(found, part.samples[axis])
+    part.ignore(fluxes < _TELLING_SHARE * fluxes.max())
+    return replace(found, is_loud=True, strip=strip_of(sky, part, found, part.flux_of(point)))
 
 
 def _misfit(part: Pursuit, data: Visibilities, point: PointSource) -> float:
@@ -134,10 +148,11 @@ def _misfit(part: Pursuit, data: Visibilities, point: PointSource) -> float:
 
     Errors of phase can raise a snapshot's sidelobe above its source. But they leave the amplitudes,
     in which the source beats with the steady sky, so those have a variance of their own.
+    The phases' misfit is on the data's scale. On the model's, any faint peak would seem to fit.
     """
     model = data - part.left + part.flux_of(point) * part.wave(point.l, point.m)
     along = np.abs(data) - np.abs(model)
-    across = np.abs(data - model) ** 2 - along**2
+    across = np.abs(data) ** 2 * (1 - np.cos(np.angle(data * model.conj())))
     along -= np.average(along, weights=part.weights)  # the errors have dimmed the model
     return float((part.weights @ along**2) * (part.weights @ across))
 
@@ -180,15 +195,3 @@ def measured(part: Pursuit, transient: Transient) -> Transient:
     bins = np.searchsorted(edges[1:-1], part.samples[transient.axis])
     sums, weights = (np.bincount(bins, part.weights * each, len(edges) - 1) for each in (seen, 1))
     return replace(transient, fluxes=tuple((sums / weights.clip(1e-300)).tolist()))
-
-
-def _can_place(part: Pursuit, flux: float) -> bool:
-    """Return whether a run, less a point of so many Jy, tells its place to about a beam.
-
-    In each direction, the error of a place is the resolution over the signal to noise. One dump of
-    an east-west array has no resolution at all across its baselines.
-    """
-    uv = part.samples["uvw"][:, :2]
-    least, most = np.linalg.eigvalsh(uv.T * part.weights @ uv)
-    signal, noise = flux * part.weights.sum(), np.linalg.norm(part.weights * part.left)
-    return bool(least * signal**2 > most * noise**2)

@@ -52,12 +52,6 @@ class SelfCalibrate(SelfcalSettings):
             elif _is_time_to_judge_sample(imager, attempt):
                 attempt = comparison.screen_outliers(imager, attempt)
                 attempt = comparison.judged(imager, attempt, "thin-image")
-                attempt = surveying.with_unplaced_put_back(imager, attempt)
-        if attempt.verdict is Verdict.PENDING and surveying.has_unplaced_transients(
-            imager, attempt
-        ):
-            attempt = comparison.judged(imager, attempt, "steady-image")
-        attempt = surveying.with_unplaced_put_back(imager, attempt)
         if attempt.verdict is not Verdict.CLEANING_ALONE:
             attempt = _final_clean(imager, comparison.screen_outliers(imager, attempt))
         if attempt.verdict is Verdict.PENDING:
@@ -67,7 +61,7 @@ class SelfCalibrate(SelfcalSettings):
         if attempt.last.name != "image":
             attempt = imager.restore(attempt)
         expire_old_images(attempt, imager.series_begun)
-        attempt = surveying.with_transients_told(attempt)
+        attempt = surveying.with_transients_told(imager, attempt)
         return imager.with_a_model(_with_thermal_warning(imager, attempt))
 
     def forecast(self, ahead: Forecaster, candidate: Candidate) -> None:

@@ -22,7 +22,6 @@ from skyfacet.workflows.selfcal import solving
 from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, MajorCycle, Verdict
 from skyfacet.workflows.selfcal.cycles import DEEP_GAIN, SHALLOW_GAIN
 from skyfacet.workflows.selfcal.imaging import CORRECTED_DIRTY, UNREJECTED, Imager
-from skyfacet.workflows.selfcal.settings import FULL_READS
 
 _FIRST_IMAGE = "first-image"
 SKY_AMONG_OUTLIERS = (
@@ -94,19 +93,6 @@ def screen_outliers(imager: Imager, attempt: Attempt) -> Attempt:
     else:
         attempt = replace(attempt, outliers=0.0)
     return imager.make_residual(attempt, UNREJECTED, attempt.residual.data, imager.latest_series)
-
-
-def sparing_transients(imager: Imager, attempt: Attempt) -> Attempt:
-    """Have later passes reject only interference, even where they subtract no surveyed flare."""
-    if attempt.spared:
-        return attempt
-    settings = imager.settings
-    is_quiet = attempt.outliers and not _may_hold_more_than_noise(imager, attempt)
-    attempt = replace(attempt, screened=True, outliers=0.0)
-    reads = settings.share(settings.thinned or settings.data) + FULL_READS
-    if is_quiet or not (settings.outliers and attempt.rounds and imager.may_read(reads)):
-        return attempt
-    return _sparing_sky(imager, replace(attempt, outliers=settings.outliers))
 
 
 def without_doubtful_model(imager: Imager, attempt: Attempt) -> Attempt:

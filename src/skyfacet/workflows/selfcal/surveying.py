@@ -12,11 +12,9 @@ from skyfacet.science.calibration.safeguards import (
     Figures,
     survey_may_be_speckle,
 )
-from skyfacet.science.calibration.selfcal import FINAL, FINAL_CLEANING
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
-from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, Verdict
-from skyfacet.workflows.selfcal.comparison import sparing_transients
-from skyfacet.workflows.selfcal.imaging import CORRECTED_DIRTY, UNREJECTED, Imager
+from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle
+from skyfacet.workflows.selfcal.imaging import Imager
 from skyfacet.workflows.selfcal.settings import FULL_READS, SURVEYED_SOURCES, SelfcalStage
 
 HAS_TRANSIENTS = (
@@ -24,8 +22,9 @@ HAS_TRANSIENTS = (
     "source's mean flux, but the model and the residual leave it out."
 )
 HAS_STRIP = (
-    "The sky seems to have a flare that the baselines can place only on a strip. The image and its "
-    "model have that strip, with artefacts around it."
+    "The sky seems to have a flare that the baselines can place only on a strip. The image has "
+    "that strip, which is fainter than the flare. The model, the residual and the catalogue leave "
+    "it out."
 )
 
 
@@ -66,38 +65,14 @@ def with_transients_measured(imager: Imager, attempt: Attempt) -> Attempt:
     return _measured_again(imager, attempt, stage, stage.series)
 
 
-def has_unplaced_transients(imager: Imager, attempt: Attempt) -> bool:
-    return bool(_figures_of_survey(imager, attempt).get("unplaced_transients"))
-
-
-def with_unplaced_put_back(imager: Imager, attempt: Attempt) -> Attempt:
-    """Leave to the final clean any flare that could be drawn only at a guessed place.
-
-    That clean begins again, if it has the rounds.
-    """
-    found, settings = _figures_of_survey(imager, attempt), imager.settings
-    if not found.get("unplaced_transients"):
-        return attempt
-    series, first = attempt.stages[0].series if attempt.stages else FINAL, settings.stages[0]
-    attempt = replace(sparing_transients(imager, attempt), verdict=Verdict.SETTLED).warn(HAS_STRIP)
-    if found["transients"] > found["unplaced_transients"] and _has_reads(imager, attempt, first, 2):
-        attempt = _measured_again(imager, attempt, first, series, only_placed=True)
-    else:
-        attempt = replace(attempt, survey=None)
-    if attempt.stages:
-        name = imager.history.unused(UNREJECTED)
-        return imager.make_residual(attempt, name, attempt.residual.data, series)
-    rounds = FINAL_CLEANING.nmiter
-    if settings.model or settings.cleaning.nmiter < rounds or not imager.may_read(rounds):
-        return imager.make_residual(
-            attempt, imager.history.unused(UNREJECTED), settings.data, FINAL
-        )
-    return imager.make_residual(replace(attempt, model=None), CORRECTED_DIRTY, settings.data, FINAL)
-
-
-def with_transients_told(restored: Attempt) -> Attempt:
+def with_transients_told(imager: Imager, restored: Attempt) -> Attempt:
     """Tell the user if the image has lines or flares that its model lacks."""
-    return restored.warn(HAS_TRANSIENTS) if restored.survey else restored
+    if not restored.survey:
+        return restored
+    found = _figures_of_survey(imager, restored)
+    strips = found.get("unplaced_transients")
+    told = restored.warn(HAS_STRIP) if strips else restored
+    return told if strips and strips == found["transients"] else told.warn(HAS_TRANSIENTS)
 
 
 def _figures_of_survey(imager: Imager, attempt: Attempt) -> Figures:
@@ -105,15 +80,9 @@ def _figures_of_survey(imager: Imager, attempt: Attempt) -> Figures:
     return next((each.statistics for each in steps if each.result == attempt.survey), {})
 
 
-def _measured_again(
-    imager: Imager, attempt: Attempt, stage: SelfcalStage, series: str, only_placed: bool = False
-) -> Attempt:
+def _measured_again(imager: Imager, attempt: Attempt, stage: SelfcalStage, series: str) -> Attempt:
     again = SkySurvey(
-        solver=stage.solver,
-        model=attempt.model,
-        gains=attempt.gains,
-        survey=attempt.survey,
-        only_placed=only_placed,
+        solver=stage.solver, model=attempt.model, gains=attempt.gains, survey=attempt.survey
     )
     name, data = imager.history.unused(SURVEY), imager.data_for(attempt, stage)
     attempt = imager.run(attempt, name, again, data, series)

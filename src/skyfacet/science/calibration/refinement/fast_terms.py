@@ -64,6 +64,7 @@ def refine_fast_terms(
     cautious: bool = False,
     centred: bool = False,
     sky_offset: tuple[float, float] | None = None,
+    flaring: Floats | float = 0.0,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -82,6 +83,7 @@ def refine_fast_terms(
             no gains of its own, and no say in the common ones.
         centred: Whether an earlier solve has moved the sky, which then is not pulled back.
         sky_offset: As in `Chain`. It is taken out, and the delays then have no say.
+        flaring: [interval], the share of surveyed flares' power that exceeds the steady sky's.
 
     Returns:
         The new solutions, as [interval, antenna], and their statistics.
@@ -135,6 +137,13 @@ def refine_fast_terms(
     ]
     estimate = _centred(before + change_of_steady(asked, precisions, inside, varying), combined)
     new = [_shrunk(estimate, combined, None if amplitudes else before)]
+    if np.any(flaring):
+        # A flare's rows are weighted down so as not to rule other intervals, but they measure their
+        # own gains best. So those are not shrunk, nor follow directions, which the flare drowns.
+        # What all the antennas share is left to the flare's flux.
+        pulls = np.where(good[..., None], before + changes[0] - new[0], 0)
+        pulls = pulls if amplitudes else 1j * pulls.imag
+        new[0] += np.reshape(flaring, (-1, 1, 1)) * (pulls - weighted_mean(pulls, combined, 1))
     for own, precision, in_image, was, varies in zip(
         offered, precisions[1:], inside, logarithms[1:], varying[1:], strict=True
     ):
