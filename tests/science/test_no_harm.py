@@ -870,7 +870,6 @@ def test_seven_antennas_in_a_line_come_to_no_harm():
     assert not case.trial(case.service.selfcal(**case.request)).own_harms
 
 
-@open_bug("flare-on-few-antennas-spoils-fluxes")
 def test_a_flare_on_seven_antennas_spoils_no_flux():
     case = Case.random(885127)
     assert not case.trial(case.service.selfcal(**case.request)).own_harms
