@@ -50,6 +50,24 @@ A first version stopped at the limits of ordinary parts, which refused cleaning 
 fixed size for each of its planes. So a plane reads its pages of the list, and then 108 bytes of each object, where it read a directory as long as its piece.
 A vast scatter keeps blocks of channels in different units, and writes objects of 128 MiB, since pieces would otherwise have a few hundred rows.
 
+## A plane's checkpoints
+
+A plane of the true cube is hours of one core. Any fault, any small run that borrowed its gridder, and every new coordinator made it begin again.
+
+| way | verdict |
+|---|---|
+| a receipt for each major cycle | not built. It takes ten times the commits, and either the planes go in step or the scheduler needs units that wait for units |
+| name a checkpoint in the catalog | not built. The gridder would have to answer in the middle of its unit, and progress, which may never fall, would need two copies |
+| a cache in the store, which no record names | chosen. The workflow is replayed already, so a save is only its finished steps and their objects |
+
+- **An object has its last key from the start**, whether it is in memory or not. So saving writes what is not yet there, and renames nothing.
+- **A receipt names only copies.** Images that had waited in the store used to become products as they were. With shared saves, a zombie could then delete what its rival's receipt names.
+- **The last save is the receipt.** We first meant to delete everything. But a plane that ends while there is no coordinator would then lose all its hours.
+- **A mark spares the listing.** Listing a folder on Ceph asks 256 shards, which 16,384 short planes should not pay. Each asks for one absent object instead.
+- **A lost image no longer has the data read again.** Only its plane begins again.
+
+A resumed plane still reads and sorts its samples once, to count them and to plan. A pass is not saved part of the way.
+
 ## The rehearsal
 
 The aim was 1.5 hours, and the estimate is 17.5, from one rehearsal on a crowded Xeon. The sampled plane's times were carried over from a run of it that was stopped after measuring them.
@@ -61,7 +79,7 @@ The aim was 1.5 hours, and the estimate is 17.5, from one rehearsal on a crowded
 | `planes` | 16.5 | 6.0 | 6.2e8 rows a plane at 24.5 microseconds, in 10 reads, and 1,300 s besides |
 
 The sampled plane of 8,192 pixels peaked at 2.9 GiB. We had guessed at three major cycles and 8 microseconds a row.
-The step takes nearly three times its roofline because a plane is six hours of one core: 96 must wait for a second round, and the end waits for the slowest. A lost machine would cost as long, since a plane has no checkpoints.
+The step takes nearly three times its roofline because a plane is six hours of one core: 96 must wait for a second round, and the end waits for the slowest.
 
 Nothing was done about it yet. In the order of their likely gain: share a plane's loads among gridders; take middle major cycles on a sample of the rows; keep sorted loads on the node's disk;
 the separable w-kernel; and leave chunks off the grid unread. All were estimated only by this table.

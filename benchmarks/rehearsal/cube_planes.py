@@ -22,7 +22,7 @@ from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.operations import minor_cycle
 from skyfacet.operations.base import Input, Job, Result, RewriteUnit
-from skyfacet.operations.in_process import InProcess, UnitInStrip
+from skyfacet.operations.in_process import InProcess, OverlayStore, UnitInStrip
 from skyfacet.operations.minor_cycle import in_child
 from skyfacet.operations.scatter_planes import pieces_folder
 from skyfacet.simulate import Simulation
@@ -113,7 +113,9 @@ class PlaneSampler:
 
     def _unstored(self, means: InProcess) -> InProcess:
         """Return means whose results neither take the plane's memory nor count as its own."""
-        return replace(means, store=type(means.store)(means.store, 0, self._stored))
+        store = OverlayStore(means.store)
+        store.keep = self._stored
+        return replace(means, store=store)
 
     def _time_patches(self, reduce: Callable[[Iterable[UnitInStrip]], Result]) -> None:
         began, self._reads = time.process_time(), self._reads + 1

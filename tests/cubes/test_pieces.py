@@ -43,6 +43,7 @@ RECIPE = PlaneRecipe(
     weighting=Weighting("uniform"),
     precision=Precision(1e-6, 1e-6),
     gridder_bytes=2**30,
+    checkpoint_seconds=1e6,
 )
 
 

@@ -68,6 +68,9 @@ def campaign(
     vast: Annotated[
         bool, typer.Option(help="Treat runs as vast: shards, and plans and checks on workers.")
     ] = False,
+    vast_planes: Annotated[
+        bool, typer.Option(help="Make cubes' planes in strips, with their images in the store.")
+    ] = False,
     bug: Annotated[str, typer.Option(help="A bug to seed, from inside/bugs.py.")] = "",
     out: Out = None,
 ) -> None:
@@ -85,7 +88,7 @@ def campaign(
     audit = audit and not crowded  # there is no memory for the audit's runs
     delay = AUDIT_CHUNK_DELAY if audit else CHUNK_DELAY
     setup = Setup(cluster, nodes, cores, facet_memory=facet_memory, chunk_delay=delay, bug=bug)
-    setup = replace(setup, vast=vast)
+    setup = replace(setup, vast=vast, vast_planes=vast_planes)
     shape = CROWDED if crowded else Shape()
     if crowded:
         cap = tight_cap(shape, nodes)

@@ -46,6 +46,7 @@ class Setup:
     chunk_delay: float = 0.0  # seconds added to a gridder's every read: long runs at little cost
     bug: str = ""  # one of `inside.bugs`
     vast: bool = False  # see `hooks.work_as_if_vast`
+    vast_planes: bool = False  # see `hooks.make_planes_as_if_vast`
 
 
 class Cluster(ABC):
@@ -64,6 +65,7 @@ class Cluster(ABC):
         self.control.mkdir(parents=True)
         (self.control / "chunk-delay").write_text(str(setup.chunk_delay))
         (self.control / "vast").write_text(str(int(setup.vast)))
+        (self.control / "vast-planes").write_text(str(int(setup.vast_planes)))
         self.backends: list[Server] = []
 
     def __enter__(self) -> Self:

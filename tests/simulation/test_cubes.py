@@ -3,7 +3,17 @@
 import re
 import subprocess
 import sys
+import time
+from collections import Counter
 from pathlib import Path
+
+import numpy as np
+
+from skyfacet.runtime.simulated.world import this_thread
+from skyfacet.state.records import Step
+from skyfacet.workflows.cube.plane import _PlaneSteps
+from tests.simulation.scenarios import Desk, play
+from tests.simulation.test_sick_nodes import before
 
 
 def test_faults_and_lost_scratch_spoil_no_plane() -> None:
@@ -12,3 +22,37 @@ def test_faults_and_lost_scratch_spoil_no_plane() -> None:
     assert outcome.returncode == 0, outcome.stdout + outcome.stderr
     for count in ("planes checked", "cubes scattered again"):
         assert re.search(rf"[1-9]\d* {count}", outcome.stdout), outcome.stdout
+
+
+def test_long_aligned_planes_outlast_faults_and_the_loss_of_their_saved_work() -> None:
+    module = "tests.simulation.long_planes"
+    command = [sys.executable, "-m", module, "--seed", "1", "--faults", "200"]
+    outcome = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
+    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+    for count in ("planes checked", "strips"):
+        assert re.search(rf"[1-9][\d,]* {count}", outcome.stdout), outcome.stdout
+
+
+def a_gridder_dies_before_each_residual(desk: Desk) -> None:
+    begun, request = Counter[tuple[float, str]](), desk._request("clean")
+    request = request.model_copy(update={"channels_out": 2})
+    desk._request = lambda _: request
+
+    def take_long_or_die(step: Step, _: object) -> None:
+        begun[name := (step.observation.pointing.frequency, step.name)] += 1
+        time.sleep(2)
+        if step.name.startswith("residual") and begun[name] == 1:
+            this_thread().process.kill()
+
+    calm = desk.completed(desk.submit("cube", "calm"))
+    before(_PlaneSteps, "_carry_out", take_long_or_die)
+    run = desk.completed(desk.submit("cube", "run"))
+    assert run.steps[-1].statistics["resumed_planes"] == 2
+    assert all(count == 1 + name.startswith("residual") for (_, name), count in begun.items())
+    for each in calm.products:
+        assert np.array_equal(desk._read_image("run", each), desk._read_image("calm", each))
+    desk.wait(lambda: not list(desk.cluster.store.contents.keys("runs/run/unfinished/")))
+
+
+def test_a_plane_goes_on_from_its_last_step() -> None:
+    play(a_gridder_dies_before_each_residual, 3)

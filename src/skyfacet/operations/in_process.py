@@ -1,12 +1,9 @@
 """Carrying out a whole reduction or a per-facet operation in one process, on samples at hand.
 
-It gives an operation what the workers do, with function calls for their messages. Nothing is
-checkpointed, and whatever is written stays in memory while there is room.
+It gives an operation what the workers do, with function calls for their messages.
 """
 
-import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from itertools import count
@@ -15,7 +12,7 @@ from typing import Any, Literal, NamedTuple, TypeVar
 import numpy as np
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally
-from skyfacet.errors import BadInputError, UnavailableError
+from skyfacet.errors import BadInputError
 from skyfacet.operations.base import (
     Accumulator,
     CachedAs,
@@ -49,22 +46,11 @@ U = TypeVar("U")
 
 
 class OverlayStore(MemoryStore):
-    """A store that keeps new objects in memory, and reads any others from the one below it.
+    """A store that keeps new objects in memory, and reads any others from the one below it."""
 
-    Args:
-        room: The bytes that it may hold.
-        spill: Writes an object for which that leaves no room to the store below, under a new key.
-
-    Attributes:
-        spilled: The keys of such objects, until they are deleted.
-    """
-
-    def __init__(
-        self, below: Store, room: float = math.inf, spill: Callable[..., Ref] | None = None
-    ) -> None:
+    def __init__(self, below: Store) -> None:
         super().__init__()
-        self._below, self._numbers, self._room, self._spill = below, count(), room, spill
-        self.spilled = set[str]()
+        self._below, self._numbers = below, count()
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         if key in self.objects:
@@ -73,22 +59,12 @@ class OverlayStore(MemoryStore):
 
     def keep(self, *parts: Bytes) -> Ref:
         """Hold a new object. Memory needs no reading back."""
-        if self._spill and sum(map(len, (*parts, *list(self.objects.values())))) > self._room:
-            self.spilled.add((ref := self._spill(*parts)).key)
-            return ref
         self.put(key := f"in-memory/{next(self._numbers)}", *parts)
         return ref_to(key, *parts)
 
-    def delete(self, key: str) -> None:
-        super().delete(key)
-        if key in self.spilled:
-            self.spilled.remove(key)
-            with suppress(UnavailableError):  # the sweep will find it
-                self._below.delete(key)
-
-    def clear(self) -> None:
-        for key in [*self.objects, *self.spilled]:
-            self.delete(key)
+    def owns(self, key: str) -> bool:
+        """Tell whether an object is one of its own, of which a result must name a copy."""
+        return key in self.objects
 
 
 class UnitInStrip(NamedTuple):

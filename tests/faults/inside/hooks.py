@@ -60,6 +60,8 @@ def install() -> None:
         plan_as_if_large()
     if _setting(control / "vast"):
         work_as_if_vast()
+    if _setting(control / "vast-planes"):
+        make_planes_as_if_vast()
     if node := os.environ.get(NODE):
         true_time = time.time
         time.time = lambda: true_time() + _setting(control / f"clock-{node}")
@@ -93,6 +95,15 @@ def work_as_if_vast() -> None:
     slow_sums.FEW_GAINS = 0
     sampling.MANY_CHUNKS, sampling.SAMPLE_CHUNKS = 20, 12
     map_pass.UNITS_CHECKED_AT_ONCE, map_pass.UNITS_IN_AN_ERRAND = 2, 3
+
+
+def make_planes_as_if_vast() -> None:
+    """Read planes in several loads, transform them in strips, and put their images in the store."""
+    from skyfacet.workflows.cube.memory import PlaneMemory
+
+    PlaneMemory.for_images, PlaneMemory.for_load = 2**13, 2**14
+    PlaneMemory._tallest_chunk, PlaneMemory._strip_cells = 0.2, lambda *_: 0
+    PlaneMemory.require_strips = lambda *_: None
 
 
 def _backend(name: str) -> type:

@@ -114,7 +114,7 @@ def cube_workflow(
     names = PlaneNames(new.intervals_out, new.channels_out, recipe.products, has_means)
     smoothing = _TASK_SECONDS + _SMOOTHING_SECONDS * new.image.size**2
     operation, data = scatter.register(builder, axes, new.image.pixel)
-    spilled = recipe.spilled_bytes * min(count, resources.gridders)
+    work = recipe.work_bytes * min(count, resources.gridders)
     copies = MOST_PLANES_OF_A_SAMPLE if axes.alignment else 1
     return Cube(
         names=names,
@@ -128,7 +128,7 @@ def cube_workflow(
         if new.common_beam
         else None,
         fit=None if new.fit_order is None else _fit(builder, new, inputs.whole, axes, recipe),
-        scratch_bytes=copies * scratch_bytes(inputs.whole, new.image.pixel) + spilled,
+        scratch_bytes=copies * scratch_bytes(inputs.whole, new.image.pixel) + work,
     )
 
 
@@ -250,6 +250,7 @@ def _fit_plane(
         facets=options.facets,
         subgrids=options.subgrids,
         gridder_bytes=int(SLACK * resources.gridder_memory),
+        checkpoint_seconds=options.checkpoint_seconds,
     )
     fullest = replace(recipe, precision=replace(recipe.precision, keeps_remainder=has_means))
     whole = max(

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -31,6 +32,7 @@ from skyfacet.workflows.base import StepHistory, StepOutcome
 from skyfacet.workflows.clean import Clean
 from skyfacet.workflows.cube.memory import PlaneMemory
 from skyfacet.workflows.cube.samples import PlaneSamples
+from skyfacet.workflows.cube.work import FinishedStep, PlaneWork
 from skyfacet.workflows.image import Band, Image
 
 CLEANED = ("image", "dirty", "psf", "model", "residual")
@@ -56,6 +58,7 @@ class PlaneRecipe:
     facets: int | None = None
     subgrids: int | None = None
     gridder_bytes: int
+    checkpoint_seconds: float
 
     @property
     def products(self) -> tuple[str, ...]:
@@ -77,11 +80,10 @@ class PlaneRecipe:
         return self.memory.for_load // len(self.images)
 
     @property
-    def spilled_bytes(self) -> int:
+    def work_bytes(self) -> int:
         """The most that a plane has in the store for a while, besides its products."""
-        passing = 2 + _KEPT_STEPS * bool(self.cleaning)
-        held = PIXEL_BYTES * self.image.size**2 * (passing + self.stored_images)
-        return max(held - self.memory.for_images, 0)
+        passing = 2 + 2 * _KEPT_STEPS * bool(self.cleaning)  # of the last save, and since
+        return PIXEL_BYTES * self.image.size**2 * (passing + self.stored_images)
 
     def require_room(self) -> None:
         """Raise `TooLittleMemoryError` unless a plane can be made, whatever its samples are."""
@@ -116,15 +118,16 @@ def make_plane(
     pointings: Sequence[Pointing],
     job: Job,
     means: InProcess,
+    work: PlaneWork,
 ) -> tuple[PlaneRecord, list[str]]:
-    """Image a plane, and return its record and any warnings. Its tiles are in `means.store`.
+    """Image a plane, and return its record and any warnings. Its tiles are in `work`.
 
     Args:
         samples: Those of each Stokes parameter.
         pointings: Likewise, with the plane's own band and start.
         job: The cube's.
     """
-    sums, history = tuple(each.sums for each in samples), _PlaneSteps(recipe, job, means)
+    sums, history = tuple(each.sums for each in samples), _PlaneSteps(recipe, job, means, work)
     if not any(each.tally.weight_sum for each in samples):
         return PlaneRecord(_blank_images(recipe, pointings), sums), []
     data = list(map(history.dataset, samples, pointings))
@@ -176,15 +179,15 @@ def _blank_images(recipe: PlaneRecipe, pointings: Sequence[Pointing]) -> dict[st
 
 
 class _PlaneSteps(StepHistory):
-    """A history in which each step is carried out as soon as its workflow asks for it.
+    """A history in which a step that is not saved is carried out when its workflow asks for it.
 
     A dataset's `plan` is only a name here, and the plan is made when a step first needs it.
     """
 
-    def __init__(self, recipe: PlaneRecipe, job: Job, means: InProcess) -> None:
+    def __init__(self, recipe: PlaneRecipe, job: Job, means: InProcess, work: PlaneWork) -> None:
         self._steps: list[Step] = []
         super().__init__(self._steps)
-        self._recipe, self._job, self._means = recipe, job, means
+        self._recipe, self._job, self._means, self._work = recipe, job, means, work
         self._named: dict[Ref, tuple[PlaneSamples, float]] = {}  # with the kernel's accuracy
         self._plans: dict[Ref, Plan] = {}
 
@@ -213,15 +216,20 @@ class _PlaneSteps(StepHistory):
         series: str = "",
         directly: Invert | None = None,
     ) -> StepOutcome:
-        self._steps.append(self._carry_out(name, operation, data, series))
+        described = describe(operation)
+        step = Step(name, operation.kind, data.observation, data.plan, described, series=series)
+        done = self._work.step(
+            encode((name, data.plan, described)), partial(self._carry_out, step, operation)
+        )
+        self._steps.append(replace(step, manifest=done.manifest, statistics=done.statistics))
         self._forget_old_cycle()
         return super().run(name, operation, data, series, directly)
 
-    def _carry_out(self, name: str, operation: Operation, data: Dataset, series: str) -> Step:
-        samples, kernel = self._named[data.plan]
-        if data.plan not in self._plans:
-            self._plans[data.plan] = self._recipe.plan(samples.footprints, kernel)
-        plan, means = self._plans[data.plan], self._means
+    def _carry_out(self, step: Step, operation: Operation) -> FinishedStep:
+        samples, kernel = self._named[step.plan]
+        if step.plan not in self._plans:
+            self._plans[step.plan] = self._recipe.plan(samples.footprints, kernel)
+        plan, means = self._plans[step.plan], self._means
         if not isinstance(operation, Reduce):
             plan = self._recipe.cleaning_plan(plan)
             allocator.drop_pages(means.workspace.scratch(0))  # that plan counts on their room
@@ -229,7 +237,7 @@ class _PlaneSteps(StepHistory):
             allocator.return_memory()
         job = replace(
             self._job,
-            observation=data.observation,
+            observation=step.observation,
             layout=plan.layout,
             slots=plan.slots,
             operation=operation,
@@ -240,10 +248,8 @@ class _PlaneSteps(StepHistory):
             if isinstance(operation, Reduce)
             else means.per_facet(job)
         )
-        described, stored = describe(operation), means.store.keep(encode(manifest))
-        step = Step(name, operation.kind, data.observation, data.plan, described, series=series)
         assert not count_mismatches(step, manifest), "each chunk is in one unit of its plan"
-        return replace(step, manifest=stored, statistics=statistics)
+        return FinishedStep(means.store.keep(encode(manifest)), statistics)
 
     def _forget_old_cycle(self) -> None:
         """Free the image of a major cycle's step, once nothing can go back to it."""

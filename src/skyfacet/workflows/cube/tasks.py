@@ -16,7 +16,7 @@ from skyfacet.data.amplitudes import ImageError
 from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.sky import Beam, Stokes
-from skyfacet.errors import BadInputError, ConflictError, DamagedError
+from skyfacet.errors import BadInputError, ConflictError, DamagedError, SuspectObjectError
 from skyfacet.operations.base import (
     PIXEL_BYTES,
     Dataset,
@@ -51,17 +51,19 @@ from skyfacet.state.planes import (
 from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import folder, write_document
 from skyfacet.state.scratch import LostPieceError, SampleSums, Scratch
-from skyfacet.store import Bytes, Ref, Store, read, write_new
+from skyfacet.store import Bytes, Ref, Store, checksum, find_damage, read, write_new
 from skyfacet.transform import Workspace
 from skyfacet.workflows.cube.memory import FINENESSES
 from skyfacet.workflows.cube.plane import REMAINDER, PlaneRecipe, make_plane
 from skyfacet.workflows.cube.samples import PlaneSamples
+from skyfacet.workflows.cube.work import PlaneWork
 
 REMEDIES = ("niter", "nmiter", "mgain")
 """The options that cleaning's warnings name. A step counts the planes that need each changed."""
 
-_COUNTED = *REMEDIES, "blank"
+_COUNTED = *REMEDIES, "blank", "resumed"
 _BEAM = "beam_major", "beam_minor", "beam_angle"
+_BEGINNINGS = 3  # of a plane whose work the store keeps losing, before it is left for the next try
 _LARGEST_JOINED = 2048  # pixels a side
 _WHOLE = slice(None), slice(None)
 
@@ -106,9 +108,7 @@ class _PlaneTasks(Rewrite):
         receipts: list[Receipt] = gathered.materials.receipts()
         pairs = zip(receipts, earlier or [None] * self.count, strict=True)
         records = [receipt.index or before for receipt, before in pairs]
-        reports = [
-            decode(dict[str, float], each.report.encode()) for each in receipts if each.report
-        ]
+        reports = list(map(_figures_of, receipts))
         counts = Counter(name for each in reports for name in each if name in _COUNTED)
         if counts["blank"] == self.count:
             raise BadInputError(NOTHING_TO_IMAGE)
@@ -135,26 +135,29 @@ class _ImageTasks(_PlaneTasks):
         return PIXEL_BYTES * self.recipe.image.size**2 * self.recipe.stored_images * self.count
 
     def _store_plane(
-        self, unit: RewriteUnit, held: OverlayStore, record: PlaneRecord, warnings: list[str]
+        self, unit: RewriteUnit, held: OverlayStore, record: PlaneRecord, *counts_as: str
     ) -> Receipt:
-        """Write a plane's tiles from memory, and then its record, and return its receipt."""
+        """Write a plane's new tiles, and then its record, and return its receipt."""
         written = partial(self._written, unit)
         images = [_in_few_tiles(held, each.image) for each in record.images.values() if each.image]
         tiles = list(dict.fromkeys(tile for image in images for tile in image.tiles if tile))
-        copies = unit.threads.map(
-            lambda t: written(held.get(t.key)) if t.key in held.objects else t, tiles
-        )
-        stored, manifests = dict[Ref | None, Ref](zip(tiles, copies, strict=True)), {}
+        blocks = {t.checksum: own for t in tiles if (own := record.blocks.get(t.checksum))}
+
+        def copied(tile: Ref) -> Ref:
+            if not held.owns(tile.key):
+                return tile
+            pixels = held.get(tile.key) if tile.key in held.objects else read(held, tile)
+            blocks[tile.checksum] = block_checksums(pixels)
+            return written(pixels)
+
+        # Those that had no room in memory are read one at a time.
+        apply = unit.threads.map if all(t.key in held.objects for t in tiles) else map
+        stored, manifests = dict[Ref | None, Ref](zip(tiles, apply(copied, tiles), strict=True)), {}
         for (name, manifest), image in zip(record.images.items(), images, strict=True):
             moved = replace(image, tiles=tuple(map(stored.get, image.tiles)), band_weights=())
             manifests[name] = replace(manifest, image=moved, counted=manifest.counted[:1])
-        new = {t.checksum: block_checksums(held.get(t.key)) for t in tiles if t.key in held.objects}
-        new |= {t.checksum: block_checksums(read(held, t)) for t in tiles if t.key in held.spilled}
-        known = record.blocks | new
-        blocks = {t.checksum: known[t.checksum] for t in tiles if t.checksum in known}
-        held.spilled -= {each.key for each in tiles}  # which are now the plane's
         counted = manifests[self.recipe.images[0]].counted[0]
-        figures = {name: 1.0 for name in REMEDIES if any(f"--{name}" in each for each in warnings)}
+        figures = dict.fromkeys(counts_as, 1.0)
         worst = max(each.accuracy or 0 for each in manifests.values())
         figures |= {"accuracy": worst} if worst > self.recipe.precision.wanted else {}
         figures |= {} if counted.gridded_weight else {"blank": 1.0}
@@ -162,7 +165,7 @@ class _ImageTasks(_PlaneTasks):
             figures |= dict(zip(_BEAM, astuple(beam), strict=True))
         return Receipt(
             Tally(visibilities=counted.visibilities, off_grid=counted.off_grid),
-            written(encode(replace(record, images=manifests, blocks=blocks))),
+            written(encode(replace(record, images=manifests, blocks=dict(sorted(blocks.items()))))),
             encode(figures).decode() if figures else "",
         )
 
@@ -229,26 +232,43 @@ class ImagePlanes(FromPieces, _ImageTasks):
     stokes: tuple[Stokes, ...]
 
     def make(self, unit: RewriteUnit) -> Receipt:
-        held = OverlayStore(unit.store, self.recipe.memory.for_images, partial(self._written, unit))
-        try:
-            return self._store_plane(unit, held, *self._make(unit, held))
-        except DamagedError as error:
-            if error.ref and error.ref.key in held.spilled:
-                raise LostPieceError.of(error.ref.key) from error
-            raise
-        finally:
-            held.clear()
+        """Go on from any saved work, and begin again if the store has lost some of that."""
+        recipe, inputs = self.recipe, checksum(encode((self.recipe, self.axes, self.stokes)))
+        own = f"{folder(unit.job.run)}unfinished/{inputs}/{unit.index}/"
+        for _ in range(_BEGINNINGS):
+            work = PlaneWork(unit.store, own, recipe.memory.for_images, recipe.checkpoint_seconds)
+            try:
+                work.finish(receipt := self._go_on(unit, work))
+                return receipt
+            except (DamagedError, SuspectObjectError) as error:
+                if not work.owns(lost := _key_in(error)):
+                    raise
+                work.give_up(lost)
+            finally:
+                work.close()
+        raise LostPieceError.of(lost)
 
-    def _make(self, unit: RewriteUnit, held: OverlayStore) -> tuple[PlaneRecord, list[str]]:
+    def _go_on(self, unit: RewriteUnit, work: PlaneWork) -> Receipt:
+        if (receipt := work.resume()) and receipt.index:
+            with suppress(DamagedError, SuspectObjectError):
+                if not any(find_damage(unit.store, self.objects_of(receipt, unit.store))):
+                    # By what it writes, the coordinator checks that a gridder has the true store.
+                    copy = self._written(unit, read(unit.store, receipt.index))
+                    report = encode(_figures_of(receipt) | {"resumed": 1.0}).decode()
+                    return Receipt(receipt.tally, copy, report)
+        record, warnings = self._make(unit, work)
+        remedies = (name for name in REMEDIES if any(f"--{name}" in each for each in warnings))
+        return self._store_plane(unit, work, record, *remedies, *["resumed"] * work.is_resumed)
+
+    def _make(self, unit: RewriteUnit, work: PlaneWork) -> tuple[PlaneRecord, list[str]]:
         """Make the plane, from smaller chunks if need be. The run has room for the smallest."""
         for fineness in FINENESSES[:-1]:
             with suppress(TooLittleMemoryError):
-                return self._make_from_chunks(unit, held, fineness)
-            held.clear()
-        return self._make_from_chunks(unit, held, FINENESSES[-1])
+                return self._make_from_chunks(unit, work, fineness)
+        return self._make_from_chunks(unit, work, FINENESSES[-1])
 
     def _make_from_chunks(
-        self, unit: RewriteUnit, held: OverlayStore, fineness: float
+        self, unit: RewriteUnit, work: PlaneWork, fineness: float
     ) -> tuple[PlaneRecord, list[str]]:
         recipe, plane = self.recipe, unit.index
         samples = [
@@ -258,9 +278,9 @@ class ImagePlanes(FromPieces, _ImageTasks):
         self._require_all_samples(unit, [each.sums for each in samples])
         where = unit.cached(self._read_axes).pointing_of(plane, unit.job.observation.pointing)
         pointings = [replace(where, stokes=each) for each in self.stokes]
-        remainders = dict[Ref | None, Ref]() if recipe.precision.keeps_remainder else None
-        means = InProcess(held, unit.cached(self._workspace), unit.check, remainders)
-        record, warnings = make_plane(recipe, samples, pointings, unit.job, means)
+        remainders = work.remainders if recipe.precision.keeps_remainder else None
+        means = InProcess(work, unit.cached(self._workspace), unit.check, remainders)
+        record, warnings = make_plane(recipe, samples, pointings, unit.job, means, work)
         left_out = [each.left_out_of(plane) for each in unit.cached(self._scratch)]
         own = dict(zip(recipe.images, left_out, strict=True))
         images = {k: _counting(v, own.get(k, left_out[0])) for k, v in record.images.items()}
@@ -320,7 +340,7 @@ class AveragePlanes(DerivedPlanes):
             images[name] = replace(mean, image=replace(mean.image, pointing=pointing, beam=beam))
             if rest:
                 images[name + REMAINDER] = replace(mean, image=replace(mean.image, tiles=(rest,)))
-        return self._store_plane(unit, held, PlaneRecord(images, (), statistics), [])
+        return self._store_plane(unit, held, PlaneRecord(images, (), statistics))
 
     def result(self, gathered: PassResults) -> Result:
         return self._result(gathered, self.source.read(gathered.store).counted[0])
@@ -386,7 +406,7 @@ class ChangePlanes(DerivedPlanes):
                 tile = held.keep(np.ascontiguousarray(pixels, "<f4").data.cast("B"))
                 image = replace(image, tile=len(pixels), tiles=(tile,))
                 images[name] = replace(images[name], image=image, accuracy=None)
-        return self._store_plane(unit, held, replace(record, images=images), [])
+        return self._store_plane(unit, held, replace(record, images=images))
 
     def result(self, gathered: PassResults) -> Result:
         source = self.source.read(gathered.store)
@@ -407,6 +427,16 @@ class SmoothPlanes(ChangePlanes):
         return replace(image, beam=self.beam), smoothed(
             pixels, image.beam, self.beam, image.geometry.pixel
         )
+
+
+def _figures_of(receipt: Receipt) -> dict[str, float]:
+    return decode(dict[str, float], receipt.report.encode()) if receipt.report else {}
+
+
+def _key_in(error: DamagedError | SuspectObjectError) -> str:
+    if isinstance(error, SuspectObjectError):
+        return str(error.args[0])
+    return error.ref.key if error.ref else ""
 
 
 def _counting(manifest: Manifest, more: Tally) -> Manifest:
