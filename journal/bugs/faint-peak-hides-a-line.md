@@ -9,4 +9,4 @@ So a sidelobe of 17 Jy beat the line's peak of 88 Jy, and was then rightly found
 
 **Fix.** The misfit in phase is scaled by the data alone. The error is now 1.76 sigmas, in 28 reads where it took 39.
 
-**Test.** `test_large_errors_beside_a_bright_one_leave_only_a_share_of_cleanings_error`, in `tests/science/test_restored_transients.py`.
+**Test.** `test_a_bright_one_leaves_only_a_share_of_cleanings_error`, in `tests/science/test_restored_transients.py`.

@@ -26,6 +26,6 @@ Seed 820061 had 12.1 sigmas with that choice, and 56 before. These figures and t
 
 Gains that are not shrunk also hold a flare wherever the survey has put it. One that lay 0.4 pixels off lost 3.3% at its true place, and failed a test. The move nearby halves that offset. Of ten other skies it made two better (1.27 to 1.16 sigmas, and 2.05 to 1.62) and one worse (1.80 to 2.07).
 
-**Test.** `test_large_errors_beside_a_bright_one_leave_only_a_share_of_cleanings_error`, in `tests/science/test_restored_transients.py`.
+**Test.** `test_a_bright_one_leaves_only_a_share_of_cleanings_error`, in `tests/science/test_restored_transients.py`.
 
 **Cost.** More surveys fit a flare by closure, which was not timed.

@@ -83,18 +83,20 @@ def test_a_strip_shortens_as_the_array_turns_during_its_flare(turn, length):
 
 
 @pytest.mark.parametrize("flux", [2.0, 1000.0])
-def test_a_strip_is_restored_as_a_row_of_points_and_never_outshines_its_flare(flux):
-    strip = Strip((0.6, 0.8, 0.0), (-20 * PIXEL, 30 * PIXEL), flux)
+def test_a_strip_is_as_high_as_a_row_of_points_and_never_outshines_its_flare(flux):
+    strip = Strip((0.6, 0.8, 0.0), (-20 * PIXEL, 30 * PIXEL), (flux,) * 32, 1 / PIXEL)
     flare = Transient(-5 * PIXEL, 9 * PIXEL, "time", (0, 1), (1,), strip)
-    beam, (y, x) = Beam(6 * PIXEL, 3 * PIXEL, 0.3), np.indices((128, 128)) - 64
+    beam, (y, x) = Beam(6 * PIXEL, 3 * PIXEL, 0.3), np.c_[[9, 5]] + np.outer([3, 4], range(-9, 10))
     points = [Source(5 + 0.8 * k, 9 + 0.6 * k, flux / 200) for k in np.arange(-19.875, 30, 0.25)]
-    row = Case(0, ())._image(points, beam)
+    row = Case(0, ())._image(points, beam)[y + 64, x + 64]
     drawn = strip_pixels(flare, -x * PIXEL, y * PIXEL, beam)
-    np.testing.assert_allclose(drawn, 0.9 * row / max(row.max(), 1), atol=1e-3)
+    np.testing.assert_allclose(drawn, row / max(row.max(), 1), atol=1e-3)
 
 
 def test_the_strip_of_a_wide_image_curves_with_the_sky():
-    flare = Transient(0, 0, "time", (0, 1), (1,), Strip((0.8, 0, 0.6), (-0.1, 0.1), 1e6))
+    flare = Transient(
+        0, 0, "time", (0, 1), (1,), Strip((0.8, 0, 0.6), (-0.1, 0.1), (1e6,) * 32, 1e4)
+    )
     l, m = np.linspace(-0.01, 0.01, 2001), np.array([0.08])
     delays = 0.8 * l + 0.6 * (np.sqrt(1 - l**2 - m**2) - 1)
     drawn = strip_pixels(flare, l, m, Beam(1e-4, 1e-4, 0))
@@ -103,10 +105,17 @@ def test_the_strip_of_a_wide_image_curves_with_the_sky():
 
 @pytest.mark.parametrize(
     ("seed", "share"),
-    [(840098, 0.95), (860051, 0.1), (885127, 0.25)],
-    ids=["flare on a strip", "line beside fainter peaks", "flare on seven antennas"],
+    [(840098, 0.95), (860051, 0.1), (885127, 0.25), (860467, 0.95), (860187, 0.95), (901283, 0.95)],
+    ids=[
+        "flare on a strip",
+        "line beside fainter peaks",
+        "flare on seven antennas",
+        "strip as high as its flare",
+        "strip of long baselines",
+        "flare beside a model that moves",
+    ],
 )
-def test_large_errors_beside_a_bright_one_leave_only_a_share_of_cleanings_error(seed, share):
+def test_a_bright_one_leaves_only_a_share_of_cleanings_error(seed, share):
     case = Case.random(seed)
     trial = case.trial(case.service.selfcal(**case.request))
     assert not trial.harms and trial.calibrated.image < share * trial.cleaned.image

@@ -37,7 +37,6 @@ from skyfacet.science.calibration.gain_table import SOLUTION, chain_dtype
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples
 from skyfacet.science.calibration.sky_survey import survey
-from skyfacet.science.calibration.strips import with_min_uv
 from skyfacet.science.calibration.subtraction import Block, Subtraction
 from skyfacet.science.calibration.sweep import Swept
 from skyfacet.state.artifacts import StoredGains
@@ -87,15 +86,14 @@ class SkySurvey(Reduce):
 
     def _search(self, facet: Facet, samples: Samples) -> SurveyedSky:
         job, store = facet.job, facet.store
-        solving = self.solver.read(job, store)
-        [band] = solving.intervals.bands
+        [band] = self.solver.read(job, store).intervals.bands
         known = surveyed_sky(self.survey, store) if self.survey else SurveyedSky(band)
         if len(samples) < FEWEST_SAMPLES:
             return known
         with ONE_FIT:
             sky = Pursuit(samples, job.layout.image, band, coarse_image)
             if not (self.model or self.survey):
-                return with_min_uv(survey(sky, is_corrected=bool(self.gains)), solving.min_uv)
+                return survey(sky, is_corrected=bool(self.gains))
             found = [transients.refit(sky, each) for each in known.transients]
             if self.model:
                 found += find_flares(sky, partial(_flux_about, facet, self.model), found)

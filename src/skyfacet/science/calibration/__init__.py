@@ -243,11 +243,6 @@ class GainSolveSetup:
     whole_windows: tuple[Span, ...] = ()
     """The whole span of every window, if any was left out or trimmed."""
 
-    @property
-    def min_uv(self) -> float:
-        """The shortest baseline that has a say, in wavelengths."""
-        return max(self.imaging.uv_range[0], self.calibration.min_uv)
-
     @classmethod
     def of(
         cls,

@@ -117,8 +117,9 @@ class Strip:
 
     baseline: tuple[float, ...]  # their direction, as a unit (u, v, w)
     ends: tuple[float, float]  # radians along the strip, from the place at which it is subtracted
-    flux: float  # of the steady strip that fits the flare best, for each Jy of the flare's mean
-    min_uv: float = 0.0  # wavelengths, below which that fit had no data
+    fluxes: tuple[float, ...]
+    """Of the steady strip that best fits each Jy of the flare's mean, at even steps of length."""
+    longest: float  # of those lengths of baseline, in wavelengths
 
 
 @dataclass(frozen=True)

@@ -136,7 +136,7 @@ def tapered_weights(
     if (least, most) != (0, math.inf):
         metres = np.linalg.norm(sampling.uvw, axis=1, keepdims=True)
         weights = weights * ((least <= metres) & (metres <= most))
-    least, most = solving.min_uv, imaging.uv_range[1]
+    least, most = max(imaging.uv_range[0], solving.calibration.min_uv), imaging.uv_range[1]
     if (least, most) == (0, math.inf) and not imaging.taper:
         return weights
     lengths = np.outer(np.hypot(*sampling.uvw[:, :2].T), sampling.frequencies / SPEED_OF_LIGHT)

@@ -5,20 +5,18 @@ one would be a guess, so the whole strip is drawn. See journal/flares-on-strips.
 """
 
 import math
-from dataclasses import replace
 
 import numpy as np
 import scipy
 
 from skyfacet.data.sky import HALF_POWER, Beam, ImageGeometry
 from skyfacet.science.calibration.chain import Floats, towards
-from skyfacet.science.calibration.directions import Strip, SurveyedSky, Transient
+from skyfacet.science.calibration.directions import Strip, Transient
 from skyfacet.science.calibration.pursuit import Pursuit
+from skyfacet.science.calibration.samples import lengths_of
 
 _REACH = 3.0  # sigmas of the error of the flare's place, to either side
-_DRAWN_SHARE = 0.9
-"""Of the steady strip that fits the data best, which cleaning builds nearly whole. All of a strip
-but one beam is false, so with more the image is worse than cleaning's, and with less the flux."""
+_LENGTHS = (np.arange(32) + 0.5) / 32  # of the longest baseline, at which a strip is fitted
 
 
 def strip_of(sky: Pursuit, part: Pursuit, flare: Transient, flux: float) -> Strip | None:
@@ -44,19 +42,21 @@ def strip_of(sky: Pursuit, part: Pursuit, flare: Transient, flux: float) -> Stri
     first, last = _ends_within(image, flare, along, reach)
     # A strip of 1 Jy has these visibilities, which are 1 wherever the flare shines.
     sinking = along @ (flare.l, flare.m) / (1 + towards(flare.l, flare.m)[2])
-    seen = np.sinc(sky.samples["uvw"] @ [*along, -sinking] * (last - first))
-    best_fit = 1 / np.average(seen**2, weights=sky.samples["weight"])
-    return Strip(tuple(baseline.tolist()), (first, last), float(best_fit))
-
-
-def with_min_uv(sky: SurveyedSky, min_uv: float) -> SurveyedSky:
-    """Note in a sky's strips that its sample had no baselines below so many wavelengths."""
-    noted = (replace(e, strip=e.strip and replace(e.strip, min_uv=min_uv)) for e in sky.transients)
-    return replace(sky, transients=tuple(noted))
+    lengths, weights = lengths_of(sky.samples), sky.samples["weight"]
+    turns = sky.samples["uvw"] @ [*along, -sinking] * (last - first)
+    turns *= lengths.max() / lengths.clip(1e-30)
+    fluxes = (1 / np.average(np.sinc(each * turns) ** 2, weights=weights) for each in _LENGTHS)
+    return Strip(
+        tuple(baseline.tolist()), (first, last), tuple(map(float, fluxes)), float(lengths.max())
+    )
 
 
 def strip_pixels(flare: Transient, l: Floats, m: Floats, beam: Beam) -> Floats:
-    """Return a flare's restored strip at some direction cosines, in Jy/beam for a mean of 1 Jy."""
+    """Return a flare's restored strip at some direction cosines, in Jy/beam for a mean of 1 Jy.
+
+    It is as high as the steady strip that fits the flare best, which is what cleaning builds, and
+    as narrow as the fan beam of the flare's own baselines.
+    """
     strip = flare.strip
     assert strip
     u, v, w = baseline = np.array(strip.baseline)
@@ -71,11 +71,13 @@ def strip_pixels(flare: Transient, l: Floats, m: Floats, beam: Beam) -> Floats:
     first, last = abs(step) * np.array(strip.ends)
     shape = scipy.special.erf(z.real - first) - scipy.special.erf(z.real - last)
     middle = 2 * math.erf((last - first) / 2)  # where it may not outshine the flare's mean
-    height = min(strip.flux * math.sqrt(math.pi) / (2 * (last - first)), 1 / middle)
-    # Cleaning builds only the scales that are measured, which are this share of the strip's peak.
     sharpness = abs((abs(step) * _in_beams(across, beam) / step).imag) * math.hypot(u, v)
-    height *= math.erfc(math.pi * strip.min_uv / sharpness)
-    return np.asarray(_DRAWN_SHARE * height * shape * np.exp(-(z.imag**2)))
+    waves = math.pi * strip.longest / sharpness  # the beam's transform falls as exp(-waves^2)
+    flux = waves * np.mean(strip.fluxes * np.exp(-((waves * _LENGTHS) ** 2)))
+    height = min(flux / (last - first), 1 / middle)
+    # Parallel baselines have in one direction the mean square that the beam's have in two.
+    fan = HALF_POWER * (beam.major**-2 + beam.minor**-2) * (across @ across)
+    return np.asarray(height * shape * np.exp(-fan * delay**2))
 
 
 def _axes(baseline: Floats, flare: Transient) -> tuple[Floats, Floats]:

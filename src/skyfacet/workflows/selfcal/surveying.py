@@ -23,8 +23,8 @@ HAS_TRANSIENTS = (
 )
 HAS_STRIP = (
     "The sky seems to have a flare that the baselines can place only on a strip. The image has "
-    "that strip, which is fainter than the flare. The model, the residual and the catalogue leave "
-    "it out."
+    "that strip, which may be fainter than the flare. The model, the residual and the catalogue "
+    "leave it out."
 )
 
 

@@ -111,13 +111,13 @@ def refine_fast_terms(
     precisions = [step.precisions * good[..., None, None] for step in steps]
     basis = fast_basis(band, np.linspace(*band, _BAND_SAMPLES))
     shifts = shift_patterns(sums, band)
-    changes: list[NDArray] = []
+    changes, measured = list[NDArray](), list[NDArray]()
     for step, own, in_image in zip(steps, precisions, [True, *inside], strict=True):
         change = as_logarithm(step, basis)
         change[search.jumps] = search.steps[search.jumps]
-        change = for_all_antennas(change, own)
+        measured.append(change := for_all_antennas(change, own))
         if in_image and model_moves:
-            change -= 1j * fitted_patterns(change.imag, own, shifts)
+            change = change - 1j * fitted_patterns(change.imag, own, shifts)
         changes.append(change if amplitudes or not in_image else 1j * change.imag)
 
     before = _referred_to_mean_phase(logarithms[0], good & trusted)
@@ -140,8 +140,8 @@ def refine_fast_terms(
     if np.any(flaring):
         # A flare's rows are weighted down so as not to rule other intervals, but they measure their
         # own gains best. So those are not shrunk, nor follow directions, which the flare drowns.
-        # What all the antennas share is left to the flare's flux.
-        pulls = np.where(good[..., None], before + changes[0] - new[0], 0)
+        # What all the antennas share is left to its flux. It cannot follow a shift of the model.
+        pulls = np.where(good[..., None], before + measured[0] - new[0], 0)
         pulls = pulls if amplitudes else 1j * pulls.imag
         new[0] += np.reshape(flaring, (-1, 1, 1)) * (pulls - weighted_mean(pulls, combined, 1))
     for own, precision, in_image, was, varies in zip(
