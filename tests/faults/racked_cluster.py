@@ -25,12 +25,13 @@ class Layout:
     redundancy: str
     founder: str = ""
     """A Python whose Skyfacet makes the site, without racks. If empty, it has them at once."""
+    voters: int = 3  # members of etcd, and as many monitors
 
 
 class RackedCluster(NetworkCluster):
     """Storage machines and nodes are dealt to the racks in turn.
 
-    The first three racks have a member of etcd, and the second to the fourth a monitor.
+    The members of etcd begin with the first machine, and the monitors with the second.
     """
 
     def __init__(self, root: Path, setup: Setup, layout: Layout) -> None:
@@ -126,12 +127,13 @@ class RackedCluster(NetworkCluster):
 
     def _describe(self, has_racks: bool) -> None:
         names = [server.host.address for server in self.ceph]
-        ceph = {"monitors": names[1:4], "osds": names, "redundancy": self.layout.redundancy}
+        members, monitors = names[: self.layout.voters], names[1:][: self.layout.voters]
+        ceph = {"monitors": monitors, "osds": names, "redundancy": self.layout.redundancy}
         ceph |= {"disk_gb": 8, "osd_memory_gb": 1, "reserve_disk": False}
         racks = {
             rack: [each.host.address for each in inside] for rack, inside in self.racks.items()
         }
-        tables = {"members": names[:3], "ceph": ceph} | ({"racks": racks} if has_racks else {})
+        tables = {"members": members, "ceph": ceph} | ({"racks": racks} if has_racks else {})
         self._file.write_bytes(msgspec.toml.encode(tables))
         self.site = Site.read(self._file)
 

@@ -71,6 +71,9 @@ class Workload:
         self._users.append(Archivist(self, f"{tag}-archive", np.random.default_rng([seed, users])))
         self._threads: list[threading.Thread] = []
 
+    def add(self, *users: "User") -> None:
+        self._users += users
+
     def start(self) -> None:
         self._threads = [self._spawn(user.name, user.work) for user in self._users]
         for node in range(len(self.locate().urls)):
