@@ -11,8 +11,12 @@ from tests.support.line_skies import LIMITS, LineSky
 
 @pytest.mark.parametrize(
     "sky",
-    [LineSky(11, dumps=12, channels=40), LineSky(12, flare=True, dumps=16, channels=8)],
-    ids=["named-lines", "faint-flare"],
+    [
+        LineSky(11, dumps=12, channels=40),
+        LineSky(12, flare=True, dumps=16, channels=8),
+        LineSky(1, flare=True, channels=8, host=3),
+    ],
+    ids=["named-lines", "faint-flare", "flaring-star"],
 )
 def test_planes_reach_the_noise_and_keep_their_fluxes(client, sky):
     found = dict(trial(client, sky, named=not sky.flare, cleaning=None))

@@ -22,6 +22,7 @@ from skyfacet.data.contents import Contents, Window, band_centre_and_width
 from skyfacet.data.directions import direction_at
 from skyfacet.data.ordering import channel_blocks, group_rows
 from skyfacet.data.sky import HALF_POWER, SPEED_OF_LIGHT, Beam, Direction, ImageGeometry, Pointing
+from tests.support.inline_runs import InlineService
 from tests.support.random_skies import PIXEL, tracked_uvw
 
 CENTRE = 1.0, -0.9
@@ -55,10 +56,13 @@ class LineSky:
     dumps: int = 24
     channels: int = 64
     size: int = 128
+    host: int | None = None  # the continuum source that flares, from 0 for the brightest
+    east_west: bool = False
 
     @property
     def name(self) -> str:
-        return f"{'flare' if self.flare else 'lines'}-{self.seed}" + "-directions" * self.directions
+        name = f"{'flare' if self.flare else 'lines'}-{self.seed}" + "-directions" * self.directions
+        return name + f"-on-{self.host}" * (self.host is not None) + "-east-west" * self.east_west
 
     @property
     def image(self) -> ImageGeometry:
@@ -91,7 +95,8 @@ class LineSky:
         peaks = sigma * 40 * 5 ** dice.random(3)
         if self.flare:
             since = np.arange(self.dumps)[:, None] - dice.integers(2, self.dumps - 4)
-            return {"flare": Blob(*self._places[10], peaks[0] * _hump(since / 1.5))}
+            place = self._places[10 if self.host is None else self.host]
+            return {"flare": Blob(*place, peaks[0] * _hump(since / 1.5))}
         across = np.linspace(0, 1, self.channels)
         middles = dice.permutation([0.25, 0.5, 0.75]) + dice.uniform(-0.03, 0.03, 3)
         point, speeds, dip = (across - middles[:, None]) / [[0.035], [0.07], [0.025]]
@@ -116,6 +121,20 @@ class LineSky:
         return [direction_at(-each.x * PIXEL, each.y * PIXEL, CENTRE) for each in points]
 
     def ingest(self, client: Client) -> None:
+        new, chunks = self._observation
+        observation = client.open(self.name, new.model_copy(update={"owner": client.owner}))
+        for index, chunk in enumerate(chunks):
+            client.put_chunks(observation, {index: chunk})
+        client.seal(observation, len(chunks))
+
+    @cached_property
+    def service(self) -> InlineService:
+        """A service in this process that has ingested it."""
+        new, chunks = self._observation
+        return InlineService(new.pointing, new.contents, chunks)
+
+    @cached_property
+    def _observation(self) -> tuple[NewObservation, list[Chunk]]:
         dice, band = self._dice(3), self.frequencies
         pairs = np.transpose(np.triu_indices(self.antennas, 1))
 
@@ -141,39 +160,42 @@ class LineSky:
         window = Window(0, tuple(band.tolist()), tuple(np.gradient(band).tolist()))
         names = tuple(f"A{n}" for n in range(self.antennas))
         new = NewObservation(
-            owner=client.owner,
+            owner="tester",
             pointing=Pointing(*CENTRE, *band_centre_and_width(window.channels)),
             fingerprint=repr(self),
-            contents=Contents((window,), (times[0], times[-1]), tuple(times.tolist()), names),
+            contents=Contents(
+                (window,), tuple(times[[0, -1]].tolist()), tuple(times.tolist()), names
+            ),
         )
-        observation = client.open(self.name, new)
-        chunks = [whole.take(r, b) for r in group_rows(uvw, band) for b in channel_blocks(band)]
-        for index, chunk in enumerate(chunks):
-            client.put_chunks(observation, {index: chunk})
-        client.seal(observation, len(chunks))
+        return new, [whole.take(r, b) for r in group_rows(uvw, band) for b in channel_blocks(band)]
 
-    def errors_of_dirty(self, planes: np.ndarray) -> dict[str, float]:
+    def errors_of_dirty(self, planes: np.ndarray, terms: int = 0) -> dict[str, float]:
         """Fit each target's true dirty cube to [plane, y, x], with a shift of each.
 
-        Self-calibration cannot know the sky's position, so that is not held against it.
+        Self-calibration cannot know the sky's position, so that is not held against it. Nor, here
+        and below, is the part of each line that a continuum of so many `terms` must fit.
         """
+        planes = planes + self._as_continuum(sum(self._dirty_targets), terms)
         shapes = [[each, *np.gradient(each, axis=(1, 2))] for each in self._dirty_targets]
         design = np.reshape(shapes, (-1, planes.size)).T
         fitted = np.linalg.lstsq(design, (planes - self._dirty_noise).ravel())[0]
         left = planes - (design @ fitted).reshape(planes.shape)
         return self._excess(left) | dict(zip(self.targets, fitted[::3] - 1, strict=True))
 
-    def errors_of_restored(self, planes: np.ndarray, beams: list[Beam]) -> dict[str, float]:
+    def errors_of_restored(
+        self, planes: np.ndarray, beams: list[Beam], terms: int = 0
+    ) -> dict[str, float]:
         """Sum the pixels about each target. The noise is that of all the other pixels."""
         errors, empty = {}, np.ones(planes.shape, bool)
-        for name, blob in self.targets.items():
-            truth = np.array(list(self._restored(blob, beams)))
+        truths = [np.array(list(self._restored(blob, beams))) for blob in self.targets.values()]
+        planes = planes + self._as_continuum(sum(truths), terms)
+        for name, truth in zip(self.targets, truths, strict=True):
             near = np.abs(truth) > 0.01 * np.abs(truth).max()
             errors[name] = (planes - self._dirty_noise)[near].sum() / truth[near].sum() - 1
             empty &= ~near
         return self._excess(planes, empty) | errors
 
-    def errors_of_spectra(self, spectra: np.ndarray) -> dict[str, float]:
+    def errors_of_spectra(self, spectra: np.ndarray, terms: int = 0) -> dict[str, float]:
         """Fit the truth to the [place, dump, channel] spectra at `places`."""
         points = {name: each for name, each in self.targets.items() if not each.width}
         errors = {}
@@ -181,8 +203,14 @@ class LineSky:
             truth = np.broadcast_to(blob.flux, own.shape)
             fringes = self._visibilities(blob._replace(flux=np.ones(1)))
             noise = (self._noise * fringes.conj()).real.mean(axis=1)
-            errors[name] = np.sum((own - noise) * truth) / np.sum(truth**2) - 1
+            seen = own - noise + self._as_continuum(blob.flux, terms)
+            errors[name] = np.sum(seen * truth) / np.sum(truth**2) - 1
         return errors
+
+    def _as_continuum(self, spectra: np.ndarray, terms: int) -> np.ndarray | float:
+        """Return the polynomials that fit [channel, ...] by least squares."""
+        powers = np.vander(np.linspace(-1, 1, self.channels), terms)
+        return np.tensordot(powers @ np.linalg.pinv(powers), spectra, 1) if terms else 0.0
 
     def _excess(self, planes: np.ndarray, where: np.ndarray | bool = True) -> dict[str, float]:
         own, least = (np.sum(x**2, axis=(1, 2), where=where) for x in (planes, self._dirty_noise))
@@ -204,7 +232,7 @@ class LineSky:
     @cached_property
     def _uvw(self) -> np.ndarray:
         """[dump, baseline, 3], in metres."""
-        places = self._dice(5).normal(size=(self.antennas, 2)) @ [1, 1j]
+        places = self._dice(5).normal(size=(self.antennas, 2)) @ [1, 1j * (not self.east_west)]
         first, second = np.triu_indices(self.antennas, 1)
         uvw = tracked_uvw(places[second] - places[first], self._seconds[:, None], CENTRE[1])
         return uvw * 0.3 / PIXEL * SPEED_OF_LIGHT / 1.42e9 / np.hypot(*uvw.T[:2]).max()

@@ -50,6 +50,7 @@ from skyfacet.science.calibration.antenna_sums import (
 from skyfacet.science.calibration.chain import BandpassBins, Floats, flux_of
 from skyfacet.science.calibration.directions import Chain, Direction, SurveyedSky
 from skyfacet.science.calibration.faint_flares import may_hold_a_flare
+from skyfacet.science.calibration.flare_hosts import FlareHosts, Sightings
 from skyfacet.science.calibration.gain_sums import find_spans, weights_for_solving
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
 from skyfacet.science.calibration.loudness import median_levels, usual_levels
@@ -72,6 +73,7 @@ from skyfacet.science.calibration.refinement import (
     refine_fast_terms,
     refine_spectrum,
 )
+from skyfacet.science.calibration.refinement.light_curves import without_flares
 from skyfacet.science.calibration.refinement.pooled_track import Pools, pooled, pooled_offset
 from skyfacet.science.calibration.samples import SAMPLE, Indices, Reservoir, Samples, draw_sample
 from skyfacet.science.calibration.subtraction import Block, Residuals, Subtraction
@@ -122,6 +124,8 @@ class _RefinedShard(NamedTuple):
     may_flare: bool = False  # by the sample of a solve that searches
     slow: Floats = np.zeros(0)  # its share of the slow sums, for the last facet
     pools: Sequence[tuple[int, Floats]] = ()  # see `pooled_track`
+    flares: Sequence[Floats] = ()  # of each of its blocks: see `without_flares`
+    sightings: Sightings | None = None  # from the last facet's sample
 
 
 class ChainRefinement:
@@ -169,6 +173,8 @@ class ChainRefinement:
         self.given = as_chain(store, old, solving)
         self.table = self.given.constant_within(solving.intervals.times)
         """The gains that the step starts from, by which its sums must therefore be corrected."""
+        times = np.array(solving.intervals.times)
+        self.hosts = FlareHosts(self.table, model.geometry, times, surveyed)
         self.bins = BandpassBins(solving.bins)
         self.solved_bins = self.bins if settings.bandpass else BandpassBins(())
         self.shares_sums = shares_slow_sums(settings, solving)
@@ -261,6 +267,11 @@ class ChainRefinement:
             "outside_sources": sum(not each.inside for each in directions),
             **({"may_flare": 1.0} if last.may_flare else {}),
         }
+
+    def varying_sky(self, shards: list[Any]) -> SurveyedSky | None:
+        """Return the lines and flares, if the facets have found or measured a direction's."""
+        shares = np.hstack([each for shard in shards for each in shard.flares])
+        return self.hosts.sky_with(shares, shards[-1].sightings)
 
     def _outside_sources(
         self, last: _RefinedShard, total: RefinementStatistics, fast: Floats
@@ -424,10 +435,11 @@ class _FacetSums:
         return np.concatenate(parts)[None]
 
     def finish(self, tally: Tally) -> _RefinedShard:
-        tiles, statistics, pools = [], [], Pools()
+        tiles, statistics, flares, pools = [], [], [], Pools()
         times = self._refinement.solving.intervals.times
         for block in self._blocks:
-            solutions, found = self._refine_block(block)
+            solutions, found, shares = self._refine_block(block)
+            flares.append(shares)
             step = max(TILE_BYTES // solutions[0].nbytes, 1)
             for first in range(0, len(block), step):
                 tiles.append(self._facet.write("gains", solutions[first : first + step].tobytes()))
@@ -435,13 +447,15 @@ class _FacetSums:
                 pools += pooled(solutions, self._sums_of(block), block, len(times))
             spans = np.array(times[block.start : block.stop])
             statistics.append(found._replace(flag_digest=flag_digest(spans, solutions["flag"])))
-        shard = _RefinedShard(tiles, statistics, *self._patches(), pools=pools)
+        shard = _RefinedShard(tiles, statistics, *self._patches(), pools=pools, flares=flares)
         if not self._is_last:
             return shard._replace(slow=self._share)
         slow = self._whole_slow_sums()
         with self._turn_to_fit():
             bandpasses, sources = self._bandpasses(slow), self._outside_sources(slow)
-            may_flare = may_hold_a_flare(self._reservoir.kept(), self._facet.job.layout.image)
+            sample = self._reservoir.kept()
+            may_flare = may_hold_a_flare(sample, self._facet.job.layout.image)
+            shard = shard._replace(sightings=self._refinement.hosts.sightings(sample))
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         changes = (bandpasses[-1] - bandpasses[0]).real
         change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
@@ -466,7 +480,7 @@ class _FacetSums:
     def _sums_of(self, block: range) -> Floats:
         return self._fast[block.start - self._blocks[0].start :][: len(block)]
 
-    def _refine_block(self, block: range) -> tuple[NDArray[np.void], RefinementStatistics]:
+    def _refine_block(self, block: range) -> tuple[NDArray[np.void], RefinementStatistics, Floats]:
         table, settings = self._table, self._refinement.settings
         times = np.array(self._refinement.solving.intervals.times[block.start : block.stop])
         places = find_spans(np.transpose(table.intervals.times), times.mean(axis=1))
@@ -477,7 +491,11 @@ class _FacetSums:
         cautious = self._refinement.solving.calibration.cautious
         power = self._refinement.chain.typical_power
         with self._turn_to_fit():
-            return refine_fast_terms(
+            known, elsewhere = self._refinement.hosts.subtracted(block)
+            flares = np.zeros_like(known)
+            if cautious:
+                sums, flares = without_flares(sums, old, inside, known, elsewhere)
+            refined = refine_fast_terms(
                 sums,
                 old,
                 table.band,
@@ -490,6 +508,7 @@ class _FacetSums:
                 self._refinement.sky_offset,
                 share_of_power(self._refinement.flares, times.mean(axis=1), power),
             )
+        return *refined, flares
 
     def _bandpasses(self, slow: SlowSums) -> list[NDArray[np.complex64]]:
         """Return the old bandpass, and then the new one if it is being solved."""

@@ -31,7 +31,7 @@ from skyfacet.operations.solve import Solver
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
 from skyfacet.science.calibration import GainSummary, transients
 from skyfacet.science.calibration.chain import FAST_TERMS, BandpassBins, Floats
-from skyfacet.science.calibration.directions import Chain, SurveyedSky
+from skyfacet.science.calibration.directions import Chain, Direction, SurveyedSky
 from skyfacet.science.calibration.faint_flares import find_flares
 from skyfacet.science.calibration.gain_table import SOLUTION, chain_dtype
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
@@ -76,8 +76,7 @@ class SkySurvey(Reduce):
 
     def result(self, gathered: PassResults) -> Result:
         sky: SurveyedSky = gathered.parts[-1]
-        found = {"outside_sources": float(len(sky.outside)), "transients": len(sky.transients)}
-        found["unplaced_transients"] = sum(bool(each.strip) for each in sky.transients)
+        found = {"outside_sources": float(len(sky.outside)), **sky.counts}
         return Result(gathered.manifest(surveyed=sky), found)
 
     def subtraction(self, job: Job, store: Store) -> Subtraction:
@@ -94,10 +93,15 @@ class SkySurvey(Reduce):
             sky = Pursuit(samples, job.layout.image, band, coarse_image)
             if not (self.model or self.survey):
                 return survey(sky, is_corrected=bool(self.gains))
-            found = [transients.refit(sky, each) for each in known.transients]
+            found = [e if e.has_host else transients.refit(sky, e) for e in known.transients]
             if self.model:
-                found += find_flares(sky, partial(_flux_about, facet, self.model), found)
+                bright = [(each.l, each.m) for each in self._directions(store) if each.inside]
+                found += find_flares(sky, partial(_flux_about, facet, self.model), bright, found)
         return replace(known, transients=tuple(found))
+
+    def _directions(self, store: Store) -> Sequence[Direction]:
+        stored = self.gains.read(store).gains if self.gains else None
+        return stored.chain.directions if stored and stored.chain else ()
 
 
 def _flux_about(facet: Facet, model: Input, l: float, m: float) -> float:

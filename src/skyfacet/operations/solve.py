@@ -148,8 +148,8 @@ class Solve(Reduce):
         return self._method(facet.job, facet.store).accumulator(facet, sums)
 
     def result(self, gathered: PassResults) -> Result:
-        gains, more = self._method(gathered.job, gathered.store).gains(gathered.parts)
-        return Result(gathered.manifest(gains=gains), _statistics(gains) | more)
+        method = self._method(gathered.job, gathered.store)
+        return _with_solved(Result(gathered.manifest(), {}), method, gathered.parts)
 
     def _method(self, job: Job, store: Store) -> "_BaselineSolve | ChainRefinement":
         return self.solver.method(job, store, self.model, self.gains, self.survey)
@@ -186,15 +186,22 @@ class ResidualAndSolve(Residual):
         return ImageAndOtherSums(super().accumulator(facet, pixels), gains)
 
     def result(self, gathered: PassResults) -> Result:
-        manifest, statistics = super().result(
-            replace(gathered, parts=[e[0] for e in gathered.parts])
-        )
+        imaged = super().result(replace(gathered, parts=[e[0] for e in gathered.parts]))
         method = self._method(gathered.job, gathered.store)
-        gains, more = method.gains([shard for _, shard in gathered.parts])
-        return Result(replace(manifest, gains=gains), statistics | _statistics(gains) | more)
+        return _with_solved(imaged, method, [shard for _, shard in gathered.parts])
 
     def _method(self, job: Job, store: Store) -> "_BaselineSolve | ChainRefinement":
         return self.solver.method(job, store, self.model, self.gains, self.survey)
+
+
+def _with_solved(
+    result: Result, method: "_BaselineSolve | ChainRefinement", shards: list[Any]
+) -> Result:
+    """Add the new gains to a pass's result, and its sky if the solve has measured a flare."""
+    gains, more = method.gains(shards)
+    sky = method.varying_sky(shards) if isinstance(method, ChainRefinement) else None
+    figures = result.statistics | _statistics(gains) | more | (sky.counts if sky else {})
+    return Result(replace(result.manifest, gains=gains, surveyed=sky), figures)
 
 
 @dataclass(frozen=True)

@@ -133,6 +133,7 @@ class Transient:
     fluxes: tuple[float, ...]  # [bin], Jy
     strip: Strip | None = None  # through (l, m), if the data do not tell its place
     is_loud: bool = False  # it stood out in the data themselves, before any model took its mean
+    has_host: bool = False  # it is a direction's flare, which the solves measure
 
 
 @dataclass(frozen=True)
@@ -160,6 +161,12 @@ class SurveyedSky:
     outside: tuple[Direction, ...] = ()
     inside: tuple[PointSource, ...] = ()  # the brightest, which serve only for the first solve
     transients: tuple[Transient, ...] = ()
+
+    @property
+    def counts(self) -> dict[str, float]:
+        """The statistics of the step that found these lines and flares."""
+        unplaced = sum(bool(each.strip) for each in self.transients)
+        return {"transients": len(self.transients), "unplaced_transients": unplaced}
 
     @property
     def lines(self) -> list[Span]:

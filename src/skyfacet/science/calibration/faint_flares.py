@@ -1,7 +1,7 @@
 """Flares that the errors of gain hid from the first survey, and that a cycle's residuals show.
 
-Gains absorb the same share of a flare however faint it is: 2 / N with N antennas, and about as much
-again for each direction. See journal/line-science.md.
+Gains absorb the same share of a flare however faint it is: about 2 / N with N antennas.
+See journal/line-science.md.
 """
 
 from collections.abc import Callable, Sequence
@@ -17,10 +17,13 @@ from skyfacet.science.calibration.directions import Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.samples import Samples
 
-_FEWEST_BINS = 8  # from which a light curve has a level and a scatter
-_CLEAR, _LIT = 8.0, 3.0  # sigmas: of a flare's peak, and of the other bins that it has
+FEWEST_BINS = 8  # from which a light curve has a level and a scatter
+CLEAR, LIT = 8.0, 3.0  # sigmas: of a flare's peak, and of the other bins that it has
 _MOST_CELLS = 512  # along a snapshot's side
 _MOST_FLARES = 3
+
+Place = tuple[float, float]  # (l, m)
+ModelFlux = Callable[[float, float], float]
 
 
 def may_hold_a_flare(residuals: Samples, image: ImageGeometry) -> bool:
@@ -29,19 +32,20 @@ def may_hold_a_flare(residuals: Samples, image: ImageGeometry) -> bool:
 
 
 def find_flares(
-    sky: Pursuit, model_flux: Callable[[float, float], float], known: Sequence[Transient] = ()
+    sky: Pursuit, model_flux: ModelFlux, sources: Sequence[Place], known: Sequence[Transient]
 ) -> list[Transient]:
     """Find and subtract the flares in a sample of residuals.
 
-    `model_flux` gives the Jy that the subtracted model has about a place (l, m). The times of
-    `known` flares are not searched, since what is left of one would pass for another.
+    `model_flux` gives the Jy that the subtracted model has about a place, and `sources` are its
+    brightest, if they have been chosen yet. The times of `known` flares are not searched,
+    since what is left of one would pass for another.
     """
     edges, found = _time_edges(sky.samples), []
     middles, peaked = (edges[:-1] + edges[1:]) / 2, _peaked_bins(sky.samples, sky.image, edges)
     spans = [each.edges for each in known if each.axis == "time"]
     new = [n for n in peaked if not any(span[0] < middles[n] < span[-1] for span in spans)]
     for number in new[:_MOST_FLARES]:
-        if flare := _flare_in(sky, edges, number, model_flux):
+        if flare := _flare_in(sky, edges, number, model_flux, sources):
             transients.subtract(sky, flare)
             found.append(flare)
     return found
@@ -50,7 +54,7 @@ def find_flares(
 def _time_edges(samples: Samples) -> Floats:
     distinct = np.unique(samples["time"])
     count = min(len(distinct), transients.MAX_BINS, len(samples) // FEWEST_SAMPLES)
-    return transients.edges_of(distinct, count) if count >= _FEWEST_BINS else np.zeros(0)
+    return transients.edges_of(distinct, count) if count >= FEWEST_BINS else np.zeros(0)
 
 
 def _peaked_bins(samples: Samples, image: ImageGeometry, edges: Floats) -> list[int]:
@@ -69,12 +73,12 @@ def _peaked_bins(samples: Samples, image: ImageGeometry, edges: Floats) -> list[
         np.add.at(grid, tuple(cells[own].T), terms[own])
         pixels = scipy.fft.fft2(grid).real
         contrasts[number - 1] = pixels.max() / (pixels.std() or np.inf)
-    count = np.count_nonzero(contrasts > _CLEAR)
+    count = np.count_nonzero(contrasts > CLEAR)
     return np.argsort(-contrasts)[: count * (2 * count < len(contrasts))].tolist()
 
 
 def _flare_in(
-    sky: Pursuit, edges: Floats, number: int, model_flux: Callable[[float, float], float]
+    sky: Pursuit, edges: Floats, number: int, model_flux: ModelFlux, sources: Sequence[Place]
 ) -> Transient | None:
     """Measure a bin's highest peak at all times, and return the run in which it is a flare."""
     part = transients.part_of(sky, "time", tuple(edges[number : number + 2]))
@@ -90,9 +94,23 @@ def _flare_in(
     fluxes = np.array(whole.fluxes) - level
     sigma = 1.4826 * float(np.median(np.abs(fluxes)))
     steady = model_flux(point.l, point.m) + level
-    if fluxes[number] <= max(_CLEAR * sigma, transients.ABOVE_STEADY * steady):
+    steady *= _rise_by_gains(part, steady, {each: model_flux(*each) for each in sources})
+    if fluxes[number] <= max(CLEAR * sigma, transients.ABOVE_STEADY * steady):
         return None
-    runs = scipy.ndimage.label(fluxes > _LIT * sigma)[0]
+    runs = scipy.ndimage.label(fluxes > LIT * sigma)[0]
     [lit] = scipy.ndimage.find_objects(runs)[runs[number] - 1]
     own = whole.edges[lit.start : lit.stop + 1]
     return replace(whole, edges=own, fluxes=tuple(fluxes[lit].tolist()))
+
+
+def _rise_by_gains(part: Pursuit, steady: float, fluxes: dict[Place, float]) -> float:
+    """Return the share by which gains may have brightened a source of `steady` Jy in some bin.
+
+    The other sources, with these `fluxes`, show it. But the brightest rules the gains, so it is no
+    witness, and any rise of its own may be theirs.
+    """
+    ranked = sorted((flux, place) for place, flux in fluxes.items() if flux > 0)
+    if len(ranked) < 2 or steady > transients.AS_HIGH * ranked[-1][0]:
+        return 1.0
+    rises = [np.average(part.seen_at(*at), weights=part.weights) / flux for flux, at in ranked[:-1]]
+    return max(float(np.median(rises)), 0.0)

@@ -173,13 +173,15 @@ def _solve_and_subtract(imager: Imager, attempt: Attempt, major_cycle: MajorCycl
 
 
 def _with_faint_flares(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
-    """Survey the residuals if the last solve saw a flare in them, before later ones absorb it."""
+    """Have later passes subtract a flare that the last solve measured, or survey one it saw."""
     settings, stage, solve = imager.settings, major_cycle.stage, attempt.last
     is_new = "may_flare" in solve.statistics and not (attempt.survey or attempt.screened)
     goes_on = attempt.in_cycle and (attempt.stages or not major_cycle.is_last)
-    if not (is_new and goes_on and settings.surveys):
+    if not (goes_on and settings.surveys):
         return attempt
-    if not imager.may_read(settings.share(solve.data) + FULL_READS):
+    if solve.statistics.get("transients"):
+        return replace(attempt, survey=solve.result)
+    if not (is_new and imager.may_read(settings.share(solve.data) + FULL_READS)):
         return attempt
     search = SkySurvey(solver=stage.solver, model=attempt.model, gains=attempt.gains)
     attempt = imager.run(attempt, imager.history.unused(SURVEY), search, solve.data, stage.series)
