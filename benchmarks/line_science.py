@@ -5,6 +5,9 @@
 The arguments are the first seed and the one after the last. Each line gives how far the noisiest
 plane is above the thermal noise, and the error of each flux. A star marks a miss of the aims in
 docs/cubes.md, and it exits with 1 if there is any.
+
+Lines that are neither named nor fitted leave their least-squares continuum in the model. That share
+is computed from the true lines and added back, so a run misses if it takes more, or less.
 """
 
 import argparse
@@ -20,7 +23,7 @@ from skyfacet.data.selection import Selection
 from skyfacet.science.deconvolution import Cleaning
 from tests.support.line_skies import LIMITS, LineSky
 
-CASES = "lines", "named-lines", "directions", "flare"
+CASES = "lines", "named-lines", "directions", "flare", "star"
 CLEANING = Cleaning(100_000, auto_mask=5, auto_threshold=0.5)
 
 
@@ -32,6 +35,10 @@ def trial(
         sky.ingest(client)
     lines = Selection(line_channels=sky.line_channels if named else None)
     run = client.wait(client.selfcal(sky.name, sky.image, selection=lines).id).id
+    terms = 0
+    if not (named or sky.flare):
+        spectrum = client.manifest(run, "model").image.terms
+        terms = spectrum.count if spectrum else 1
     common = {"intervals_out" if sky.flare else "channels_out": sky.planes}
     commands = {"dirty": {}}
     if not sky.flare:
@@ -45,13 +52,14 @@ def trial(
         names = client.wait(cube.id).planes
         products = [names.name(PlaneProduct(each, "image")) for each in range(sky.planes)]
         planes = np.array([client.image(cube.id, each) for each in products], float)
+        taken = 0 if "fit_order" in own else terms
         if "cleaning" in own:
             beams = [client.manifest(cube.id, each).image.beam for each in products]
-            yield name, sky.errors_of_restored(planes, beams)
+            yield name, sky.errors_of_restored(planes, beams, taken)
         else:
-            yield name, sky.errors_of_dirty(planes)
+            yield name, sky.errors_of_dirty(planes, taken)
     spectra = client.wait(client.dynspec(sky.name, sky.places, gains=run, subtract=run).id)
-    yield "dynspec", sky.errors_of_spectra(client.dynamic_spectra(spectra.id))
+    yield "dynspec", sky.errors_of_spectra(client.dynamic_spectra(spectra.id), terms)
 
 
 def misses(errors: dict[str, float]) -> list[str]:
@@ -63,7 +71,8 @@ def main(arguments: argparse.Namespace) -> int:
     with setting.service(arguments) as client:
         for seed in range(arguments.first, arguments.stop):
             for case in arguments.only:
-                sky = LineSky(seed, flare=case == "flare", directions=case == "directions")
+                host = seed % 4 if case == "star" else None  # one of the brightest sources flares
+                sky = LineSky(seed, case in ("flare", "star"), case == "directions", host=host)
                 named = case in ("named-lines", "directions")
                 cleaning = None if arguments.dirty else CLEANING
                 for command, errors in trial(client, sky, named, cleaning):
