@@ -18,6 +18,20 @@ Its first form held each plane against the expected noise. The worst of 64 small
 
 Unnamed lines leave their mean in the model, and the run warns of that. The fit is the remedy. The flare's miss had no warning.
 
+## Lines that are not named
+
+Is the third row the run's own fault? The model has a polynomial spectrum, so least squares gives it that polynomial's fit to each line, whatever the gains. We computed that share from the true lines, with no free parameter, and added it back to the planes.
+
+| | excess noise | point | galaxy | absorption |
+|---|---|---|---|---|
+| seed 2, cleaned | 68% | -12.8% | -22.1% | -0.1% |
+| with that share added back | 3.3% | -1.8% | -0.4% | +4.3% |
+| seed 3, cleaned | 76% | -7.1% | -22.2% | -4.8% |
+| with that share added back | 2.6% | +2.7% | -0.6% | -0.2% |
+
+So that share is the whole miss, and what is left is as small as with a fit. The benchmark now holds this case to that prediction, within the same limits on both sides.
+New seeds 103 and 104 met it: up to 24% of excess noise and 25% of flux became 3.5% and 2.0%. But with `--fit-order 1`, seed 104's cleaned galaxy lacked 5.2%, which misses the aim of 4% and has not been traced.
+
 ## The flare
 
 The survey takes a flare only if it has 0.3 of the data's usual amplitude, since errors of gain can fake a fainter one. A flare that it missed lost 6% as its mean in the model, and up to 19% to that dump's gains.
@@ -51,7 +65,7 @@ Two of them still end above the thermal noise, by 1.3 and 2.7 times, and say so.
 ## Not done
 
 The sample has a fixed size. In large data it therefore shows only flares far above a snapshot's noise, and fainter ones still lose their share. That was not measured, and nor was the time of the snapshots.
-A run that knows of one line or flare looks for another flare only between cycles, and at other times. A flare on a steady source of over half its flux is not taken, and nor is one that a snapshot cannot place, as on an east-west array.
+A run that knows of one line or flare looks for another flare only between cycles, and at other times. A flare that a snapshot cannot place, as on an east-west array, is not taken. Those of steady sources have [their own entry](flaring-sources.md).
 Faint or resolved lines are not searched for.
 
 ## Real data

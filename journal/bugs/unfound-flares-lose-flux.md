@@ -2,7 +2,7 @@
 
 State: partly fixed. Found by: `benchmarks.line_science`.
 
-**How it shows.** After `--gains` and `--subtract`, such a flare lacks 13 to 26% of its flux with 32 antennas and 24 dumps. Nothing warns of it.
+**How it shows.** After `--gains` and `--subtract`, such a flare lacks 13 to 26% of its flux with 32 antennas and 24 dumps. Nothing warns of it. That is in empty sky: on a steady source it lost up to 97%, and on an east-west array up to 89%.
 
 **Cause.** The model has the flare's mean, and the plain gains of its dumps fit a part of it. We had blamed the directions, since gains take only 2 / N on average.
 But the loss is no smaller without directions. The gains' share depends on where the flare lies beside the brightest source, and the worst sky was merely an unlucky place.
@@ -16,9 +16,11 @@ But the loss is no smaller without directions. The gains' share depends on where
 
 On 60 skies that projection had a median of 3.9%, a ninth decile of 10% and a maximum of 17%. Gains that are free in each dump must take it, unless the flare is in their model. So the remedy is to find the flare.
 
-**Fixed.** A run that knows of a line or a flare [now looks for more flares](../line-science.md#beside-a-known-flare) between its cycles.
+**Fixed.** A run that knows of a line or a flare [now looks for more flares](../line-science.md#beside-a-known-flare) between its cycles. The solves find and measure [the flares of bright steady sources](../flaring-sources.md), at any size of data.
 
-**Open.** The search sees a sample of fixed size, and so misses faint flares in large data. It takes none that a snapshot cannot place, as on an east-west array, none on a steady source of over half its flux, and none at the time of a known flare.
+**Open.** The search sees a sample of fixed size, and so misses faint flares in large data, unless they are on a direction. With a sample of 2^8, four lost 14 to 21%. It takes none at the time of a known flare.
+On [an east-west array](../flaring-sources.md#east-west-arrays) most of a faint flare goes to the model, and one has been given to the wrong source.
+With `--directions 0`, a flare of under twice its source's flux lost 62 to 78% on the brightest source, and about 34% on the next. Directions still take any change that is not 8 times their own scatter, or that fills half a block of intervals.
 Beside a known line or flare, it misses one that shows only in the last cycle.
 
 **Tried in vain.** Denying a direction any single large value unless its others have a spread changed neither loss by as much as 0.1%.
