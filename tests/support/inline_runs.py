@@ -1,7 +1,8 @@
 """Whole runs in this process: the service's own workflow, and real operations, with no cluster."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from copy import deepcopy
+from dataclasses import dataclass, fields, replace
 from typing import Any
 
 import numpy as np
@@ -11,6 +12,7 @@ from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.contents import Contents
 from skyfacet.data.sky import Beam, Pointing
+from skyfacet.operations import Residual
 from skyfacet.planning import Plan, PlanOptions, WorkerResources
 from skyfacet.planning.parts import plan_with_parts
 from skyfacet.service.context import Context
@@ -56,6 +58,19 @@ class InlineService(InlineWorkers):
 
     def selfcal(self, **request: Any) -> Finished:
         return self._finish(NewSelfcal(owner="tester", observation="sky", **request))
+
+    def residuals(self, run: Finished) -> list[Chunk]:
+        """Return all the data as `--gains RUN --subtract RUN` leaves them."""
+        last, found = run.history.latest("image"), []
+        assert last and not last.data.thin
+
+        class Kept(Residual):
+            def chunk_weigher(self, job, store):
+                return lambda chunk: found.append(deepcopy(chunk)) or chunk
+
+        settings = {each.name: getattr(last.operation, each.name) for each in fields(Residual)}
+        self.run(Kept(**settings | {"survey": None, "outliers": 0.0}))
+        return found
 
     def workflow(self, **request: Any) -> Workflow:
         """Return the workflow of a self-calibration, without running it."""

@@ -207,6 +207,20 @@ class LineSky:
             errors[name] = np.sum(seen * truth) / np.sum(truth**2) - 1
         return errors
 
+    def error_of_flare(self, residuals: list[Chunk]) -> tuple[float, float]:
+        """Fit the flare to some visibilities. Returns its error, and one sigma, as shares."""
+        truth, noise = (
+            each.reshape(-1, self.channels)
+            for each in (self._visibilities(self.targets["flare"]), self._noise)
+        )
+        seen = power = 0.0
+        for each in residuals:
+            at = each.sampling
+            own = at.rows, slice(at.first_channel, at.first_channel + at.shape[1])
+            seen += np.vdot(each.weights * truth[own], each.visibilities - noise[own]).real
+            power += np.vdot(each.weights * truth[own], truth[own]).real
+        return float(seen / power - 1), NOISE * math.sqrt(truth.size / power)
+
     def _as_continuum(self, spectra: np.ndarray, terms: int) -> np.ndarray | float:
         """Return the polynomials that fit [channel, ...] by least squares."""
         powers = np.vander(np.linspace(-1, 1, self.channels), terms)
