@@ -8,7 +8,7 @@ also fits the bright patches of its own part of the model. See docs/calibration.
 
 import math
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
@@ -48,8 +48,8 @@ from skyfacet.science.calibration.antenna_sums import (
     weights_beside,
 )
 from skyfacet.science.calibration.chain import BandpassBins, Floats, flux_of
-from skyfacet.science.calibration.directions import Chain, Direction, SurveyedSky
-from skyfacet.science.calibration.faint_flares import may_hold_a_flare
+from skyfacet.science.calibration.directions import Chain, Direction, SurveyedSky, Transient
+from skyfacet.science.calibration.faint_flares import may_hold_a_flare, measured_again
 from skyfacet.science.calibration.flare_hosts import FlareHosts, Sightings
 from skyfacet.science.calibration.gain_sums import find_spans, weights_for_solving
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
@@ -65,6 +65,7 @@ from skyfacet.science.calibration.patches import (
     squares_of,
     with_new_directions,
 )
+from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.refinement import (
     RefinementStatistics,
     flag_digest,
@@ -75,7 +76,14 @@ from skyfacet.science.calibration.refinement import (
 )
 from skyfacet.science.calibration.refinement.light_curves import without_flares
 from skyfacet.science.calibration.refinement.pooled_track import Pools, pooled, pooled_offset
-from skyfacet.science.calibration.samples import SAMPLE, Indices, Reservoir, Samples, draw_sample
+from skyfacet.science.calibration.samples import (
+    SAMPLE,
+    Indices,
+    Reservoir,
+    Samples,
+    averaged,
+    draw_sample,
+)
 from skyfacet.science.calibration.subtraction import Block, Residuals, Subtraction
 from skyfacet.science.calibration.sweep import Singles, Swept
 from skyfacet.science.calibration.transients import share_of_power
@@ -126,6 +134,7 @@ class _RefinedShard(NamedTuple):
     pools: Sequence[tuple[int, Floats]] = ()  # see `pooled_track`
     flares: Sequence[Floats] = ()  # of each of its blocks: see `without_flares`
     sightings: Sightings | None = None  # from the last facet's sample
+    measured: Mapping[Transient, Transient] = {}  # likewise: what each faint flare has become
 
 
 class ChainRefinement:
@@ -167,6 +176,7 @@ class ChainRefinement:
         self.imaging, self.scale, self._finds_scale = imaging, scale or 1.0, bool(scale)
         self.only_measures, self.lines = only_measures, surveyed.lines if surveyed else []
         self.flares = surveyed.loud_flares if surveyed else []
+        self.faint_flares = [e for e in surveyed.transients if not e.is_loud] if surveyed else []
         self._had_amplitudes = bool(old and old.amplitudes_applied)
         self._was_absolute = bool(old and _is_absolute(old))
         self._old_amplitude = old.summary.mean_amplitude if old and self._was_absolute else 1.0
@@ -269,9 +279,9 @@ class ChainRefinement:
         }
 
     def varying_sky(self, shards: list[Any]) -> SurveyedSky | None:
-        """Return the lines and flares, if the facets have found or measured a direction's."""
+        """Return the lines and flares, if the facets have found or measured a faint one."""
         shares = np.hstack([each for shard in shards for each in shard.flares])
-        return self.hosts.sky_with(shares, shards[-1].sightings)
+        return self.hosts.sky_with(shares, shards[-1].sightings or {}, shards[-1].measured)
 
     def _outside_sources(
         self, last: _RefinedShard, total: RefinementStatistics, fast: Floats
@@ -354,9 +364,9 @@ class _UnitSums:
         refinement, lines = self._refinement, self._refinement.lines
         # When it only measures, what the directions add is on the data's scale already.
         swept = self._sums.add(block, scale, lines, with_added=not refinement.only_measures)
-        if refinement.searches:
+        if refinement.searches or refinement.faint_flares:
             solving, job = refinement.solving, refinement.job
-            self._samples.append(sample_of(block, swept, solving, job, scale, lines))
+            self._samples.append(sample_of(block, swept, solving, job, True, scale, lines))
         return swept
 
     def terms(self) -> tuple[Callable[[int], Any], list[int]]:
@@ -380,6 +390,7 @@ def sample_of(
     swept: Swept,
     solving: GainSolveSetup,
     job: Job,
+    has_model: bool,
     scale: float = 1.0,
     lines: Sequence[Span] = (),
 ) -> Samples:
@@ -393,7 +404,8 @@ def sample_of(
         residuals = swept.residuals[rows, channels] + (1 - scale) * model[rows, channels]
         return residuals, weights[rows, channels] * shares
 
-    return draw_sample(sampling, look_up, job.layout.image, job.observation.accepted.visibilities)
+    count = job.observation.accepted.visibilities
+    return draw_sample(sampling, look_up, job.layout.image, count, model if has_model else None)
 
 
 def _times_of(blocks: list[range]) -> range:
@@ -453,14 +465,23 @@ class _FacetSums:
         slow = self._whole_slow_sums()
         with self._turn_to_fit():
             bandpasses, sources = self._bandpasses(slow), self._outside_sources(slow)
-            sample = self._reservoir.kept()
-            may_flare = may_hold_a_flare(sample, self._facet.job.layout.image)
-            shard = shard._replace(sightings=self._refinement.hosts.sightings(sample))
+            shard = self._with_flares(shard)
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         changes = (bandpasses[-1] - bandpasses[0]).real
         change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
         shard = shard._replace(bandpasses=tuple(written), bandpass_change=change)
-        return shard._replace(outside=sources, levels=slow.levels, may_flare=may_flare)
+        return shard._replace(outside=sources, levels=slow.levels)
+
+    def _with_flares(self, shard: _RefinedShard) -> _RefinedShard:
+        """Add what the sample tells of faint flares."""
+        refinement, image = self._refinement, self._facet.job.layout.image
+        if len(sample := averaged(self._reservoir.kept())) < FEWEST_SAMPLES:
+            return shard
+        if flares := [each for each in refinement.faint_flares if not each.has_host]:
+            sky = Pursuit(sample, image, self._table.band, coarse_image)
+            shard = shard._replace(measured={each: measured_again(sky, each) for each in flares})
+        may_flare = not refinement.faint_flares and may_hold_a_flare(sample, image)
+        return shard._replace(may_flare=may_flare, sightings=refinement.hosts.sightings(sample))
 
     def _whole_slow_sums(self) -> SlowSums:
         """Join the other facets' shares to our own. A result may have an image's part first."""

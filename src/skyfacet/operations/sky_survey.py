@@ -5,7 +5,6 @@ Gridders draw the sample, and the last facet searches it. See `calibration.sky_s
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
 from typing import Any
 
 import numpy as np
@@ -31,11 +30,11 @@ from skyfacet.operations.solve import Solver
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
 from skyfacet.science.calibration import GainSummary, transients
 from skyfacet.science.calibration.chain import FAST_TERMS, BandpassBins, Floats
-from skyfacet.science.calibration.directions import Chain, Direction, SurveyedSky
+from skyfacet.science.calibration.directions import Chain, SurveyedSky
 from skyfacet.science.calibration.faint_flares import find_flares
 from skyfacet.science.calibration.gain_table import SOLUTION, chain_dtype
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
-from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples
+from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples, averaged
 from skyfacet.science.calibration.sky_survey import survey
 from skyfacet.science.calibration.subtraction import Block, Subtraction
 from skyfacet.science.calibration.sweep import Swept
@@ -43,8 +42,6 @@ from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.gains import TILE_BYTES
 from skyfacet.store import Ref, Store
 from skyfacet.transform import Subgrid
-
-_BEAM_REACH = 4  # pixels
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -93,24 +90,12 @@ class SkySurvey(Reduce):
             sky = Pursuit(samples, job.layout.image, band, coarse_image)
             if not (self.model or self.survey):
                 return survey(sky, is_corrected=bool(self.gains))
-            found = [e if e.has_host else transients.refit(sky, e) for e in known.transients]
+            found = [transients.refit(sky, e) if e.is_loud else e for e in known.transients]
             if self.model:
-                bright = [(each.l, each.m) for each in self._directions(store) if each.inside]
-                found += find_flares(sky, partial(_flux_about, facet, self.model), bright, found)
+                del sky  # a plan has memory for one
+                sky = Pursuit(averaged(samples), job.layout.image, band, coarse_image)
+                found += find_flares(sky, found)
         return replace(known, transients=tuple(found))
-
-    def _directions(self, store: Store) -> Sequence[Direction]:
-        stored = self.gains.read(store).gains if self.gains else None
-        return stored.chain.directions if stored and stored.chain else ()
-
-
-def _flux_about(facet: Facet, model: Input, l: float, m: float) -> float:
-    """Return the Jy that a model has within about a beam of a place."""
-    stored = model.image(facet.store)
-    size, pixel = stored.geometry.size, stored.geometry.pixel
-    middles = (min(max(round(size // 2 + each / pixel), 0), size - 1) for each in (m, -l))
-    y, x = (slice(max(e - _BEAM_REACH, 0), min(e + _BEAM_REACH + 1, size)) for e in middles)
-    return float(facet.read(stored, (y, x), "model").sum())
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -146,6 +131,7 @@ class _UnitSample:
     def __init__(self, operation: SkySurvey, unit: Unit) -> None:
         self._job, self._subtraction = unit.job, unit.cached(operation.subtraction)
         self._solving, self._drawn = unit.cached(operation.solver.read), [np.empty(0, SAMPLE)]
+        self._has_model = bool(operation.model)
 
     def add(self, stored: Chunk, model: Visibilities) -> Chunk:
         self._subtraction.residuals(stored, model, self._draw)
@@ -156,7 +142,7 @@ class _UnitSample:
 
     def _draw(self, block: Block) -> Swept:
         swept = block.sweep()
-        self._drawn.append(sample_of(block, swept, self._solving, self._job))
+        self._drawn.append(sample_of(block, swept, self._solving, self._job, self._has_model))
         return swept
 
 

@@ -1,10 +1,12 @@
 """Flares that the errors of gain hid from the first survey, and that a cycle's residuals show.
 
 Gains absorb the same share of a flare however faint it is: about 2 / N with N antennas.
-See journal/line-science.md.
+On the brightest source they take most of it, as an amplitude that they all share. So each bin of
+time is fitted with a factor on the whole model too. Every sample here has been `averaged`.
+See journal/line-science.md and journal/flaring-sources.md.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -12,18 +14,17 @@ import scipy
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import transients
-from skyfacet.science.calibration.chain import Floats
-from skyfacet.science.calibration.directions import Transient
+from skyfacet.science.calibration.chain import Floats, Visibilities
+from skyfacet.science.calibration.directions import PointSource, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
+from skyfacet.science.calibration.refinement.newton import MIN_SCALE
 from skyfacet.science.calibration.samples import Samples
 
 FEWEST_BINS = 8  # from which a light curve has a level and a scatter
 CLEAR, LIT = 8.0, 3.0  # sigmas: of a flare's peak, and of the other bins that it has
 _MOST_CELLS = 512  # along a snapshot's side
 _MOST_FLARES = 3
-
-Place = tuple[float, float]  # (l, m)
-ModelFlux = Callable[[float, float], float]
+_LEAST_DISTINCT = 0.01  # of a point's power: a model that differs less from it is that very point
 
 
 def may_hold_a_flare(residuals: Samples, image: ImageGeometry) -> bool:
@@ -31,24 +32,29 @@ def may_hold_a_flare(residuals: Samples, image: ImageGeometry) -> bool:
     return bool(_peaked_bins(residuals, image, _time_edges(residuals)))
 
 
-def find_flares(
-    sky: Pursuit, model_flux: ModelFlux, sources: Sequence[Place], known: Sequence[Transient]
-) -> list[Transient]:
+def find_flares(sky: Pursuit, known: Sequence[Transient]) -> list[Transient]:
     """Find and subtract the flares in a sample of residuals.
 
-    `model_flux` gives the Jy that the subtracted model has about a place, and `sources` are its
-    brightest, if they have been chosen yet. The times of `known` flares are not searched,
-    since what is left of one would pass for another.
+    The times of `known` flares are not searched, since what is left of one would pass for another.
     """
     edges, found = _time_edges(sky.samples), []
     middles, peaked = (edges[:-1] + edges[1:]) / 2, _peaked_bins(sky.samples, sky.image, edges)
     spans = [each.edges for each in known if each.axis == "time"]
     new = [n for n in peaked if not any(span[0] < middles[n] < span[-1] for span in spans)]
     for number in new[:_MOST_FLARES]:
-        if flare := _flare_in(sky, edges, number, model_flux, sources):
+        if flare := _flare_in(sky, edges, number):
             transients.subtract(sky, flare)
             found.append(flare)
     return found
+
+
+def measured_again(sky: Pursuit, flare: Transient) -> Transient:
+    """Correct the place and fluxes of a flare that has been subtracted from a sample."""
+    moved = transients.refit(sky, flare)
+    left, precisions = _light_curve(sky, moved.l, moved.m, np.pad(moved.edges, 1))
+    level = left[[0, -1]] @ precisions[[0, -1]] / (precisions[[0, -1]].sum() or 1)
+    fluxes = np.where(precisions[1:-1], moved.fluxes + left[1:-1] - level, flare.fluxes)
+    return replace(moved, fluxes=tuple(fluxes.tolist()))
 
 
 def _time_edges(samples: Samples) -> Floats:
@@ -67,50 +73,83 @@ def _peaked_bins(samples: Samples, image: ImageGeometry, edges: Floats) -> list[
     side = min(2 * image.size, _MOST_CELLS)
     cells = np.rint(samples["uvw"][:, :2] * (2 * image.size * image.pixel)).astype(np.int64)
     bins = np.where(np.abs(cells).max(axis=1) < side // 2, edges.searchsorted(samples["time"]), 0)
-    terms, contrasts = samples["weight"] * samples["value"], np.zeros(len(edges) - 1)
+    terms = samples["weight"] * _beside_model(samples, samples["value"], edges)
+    contrasts = np.zeros(len(edges) - 1)
     for number, own in scipy.ndimage.value_indices(bins, ignore_value=0).items():
         grid = np.zeros((side, side), complex)
         np.add.at(grid, tuple(cells[own].T), terms[own])
         pixels = scipy.fft.fft2(grid).real
-        contrasts[number - 1] = pixels.max() / (pixels.std() or np.inf)
+        contrasts[number - 1] = np.abs(pixels).max() / (pixels.std() or np.inf)
     count = np.count_nonzero(contrasts > CLEAR)
     return np.argsort(-contrasts)[: count * (2 * count < len(contrasts))].tolist()
 
 
-def _flare_in(
-    sky: Pursuit, edges: Floats, number: int, model_flux: ModelFlux, sources: Sequence[Place]
-) -> Transient | None:
-    """Measure a bin's highest peak at all times, and return the run in which it is a flare."""
+def _flare_in(sky: Pursuit, edges: Floats, number: int) -> Transient | None:
+    """Measure what has risen in a bin at all times, and return the run in which it is a flare."""
     part = transients.part_of(sky, "time", tuple(edges[number : number + 2]))
-    if not (part and (peaks := part.peaks(1, 0))):
+    if not (part and (point := _risen_point(part, edges[number : number + 2]))):
+        return None
+    fluxes, precisions = _light_curve(sky, point.l, point.m, edges)
+    fluxes -= np.median(fluxes)  # which is negative if the model has the flare's mean
+    rises = fluxes * np.sqrt(precisions)
+    sigma = 1.4826 * float(np.median(np.abs(rises)))
+    if rises[number] <= CLEAR * sigma:
+        return None
+    runs = scipy.ndimage.label(rises > LIT * sigma)[0]
+    [lit] = scipy.ndimage.find_objects(runs)[runs[number] - 1]
+    own = edges[lit.start : lit.stop + 1]
+    return Transient(point.l, point.m, "time", tuple(own.tolist()), tuple(fluxes[lit].tolist()))
+
+
+def _risen_point(part: Pursuit, edges: Floats) -> PointSource | None:
+    """Return the point whose change best explains one bin, unless that is a fall.
+
+    Gains that have followed the brightest source leave its change as the opposite one of the rest.
+    """
+    left = _beside_model(part.samples, part.left, edges)
+    part.left = -left
+    places = [PointSource(each.l, each.m, ()) for each in part.peaks(1, 0)[:1]]
+    places = [part.fit(each.l, each.m, part.image.pixel) or each for each in places]
+    for values in part.samples["run"]["model"], left:
+        part.left = values
+        places += filter(None, [_lone_point(part)])
+    curves = (_light_curve(part, each.l, each.m, edges) for each in places)
+    rises = [flux * precision**0.5 for [flux], [precision] in curves]
+    return places[np.argmax(rises)] if max(rises, key=abs, default=0) > 0 else None
+
+
+def _lone_point(part: Pursuit) -> PointSource | None:
+    """Fit the highest peak, if it is compact and has no rival."""
+    if not (peaks := part.peaks(1, 0)):
         return None
     peak, *others = peaks
     if any(e.height > transients.AS_HIGH * peak.height for e in others):
         return None
-    if not ((point := part.fit(peak.l, peak.m, peak.pixel)) and part.is_compact(point)):
-        return None
-    whole = transients.measured(sky, Transient(point.l, point.m, "time", tuple(edges.tolist()), ()))
-    level = float(np.median(whole.fluxes))  # which is negative if the model has the flare's mean
-    fluxes = np.array(whole.fluxes) - level
-    sigma = 1.4826 * float(np.median(np.abs(fluxes)))
-    steady = model_flux(point.l, point.m) + level
-    steady *= _rise_by_gains(part, steady, {each: model_flux(*each) for each in sources})
-    if fluxes[number] <= max(CLEAR * sigma, transients.ABOVE_STEADY * steady):
-        return None
-    runs = scipy.ndimage.label(fluxes > LIT * sigma)[0]
-    [lit] = scipy.ndimage.find_objects(runs)[runs[number] - 1]
-    own = whole.edges[lit.start : lit.stop + 1]
-    return replace(whole, edges=own, fluxes=tuple(fluxes[lit].tolist()))
+    point = part.fit(peak.l, peak.m, peak.pixel)
+    return point if point and part.is_compact(point) else None
 
 
-def _rise_by_gains(part: Pursuit, steady: float, fluxes: dict[Place, float]) -> float:
-    """Return the share by which gains may have brightened a source of `steady` Jy in some bin.
+def _light_curve(sky: Pursuit, l: float, m: float, edges: Floats) -> tuple[Floats, Floats]:
+    """Return the Jy that each bin has left at a place, beside any factor, and their weights."""
+    samples, whole = sky.samples, sky.wave(l, m)
+    wave, model = _beside_model(samples, whole, edges), samples["run"]["model"]
+    precisions = _products(samples, wave, wave, edges)
+    least = _LEAST_DISTINCT * _products(samples, whole, whole, edges) + 1e-300
+    fluxes = _products(samples, sky.left, wave, edges) / np.maximum(precisions, least)
+    common = _products(samples, sky.left, model, edges)
+    common -= fluxes * _products(samples, whole, model, edges)
+    scales = 1 + common / _products(samples, model, model, edges).clip(1e-300)
+    return fluxes / scales.clip(MIN_SCALE), precisions
 
-    The other sources, with these `fluxes`, show it. But the brightest rules the gains, so it is no
-    witness, and any rise of its own may be theirs.
-    """
-    ranked = sorted((flux, place) for place, flux in fluxes.items() if flux > 0)
-    if len(ranked) < 2 or steady > transients.AS_HIGH * ranked[-1][0]:
-        return 1.0
-    rises = [np.average(part.seen_at(*at), weights=part.weights) / flux for flux, at in ranked[:-1]]
-    return max(float(np.median(rises)), 0.0)
+
+def _beside_model(samples: Samples, values: Visibilities, edges: Floats) -> Visibilities:
+    """Return some values less the multiple of the model that fits them in each bin."""
+    model = samples["run"]["model"]
+    seen, power = (_products(samples, each, model, edges) for each in (values, model))
+    shares = (seen / power.clip(1e-300)).astype(np.float32)
+    return values - shares[edges[1:-1].searchsorted(samples["time"])] * model
+
+
+def _products(samples: Samples, one: Visibilities, other: Visibilities, edges: Floats) -> Floats:
+    bins = edges[1:-1].searchsorted(samples["time"])
+    return np.bincount(bins, samples["weight"] * (one * other.conj()).real, len(edges) - 1)

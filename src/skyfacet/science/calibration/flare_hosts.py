@@ -1,6 +1,7 @@
 """Which of a direction's sources has flared, and by how many Jy: see `refinement.light_curves`."""
 
 import math
+from collections.abc import Mapping
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -20,8 +21,8 @@ _COMPACT = 0.8  # of a patch's flux, in its core: the misfit of a larger one tur
 _CORE_PIXELS = 2.0  # from its brightest point, which is about half a beam
 
 Sightings = dict[str, Floats]
-"""For each direction of several sources, the sums of a sample in each interval: of its weights, and
-then of its weighted residuals towards each source."""
+"""For each direction of several sources, a sample's weighted sums of each one's wave times every
+other's and then times the residuals, as [source, source + 1, interval]."""
 
 
 class _Member(NamedTuple):
@@ -52,7 +53,7 @@ class FlareHosts:
             number: flare
             for flare in self._known.transients
             for number, each in enumerate(self._directions)
-            if flare.has_host and self._is_within(each, flare)
+            if not (flare.is_loud or flare.strip) and self._is_host(each, flare)
         }
 
     def subtracted(self, block: range) -> tuple[Floats, NDArray[np.bool_]]:
@@ -72,21 +73,25 @@ class FlareHosts:
     def sightings(self, residuals: Samples) -> Sightings:
         bins, found = self._edges[1:-1].searchsorted(residuals["time"]), {}
 
-        def sums(values: NDArray | float) -> NDArray:
+        def sums(values: NDArray) -> NDArray:
             return np.bincount(bins, residuals["weight"] * values, len(self._middles))
 
         for each in self._directions:
-            if len(each.patches) > 1 and len(residuals):
-                waves = (
-                    phasors(residuals["uvw"] @ -towards(*e.place)) for e in self._members(each)
+            if len(each.patches) > 1:
+                places = [towards(*e.place) for e in self._members(each)]
+                waves = [phasors(residuals["uvw"] @ place) for place in places]
+                factors = [*waves, residuals["value"]]
+                found[each.name] = np.array(
+                    [[sums((e * wave.conj()).real) for e in factors] for wave in waves]
                 )
-                seen = (sums((residuals["value"] * wave).real) for wave in waves)
-                found[each.name] = np.array([sums(1.0), *seen])
         return found
 
-    def sky_with(self, shares: Floats, sightings: Sightings) -> SurveyedSky | None:
+    def sky_with(
+        self, shares: Floats, sightings: Sightings, measured: Mapping[Transient, Transient]
+    ) -> SurveyedSky | None:
         """Add these [direction, interval] shares of their brightness to the known flares.
 
+        Those without a host become what the sample has `measured`.
         It returns None if that changes nothing. A flare whose source is in doubt is left out.
         """
         found, known = {}, self.subtracted(range(len(self._middles)))[0]
@@ -99,14 +104,16 @@ class FlareHosts:
                 bins = tuple(self._edges[steps].tolist()), tuple(curve[steps[1:]].tolist())
                 found[number] = Transient(*member.place, "time", *bins, has_host=True)
         replaced = [self._flares.get(number) for number in found]
-        others = (each for each in self._known.transients if each not in replaced)
-        return replace(self._known, transients=(*others, *found.values())) if found else None
+        others = (measured.get(e, e) for e in self._known.transients if e not in replaced)
+        sky = replace(self._known, transients=(*others, *found.values()))
+        return sky if found or measured else None
 
-    def _is_within(self, host: Direction, flare: Transient) -> bool:
-        middles = (cosines_of(self._image, *each) for each in host.patches)
-        return any(
-            math.dist(e, (flare.l, flare.m)) < _CORE_PIXELS * self._image.pixel for e in middles
-        )
+    def _is_host(self, host: Direction, flare: Transient) -> bool:
+        """Return whether a flare lies on a compact source that is more than its own mean."""
+        least = 0 if flare.has_host else 2 * fluxes_of(flare, self._middles).mean()
+        reach, members = _CORE_PIXELS * self._image.pixel, self._members(host)
+        near = (each for each in members if math.dist(each.place, (flare.l, flare.m)) < reach)
+        return any(each.flux > least and (each.is_compact or flare.has_host) for each in near)
 
     def _flaring(self, number: int, shares: Floats, sums: Floats | None) -> _Member | None:
         members = self._members(self._directions[number])
@@ -118,6 +125,8 @@ class FlareHosts:
         return members[0] if len(members) == 1 and members[0].is_compact else None
 
     def _members(self, host: Direction) -> list[_Member]:
+        if not (host.patches and host.points):
+            return []
         places = np.reshape([(each.l, each.m) for each in host.points], (-1, 2))
         middles = np.array([cosines_of(self._image, *each) for each in host.patches])
         patches = np.linalg.norm(places[:, None] - middles, axis=2).argmin(axis=1)
@@ -135,12 +144,13 @@ def _misfits(fluxes: Floats, shares: Floats, sums: Floats) -> Floats:
     """Return the chi squared of a direction's `Sightings`, were each of its sources to have flared.
 
     The gains may have taken any part of the flare, but from all the sources in proportion.
+    A snapshot may hardly tell the sources apart, as on one strip of an east-west array.
     """
-    weights, seen = sums[0], sums[1:]
-    if not (signal := weights @ shares**2):
+    weights, seen, overlaps = sums[0, 0], sums[:, -1], sums[:, :-1] @ shares**2
+    if not (power := fluxes @ overlaps @ fluxes) > 0:
         return np.zeros(len(fluxes))
-    across = np.eye(len(fluxes)) - np.outer(fluxes, fluxes) / (fluxes @ fluxes)
-    expected, seen = across * (fluxes @ fluxes / fluxes)[:, None], across @ seen
-    present = weights > 0
+    across = np.eye(len(fluxes)) - np.outer(overlaps @ fluxes, fluxes) / power
+    expected, seen, present = fluxes @ fluxes / fluxes, across @ seen, weights > 0
     sigma = 1.4826 * np.median(np.abs(seen[:, present]) / np.sqrt(weights[present]), axis=1).max()
-    return ((seen @ shares / signal - expected) ** 2).sum(axis=1) * signal / (sigma**2 or 1e-100)
+    misfits = expected**2 * np.diag(across @ overlaps) - 2 * expected * (seen @ shares)
+    return misfits / (sigma**2 or 1e-100)

@@ -7,6 +7,7 @@ import math
 from collections.abc import Callable
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
@@ -16,10 +17,13 @@ from skyfacet.science.calibration.chain import Floats, Visibilities
 SAMPLES = 2**18
 """The most samples that are kept of short baselines, and the most of long ones."""
 
+_MEANS = np.dtype([("value", "<c8"), ("model", "<c8"), ("weight", "<f4"), ("offset", "<f4")])
+"""Those of a run of channels about a sample. The offset is that of their frequency, as a share."""
+
 SAMPLE = np.dtype(
     [
         *[("rank", "<f8"), ("uvw", "<f8", 3), ("time", "<f8"), ("frequency", "<f8")],
-        *[("value", "<c8"), ("weight", "<f8"), ("antennas", "<u4", 2)],
+        *[("value", "<c8"), ("weight", "<f8"), ("antennas", "<u4", 2), ("run", _MEANS)],
     ]
 )
 """The record of one sample, with uvw in wavelengths. Those of the lowest rank are kept."""
@@ -33,9 +37,12 @@ SHORT = 0.3
 """The longest baseline in a coarse image, in cycles for each of its pixels."""
 
 _WIDEST = 1.0  # radians, beyond which the corners come too near the horizon
+_RUN_CELLS = 0.5  # of the uv plane, along a run: it takes up to 10% from a source on the edge
+_AVERAGED_AT_ONCE = 2**14
 
 Samples = NDArray[np.void]
 Indices = NDArray[np.int64]
+LookUp = Callable[[Indices, Indices], tuple[Visibilities, NDArray[np.float32]]]
 
 
 def search_geometry(
@@ -48,9 +55,10 @@ def search_geometry(
 
 def draw_sample(
     sampling: Sampling,
-    look_up: Callable[[Indices, Indices], tuple[Visibilities, NDArray[np.float32]]],
+    look_up: LookUp,
     image: ImageGeometry,
     visibilities: int,
+    model: Visibilities | None = None,
 ) -> Samples:
     """Draw a block's share of the sample. The same block always gives the same samples.
 
@@ -59,6 +67,7 @@ def draw_sample(
         look_up: Gives the residuals in Jy, and the weights, at some rows and channels.
         image: The image of the pass.
         visibilities: How many there are in the whole pass.
+        model: [row, channel], what was subtracted. Only with it can the sample be `averaged`.
     """
     rate = SAMPLES / visibilities
     oversampled = max((search_geometry(image).pixel / image.pixel / 4) ** 2, 2) * rate
@@ -67,7 +76,7 @@ def draw_sample(
     count = random.binomial(size, min(oversampled, 1))
     places = random.choice(size, count, replace=False, shuffle=False)
     rows, channels = np.divmod(places, sampling.shape[1])
-    samples = np.empty(count, SAMPLE)
+    samples = np.zeros(count, SAMPLE)
     samples["rank"] = random.random(count) * min(oversampled, 1)
     samples["time"] = 0 if sampling.times is None else sampling.times[rows]
     samples["antennas"] = 0 if sampling.antennas is None else sampling.antennas[rows]
@@ -75,7 +84,56 @@ def draw_sample(
     samples["uvw"] = sampling.uvw[rows] * (samples["frequency"] / SPEED_OF_LIGHT)[:, None]
     samples["value"], samples["weight"] = look_up(rows, channels)
     wanted = (samples["rank"] < rate) | _is_short(samples, image)
-    return samples.compress(wanted & (samples["weight"] > 0))
+    wanted &= samples["weight"] > 0
+    samples, rows, channels = (each.compress(wanted) for each in (samples, rows, channels))
+    if model is None or not len(samples):
+        return samples
+    firsts, counts = _runs_about(sampling, rows, channels, image, 1 / oversampled)
+    for [own] in scipy.ndimage.value_indices(counts.cumsum() // _AVERAGED_AT_ONCE).values():
+        runs = rows[own], firsts[own], counts[own]
+        samples["run"][own] = _means(sampling, look_up, model, *runs, samples["frequency"][own])
+    return samples
+
+
+def averaged(samples: Samples) -> Samples:
+    """Put the mean of each sample's run of channels in its place.
+
+    That keeps the sky within the image, and so has nearly all that many channels tell of it.
+    """
+    out, run = samples.copy(), samples["run"]
+    out["value"], out["weight"] = run["value"], run["weight"]
+    out["uvw"] += out["uvw"] * run["offset"][:, None]
+    return out
+
+
+def _runs_about(
+    sampling: Sampling, rows: Indices, channels: Indices, image: ImageGeometry, most: float
+) -> tuple[Indices, Indices]:
+    """Return the first channel of each sample's run, and how many it has."""
+    step = np.abs(np.diff(sampling.frequencies)).max(initial=0) / SPEED_OF_LIGHT
+    cells = np.linalg.norm(sampling.uvw[rows], axis=1) * step * image.size * image.pixel
+    longest = np.clip(most, 1, sampling.shape[1])
+    counts = (_RUN_CELLS / cells.clip(1e-30)).clip(1, longest).astype(np.int64)
+    return (channels - counts // 2).clip(0, sampling.shape[1] - counts), counts
+
+
+def _means(
+    sampling: Sampling,
+    look_up: LookUp,
+    model: Visibilities,
+    rows: Indices,
+    firsts: Indices,
+    counts: Indices,
+    frequencies: Floats,
+) -> NDArray[np.void]:
+    starts, out = counts.cumsum() - counts, np.empty(len(rows), _MEANS)
+    places = rows.repeat(counts), (firsts - starts).repeat(counts) + np.arange(counts.sum())
+    values, weights = look_up(*places)
+    out["weight"] = totals = np.add.reduceat(weights, starts)
+    offsets = sampling.frequencies[places[1]] / frequencies.repeat(counts) - 1
+    for name, each in {"value": values, "model": model[places], "offset": offsets}.items():
+        out[name] = np.add.reduceat(weights * each, starts) / totals
+    return out
 
 
 class Reservoir:

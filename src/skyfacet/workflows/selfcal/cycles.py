@@ -173,15 +173,13 @@ def _solve_and_subtract(imager: Imager, attempt: Attempt, major_cycle: MajorCycl
 
 
 def _with_faint_flares(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
-    """Have later passes subtract a flare that the last solve measured, or survey one it saw."""
+    """Survey the residuals if the last solve saw a flare in them, before later ones absorb it."""
     settings, stage, solve = imager.settings, major_cycle.stage, attempt.last
     is_new = "may_flare" in solve.statistics and not (attempt.survey or attempt.screened)
     goes_on = attempt.in_cycle and (attempt.stages or not major_cycle.is_last)
-    if not (goes_on and settings.surveys):
+    if not (is_new and goes_on and settings.surveys):
         return attempt
-    if solve.statistics.get("transients"):
-        return replace(attempt, survey=solve.result)
-    if not (is_new and imager.may_read(settings.share(solve.data) + FULL_READS)):
+    if not imager.may_read(settings.share(solve.data) + FULL_READS):
         return attempt
     search = SkySurvey(solver=stage.solver, model=attempt.model, gains=attempt.gains)
     attempt = imager.run(attempt, imager.history.unused(SURVEY), search, solve.data, stage.series)
