@@ -5,6 +5,7 @@
 The arguments are the first seed and the one after the last. The seeds take the hosts in turn: 0 is
 the brightest source, and none is empty sky. The flare is fitted to the corrected visibilities, less
 the model and the known noise. A star marks a miss of the aim, and it exits with 1 if there is any.
+In brackets is the error that the same noise gives a fit which knows the sky, but not the gains.
 """
 
 import argparse
@@ -28,12 +29,12 @@ def trial(arguments: argparse.Namespace, seed: int) -> tuple[bool, str]:
     shape = {e: getattr(arguments, e) for e in ("antennas", "dumps", "channels", "east_west")}
     sky = LineSky(seed, True, arguments.own_gains, host=host, **shape)
     run = sky.service.selfcal(image=sky.image, strategy=Strategy(arguments.directions))
-    error, sigma = sky.error_of_flare(sky.service.residuals(run))
+    error = sky.error_of_flare(sky.service.residuals(run))
     truth, image = sky.targets["flare"], run.history.outcomes[-1].result.read(sky.service.store)
     places = [(-each.source.l / PIXEL, each.source.m / PIXEL) for each in image.transients]
     found = ", ".join(f"found {math.dist(each, truth[:2]):.1f} pixels away" for each in places)
     missed = abs(error) > LIMITS["flare"]
-    figures = f"{error:+.1%}{'*' * missed} (sigma {sigma:.1%}), {run.reads:.1f} reads"
+    figures = f"{error:+.1%}{'*' * missed} (at best {sky.error_by_unknown_gains:+.1%}), {run.reads:.1f} reads"
     return missed, f"{seed} on {host}: {figures}, {found or 'not found'}"
 
 

@@ -7,7 +7,7 @@ plane's noise, since so small an image would otherwise miss by chance.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -207,19 +207,33 @@ class LineSky:
             errors[name] = np.sum(seen * truth) / np.sum(truth**2) - 1
         return errors
 
-    def error_of_flare(self, residuals: list[Chunk]) -> tuple[float, float]:
-        """Fit the flare to some visibilities. Returns its error, and one sigma, as shares."""
-        truth, noise = (
-            each.reshape(-1, self.channels)
-            for each in (self._visibilities(self.targets["flare"]), self._noise)
-        )
-        seen = power = 0.0
+    def error_of_flare(self, residuals: list[Chunk]) -> float:
+        """Fit the flare to some visibilities, with a shift as in `errors_of_dirty`."""
+        truth = self._visibilities(self.targets["flare"])
+        seen, roots = np.zeros((2, truth.size // self.channels, self.channels), np.complex64)
         for each in residuals:
             at = each.sampling
             own = at.rows, slice(at.first_channel, at.first_channel + at.shape[1])
-            seen += np.vdot(each.weights * truth[own], each.visibilities - noise[own]).real
-            power += np.vdot(each.weights * truth[own], truth[own]).real
-        return float(seen / power - 1), NOISE * math.sqrt(truth.size / power)
+            seen[own], roots[own] = each.visibilities, np.sqrt(each.weights)
+        lit = truth.any(axis=(1, 2))
+        seen, roots = (each.reshape(truth.shape)[lit] for each in (seen, roots))
+        slopes = 1j * np.moveaxis(self._uvw[lit, :, :2, None], 2, 0)
+        shapes = [roots * truth[lit] * each for each in (1, *slopes)]
+        return _factors(shapes, roots * (seen - self._noise[lit]))[0] - 1
+
+    @property
+    def error_by_unknown_gains(self) -> float:
+        """What the very noise does to the flare's flux if each dump's gains are fitted with it.
+
+        That fit is linear least squares about the truth, and knows all the rest of the sky.
+        """
+        truth, pairs = self._visibilities(self.targets["flare"]), np.triu_indices(self.antennas, 1)
+        whole, free = truth + sum(map(self._visibilities, self.continuum)), np.zeros_like(truth)
+        first, second = (np.eye(self.antennas)[:, each, None] for each in pairs)
+        for dump in np.flatnonzero(truth.any(axis=(1, 2))):
+            changes = np.concatenate([first + second, 1j * (first - second)]) * whole[dump]
+            free[dump] = truth[dump] - np.tensordot(_factors(changes, truth[dump]), changes, 1)
+        return _factors([free], self._noise)[0] - _factors([truth], self._noise)[0]
 
     def _as_continuum(self, spectra: np.ndarray, terms: int) -> np.ndarray | float:
         """Return the polynomials that fit [channel, ...] by least squares."""
@@ -297,6 +311,12 @@ class LineSky:
             a, b = math.hypot(major, blob.width), math.hypot(minor, blob.width)
             shape = np.exp(-HALF_POWER * ((turned.real / a) ** 2 + (turned.imag / b) ** 2))
             yield flux * major * minor / (a * b) * shape
+
+
+def _factors(shapes: Iterable[np.ndarray], values: np.ndarray) -> list[float]:
+    """Return the real factors by which some complex shapes fit these values."""
+    design = np.transpose([each.ravel().view(float) for each in shapes])
+    return np.linalg.lstsq(design, values.ravel().view(float))[0].tolist()
 
 
 def _hump(across: np.ndarray) -> np.ndarray:

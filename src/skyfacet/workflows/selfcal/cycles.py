@@ -25,6 +25,7 @@ FEWEST_THINNED_PASSES = 7
 """For a sample's dirty image, two first solves, a residual of each cycle, and its outliers."""
 
 SHALLOW_GAIN, DEEP_GAIN = 0.8, 0.95  # of the rms: a major cycle that leaves more ends its cycle
+_GIVING_BACK = 4  # solves: three `DAMPED_STEP`s leave under 3%, and the last may not be applied
 _SHALLOW_END = 10.0  # sigmas: a cycle before the last ends once it has cleaned this deep
 
 
@@ -68,8 +69,8 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
         major_cycle = MajorCycle(stage, place, _is_last(imager, attempt, major_cycle))
         attempt = _solve_and_subtract(imager, attempt, major_cycle)
         attempt = _with_faint_flares(imager, attempt, major_cycle)
-        must_follow = _has_moved_sky(attempt.solves[-1:]) and not imager.settings.max_reads
-        if major_cycle.is_last and not must_follow:
+        must_follow = _has_moved_sky(attempt.solves[-1:]) or _gains_hold_a_flare(attempt)
+        if major_cycle.is_last and (imager.settings.max_reads or not must_follow):
             break
     if attempt.first_cycle is FirstCycle.PROMISING:
         attempt = replace(attempt, first_cycle=FirstCycle.OVER)
@@ -225,6 +226,12 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
 def _has_moved_sky(solves: list[StepOutcome]) -> bool:
     """Return whether refinements have centred the sky, so that the model has yet to follow."""
     return any("change" in e.statistics and e.statistics.get("moved_sky") for e in solves)
+
+
+def _gains_hold_a_flare(attempt: Attempt) -> bool:
+    """Return whether the last cycle's solves have yet to give back what they took of a flare."""
+    measured = sum("transients" in each.statistics for each in attempt.solves)
+    return not attempt.stages and 0 < measured < _GIVING_BACK
 
 
 def _has_stalled(rounds: list[StepOutcome]) -> bool:
