@@ -13,6 +13,7 @@ is computed from the true lines and added back, so a run misses if it takes more
 import argparse
 import sys
 from collections.abc import Iterator
+from dataclasses import replace
 
 import numpy as np
 
@@ -34,9 +35,10 @@ def trial(
     if all(each.name != sky.name for each in client.observations()):
         sky.ingest(client)
     lines = Selection(line_channels=sky.line_channels if named else None)
-    run = client.wait(client.selfcal(sky.name, sky.image, selection=lines).id).id
-    terms = 0
-    if not (named or sky.flare):
+    run, terms = None, 0
+    if not sky.perfect:
+        run = client.wait(client.selfcal(sky.name, sky.image, selection=lines).id).id
+    if run and not (named or sky.flare):
         spectrum = client.manifest(run, "model").image.terms
         terms = spectrum.count if spectrum else 1
     common = {"intervals_out" if sky.flare else "channels_out": sky.planes}
@@ -73,6 +75,7 @@ def main(arguments: argparse.Namespace) -> int:
             for case in arguments.only:
                 host = seed % 4 if case == "star" else None  # one of the brightest sources flares
                 sky = LineSky(seed, case in ("flare", "star"), case == "directions", host=host)
+                sky = replace(sky, perfect=arguments.perfect)
                 named = case in ("named-lines", "directions")
                 cleaning = None if arguments.dirty else CLEANING
                 for command, errors in trial(client, sky, named, cleaning):
@@ -89,4 +92,5 @@ if __name__ == "__main__":
     parser.add_argument("stop", type=int)
     parser.add_argument("--only", nargs="+", choices=CASES, default=CASES)
     parser.add_argument("--dirty", action="store_true", help="clean no cube")
+    parser.add_argument("--perfect", action="store_true", help="use the true gains and continuum")
     sys.exit(main(parser.parse_args()))

@@ -58,10 +58,12 @@ class LineSky:
     size: int = 128
     host: int | None = None  # the continuum source that flares, from 0 for the brightest
     east_west: bool = False
+    perfect: bool = False  # whether the data are what the true gains and continuum would leave
 
     @property
     def name(self) -> str:
         name = f"{'flare' if self.flare else 'lines'}-{self.seed}" + "-directions" * self.directions
+        name += "-perfect" * self.perfect
         return name + f"-on-{self.host}" * (self.host is not None) + "-east-west" * self.east_west
 
     @property
@@ -144,12 +146,12 @@ class LineSky:
             gains = np.exp(logarithms - logarithms.mean(axis=1, keepdims=True))
             return (gains[:, pairs[:, 0]] * gains[:, pairs[:, 1]].conj())[..., None]
 
-        data = sum(map(self._visibilities, self.targets.values()))
+        data = alone = sum(map(self._visibilities, self.targets.values()))
         for number, each in enumerate(self.continuum):
             has_own = self.directions and number in (1, 10)
             data = data + self._visibilities(each) * (through(5, 0.05) if has_own else 1)
         data *= through(dice.uniform(8, 25), dice.uniform(0.03, 0.1))
-        data += self._noise
+        data = (alone if self.perfect else data) + self._noise
         uvw, times = self._uvw.reshape(-1, 3), 5.2e9 + self._seconds
         labels = times.repeat(len(pairs)), np.tile(pairs, (self.dumps, 1))
         whole = Chunk(

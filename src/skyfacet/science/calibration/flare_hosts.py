@@ -144,7 +144,7 @@ def _misfits(fluxes: Floats, shares: Floats, sums: Floats) -> Floats:
     """Return the chi squared of a direction's `Sightings`, were each of its sources to have flared.
 
     The gains may have taken any part of the flare, but from all the sources in proportion.
-    A snapshot may hardly tell the sources apart, as on one strip of an east-west array.
+    On an east-west array the model takes most of the rest, so clear evidence may show less of it.
     """
     weights, seen, overlaps = sums[0, 0], sums[:, -1], sums[:, :-1] @ shares**2
     if not (power := fluxes @ overlaps @ fluxes) > 0:
@@ -152,5 +152,6 @@ def _misfits(fluxes: Floats, shares: Floats, sums: Floats) -> Floats:
     across = np.eye(len(fluxes)) - np.outer(overlaps @ fluxes, fluxes) / power
     expected, seen, present = fluxes @ fluxes / fluxes, across @ seen, weights > 0
     sigma = 1.4826 * np.median(np.abs(seen[:, present]) / np.sqrt(weights[present]), axis=1).max()
-    misfits = expected**2 * np.diag(across @ overlaps) - 2 * expected * (seen @ shares)
-    return misfits / (sigma**2 or 1e-100)
+    powers, pulls = np.array([np.diag(across @ overlaps), seen @ shares]) / (sigma**2 or 1e-100)
+    in_part = (2 * LIT) ** 2 - pulls.clip(0) ** 2 / powers.clip(1e-30)
+    return np.minimum(expected**2 * powers - 2 * expected * pulls, in_part)
