@@ -2,19 +2,24 @@
 
 The spectrum is given in a few bins of channels, in which a broad line stands above the noise. A
 fit by least absolute deviations finds the bins that are far from the rest. Those are then left out,
-with their neighbours, of a fit by least squares.
+with their neighbours, of a fit by least squares. So are the bins in which a pixel nearby has a clear
+line, since its faint outskirts and sidelobes would pass for continuum.
 """
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
 
 MAX_BINS = 64
 
+REACH = 12
+"""The pixels, which are about three beams, over which a clear line is taken to have outskirts."""
+
 _PIXELS_AT_ONCE = 2048
 _ABSOLUTE_ROUNDS, _CLIPPING_ROUNDS = 10, 3
-_LINE = 3.0  # sigmas, from which a bin is taken for a line
+_LINE, _CLEAR_LINE = 3.0, 6.0  # sigmas, from which a bin is taken for one
 _SIGMAS_PER_DEVIATION = 1.4826
 _LEFT_OUT = 1e-9  # the weight of such a bin, which keeps the fit determined
 
@@ -26,39 +31,50 @@ def polynomials(frequencies: Floats, order: int) -> Floats:
 
 
 def fit_continuum(bins: NDArray[np.floating], basis: Floats, counts: Floats) -> Floats:
-    """Fit each pixel's spectrum, and return the coefficients as [term, pixel].
+    """Fit each pixel's spectrum, and return the coefficients as [term, y, x].
 
     Args:
-        bins: [bin, pixel], each the mean of some planes.
+        bins: [bin, y, x], each the mean of some planes. If it is [bin, pixel], none has neighbours.
         basis: [bin, term], the mean of the polynomials over those planes.
         counts: [bin], how many planes each has.
     """
-    roots, out = np.sqrt(counts)[:, None], np.empty((basis.shape[1], bins.shape[1]))
-    for first in range(0, bins.shape[1], _PIXELS_AT_ONCE):
-        own = slice(first, first + _PIXELS_AT_ONCE)
-        out[:, own] = _robust_fit((roots * bins[:, own]).T.copy(), roots * basis).T
-    return out
+    roots, pixels = np.sqrt(counts), bins.reshape(len(bins), -1).T
+    basis, out = roots[:, None] * basis, np.empty((len(pixels), basis.shape[1]))
+    batches = [slice(e, e + _PIXELS_AT_ONCE) for e in range(0, len(pixels), _PIXELS_AT_ONCE)]
+    lines, clear = np.zeros((2, *pixels.shape), bool)
+    if len(basis) >= 2 * basis.shape[1] + 2:  # enough to tell a line from the rest
+        for own in batches:
+            lines[own], clear[own] = _find_lines(roots * pixels[own], basis)
+    if bins.ndim == 3:
+        image = clear.reshape(*bins.shape[1:], -1)
+        scipy.ndimage.maximum_filter(image, 2 * REACH + 1, output=image, axes=(0, 1))
+    for own in batches:
+        wider = lines[own] | clear[own]
+        left_out = np.where(wider.mean(axis=1, keepdims=True) < 0.5, wider, lines[own])
+        out[own] = _fit(roots * pixels[own], basis, np.where(left_out, _LEFT_OUT, 1.0))[0]
+    return out.T.reshape(-1, *bins.shape[1:])
 
 
-def _robust_fit(spectra: Floats, basis: Floats) -> NDArray[np.floating]:
-    """Fit [pixel, bin] values that have equal noise, and return [pixel, term]."""
-    terms = basis.shape[1]
-    products = (basis[:, :, None] * basis[:, None, :]).reshape(len(basis), -1)
-
-    def fit(weights: Floats) -> tuple[NDArray[np.floating], Floats]:
-        normal = (weights @ products).reshape(-1, terms, terms)
-        found = np.linalg.solve(normal, ((weights * spectra) @ basis)[..., None])[..., 0]
-        return found, np.abs(spectra - found @ basis.T)
-
-    found, misses = fit(np.ones_like(spectra))
-    if len(basis) < 2 * terms + 2:  # too few to tell a line from the rest
-        return found
+def _find_lines(spectra: Floats, basis: Floats) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return which [pixel, bin] values may hold a line, and which clearly do."""
+    _, misses = _fit(spectra, basis, np.ones_like(spectra))
     for _ in range(_ABSOLUTE_ROUNDS):
         least = 0.01 * misses.mean(axis=1, keepdims=True) + np.finfo(float).tiny
-        found, misses = fit(least / np.maximum(misses, least))
-    middle = (len(basis) + terms) // 2  # as so many misses are nil in a fit like that
-    for _ in range(_CLIPPING_ROUNDS):
+        _, misses = _fit(spectra, basis, least / np.maximum(misses, least))
+    middle = sum(basis.shape) // 2  # as so many misses are nil in a fit like that
+    for left in reversed(range(_CLIPPING_ROUNDS)):
         sigma = _SIGMAS_PER_DEVIATION * np.partition(misses, middle, axis=1)[:, middle, None]
-        lines = np.pad(misses > _LINE * sigma, [(0, 0), (1, 1)])
-        found, misses = fit(np.where(lines[:, 2:] | lines[:, 1:-1] | lines[:, :-2], _LEFT_OUT, 1.0))
-    return found
+        high = np.pad(misses > _LINE * sigma, [(0, 0), (1, 1)])
+        lines = high[:, 2:] | high[:, 1:-1] | high[:, :-2]
+        if left:
+            _, misses = _fit(spectra, basis, np.where(lines, _LEFT_OUT, 1.0))
+    return lines, misses > _CLEAR_LINE * sigma
+
+
+def _fit(spectra: Floats, basis: Floats, weights: Floats) -> tuple[NDArray[np.floating], Floats]:
+    """Fit [pixel, bin] values that have equal noise. Returns [pixel, term], and each one's miss."""
+    terms = basis.shape[1]
+    products = (basis[:, :, None] * basis[:, None, :]).reshape(len(basis), -1)
+    normal = (weights @ products).reshape(-1, terms, terms)
+    found = np.linalg.solve(normal, ((weights * spectra) @ basis)[..., None])[..., 0]
+    return found, np.abs(spectra - found @ basis.T)

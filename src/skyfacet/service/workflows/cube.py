@@ -23,7 +23,7 @@ from skyfacet.planning.groups import MIN_GROUPS
 from skyfacet.planning.memory import MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.planning.sub_bands import between_blocks
-from skyfacet.science.continuum import MAX_BINS
+from skyfacet.science.continuum import MAX_BINS, REACH
 from skyfacet.service.inputs import ImageData, InvertInputs
 from skyfacet.service.workflows.alignment import aligned, planes_with_lines
 from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
@@ -340,7 +340,7 @@ def _fit(
             "These planes' polynomials need more memory than a gridder has: lower --fit-order, "
             "raise the nodes' --gridder-memory, or ask for a smaller image."
         )
-    strips = math.ceil(pixels / _STRIP_PIXELS)
+    strips = math.ceil(pixels / max(_STRIP_PIXELS, 8 * REACH * recipe.image.size))  # they overlap
 
     def tasks(count: int, planes_read: float, seconds: float = 0.0) -> Dataset:
         seconds += _TASK_SECONDS + _PIXEL_SECONDS * pixels * planes_read

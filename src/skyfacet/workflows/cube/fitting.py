@@ -20,7 +20,7 @@ from skyfacet.operations.base import (
     Result,
     RewriteUnit,
 )
-from skyfacet.science.continuum import fit_continuum, polynomials
+from skyfacet.science.continuum import REACH, fit_continuum, polynomials
 from skyfacet.state.artifacts import Receipt, StoredImage
 from skyfacet.state.images import read_region
 from skyfacet.state.planes import PlaneRecord, read_plane
@@ -86,7 +86,7 @@ class BinPlanes(_ArrayTasks):
 
 @dataclass(frozen=True, kw_only=True)
 class FitContinuum(_ArrayTasks):
-    """The operation that fits a strip of pixels in each unit, and stores [term, pixel]."""
+    """The operation that fits a strip of rows in each unit, and stores [term, pixel]."""
 
     KIND = "continuum"
 
@@ -96,20 +96,25 @@ class FitContinuum(_ArrayTasks):
         return _COEFFICIENT.itemsize * self.recipe.image.size**2 * (self.order + 1)
 
     def rewrite(self, unit: RewriteUnit) -> Receipt:
-        pixels, means, bases, counts = self.recipe.image.size**2, [], [], []
-        strip = slice(*(pixels * each // self.parts for each in (unit.index, unit.index + 1)))
+        size, bases, counts = self.recipe.image.size, [], list[int]()
+        first, stop = (size * each // self.parts for each in (unit.index, unit.index + 1))
+        strip = slice(max(first - REACH, 0), min(stop + REACH, size))
+        records = unit.cached(self._source_records)
+        means = np.empty((len(records), strip.stop - strip.start, size), np.float32)
         bands = unit.cached(self._read_axes).bands
         basis = polynomials(np.array([each.middle for each in bands]), self.order)
-        for record in unit.cached(self._source_records):
+        for record in records:
             unit.check()
             planes, mean = read_plane(unit.store, record).arrays
             if len(used := np.frombuffer(read(unit.store, planes), "<u4")):
-                means.append(np.frombuffer(read(unit.store, mean), "<f4")[strip].copy())
+                pixels = np.frombuffer(read(unit.store, mean), "<f4").reshape(size, size)
+                means[len(counts)] = pixels[strip]
                 bases.append(basis[used].mean(axis=0))
                 counts.append(len(used))
         if len(counts) <= self.order:
             raise BadInputError(too_few_planes(self.order))
-        found = fit_continuum(np.array(means), np.array(bases), np.array(counts, float))
+        found = fit_continuum(means[: len(counts)], np.array(bases), np.array(counts, float))
+        found = found[:, first - strip.start : stop - strip.start]
         return self._store_arrays(unit, found.astype(_COEFFICIENT).tobytes())
 
 
