@@ -34,8 +34,8 @@ def trial(arguments: argparse.Namespace, seed: int) -> tuple[bool, str]:
     places = [(-each.source.l / PIXEL, each.source.m / PIXEL) for each in image.transients]
     found = ", ".join(f"found {math.dist(each, truth[:2]):.1f} pixels away" for each in places)
     missed = abs(error) > LIMITS["flare"]
-    figures = f"{error:+.1%}{'*' * missed} (at best {sky.error_by_unknown_gains:+.1%}), {run.reads:.1f} reads"
-    return missed, f"{seed} on {host}: {figures}, {found or 'not found'}"
+    figures = f"{error:+.1%}{'*' * missed} (at best {sky.error_by_unknown_gains:+.1%})"
+    return missed, f"{seed} on {host}: {figures}, {run.reads:.1f} reads, {found or 'not found'}"
 
 
 def main(arguments: argparse.Namespace) -> int:

@@ -152,6 +152,8 @@ class TeamJudge(Judge):
         chief = self._table(path, last["chief_gains"]).gains if is_named else None
         spared: list[Line] = []  # by the latest step that looked for sky among the outliers
         surveyed: Line | None = None  # while its lines and flares are subtracted
+        in_residual: Line | None = None  # those that the last pass subtracted, before it solved
+        surveys = False
         for step in (step for step in last["steps"] if step["name"] in finished):
             name, kind = step["name"], step["kind"]
             varies = bool(surveyed and surveyed["transients"])
@@ -175,7 +177,8 @@ class TeamJudge(Judge):
                     label = "thinned " * step["thin"] + "cleans on several facets"
                     self.evidence[label] += len(tiles) > 1
             elif kind == "restored":
-                means = data.mean_transients(step, surveyed, applied[0]) if varies else None
+                drawn = in_residual and in_residual["transients"]
+                means = data.mean_transients(step, in_residual, applied[0]) if drawn else None
                 self._restored_is_right(path, step, last["steps"], data.size, applied[0], means)
                 self._counts_are_of(path, name, data.everything, [data.samples])
             elif kind == "outliers":
@@ -195,8 +198,11 @@ class TeamJudge(Judge):
                     table = self._pass_is_right(path, step, data, whole, due)
                     self.evidence["passes with a choice of gains"] += len(due) > 1
                     due = due if kind == "psf" else [table]
-                applied = due
-            if "transients" in step["statistics"] and not data.parent:
+                applied, in_residual = due, surveyed if kind == "image" else in_residual
+            # A solve's own measure of a flare is used only by a run that has surveyed its sky.
+            measures = "transients" in step["statistics"] and not data.parent
+            surveys |= measures and name not in last["gain_tables"]
+            if measures and surveys:
                 surveyed = self._reads(f"{path}/manifest", name)[0]["answer"]["surveyed"]
             if name in last["gain_tables"] and not (step["discarded"] or name.startswith("survey")):
                 found = self._table(path, name)

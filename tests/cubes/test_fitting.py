@@ -25,6 +25,17 @@ def test_a_line_in_an_unknown_place_keeps_its_flux_and_noise_is_not_fitted(order
         assert abs((errors * (abs(lines) > 0.05 * abs(height))).sum() / lines.sum()) < 0.04
 
 
+def test_the_faint_outskirts_of_a_clear_line_keep_their_flux():
+    basis, squares = polynomials(np.arange(64.0), 1), (np.indices((64, 64)) - 32) ** 2
+    line, disc = np.zeros((64, 64, 64)), squares.sum(axis=0) < 12**2
+    line[28:37] = 1.5 * disc + 30 * (squares.sum(axis=0) < 4)
+    spectra = line + np.random.default_rng(1).normal(size=line.shape)
+
+    continuum = np.tensordot(basis, fit_continuum(spectra, basis, np.ones(64)), 1)
+
+    assert abs(continuum[line > 0].sum() / line.sum()) < 0.02
+
+
 def test_named_lines_and_blank_planes_have_no_say_in_the_fit(client):
     blocks = [(uvw, f, values, weights * (f != f[2])) for uvw, f, values, weights in blocks_of()]
     push_blocks(client, "lined", SKY, blocks)

@@ -1,4 +1,4 @@
-"""Flares of steady sources, whose own gains would otherwise take them."""
+"""Faint flares, which gains would otherwise take, and most of all on a steady source."""
 
 from functools import cached_property
 
@@ -8,7 +8,8 @@ import pytest
 from skyfacet.science.calibration import antenna_sums, samples
 from skyfacet.science.calibration.directions import Transient
 from skyfacet.science.calibration.selfcal import Strategy
-from tests.support.line_skies import LineSky
+from skyfacet.science.calibration.transients import fluxes_of
+from tests.support.line_skies import LIMITS, LineSky
 from tests.support.random_skies import PIXEL
 
 
@@ -21,7 +22,12 @@ def flares_of(sky: LineSky, **request) -> list[Transient]:
 def assert_is_true(flare: Transient, sky: LineSky) -> None:
     truth = sky.targets["flare"]
     assert (-flare.l / PIXEL, flare.m / PIXEL) == pytest.approx((truth.x, truth.y), abs=0.5)
-    assert flare.fluxes == pytest.approx(truth.flux[truth.flux > 0], abs=0.12 * truth.flux.max())
+    assert abs(fluxes_of(flare, sky.times) - truth.flux[:, 0]).max() < 0.12 * truth.flux.max()
+
+
+def error_of_flux(sky: LineSky, **request) -> float:
+    run = sky.service.selfcal(image=sky.image, **request)
+    return abs(sky.error_of_flare(sky.service.residuals(run)))
 
 
 def test_a_flare_is_measured_in_data_whose_sample_is_too_small_to_show_it(monkeypatch):
@@ -48,6 +54,41 @@ def test_a_flare_is_found_on_a_brighter_source_that_has_no_gains_of_its_own():
     [flare] = flares_of(sky, strategy=Strategy(directions=2))
 
     assert_is_true(flare, sky)
+
+
+def test_an_east_west_array_gives_a_flare_to_the_right_source():
+    sky = LineSky(895220, flare=True, channels=8, host=2, east_west=True)
+
+    [flare], truth = flares_of(sky), sky.targets["flare"]
+
+    assert (-flare.l / PIXEL, flare.m / PIXEL) == pytest.approx((truth.x, truth.y), abs=3)
+
+
+def test_the_common_gains_give_back_a_flare_of_the_brightest_source():
+    sky = LineSky(4, flare=True, channels=8, host=0)
+
+    assert error_of_flux(sky, strategy=Strategy(directions=0)) < 0.04
+
+
+def test_a_flare_is_measured_again_as_few_gains_give_it_back():
+    assert error_of_flux(LineSky(11, flare=True, antennas=14, channels=8)) < LIMITS["flare"]
+
+
+def test_a_flare_gains_the_faint_dumps_that_its_first_measure_lacked():
+    assert error_of_flux(LineSky(902007, flare=True, antennas=14, channels=8)) < 0.04
+
+
+def test_a_small_sample_shows_a_flare_by_the_channels_beside_its_own(monkeypatch):
+    monkeypatch.setattr(samples, "SAMPLES", 4096)
+
+    assert error_of_flux(LineSky(1, flare=True, channels=64)) < 0.04
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/unfound-flares-lose-flux.md")
+def test_a_flare_in_empty_sky_is_found_though_the_sample_has_few_of_its_rows(monkeypatch):
+    monkeypatch.setattr(samples, "SAMPLES", 256)
+
+    assert error_of_flux(LineSky(1, flare=True, channels=4)) < LIMITS["flare"]
 
 
 @pytest.mark.parametrize(("sources", "factor"), [(10, 1.3), (1, 0.8)], ids=["all-gains", "fading"])

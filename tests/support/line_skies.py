@@ -74,6 +74,10 @@ class LineSky:
     def planes(self) -> int:
         return self.dumps if self.flare else self.channels
 
+    @property
+    def times(self) -> np.ndarray:
+        return 5.2e9 + self._seconds
+
     @cached_property
     def frequencies(self) -> np.ndarray:
         width = self._dice(0).choice([0.005, 0.02, 0.08])
@@ -152,7 +156,7 @@ class LineSky:
             data = data + self._visibilities(each) * (through(5, 0.05) if has_own else 1)
         data *= through(dice.uniform(8, 25), dice.uniform(0.03, 0.1))
         data = (alone if self.perfect else data) + self._noise
-        uvw, times = self._uvw.reshape(-1, 3), 5.2e9 + self._seconds
+        uvw, times = self._uvw.reshape(-1, 3), self.times
         labels = times.repeat(len(pairs)), np.tile(pairs, (self.dumps, 1))
         whole = Chunk(
             Sampling(uvw, band, np.arange(len(uvw)), 0, 0, *labels),

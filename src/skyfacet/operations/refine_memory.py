@@ -102,6 +102,7 @@ class RefiningMemory(OperationMemory):
         intervals, directions = self.chain.intervals, self.chain.directions
         solutions = len(time_blocks(intervals)[-1]) * len(intervals.antennas)
         fitting = solutions * (4000 + 500 * directions) + 12 * self._slow_bytes
+        fitting += solutions * 2 * self._solution_bytes  # a copy of its sums, without flares
         searching = bool(directions) * SearchingMemory().finishing_bytes()
         old = min(self.chain.table_bytes, 2 * solutions * chain_dtype(directions).itemsize)
         return INTERVAL_AXES_BYTES + max(fitting, searching) + old

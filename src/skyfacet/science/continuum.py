@@ -2,8 +2,8 @@
 
 The spectrum is given in a few bins of channels, in which a broad line stands above the noise. A
 fit by least absolute deviations finds the bins that are far from the rest. Those are then left out,
-with their neighbours, of a fit by least squares. So are the bins in which a pixel nearby has a clear
-line, since its faint outskirts and sidelobes would pass for continuum.
+with their neighbours, of a fit by least squares. So are the bins in which a pixel nearby has a
+clear line, since its faint outskirts and sidelobes would pass for continuum.
 """
 
 import numpy as np

@@ -11,6 +11,7 @@ from dataclasses import replace
 
 import numpy as np
 import scipy
+from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import transients
@@ -49,12 +50,15 @@ def find_flares(sky: Pursuit, known: Sequence[Transient]) -> list[Transient]:
 
 
 def measured_again(sky: Pursuit, flare: Transient) -> Transient:
-    """Correct the place and fluxes of a flare that has been subtracted from a sample."""
-    moved = transients.refit(sky, flare)
-    left, precisions = _light_curve(sky, moved.l, moved.m, np.pad(moved.edges, 1))
-    level = left[[0, -1]] @ precisions[[0, -1]] / (precisions[[0, -1]].sum() or 1)
-    fluxes = np.where(precisions[1:-1], moved.fluxes + left[1:-1] - level, flare.fluxes)
-    return replace(moved, fluxes=tuple(fluxes.tolist()))
+    """Correct the place, fluxes and length of a flare that has been subtracted from a sample."""
+    if not len(edges := _time_edges(sky.samples)):
+        return flare
+    flare, edges = transients.refit(sky, flare), np.union1d(edges, flare.edges)
+    (left, sigmas), middles = _rises(sky, flare.l, flare.m, edges), (edges[:-1] + edges[1:]) / 2
+    known = (flare.edges[0] < middles) & (middles < flare.edges[-1])
+    fluxes = transients.fluxes_of(flare, middles) + left
+    own_edges, own_fluxes = _lit_run(edges, fluxes, known | (sigmas > LIT), int(known.argmax()))
+    return replace(flare, edges=own_edges, fluxes=own_fluxes)
 
 
 def _time_edges(samples: Samples) -> Floats:
@@ -89,16 +93,29 @@ def _flare_in(sky: Pursuit, edges: Floats, number: int) -> Transient | None:
     part = transients.part_of(sky, "time", tuple(edges[number : number + 2]))
     if not (part and (point := _risen_point(part, edges[number : number + 2]))):
         return None
-    fluxes, precisions = _light_curve(sky, point.l, point.m, edges)
-    fluxes -= np.median(fluxes)  # which is negative if the model has the flare's mean
-    rises = fluxes * np.sqrt(precisions)
-    sigma = 1.4826 * float(np.median(np.abs(rises)))
-    if rises[number] <= CLEAR * sigma:
+    fluxes, sigmas = _rises(sky, point.l, point.m, edges)
+    if sigmas[number] <= CLEAR:
         return None
-    runs = scipy.ndimage.label(rises > LIT * sigma)[0]
+    return Transient(point.l, point.m, "time", *_lit_run(edges, fluxes, sigmas > LIT, number))
+
+
+def _rises(sky: Pursuit, l: float, m: float, edges: Floats) -> tuple[Floats, Floats]:
+    """Return how far each bin is above the usual flux of a place, in Jy and in sigmas."""
+    fluxes, precisions = _light_curve(sky, l, m, edges)
+    if not (present := precisions > 0).any():
+        return precisions, precisions
+    fluxes[present] -= np.median(fluxes[present])  # negative if the model has a flare's mean
+    rises = fluxes * np.sqrt(precisions)
+    return fluxes, rises / (1.4826 * np.median(np.abs(rises[present])) or np.inf)
+
+
+def _lit_run(
+    edges: Floats, fluxes: Floats, are_lit: NDArray[np.bool_], number: int
+) -> tuple[tuple[float, ...], tuple[float, ...]]:
+    """Return the edges and fluxes of the run of lit bins that has this one."""
+    runs = scipy.ndimage.label(are_lit)[0]
     [lit] = scipy.ndimage.find_objects(runs)[runs[number] - 1]
-    own = edges[lit.start : lit.stop + 1]
-    return Transient(point.l, point.m, "time", tuple(own.tolist()), tuple(fluxes[lit].tolist()))
+    return tuple(edges[lit.start : lit.stop + 1].tolist()), tuple(fluxes[lit].tolist())
 
 
 def _risen_point(part: Pursuit, edges: Floats) -> PointSource | None:
@@ -152,4 +169,5 @@ def _beside_model(samples: Samples, values: Visibilities, edges: Floats) -> Visi
 
 def _products(samples: Samples, one: Visibilities, other: Visibilities, edges: Floats) -> Floats:
     bins = edges[1:-1].searchsorted(samples["time"])
-    return np.bincount(bins, samples["weight"] * (one * other.conj()).real, len(edges) - 1)
+    terms = samples["weight"] * (one * other.conj()).real
+    return np.bincount(bins, terms, len(edges) - 1).astype(float)

@@ -146,13 +146,16 @@ class Reservoir:
     def add(self, samples: Samples) -> None:
         self._parts += [samples.copy()] if len(samples) else []
         if sum(map(len, self._parts)) > 3 * SAMPLES:
-            self._parts = [self.kept()]
+            self.kept()
 
     def kept(self) -> Samples:
+        """Return them, not to be changed, and free the rest."""
         samples = np.concatenate(self._parts)
         order = np.argsort(samples["rank"])
         short = _is_short(samples, self._image)[order]
-        return samples.take(np.concatenate([order[short][:SAMPLES], order[~short][:SAMPLES]]))
+        samples = samples.take(np.concatenate([order[short][:SAMPLES], order[~short][:SAMPLES]]))
+        self._parts = [samples]
+        return samples
 
     def saved(self) -> Floats:
         return self.kept().view(np.float64)
