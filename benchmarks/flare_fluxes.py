@@ -29,7 +29,7 @@ def trial(arguments: argparse.Namespace, seed: int) -> tuple[bool, str]:
     shape = {e: getattr(arguments, e) for e in ("antennas", "dumps", "channels", "east_west")}
     sky = LineSky(seed, True, arguments.own_gains, host=host, **shape)
     run = sky.service.selfcal(image=sky.image, strategy=Strategy(arguments.directions))
-    error = sky.error_of_flare(sky.service.residuals(run))
+    error = sky.error_of("flare", sky.service.residuals(run))
     truth, image = sky.targets["flare"], run.history.outcomes[-1].result.read(sky.service.store)
     places = [(-each.source.l / PIXEL, each.source.m / PIXEL) for each in image.transients]
     found = ", ".join(f"found {math.dist(each, truth[:2]):.1f} pixels away" for each in places)

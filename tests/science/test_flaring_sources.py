@@ -27,7 +27,7 @@ def assert_is_true(flare: Transient, sky: LineSky) -> None:
 
 def error_of_flux(sky: LineSky, **request) -> float:
     run = sky.service.selfcal(image=sky.image, **request)
-    return abs(sky.error_of_flare(sky.service.residuals(run)))
+    return abs(sky.error_of("flare", sky.service.residuals(run)))
 
 
 def test_a_flare_is_measured_in_data_whose_sample_is_too_small_to_show_it(monkeypatch):

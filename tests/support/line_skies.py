@@ -213,9 +213,9 @@ class LineSky:
             errors[name] = np.sum(seen * truth) / np.sum(truth**2) - 1
         return errors
 
-    def error_of_flare(self, residuals: list[Chunk]) -> float:
-        """Fit the flare to some visibilities, with a shift as in `errors_of_dirty`."""
-        truth = self._visibilities(self.targets["flare"])
+    def error_of(self, target: str, residuals: list[Chunk]) -> float:
+        """Fit a target to some visibilities, with a shift as in `errors_of_dirty`."""
+        truth = self._visibilities(self.targets[target])
         seen, roots = np.zeros((2, truth.size // self.channels, self.channels), np.complex64)
         for each in residuals:
             at = each.sampling

@@ -48,8 +48,8 @@ from skyfacet.transform import Subgrid
 class SkySurvey(Reduce):
     """Find bright sources outside the image, lines and flares.
 
-    Given a `model`, it measures any earlier `survey`'s lines and flares again, and looks for more
-    flares in the residuals.
+    Given a `model`, it measures any earlier `survey`'s lines and loud flares again, and looks for
+    faint flares in the residuals. The solves measure those again.
     """
 
     KIND = "survey"

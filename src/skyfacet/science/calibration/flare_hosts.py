@@ -49,6 +49,7 @@ class FlareHosts:
         self._directions, self._band, self._image = table.directions, table.band, image
         self._known, self._middles = known or SurveyedSky(table.band), times.mean(axis=1)
         self._edges = np.r_[times[0, 0] - 1, (times[1:, 0] + times[:-1, 1]) / 2, times[-1, 1] + 1]
+        self._ends = times @ np.array([[0.99, 0.01], [0.01, 0.99]])  # just within each interval
         self._flares = {  # by the direction's number: its name may once have been another's
             number: flare
             for flare in self._known.transients
@@ -110,6 +111,8 @@ class FlareHosts:
 
     def _is_host(self, host: Direction, flare: Transient) -> bool:
         """Return whether a flare lies on a compact source that is more than its own mean."""
+        if np.diff(fluxes_of(flare, self._ends)).any():
+            return False  # the sample measures it more finely than these intervals could
         least = 0 if flare.has_host else 2 * fluxes_of(flare, self._middles).mean()
         reach, members = _CORE_PIXELS * self._image.pixel, self._members(host)
         near = (each for each in members if math.dist(each.place, (flare.l, flare.m)) < reach)
