@@ -407,7 +407,7 @@ Of 372 bugs, 341 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [Rejected interference vouched for gains that had absorbed a line](interference-vouches-for-false-gains.md) | fixed |
 | [Interference alone can pass for a line or a flare, and is then kept](interference-passes-for-sky.md) | a stated limit remains |
 | [A flare that no search finds loses flux](unfound-flares-lose-flux.md) | partly fixed |
-| [Lines that are not named lose their mean](unnamed-lines-lose-their-mean.md) | a stated limit remains |
+| [Lines that are not named lose their mean](unnamed-lines-lose-their-mean.md) | open |
 | [A line in thinned data made an image noisier](line-in-thinned-data-adds-noise.md) | no bug |
 | [Beside a flare on few antennas, gains made fluxes worse](flare-on-few-antennas-spoils-fluxes.md) | fixed |
 | [Gains make up for a bright point just past the last pixel](gains-make-up-for-a-point-past-the-edge.md) | open |
