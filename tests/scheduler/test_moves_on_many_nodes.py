@@ -1,6 +1,7 @@
 """On a large cluster, facets behind bad links move soon and together, and others stay."""
 
 import numpy as np
+import pytest
 
 from skyfacet.scheduler.invert import MIN_REPLAY_SECONDS, InvertSchedule
 from skyfacet.scheduler.messages import (
@@ -56,3 +57,40 @@ def test_a_facet_that_is_far_behind_waits_little_for_its_checkpoint() -> None:
     schedule.move_facets_off_workers([schedule.facets.current[facet] for facet in (0, 1)], 60.0)
     schedule.tick(61 + MIN_REPLAY_SECONDS)
     assert schedule.facets.homeless == {0}
+
+
+def deliver_offers(schedule: InvertSchedule) -> None:
+    for host in HOSTS:
+        for offer in schedule.take_offers(host):
+            schedule.on_offer_delivered(host, DeliveryReport(offer, [*offer.facets]), 1.0)
+
+
+def stream(schedule: InvertSchedule, units: range) -> None:
+    for unit in units:
+        attempt = schedule.begin(unit, GRIDDERS[unit], 0.0)
+        schedule.on_unit_gridded(attempt, UnitGriddedReport(1, 1, 1, 1, UnitCoreTime()), 1.0)
+    deliver_offers(schedule)
+
+
+@pytest.mark.parametrize("store", ["is full", "hangs"])
+def test_a_precaution_waits_until_its_facet_can_be_saved(store: str) -> None:
+    schedule = inverting()
+    [slow] = schedule.facets.on(HOSTS[0])
+
+    def is_moved(now: float) -> bool:
+        return bool(schedule.move_facets_off_slow_worker([], set(HOSTS), UNITS, now, HOSTS[:1]))
+
+    stream(schedule, range(50))
+    assert is_moved(60.0)
+    stream(schedule, range(50, 60))
+    if store == "is full":
+        schedule.on_checkpoint_save_ended(slow, 61.0)
+        assert schedule.facets.is_serving(slow)
+    schedule.tick(200.0)
+    deliver_offers(schedule)
+    assert schedule.facets.is_serving(slow) and not is_moved(200.0)
+    assert schedule.processed_units_mask(np.arange(60)).all() and not +schedule.held
+    assert schedule.counts["facets_moved"] == 0
+
+    schedule.checkpoint_to_commit(slow, (), np.arange(UNITS) < 60)
+    assert is_moved(201.0) and schedule.facets.homeless == {0}

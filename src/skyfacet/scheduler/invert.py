@@ -151,6 +151,8 @@ class InvertSchedule(Schedule):
         self._resting: dict[Worker, float] = {}  # until when
         self._leaving: dict[FacetIncarnation, float] = {}  # with the time when we stop waiting
         self._moved: set[int] = set()  # away by our choice, and not by a fault
+        self._may_stay: set[FacetIncarnation] = set()  # of those leaving, if they cannot be saved
+        self._stayed: set[int] = set()  # and have had no checkpoint since
         self._last_tick = now
         self._enqueue(np.flatnonzero(self._lacking).tolist())
 
@@ -398,6 +400,7 @@ class InvertSchedule(Schedule):
         if not self.facets.is_current(incarnation):
             return None
         self._units_saved[incarnation.facet] = int(ledger.sum())
+        self._stayed.discard(incarnation.facet)
         self._note_durable(incarnation.facet, ledger)
         done = self._shares[ledger].sum() / self._shares[self._reach_of(incarnation.facet)].sum()
         return Checkpoint(copies, int(ledger.sum()), float(done))
@@ -418,7 +421,7 @@ class InvertSchedule(Schedule):
         """Note that the saving of a facet's checkpoint has ended, whether or not it was
         committed.
         """
-        seconds = now - self._saving.pop(incarnation)
+        seconds, was_written = now - self._saving.pop(incarnation), incarnation in self._written
         self._written.discard(incarnation)
         self.counts["saving_seconds"] += round(seconds)
         self._save_seconds = (self._save_seconds + seconds) / 2
@@ -426,7 +429,9 @@ class InvertSchedule(Schedule):
         facet = incarnation.facet
         self._saved_at[facet], self._save_due[facet] = now, now + self._interval
         self._early[facet], self._latest_save[facet // self.shards.facets] = 1.0, seconds
-        if incarnation in self._leaving:
+        if incarnation in self._may_stay and not was_written:
+            self._stop_waiting(incarnation)
+        elif incarnation in self._leaving:
             self._leave(incarnation, now)
 
     def on_facet_finished(self, incarnation: FacetIncarnation, tile: object, tally: Tally) -> None:
@@ -484,6 +489,14 @@ class InvertSchedule(Schedule):
                 self._leaving[incarnation] = now + self._replay_seconds(incarnation.facet, now)
                 self._leave(incarnation, now)
 
+    def _move_as_precaution(self, incarnations: list[FacetIncarnation], now: float) -> None:
+        super()._move_as_precaution(incarnations, now)
+        soon = now + MIN_REPLAY_SECONDS
+        self._may_stay |= {each for each in incarnations if self._leaving.get(each, now) > soon}
+
+    def _takes_precautions(self) -> bool:
+        return not self._stayed and super()._takes_precautions()
+
     def _replay_seconds(self, facet: int, now: float) -> float:
         """Estimate how long it would take to make a facet's unsaved work again.
 
@@ -495,10 +508,25 @@ class InvertSchedule(Schedule):
 
     def _leave(self, incarnation: FacetIncarnation, now: float) -> None:
         if not (self.facets.is_current(incarnation) and self._is_unsaved(incarnation.facet)):
-            del self._leaving[incarnation]
-            self.evict_facet(incarnation)
+            self._stop_waiting(incarnation)
         elif incarnation not in self._saving:
             self._save(incarnation, now)
+
+    def _stop_waiting(self, incarnation: FacetIncarnation) -> None:
+        """Evict a facet that is leaving, or let it serve again if that saves its work."""
+        del self._leaving[incarnation]
+        facet, may_stay = incarnation.facet, incarnation in self._may_stay
+        self._may_stay.discard(incarnation)
+        if not (may_stay and self.facets.is_current(incarnation) and self._is_unsaved(facet)):
+            self.evict_facet(incarnation)
+            return
+        self.counts["facets_moved"] -= 1
+        self._moved.discard(facet)
+        self._stayed.add(facet)
+        self.facets.away.discard(facet)
+        for gridding in list(self._griddings.values()):
+            if facet not in gridding.awaited:
+                self._offer(gridding, only=facet)
 
     def _save(self, incarnation: FacetIncarnation, now: float) -> None:
         self._saving[incarnation] = now
@@ -513,8 +541,7 @@ class InvertSchedule(Schedule):
             blocked = sum(not self.attempts_on(gridder) for gridder in keeping)
             self.pace.starve(elapsed * blocked)
         for incarnation in [each for each, until in self._leaving.items() if now > until]:
-            del self._leaving[incarnation]
-            self.evict_facet(incarnation)
+            self._stop_waiting(incarnation)
         if self.winding_down and self._is_drained():
             self._resting.clear()
             self._save_due = [min(due, now) for due in self._save_due]

@@ -197,6 +197,13 @@ class Schedule(ABC):
     def move_facets_off_workers(self, incarnations: Iterable[FacetIncarnation], now: float) -> None:
         """Take these facets off workers that are alive, to be placed again."""
 
+    def _move_as_precaution(self, incarnations: list[FacetIncarnation], now: float) -> None:
+        """The same for facets that could stay, so that the move is worth no lost work."""
+        self.move_facets_off_workers(incarnations, now)
+
+    def _takes_precautions(self) -> bool:
+        return self.fraction_processed < NEARLY_STREAMED
+
     # Going on from an earlier coordinator
 
     def start_numbering_from(self, first: int) -> None:
@@ -548,7 +555,7 @@ class Schedule(ABC):
         laggard = self.pace.lagging_worker(list(hosts), gridders, now)
         # Those that take the facets become busier, which must not make them the next to go.
         few = sluggish and len(self.demand(now).shunned) < len(workers) / 4
-        foreseen = sluggish if few and self.fraction_processed < NEARLY_STREAMED else ()
+        foreseen = sluggish if few and self._takes_precautions() else ()
         cut_off = self.cuts.cut_off(hosts, gridders, now)
         candidates = [
             *((host, "gridders cannot reach it") for host in cut_off),
@@ -569,7 +576,10 @@ class Schedule(ABC):
                     self._shunned[host] = now + SHUN_SECONDS * 2 ** self._times_shunned[host]
                     self._times_shunned[host] += 1
                     self.cuts.forget(host)
-                    self.move_facets_off_workers(hosts[host], now)
+                    if host in (*cut_off, laggard):
+                        self.move_facets_off_workers(hosts[host], now)
+                    else:
+                        self._move_as_precaution(hosts[host], now)
                     moved[host] = reason
         return moved
 
@@ -584,11 +594,7 @@ class Schedule(ABC):
 
         Give the `workers`, and the `avoided` among them, that admission will place the facets by.
         """
-        if (
-            self.facets.away
-            or now < self._rebalance_due
-            or self.fraction_processed >= NEARLY_STREAMED
-        ):
+        if self.facets.away or now < self._rebalance_due or not self._takes_precautions():
             return
         self._rebalance_due = now + REBALANCE_SECONDS
         shunned, hosts = {*avoided, *self.demand(now).shunned}, self.facets.by_host().values()
@@ -598,7 +604,7 @@ class Schedule(ABC):
         demand = self.demand(now, surplus)
         homes = assign_facets_to_workers(replace(demand, barred=shunned, spare=()), others, workers)
         if homes and max(demand.housed(homes).held.values()) < max(map(len, hosts)):
-            self.move_facets_off_workers(surplus, now)
+            self._move_as_precaution(surplus, now)
 
     def evict_facet(self, incarnation: FacetIncarnation) -> None:
         """Free a facet from its worker's memory.
