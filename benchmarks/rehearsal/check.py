@@ -23,6 +23,7 @@ def main(arguments: argparse.Namespace) -> None:
     cores = setting.local_cores(arguments) // arguments.nodes
     hardware = Hardware(arguments.nodes, cores, arguments.gib, copies=1, is_remote=False)
     hardware = replace(hardware, link=1e10, write_cost=hardware.cached_cost, store_latency=1e-3)
+    hardware = replace(hardware, exchange_call_seconds=2.5e-3)  # as there is no network
     arguments.gridder_memory, arguments.facet_memory = hardware.caps
     with setting.scratch(arguments) as home, setting.local_service(arguments, home) as client:
         for recipe in setting.recipes(arguments):

@@ -26,6 +26,7 @@ class VirtualClock:
     def __init__(self, cpu_factor: float = 1.0) -> None:
         self.blocked = 0.0
         """The seconds that the function which is now run "in a thread" has waited for I/O."""
+        self.calls = 0
         self._cpu_factor, self._offset = cpu_factor, -cpu_factor * time.thread_time()
         self._stopped_at: float | None = None
         self._events: list[tuple[float, int, Callable[..., object], tuple[Any, ...]]] = []
@@ -42,7 +43,8 @@ class VirtualClock:
         return self.now() - self._idle
 
     def charge(self, seconds: float) -> None:
-        """Keep the loop busy for work that is not really done, such as Ray's part of a call."""
+        """Keep the loop busy for the part of one call that is not really done, such as Ray's."""
+        self.calls += 1
         self._offset += seconds
 
     def at(self, when: float, action: Callable[..., object], *arguments: object) -> None:

@@ -50,6 +50,7 @@ class Settings:
     measure: Measure = timing.measure
     on_step: Callable[[StepEstimate], None] = lambda _: None
     faulty_stages: Collection[str] = ()  # the first step of each suffers every kind of fault
+    reads: int = 3  # of all the data, that a self-calibration makes after its thinned cycles
 
 
 @dataclass
@@ -104,7 +105,8 @@ class Director:
         self._whole_plan = cache(lambda ref: Plan.decode(read(self._store, ref)))
         self._estimates: dict[_Kind, StepEstimate] = {}
         self._read: set[tuple[str, bool]] = set()  # the data in the caches, and if whole
-        self._directions, self._idle_share = 0.0, 0.0
+        self._directions = 0.0
+        self._idle: Reading  # over some time in which there was nothing to do
         self._last_beat = math.inf
         self._step_began: Reading
         self._unfinished: dict[str, float] = {}  # when each run was submitted
@@ -154,10 +156,11 @@ class Director:
     async def _use_cluster(self) -> None:
         clock, hardware = self._clock, self._hardware
         await asyncio.sleep(SETTLING_SECONDS + 4 * hardware.gridders * hardware.call_seconds)
-        began, busy = clock.now(), clock.busy
+        with clock.stopped():
+            began = self._reading()
         await asyncio.sleep(SETTLING_SECONDS)
         with clock.stopped():
-            self._idle_share = (clock.busy - busy) / (clock.now() - began)
+            self._idle = self._reading().since(began)
             if self._settings.small_run_seconds:
                 self._start_small_runs()
             self._step_began, self._unfinished[self._id] = self._reading(), clock.now()
@@ -234,7 +237,7 @@ class Director:
             recorded = results.recording()
             seconds = found["load_seconds"] + found["stream_seconds"] + found["finish_seconds"]
             larger = plan.layout.facet_size**2 / recorded["pixels"] * recorded["cores"] / plan.slots
-            return replace(workload, finishing_seconds=seconds * larger)
+            return replace(workload, finishing_seconds=seconds * larger * hardware.slowness)
         return replace(
             workload,
             most_units=self._settings.units_each * hardware.gridders,
@@ -245,7 +248,7 @@ class Director:
     def _statistics(self, workload: Workload) -> dict[str, float]:
         is_large = workload.step.plan in self._large.submission.documents
         replays = is_large and self._large.submission.run.kind == "selfcal"
-        return results.recorded_like(workload.step) if replays else {}
+        return results.recorded_like(workload.step, self._settings.reads) if replays else {}
 
     def _kind_of(self, step: Step) -> _Kind:
         operation = step.operation["type"]
@@ -275,7 +278,7 @@ class Director:
         if kind in self._estimates:
             estimate = replace(self._estimates[kind], name=step.name, rehearsed=0.0)
         else:
-            estimate = extrapolate(workload, self._step_began.since(began), self._idle_share)
+            estimate = extrapolate(workload, self._step_began.since(began), self._idle)
             self._estimates[kind] = estimate
         self._outcome.steps.append(estimate)
         self._settings.on_step(estimate)
@@ -288,5 +291,5 @@ class Director:
             np.array([getattr(machine, name).busy for machine in self._runtime.machines.values()])
             for name in ("disk", "link_in", "link_out", "facet_worker")
         )
-        clock = self._clock
-        return Reading(clock.now(), clock.busy, self._runtime.core_seconds[self._id], *queues)
+        clock, gridders = self._clock, self._runtime.core_seconds[self._id]
+        return Reading(clock.now(), clock.busy, clock.calls, gridders, *queues)

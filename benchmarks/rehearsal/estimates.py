@@ -17,6 +17,7 @@ class Reading(NamedTuple):
 
     seconds: float
     coordinator: float
+    calls: float  # the number that it has made
     gridders: float  # all together
     disks: NDArray[np.float64]  # [machine], like the rest
     links_in: NDArray[np.float64]
@@ -34,6 +35,7 @@ class StepEstimate:
     Attributes:
         stage: What it has in common with others, such as "thin ResidualAndSolve".
         rehearsed: The share of its units that were. It is 0 if an earlier step stands for it.
+        coordinator_busy: Its event loop. `coordinator_cpu` has its other threads too.
         needs: How long its work would take if only the `cores`, the `disks` or the `links` were
             the limit, and were evenly used; or only the busiest `host` of facets, or the
             `coordinator`.
@@ -45,6 +47,7 @@ class StepEstimate:
     seconds: float
     rehearsed: float
     coordinator_busy: float
+    coordinator_cpu: float
     needs: dict[str, float]
     receiving: NDArray[np.float64]
 
@@ -54,15 +57,16 @@ class StepEstimate:
         return max(self.needs[each] for each in ("cores", "disks", "links"))
 
 
-def extrapolate(workload: Workload, used: Reading, idle_share: float) -> StepEstimate:
+def extrapolate(workload: Workload, used: Reading, idle: Reading) -> StepEstimate:
     """Add the units that were left out, at the pace of whatever the sample kept busiest.
 
     Args:
         used: What rehearsing the sample took.
-        idle_share: Of its time for which the coordinator is busy even with nothing to do.
+        idle: What some time with nothing to do took.
     """
     used = Reading(*(workload.hastened * each for each in used))
     step, scale, hardware = workload.step, workload.scale, workload.hardware
+    idle_share, idle_calls = idle.coordinator / idle.seconds, idle.calls / idle.seconds
     for_units = max(used.coordinator - idle_share * used.seconds, 0)
     links = np.maximum(used.links_in, used.links_out)
     needs = {
@@ -78,12 +82,15 @@ def extrapolate(workload: Workload, used: Reading, idle_share: float) -> StepEst
     asking = max(hardware.store_latency / CHECKING_THREADS, hardware.call_seconds)
     more += objects * asking / hardware.nodes
     seconds = used.seconds + more
+    busy = scale * for_units + idle_share * seconds
+    calls = scale * max(used.calls - idle_calls * used.seconds, 0) + idle_calls * seconds
     return StepEstimate(
         name=step.name,
         stage=workload.stage,
         seconds=seconds,
         rehearsed=1 / scale,
-        coordinator_busy=scale * for_units + idle_share * seconds,
+        coordinator_busy=busy,
+        coordinator_cpu=busy + calls * hardware.call_thread_seconds,
         needs={name: scale * float(each) for name, each in needs.items()},
         receiving=scale * used.links_in,
     )

@@ -26,6 +26,8 @@ class Hardware:
     copies: int = 3
     ingest: float = 0.0  # of visibilities at 8 bytes each, beside the run
     generating: float = 0.0  # CPU seconds for a visibility, if the data are generated and not read
+    slowness: float = 1.0  # of a core while all are busy, against one of this machine's
+    spread: float = 0.1  # the standard deviation of the logarithms of the machines' speeds
 
     is_remote: bool = True  # the store is Ceph, and not a folder
     fetch_cost: float = 7.6e-9  # on the reader's machine and the store's together
@@ -35,8 +37,9 @@ class Hardware:
     ingest_cost: float = 29e-9
     exchange_cost: float = 2.1e-9  # at each end of a call between workers
 
-    exchange_call_seconds: float = 2.5e-3  # likewise
-    call_seconds: float = 0.39e-3  # of the coordinator, for a call to a worker, etcd or Ceph
+    exchange_call_seconds: float = 5e-3  # likewise
+    call_seconds: float = 0.39e-3  # of the coordinator's loop, for a call to a worker, etcd or Ceph
+    call_thread_seconds: float = 1.6e-3  # besides, of its other threads and of waking them all
     network_latency: float = 0.5e-3
     catalog_latency: float = 3e-3
     store_latency: float = 10e-3
@@ -74,12 +77,14 @@ class Hardware:
 class Queue:
     """Something that serves one request at a time, such as a disk."""
 
+    slowness: float = 1.0
     busy: float = 0.0  # seconds, in all
     _free: float = 0.0
     _free_for_short: float = 0.0
 
     def serve(self, now: float, seconds: float) -> float:
         """Add a request that takes so long, and return when it will have been served."""
+        seconds *= self.slowness
         self.busy += seconds
         self._free = (self._free if self._free > now else now) + seconds  # `max` is far slower
         return self._free
@@ -87,7 +92,7 @@ class Queue:
     def serve_first(self, now: float, seconds: float) -> float:
         """The same for a short request, which overtakes the long ones, as sharing would let it."""
         self.serve(now, seconds)
-        self._free_for_short = max(self._free_for_short, now) + seconds
+        self._free_for_short = max(self._free_for_short, now) + seconds * self.slowness
         return self._free_for_short
 
     def clear(self, now: float) -> None:

@@ -59,6 +59,7 @@ def summary(outcome: Outcome) -> dict[str, object]:
         "planning_hours": outcome.planning_seconds / HOUR,
         "roofline_hours": sum(step.roofline for step in steps) / HOUR,
         "coordinator_busy": sum(step.coordinator_busy for step in steps) / running,
+        "coordinator_cores": sum(step.coordinator_cpu for step in steps) / running,
         "gridders_busy": sum(step.needs["cores"] for step in steps) / running,
         "most_received_over_mean": _most_over_mean(steps),
         "longest_heartbeat_gap_seconds": outcome.longest_silence,

@@ -33,8 +33,12 @@ def recording() -> dict[str, Any]:
     return json.loads(RECORDING.read_text())
 
 
-def recorded_like(step: Step) -> dict[str, float]:
-    """Return the statistics of the recorded step of this name, or else of the last one like it."""
+def recorded_like(step: Step, reads: int = 2) -> dict[str, float]:
+    """Return the statistics of the recorded step of this name, or else of the last one like it.
+
+    That run read all the data twice. For each further one of the `reads`, a round that cleans them
+    stops at the peak that it found, and so leaves sources for the next.
+    """
     alike = [each for each in recording()["steps"] if each["kind"] == step.kind]
     if not alike:
         raise LookupError(f"The recording has no step like {step.name}: make it again.")
@@ -42,9 +46,13 @@ def recorded_like(step: Step) -> dict[str, float]:
     def likeness(recorded: dict[str, Any]) -> tuple[bool, ...]:
         solves = "snr" in recorded["statistics"]
         same_name, same_data = recorded["name"] == step.name, recorded["thin"] == step.thin
-        return solves == ("gains" in step.makes), same_name, same_data
+        same_cycle = f"-{step.series}-" in recorded["name"]
+        return solves == ("gains" in step.makes), same_name, same_data, same_cycle
 
-    return max(reversed(alike), key=likeness)["statistics"]
+    found = max(reversed(alike), key=likeness)["statistics"]
+    unfinished = (f"model-{step.series}-{place}" for place in range(2, reads))
+    is_cut_short = not step.thin and step.name in unfinished
+    return found | {"threshold": found["peak"], "converged": 0.0} if is_cut_short else found
 
 
 @contextmanager

@@ -52,8 +52,8 @@ from skyfacet.workers.gridder import Gridder
 from skyfacet.workers.model_reader import Hosts
 from skyfacet.workers.peers import PING_SECONDS, QUIET_SECONDS
 
-MACHINE_SPREAD, UNIT_SPREAD = 0.1, 0.15
-"""The standard deviations of the logarithms of machines' speeds, and of units' times."""
+UNIT_SPREAD = 0.15
+"""The standard deviation of the logarithms of units' times."""
 
 STOPPING_SECONDS = 0.5
 """How long a unit that is called off goes on holding its core."""
@@ -84,9 +84,10 @@ class StandInRuntime:
         )
         cores, links, disks = hardware.left_by_ingest
         self.link, self.disk = hardware.link * links, hardware.disk * disks
+        own = {name: self.random.lognormvariate(0, hardware.spread) for name in hardware.node_names}
         self.machines = {
-            name: Machine(self.random.lognormvariate(0, MACHINE_SPREAD) / cores)
-            for name in hardware.node_names
+            name: Machine(slowness / cores, facet_worker=Queue(slowness))
+            for name, slowness in own.items()
         }
         self.units_done = Counter[str]()
         """By run, in its present step."""
@@ -293,6 +294,7 @@ class _Gridder(_Worker):
         workload, machine, now = attempt.workload, self.machine, self.now()
         work, size = workload.units[attempt.unit], int(workload.plan.sizes[attempt.unit])
         seconds = work.seconds * self.runtime.random.lognormvariate(0, UNIT_SPREAD)
+        seconds *= self.runtime.hardware.slowness
         seconds = (seconds + work.overhead_seconds) * machine.slowness
         taken = min(machine.owed, seconds)
         machine.owed -= taken

@@ -198,16 +198,20 @@ class Workload:
         """The number that each shard holds."""
         return 1 if self.shards.sub_bands or self.shards.terms else self.planes
 
+    @property
+    def _fold_seconds(self) -> float:
+        return self.costs.fold_seconds * self.hardware.slowness
+
     @cached_property
     def resident_fold_seconds(self) -> float:
         """The core-seconds in which a shard transforms all the w-planes that it holds at once."""
-        return self.whole.slots * self.shard_planes * self.costs.fold_seconds
+        return self.whole.slots * self.shard_planes * self._fold_seconds
 
     @cached_property
     def fold_seconds_of_unit(self) -> float:
         """A unit's share of a facet's other FFTs, in one direction, by the plan's count of them."""
         folds = self.whole.fold_seconds / fold_seconds(self.whole.layout)
-        others = max(folds - self.whole.slots * self.planes, 0) * self.costs.fold_seconds
+        others = max(folds - self.whole.slots * self.planes, 0) * self._fold_seconds
         return others / self.whole.unit_count
 
     @cached_property

@@ -421,3 +421,11 @@ def test_a_run_without_cycles_cleans_on_from_its_starting_model():
     while state.run.step.kind != "model":
         state = end(state)
     assert state.operation.model == KINDS["starting model"]["model"]
+
+
+def test_the_restored_image_of_the_sample_expires_once_all_the_data_have_a_residual():
+    state = begun("firm limit")
+    while state.run.step.thin or not (state.run.step.series and state.run.step.kind == "image"):
+        state = end(state)
+    assert "thin-image" in state.run.products
+    assert "thin-image" in end(state).run.agenda.expired

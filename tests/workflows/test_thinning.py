@@ -159,3 +159,24 @@ def test_no_cycle_is_skipped_before_its_own_solve_has_been_applied():
 def test_a_round_that_the_peaks_of_the_noise_held_back_is_deep_enough(threshold, ends):
     state = begun(cleaning=Cleaning(auto_threshold=1)).until("model-final-1", threshold=threshold)
     assert has_nothing_to_gain(state, 4, 26, 8192**2) == ends
+
+
+def ending_after_three_reads() -> Stepped:
+    state = begun()
+    for series in "123":
+        state = state.until(f"model-{series}-2", noise=4).end(noise=3).end()
+        state = state.end(noise=2 - int(series) / 10, converged=1).end()
+    assert state.name == "model-final-1"
+    return state
+
+
+def test_a_thinned_run_keeps_no_major_cycle_that_it_cannot_need():
+    residuals = [each for each in ending_after_three_reads().run.products if "residual-" in each]
+    assert residuals == ["residual-1-3", "residual-2-3", "residual-3-2", "residual-3-3"]
+
+
+def test_progress_makes_up_for_reads_that_were_not_needed():
+    state = ending_after_three_reads()
+    assert 0.7 < state.run.overall_progress(0) < 0.9
+    state = state.end(nothing_to_gain=1, noise=1)
+    assert state.name == "image" and 0.99 < state.run.overall_progress(0) < 1

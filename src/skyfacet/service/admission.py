@@ -56,6 +56,7 @@ from skyfacet.system.machine import affordable_cores, memory_caps
 from skyfacet.workflows import SelfCalibrate, new_submission
 from skyfacet.workflows.base import Workflow
 from skyfacet.workflows.following import Follow
+from skyfacet.workflows.selfcal.storage import needed_room
 
 _MANY_PARTS = 1000
 _MAX_REPLANS = 4
@@ -286,9 +287,12 @@ def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str,
     )
     cluster = resources.facet_workers, resources.gridders, source
     weights = 1 + new.weighting.needs_density
-    return {"sub_bands": max(len(workflow.band_edges) - 1, 1)} | capacity.estimate_selfcal(
+    estimate = capacity.estimate_selfcal(
         figures, plan.fold_seconds, plan.pass_seconds, longer, workflow.max_reads, weights, *cluster
     )
+    steps = workflow.replay(()).forecast
+    room = {"room_in_store_bytes": needed_room(steps), "quota_bytes": workflow.max_bytes(steps)}
+    return {"sub_bands": max(len(workflow.band_edges) - 1, 1)} | estimate | room
 
 
 def plan_pass(

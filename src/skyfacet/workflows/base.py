@@ -195,6 +195,10 @@ class Workflow(ABC):
         """Return the bytes that a new run reserves from its owner's quota."""
         return sum(each.stored_bytes for each in forecast)
 
+    def share_done(self, history: StepHistory) -> float:
+        """Return the least that the finished steps count for, if the run can end early."""
+        return 0.0
+
     def with_spare(self, order: Ref, finer: Dataset | None) -> Self:
         """Return the workflow with the answer to one of its orders for a spare plan."""
 
@@ -234,6 +238,9 @@ class Workflow(ABC):
         if done and done[-1].is_coarse:
             reported = max(progress - sum(step.share for step in steps[:-1]), 0.0)
             steps[-1] = replace(steps[-1], share=min(steps[-1].share, reported))
+        elif done and ahead:
+            owed = max(self.share_done(history) - sum(step.share for step in steps), 0.0)
+            steps[-1] = replace(steps[-1], share=steps[-1].share + owed)
         efforts = [each.effort * each.chance for each in ahead]
         left = max(1 - sum(step.share for step in steps), 0.0)
         forecast = [

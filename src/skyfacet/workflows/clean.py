@@ -74,6 +74,10 @@ class Clean(Workflow):
             ahead.major_cycles(CLEANING, self.cleaning, self.data)
         ahead.image(self.cleaning, self.data)
 
+    def share_done(self, history: StepHistory) -> float:
+        done = sum(each.effort for each in history.outcomes if each.finished and not each.is_coarse)
+        return done / (done + sum(each.effort * each.chance for each in history.forecast))
+
     def aliases(self, history: StepHistory) -> dict[str, str]:
         roles = {"model": "model", "image": "residual"}
         aliases = {"alpha": f"image:{len(self.band_edges)}"} if self.band_edges else {}

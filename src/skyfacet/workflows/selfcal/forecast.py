@@ -10,6 +10,9 @@ from skyfacet.workflows.forecast import Forecaster
 from skyfacet.workflows.selfcal.attempt import Attempt, Verdict
 from skyfacet.workflows.selfcal.settings import SURVEYED_SOURCES, SelfcalSettings, SelfcalStage
 
+SURE_READS, CHANCE_OF_ANOTHER_READ = 2, 0.5
+"""After thinned cycles, runs have read all the data two to four times: see journal/schedule.md."""
+
 
 def forecast_selfcal(settings: SelfcalSettings, ahead: Forecaster, attempt: Attempt) -> None:
     """Add the steps that follow the one under way if the gains are good and nothing ends early."""
@@ -34,6 +37,16 @@ def forecast_selfcal(settings: SelfcalSettings, ahead: Forecaster, attempt: Atte
     ):
         _major_cycles(settings, ahead, FINAL, settings.cleaning, settings.data)
     ahead.image(settings.cleaning, settings.data)
+    if attempt.sample and not attempt.alone:
+        _expect_few_reads(ahead)
+
+
+def _expect_few_reads(ahead: Forecaster) -> None:
+    whole = (each for each in ahead.history.outcomes if each.series and not each.data.thin)
+    unsure = [each for each in whole if each.reads_visibilities][SURE_READS:]
+    later = (each for each in ahead.history.forecast[1:] if each in unsure)
+    for count, each in enumerate(later, 1):
+        each.chance = CHANCE_OF_ANOTHER_READ**count
 
 
 def _cycle(
