@@ -63,10 +63,13 @@ class Outcome:
     longest_silence: float = 0.0  # between two of the coordinator's heartbeats
     retired_workers: int = 0  # which were all healthy
     faults: list[FaultCost] = field(default_factory=list)
+    export_seconds: float = 0.0  # of a self-calibration's images, as -o writes them
 
     @property
     def seconds(self) -> float:
-        return self.planning_seconds + sum(step.seconds for step in self.steps)
+        return (
+            self.planning_seconds + sum(step.seconds for step in self.steps) + self.export_seconds
+        )
 
 
 class _Kind(NamedTuple):
@@ -282,6 +285,8 @@ class Director:
             self._estimates[kind] = estimate
         self._outcome.steps.append(estimate)
         self._settings.on_step(estimate)
+        if step.kind == "restored":
+            self._outcome.export_seconds = workload.export_seconds
         self._directions = self._statistics(workload).get("directions", self._directions)
         if step.reads_data:
             self._read.add((step.observation.id, step.reads_visibilities))

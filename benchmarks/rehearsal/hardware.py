@@ -35,6 +35,7 @@ class Hardware:
     cached_cost: float = 0.3e-9
     cache_hits: float = 0.92  # when data are read again
     ingest_cost: float = 29e-9
+    export_cost: float = 4.6e-9  # of the one client, which writes one file after another
     exchange_cost: float = 2.1e-9  # at each end of a call between workers
 
     exchange_call_seconds: float = 5e-3  # likewise

@@ -29,6 +29,8 @@ def print_stages(outcome: Outcome) -> None:
         rows = [(step.seconds, step.roofline, *step.needs.values()) for step in steps]
         hours = (f"{each:11.2f}" for each in np.sum(rows, 0) / HOUR)
         print(f"{stage:24}{len(steps):5}", *hours, f"{_most_over_mean(steps):9.1f}")
+    if outcome.export_seconds:
+        print(f"{'export':29}", f"{outcome.export_seconds / HOUR:11.2f}")
 
 
 def print_faults(outcome: Outcome) -> None:
@@ -57,6 +59,7 @@ def summary(outcome: Outcome) -> dict[str, object]:
     figures = {
         "hours": outcome.seconds / HOUR,
         "planning_hours": outcome.planning_seconds / HOUR,
+        "export_hours": outcome.export_seconds / HOUR,
         "roofline_hours": sum(step.roofline for step in steps) / HOUR,
         "coordinator_busy": sum(step.coordinator_busy for step in steps) / running,
         "coordinator_cores": sum(step.coordinator_cpu for step in steps) / running,

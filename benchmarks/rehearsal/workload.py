@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from benchmarks.rehearsal.hardware import Hardware
 from benchmarks.rehearsal.timing import PassCosts
-from skyfacet.operations import MinorCycle
+from skyfacet.operations import MinorCycle, Restore, operation_of
 from skyfacet.planning import Plan
 from skyfacet.planning.costs import fold_seconds
 from skyfacet.planning.memory import FOLD_THREADS
@@ -24,6 +24,7 @@ from skyfacet.workers.model_reader import Hosts, batch_bytes
 from skyfacet.workers.peers import LARGEST_MESSAGE
 
 _COORDINATE_BYTES = 0.2  # for each visibility
+_OTHER_FILES = 5  # the model, the residual, the PSF, and two that are corrected for the beam
 
 
 def only_units(whole: Plan, units: NDArray[np.int64]) -> Plan:
@@ -218,6 +219,15 @@ class Workload:
     def tile_bytes(self) -> int:
         """The bytes of one shard's result."""
         return 4 * self.shard_planes * self.whole.layout.facet_size**2
+
+    @property
+    def export_seconds(self) -> float:
+        """The time to write the files of a run that ends with this step, which restores."""
+        restore, hardware = operation_of(self.step), self.hardware
+        assert isinstance(restore, Restore)
+        files = restore.planes + restore.cleaning.terms_for(restore.band_edges) + _OTHER_FILES
+        each = max(hardware.export_cost * hardware.slowness, 1 / hardware.link, 1 / hardware.disk)
+        return files * 4 * self.whole.layout.image.size**2 * each
 
     def pixel_bytes(self, shard: int) -> int:
         """Return the same, or 0 for a shard that sums neither pixels nor cells."""
