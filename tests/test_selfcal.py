@@ -310,6 +310,7 @@ def test_a_plan_follows_the_selection_and_the_cleaning_of_its_job(cluster, tmp_p
     split = json.loads(shell.run(f"{flags} --selfcal --max-reads 7 --cycles 2 --sub-bands 3"))
     assert part["visibilities"] < whole["visibilities"]
     assert split["sub_bands"] == 3
+    assert 40 * 4 * 256**2 < split["room_in_store_bytes"] < split["quota_bytes"]
     assert "Give --selfcal too" in shell.refusal(f"{flags} --max-reads 7")
 
 

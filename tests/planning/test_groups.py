@@ -132,27 +132,6 @@ def test_chunks_of_every_batch_can_be_cut_into_parts(simulation, monkeypatch):
     assert np.array_equal(samples, footprints["rows"] * footprints["channels"])
 
 
-def test_a_long_table_that_does_not_fit_is_cut_finer_but_a_sample_is_not(simulation, monkeypatch):
-    counts, real = [], parts.plan_groups
-
-    def needing_finer_groups(image, found, *others):
-        counts.append(len(found.sizes))
-        if counts[-1] <= counts[0]:
-            raise GridderMemoryError("Too broad.")
-        return real(image, found, *others)
-
-    def plan(options):
-        readers = partial(sampling_of, simulation), None, partial(pages_of, simulation)
-        pages = pages_of(simulation)
-        return parts.plan_with_parts(simulation.image, pages, RESOURCES, options, *readers)
-
-    monkeypatch.setattr(parts, "_FEW_CHUNKS", 10)
-    monkeypatch.setattr(parts, "plan_groups", needing_finer_groups)
-    with pytest.raises(GridderMemoryError):
-        plan(PlanOptions(stands_for=2))
-    assert set(plan(PlanOptions()).chunks) == set(range(simulation.chunk_count))
-
-
 def test_a_samples_refusal_advises_room_for_the_broader_chunks_of_the_whole(simulation):
     small, advised = WorkerResources(64, 16, 2**28, 2**32), []
     for options in (PlanOptions(), PlanOptions(stands_for=2)):

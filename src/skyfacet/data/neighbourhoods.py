@@ -14,7 +14,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Sampling, footprints
+from skyfacet.data.chunks import FOOTPRINT, LARGEST_CHUNK, Sampling, footprints
 from skyfacet.data.parts import mirror_to_positive_v
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 
@@ -67,17 +67,47 @@ def are_small(
 
     Each one's region of the grid counts `copies` times.
     """
-    low, high, track = (boxes[name].astype(float) for name in ("low", "high", "track"))
+    low, high = (boxes[name].astype(float) for name in ("low", "high"))
     edge, cells = 0.5 / image.pixel, image.size * image.pixel
-    steps = np.minimum(boxes["channels"], 2 * cells * track + _ROW_STEPS)
     off_grid = ((low[:, :2] >= edge) | (high[:, :2] <= -edge)).any(axis=1)
     u, v, _ = cells * (high.clip(-edge, edge) - low.clip(-edge, edge)).T + _MARGIN_CELLS
     slabs = 2 * image.max_abs_n_minus_one * (high[:, 2] - low[:, 2])
     shallow = (image.size < VAST_IMAGE) | (slabs <= _MAX_VAST_SLABS)
-    growth = min(max(image.size / VAST_IMAGE, 1), _MAX_GROWTH) if grown else 1
+    growth, steps = _growth(image) if grown else 1, _steps_of_row(boxes, image)
     area = copies * u * v * np.maximum(slabs / _PLANE_SLABS, 1)
     narrow = shallow & (area <= growth**2 * _MAX_CELLS)
     return (boxes["rows"] * (_ROW_STEPS + steps) <= growth * _MAX_STEPS) & (off_grid | narrow)
+
+
+def largest_neighbourhoods(image: ImageGeometry, channels: int, size: float) -> NDArray[np.void]:
+    """Return `FOOTPRINT` records at `size` times those limits, with rows at any slope.
+
+    They are the broadest, the longest and the deepest. Each comes with the most rows of one
+    channel, of so many `channels` in one cell, and of as many at half a cell apart.
+    """
+    growth = _growth(image)
+    area, steps = size * growth**2 * _MAX_CELLS, size * growth * _MAX_STEPS
+    most = area / _MARGIN_CELLS**2 if image.size < VAST_IMAGE else _MAX_VAST_SLABS / _PLANE_SLABS
+    broad, deep = np.sqrt([area, area / most]) - _MARGIN_CELLS
+    sides = [(broad, broad, 1), (area / _MARGIN_CELLS - _MARGIN_CELLS, 0, 1), (deep, deep, most)]
+    cell, plane = 1 / (image.size * image.pixel), _PLANE_SLABS / 2 / image.max_abs_n_minus_one
+    boxes = np.zeros((3, 3), FOOTPRINT)
+    boxes["high"] = np.multiply(sides, (cell, cell, plane))
+    boxes["directions"], boxes["slopes"] = (0, 2), (-WILD, WILD)
+    boxes["channels"] = [[1], [channels], [channels]]
+    boxes["track"][-1] = channels * cell / 2
+    rows = steps / (_ROW_STEPS + _steps_of_row(boxes, image))
+    boxes["rows"] = np.minimum(rows, LARGEST_CHUNK / boxes["channels"]).clip(1)
+    return boxes.ravel()
+
+
+def _growth(image: ImageGeometry) -> float:
+    return min(max(image.size / VAST_IMAGE, 1), _MAX_GROWTH)
+
+
+def _steps_of_row(boxes: NDArray[np.void], image: ImageGeometry) -> NDArray[np.float64]:
+    cells, track = image.size * image.pixel, boxes["track"].astype(float)
+    return np.minimum(boxes["channels"], 2 * cells * track + _ROW_STEPS)
 
 
 @dataclass(frozen=True)

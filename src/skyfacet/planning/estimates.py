@@ -1,5 +1,6 @@
 """The memory of chunks, as far as it can be told before a layout has been chosen."""
 
+from dataclasses import fields
 from functools import lru_cache
 
 import numpy as np
@@ -23,20 +24,24 @@ def estimated_bytes(
     The images are those of the better of two modest layouts. The footprints may be overwritten.
     """
     faceting = _usual_faceting(image, resources)
-    deepest = 0.9 * MAX_SLABS / faceting.cells_per_wavelength[2]  # rows beyond may be flagged
-    for side in ("low", "high"):
-        found[side][:, 2] = found[side][:, 2].clip(-deepest, deepest)
-    boxes = chunk_boxes(faceting, found)
+    boxes = chunk_boxes(faceting, with_credible_depth(found, faceting))
     images = [trial_image_bytes(faceting, boxes, *each) for each in _TRIAL_LAYOUTS]
     return np.min(images, axis=0), memory.row_bytes(boxes) + memory.chunk_sample_bytes(boxes)
+
+
+def with_credible_depth(found: NDArray[np.void], faceting: Faceting) -> NDArray[np.void]:
+    """Clip footprints in place to the w that a layout can have. Rows beyond may be flagged."""
+    deepest = 0.9 * MAX_SLABS / faceting.cells_per_wavelength[2]
+    for side in ("low", "high"):
+        found[side][:, 2] = found[side][:, 2].clip(-deepest, deepest)
+    return found
 
 
 def trial_image_bytes(faceting: Faceting, boxes: UvBoundingBoxes, tiles: int, slabs: int) -> Floats:
     """Return the bytes of each box's subgrid images, with subgrids and w-planes of these sizes."""
     high = faceting.grid_cells_across, faceting.grid_cells_across, MAX_SLABS
-    layout = Layout(
-        **vars(faceting), low=(0, 0, 0), high=high, subgrid_tiles=tiles, plane_slabs=slabs
-    )
+    shared = {each.name: getattr(faceting, each.name) for each in fields(Faceting)}
+    layout = Layout(**shared, low=(0, 0, 0), high=high, subgrid_tiles=tiles, plane_slabs=slabs)
     return memory.image_bytes(layout, boxes)
 
 

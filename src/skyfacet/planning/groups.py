@@ -5,7 +5,7 @@ a group that is hardly larger than one of them. The table is taken some pages at
 four bytes are kept for each chunk.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Self
 
@@ -39,6 +39,9 @@ _OTHER_BYTES = PROCESS_BYTES + IO_BYTES
 
 _CHUNKS_IN_CACHE = 2**15
 
+TooBroad = Callable[[NDArray[np.void], NDArray[np.int64]], NDArray[np.bool_]]
+"""A function that says which groups must be halved, from their footprints and their sizes."""
+
 
 @dataclass(frozen=True)
 class ChunkGroups:
@@ -66,6 +69,7 @@ class ChunkGroups:
         resources: WorkerResources,
         duties: ExtraPassWork,
         single: int = 0,
+        too_broad: TooBroad | None = None,
     ) -> Self:
         """Merge an observation's neighbouring chunks into groups, from their footprints.
 
@@ -75,6 +79,7 @@ class ChunkGroups:
             resources: The workers, whose memory limits how broad a group may be.
             duties: What else the pass does. The chunks of a group have the same sub-bands.
             single: So many of the first chunks, within one batch, stay alone and in order.
+            too_broad: A further limit on the groups.
         """
         footprints, sizes = [np.empty(0, FOOTPRINT)], [np.empty(0, np.uint8)]
         chunks, count, visibilities = [np.empty(0, np.uint32)], 0, 0
@@ -90,9 +95,9 @@ class ChunkGroups:
             if kept < len(batch):
                 order, starts = _neighbours(image, batch[kept:], max_size, duties)
                 for own, edges in _in_blocks(order, starts):
-                    found = _merge_if_narrow(
-                        image, batch[kept:].take(own), edges, resources, duties
-                    )
+                    members = batch[kept:].take(own)
+                    halves = _halved(members, edges, too_broad) if too_broad else edges
+                    found = _merge_if_narrow(image, members, halves, resources, duties)
                     footprints.append(found[0])
                     sizes.append(found[1])
                 chunks.append((count + kept + order).astype(np.uint32))
@@ -175,6 +180,18 @@ def _in_blocks(
     for own in np.split(starts, starts.searchsorted(range(0, starts[-1], _CHUNKS_IN_CACHE))[1:]):
         after = starts.searchsorted(own[-1]) + 1
         yield order[own[0] : starts[after] if after < len(starts) else None], own - own[0]
+
+
+def _halved(
+    footprints: NDArray[np.void], starts: NDArray[np.int64], too_broad: TooBroad
+) -> NDArray[np.int64]:
+    """Halve groups until each is narrow enough or is one chunk, and return where they start."""
+    while True:
+        sizes = np.diff(starts, append=len(footprints))
+        broad = (sizes > 1) & too_broad(merged_footprints(footprints, starts), sizes)
+        if not broad.any():
+            return starts
+        starts = np.union1d(starts, (starts + sizes // 2)[broad])
 
 
 def _merge_if_narrow(

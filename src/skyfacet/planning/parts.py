@@ -9,6 +9,7 @@ be regrouped instead. The halves are those of `data.neighbourhoods`.
 import math
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cache, partial
 from itertools import accumulate, chain, islice
@@ -24,12 +25,18 @@ from skyfacet.data.parts import PART, ChunkOrPart, ChunkPart, mirror_to_positive
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning.bundles import NO_BUNDLES, find_bundles
+from skyfacet.planning.envelopes import Envelope, worst_chunks
 from skyfacet.planning.estimates import estimated_bytes
-from skyfacet.planning.groups import CHUNKS_AT_ONCE, ChunkGroups, batches
+from skyfacet.planning.groups import ChunkGroups, batches
 from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.planner import GridderMemoryError, plan_groups
-from skyfacet.planning.request import ExtraPassWork, PlanOptions, WorkerResources
+from skyfacet.planning.request import (
+    ExtraPassWork,
+    PlanOptions,
+    TooLittleMemoryError,
+    WorkerResources,
+)
 from skyfacet.planning.strays import trim_outlier_rows
 
 MAX_PARTS = 1_000_000
@@ -53,6 +60,7 @@ _MANY_TO_CUT = 20_000  # in one batch: the whole table's are then counted before
 _MANY_READS = 8  # of one chunk in a pass. Those that ingest has made are cut into two or three.
 _SAMPLING_MARGIN = 2.0  # by which the parts that a sample shows may be too many, or too few
 _SHARES_OF_ROOM = 1.0, 0.4, 0.0
+_ENVELOPE_SIZES = 8, 4, 2, 1.4, 1, 0.6  # in neighbourhoods. The larger, the fewer chunks are cut.
 
 _JUDGED_AT_ONCE = 2**15
 _READERS = 8
@@ -92,8 +100,8 @@ def plan_with_parts(
     """Make the plan for a pass over chunks of any shape.
 
     How large a part may be is only estimated. So if a plan does not fit the gridders, its chunks
-    are cut finer and left unmerged, and a small observation's at last as for the smallest gridder.
-    A sample must fit without that, which leaves it in reserve for the worse chunks of the whole.
+    are cut finer. A few are all read again, and at last cut as for the smallest gridder. Of many,
+    only the largest are: see `envelopes`. A sample must fit without that.
 
     Args:
         whole: FOOTPRINT [chunk], or its pages in order, which are not all held at once.
@@ -106,41 +114,61 @@ def plan_with_parts(
     first, count = list[NDArray[np.void]](), 0
     kept = {} if last is None else last
 
-    def plan(own: Iterable[NDArray[np.void]], share: float = 1.0) -> Plan:
-        key = image, resources, replace(options.duties, finer_accuracy=1.0), sampling, share
+    def table_of(
+        own: Iterable[NDArray[np.void]], share: float = 1.0, within: Envelope | None = None
+    ) -> _CutTable:
+        key = image, resources, replace(options.duties, finer_accuracy=1.0), sampling, share, within
         if key not in kept:
             kept.clear()
             readers = sampling, weights, pages_again
-            kept[key] = _cut_table(image, own, resources, options, *readers, share)
-        groups, split, bundles, held = kept[key]
-        holding = replace(options, source_bytes=options.source_bytes + held)
-        return split.named_in(plan_groups(image, groups, resources, holding, bundles))
+            kept[key] = _cut_table(image, own, resources, options, *readers, share, within)
+        return kept[key]
+
+    def holding(held: int) -> PlanOptions:
+        return replace(options, source_bytes=options.source_bytes + held)
+
+    def plan(table: _CutTable, within: Envelope | None = None, advises: bool = True) -> Plan:
+        rest = resources, holding(table.held_bytes), table.bundles, within, advises
+        return table.split.named_in(plan_groups(image, table.groups, *rest))
+
+    def envelope_of(size: float, advises: bool = False) -> Envelope:
+        worst = worst_chunks(image, table.groups, options.duties, size)
+        held = max(_held_bytes(worst.footprints, options), table.held_bytes)
+        own = resources, replace(holding(held), may_refold=True, is_accepted=True)
+        return Envelope(plan_groups(image, worst, *own, advises=advises), worst, *own)
 
     for page in pages:
         first.append(page)
         if (count := count + len(page)) > _FEW_CHUNKS:
             break
-    is_long = count > _FEW_CHUNKS
-    refusal = None
-    # The last share would have nearly every chunk read.
-    for share in _SHARES_OF_ROOM[:-1] if is_long else _SHARES_OF_ROOM:
+    else:
+        refusal = None
+        for share in _SHARES_OF_ROOM:
+            try:
+                return plan(table_of(map(np.copy, first), share))
+            except GridderMemoryError as error:
+                refusal = error
+            except BadInputError as error:
+                raise refusal or error from None
+        assert refusal
+        raise refusal
+
+    table = table_of(chain(first, pages))
+    if options.stands_for > 1:
+        found = plan(table)
         try:
-            if not is_long:
-                return plan(map(np.copy, first), share)
-            if not refusal:
-                return plan(chain(first, pages))
-            if options.stands_for == 1 and _is_one_batch(pages_again()):
-                return plan(pages_again(), share)
-        except GridderMemoryError as error:
-            refusal = error
-        except BadInputError as error:
-            raise refusal or error from None
-    assert refusal
-    raise refusal
-
-
-def _is_one_batch(pages: Iterable[NDArray[np.void]]) -> bool:
-    return all(count <= CHUNKS_AT_ONCE for count in accumulate(map(len, pages)))
+            envelope_of(1)
+        except TooLittleMemoryError:
+            raise BadInputError("A sample cannot show whether all these chunks fit.") from None
+        return found
+    with suppress(GridderMemoryError):
+        return plan(table, advises=False)
+    for size in _ENVELOPE_SIZES:
+        with suppress(GridderMemoryError):
+            envelope = envelope_of(size)
+            return plan(table_of(pages_again(), within=envelope), envelope, advises=False)
+    envelope = envelope_of(1, advises=True)
+    return plan(table_of(pages_again(), within=envelope), envelope)
 
 
 def _cut_table(
@@ -152,11 +180,13 @@ def _cut_table(
     weights: Callable[[ChunkOrPart], Chunk] | None,
     pages_again: Callable[[], Iterable[NDArray[np.void]]],
     share_of_room: float,
+    within: Envelope | None,
 ) -> _CutTable:
-    """Cut the chunks to suit this share of a gridder's room."""
+    """Cut the chunks to suit this share of a gridder's room, and to lie `within` any envelope."""
     numbering = _PartNumbering()
     compared = image if options.duties.subtracting else None
     bundles, held = NO_BUNDLES, 0
+    counts_as = 0.0 if options.is_accepted else options.stands_for
     if options.duties.refining:
         pages = batches(pages)
         for table in islice(pages, 1):  # which is the whole of any table that has bundles
@@ -169,6 +199,8 @@ def _cut_table(
     def judge_for(batch: NDArray[np.void]) -> TooLarge:
         left = replace(resources, gridder_memory=resources.gridder_memory - int(held / SLACK))
         shares = _shares_of_chunk(options.duties, batch, share_of_room)
+        if within:
+            return lambda found: too_large(found, image, left, shares) | within.exceeded_by(found)
         return lambda found: too_large(found, image, left, shares)
 
     @cache
@@ -193,17 +225,17 @@ def _cut_table(
             split = SplitChunks(found, np.empty(0, PART), np.empty(0, np.int64), first)
             if wide.any():
                 split = SplitChunks.cut(
-                    found, sampling, judge_for(found), first, compared, in_all, options.stands_for
+                    found, sampling, judge_for(found), first, compared, in_all, counts_as
                 )
                 # Their footprints are of all their rows, outliers included.
                 found = trimmed(split.footprints, split.__getitem__)
-            numbering.add(split, len(batch))
+            numbering.add(split, len(batch), counts_as)
             others.append(found[len(batch) :].copy())
             yield found[: len(batch)]
         yield from others
 
-    single = len(bundles) if share_of_room == 1 else CHUNKS_AT_ONCE
-    groups = ChunkGroups.merge(image, members(), resources, options.duties, single)
+    too_broad = within.exceeded_by if within else None
+    groups = ChunkGroups.merge(image, members(), resources, options.duties, len(bundles), too_broad)
     return _CutTable(groups, numbering.joined(), bundles, held)
 
 
@@ -303,7 +335,7 @@ class SplitChunks:
             first_chunk: the index of the first of `whole`, if that is one batch of a longer table.
             image: that of a pass that compares samples, whose neighbourhoods are then never cut.
             in_all: how many chunks of that longer table are known to be too large.
-            stands_for: as in `PlanOptions`.
+            stands_for: for how many each part counts against `MAX_PARTS`.
         """
         wide = np.flatnonzero(too_large(whole)).tolist()
         if not wide:
@@ -366,11 +398,11 @@ class _PartNumbering:
         self.chunk_count = 0
         self._parts, self._leading = [np.empty(0, PART)], [np.empty(0, np.int64)]
 
-    def add(self, batch: SplitChunks, chunks: int) -> None:
+    def add(self, batch: SplitChunks, chunks: int, stands_for: float) -> None:
         self._parts.append(batch.parts)
         self._leading.append(self.chunk_count + batch.numbers[batch.numbers < chunks])
         self.chunk_count += chunks
-        _require_few_enough(sum(map(len, self._parts)), sum(map(len, self._leading)))
+        _require_few_enough(sum(map(len, self._parts)), sum(map(len, self._leading)), stands_for)
 
     def joined(self) -> SplitChunks:
         """Return the whole table's parts, without its footprints."""

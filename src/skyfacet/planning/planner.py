@@ -14,6 +14,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.planning import costs, folding, memory
 from skyfacet.planning.boxes import AXES, SUB_BAND, UvBoundingBoxes, chunk_boxes
 from skyfacet.planning.bundles import NO_BUNDLES, bundles_of
+from skyfacet.planning.envelopes import Envelope
 from skyfacet.planning.faceting import (
     FINEST_ACCURACY,
     SUPPORTS,
@@ -92,12 +93,24 @@ def plan_groups(
     resources: WorkerResources,
     options: PlanOptions,
     bundles: NDArray[np.uint32] = NO_BUNDLES,
+    within: Envelope | None = None,
+    advises: bool = True,
 ) -> Plan:
-    """Do the rest of `make_plan`. Each of the `bundles` of the first groups goes into one unit."""
+    """Do the rest of `make_plan`.
+
+    Args:
+        bundles: Those of the first groups. Each goes into one unit.
+        within: One that no group exceeds, whose layout is taken if the search finds none that fits.
+        advises: Whether a refusal must say what gridders would do, which takes several more plans.
+    """
     if not len(groups.chunks):
         raise BadInputError("There are no visibilities: give at least one chunk.")
     fit = partial(_nearest_fit, image, groups, bundles, options)
     plan = fit(resources)
+    if within and _memory_overrun(plan, resources) > 1:
+        duties = replace(options.duties, by_plane=within.plan.shards_per_facet > 1)
+        alike = within.plan.layout, groups, bundles, resources, replace(options, duties=duties)
+        plan = _LayoutSearch(*alike).plan_within(within)
     fits, refolds = _memory_overrun(plan, resources) <= 1, _mostly_refolds(plan, resources)
     if options.is_spare and (refolds or not fits):
         raise BadInputError(_NO_ROOM_FOR_SPARE)
@@ -106,6 +119,9 @@ def plan_groups(
             raise _refolding_error(plan, groups, options.duties, resources)
         sizes = np.add.reduceat(groups.sizes[plan.chunks], plan.edges[:-1], dtype=np.int64)
         return replace(plan, chunks=groups.chunks_of(plan.chunks), edges=np.r_[0, sizes.cumsum()])
+    cuts_help = options.is_accepted or plan.gridder_bytes > memory.SLACK * resources.gridder_memory
+    if cuts_help and not advises:  # smaller units make smaller messages, for facet workers too
+        raise GridderMemoryError(_NO_ROOM_FOR_SPARE)
     # A plan grows with the room that it has, so find caps that the next plan really fits.
     enough, margin = resources, _SAMPLE_MARGIN if options.stands_for > 1 else _MARGIN
     while _memory_overrun(plan, enough) > 1:
@@ -339,6 +355,15 @@ class _LayoutSearch:
 
     def best(self, units: UnitPartition, weight: float = 1.0) -> tuple[tuple[float, ...], Layout]:
         return self._best_layout(units.boxes(self._chunks), weight=weight)
+
+    def plan_within(self, envelope: Envelope) -> Plan:
+        """Plan with an envelope's layout, stretched to these chunks, and with its limits."""
+        reach = next(self._layouts())
+        layout = replace(envelope.plan.layout, low=reach.low, high=reach.high)
+        cutter = self._cutter(layout)
+        limits = replace(envelope.limits, needs=cutter.limits.needs, costs=cutter.costs)
+        units = replace(cutter, limits=limits).cut(self._first_units())
+        return self.plan(layout, self._of_groups(units))
 
     def plan(self, layout: Layout, units: UnitPartition) -> Plan:
         boxes = units.boxes(self._chunks)

@@ -197,6 +197,7 @@ class PlanOptions:
     stands_for: float = 1.0  # so many chunks each, if they are a sample that only shows what fits
     few_planes: float = math.inf  # a layout with more w-planes is taken only if no other fits
     may_refold: bool = False  # facets may spend most of the pass on folding planes again
+    is_accepted: bool = False  # so the run is planned, however many parts that takes
 
     @property
     def kernel_accuracy(self) -> float:

@@ -113,7 +113,7 @@ def _submit_regrouping(
 def quick_submission(context: Context, id: str, new: NewRun) -> Submission:
     """Check a request, and plan its run, or only a sample of its chunks if they are many."""
     if isinstance(new, NewInvert | NewSelfcal) and is_early(context, new):
-        return early_submission(_builder_for(context, id, new, may_refold=False), new)
+        return early_submission(_builder_for(context, id, new, is_accepted=False), new)
 
     def build(context: Context) -> Submission:
         made = build_submission(context, id, new)
@@ -127,8 +127,8 @@ def check_fit(context: Context, request: PlanRequest) -> None:
     on_a_sample_if_vast(context, request, partial(forecast, request=request))
 
 
-def _builder_for(context: Context, id: str, new: NewRun, may_refold: bool) -> WorkflowBuilder:
-    plan_for = partial(plan_pass, context, new.options, may_refold=may_refold)
+def _builder_for(context: Context, id: str, new: NewRun, is_accepted: bool) -> WorkflowBuilder:
+    plan_for = partial(plan_pass, context, new.options, is_accepted=is_accepted)
 
     def planner(*arguments: Any) -> tuple[Plan, WorkerResources]:
         plan, resources = plan_for(*arguments)
@@ -143,10 +143,10 @@ def _builder_for(context: Context, id: str, new: NewRun, may_refold: bool) -> Wo
 
 
 def build_submission(
-    context: Context, id: str, new: NewRun, may_refold: bool = False
+    context: Context, id: str, new: NewRun, is_accepted: bool = False
 ) -> Submission:
     """Check a request and plan its run. This stores nothing."""
-    builder = _builder_for(context, id, new, may_refold)
+    builder = _builder_for(context, id, new, is_accepted)
     workflow: Workflow
     if isinstance(new, NewRegroup):
         observation, resources = (
@@ -164,7 +164,7 @@ def build_submission(
 
 def batch_submission(context: Context, run: Run, new: NewInvert, flow: Follow) -> Submission:
     """Cut and plan the next batch of a run that follows an ingest."""
-    builder = _builder_for(context, run.id, new, may_refold=True)
+    builder = _builder_for(context, run.id, new, is_accepted=True)
     flow = with_next_batch(builder, run, new, flow)
     return _submission(builder, new, flow, builder.observation, run.steps[:-1])
 
@@ -305,7 +305,7 @@ def plan_pass(
     cluster: WorkerResources | None = None,
     is_spare: bool = False,
     last: LastTable | None = None,
-    may_refold: bool = False,
+    is_accepted: bool = False,
 ) -> tuple[Plan, WorkerResources]:
     """Plan a pass for the live nodes, or failing that, for all the nodes that may come back.
 
@@ -321,9 +321,8 @@ def plan_pass(
         wishes.accuracy, facets or wishes.facets, wishes.subgrids, duties or ExtraPassWork()
     )
     options = replace(options, source_bytes=source.working_bytes, held_bytes=source.held_bytes)
-    options = replace(
-        options, is_spare=is_spare, stands_for=source.stands_for, may_refold=may_refold
-    )
+    options = replace(options, is_spare=is_spare, stands_for=source.stands_for)
+    options = replace(options, is_accepted=is_accepted, may_refold=is_accepted)
 
     def plan_for(resources: WorkerResources) -> tuple[Plan, WorkerResources]:
         pages, readers = source.footprint_pages(), (source.sampling, chunk, source.footprint_pages)

@@ -29,8 +29,8 @@ def kernel_for(
     Args:
         is_imaged: Whether the prediction goes into an image, which may leave samples out.
     """
-    if data.source.stands_for > 1:  # the model may be as vast, and the real plan reads it
-        return KernelChoice.of(accuracy, 0.0)
+    if data.source.stands_for > 1:  # the model may be as vast, so assume the worst of it
+        return KernelChoice(min(FINE_KERNELS), None)
     try:
         probes, sums = _probe(store, model, data)
     except DamagedError:  # the run will name the tile, and may wait until it is restored

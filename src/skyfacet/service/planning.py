@@ -99,14 +99,14 @@ def _follow(context: Context, run: Run, new: NewRun) -> Submission:
 
 
 def _build(context: Context, run: Run, new: NewRun) -> Submission:
-    """A sample cannot show that facets would refold for long, so that is no ground to refuse."""
+    """An accepted run is not refused for being slow, as with many parts or much refolding."""
     try:
         return build_submission(context, run.id, new)
-    except TooLittleMemoryError as refusal:
+    except (TooLittleMemoryError, TooManyPartsError) as refusal:
         if not run.provisional or isinstance(refusal, GridderMemoryError):
             raise
         try:
-            slow = build_submission(context, run.id, new, may_refold=True)
+            slow = build_submission(context, run.id, new, is_accepted=True)
         except TooLittleMemoryError:
             raise refusal from None
         return replace(slow, run=replace(slow.run, warnings=(*slow.run.warnings, str(refusal))))

@@ -28,6 +28,8 @@ MANY_CHUNKS = 50_000
 
 SAMPLE_CHUNKS = 4096
 
+_MODELS = "model", "subtract", "continue_from", "parent"  # the fields by which a request names one
+
 
 class SampledContext(Context):
     """An API's context, in which the observations of one request have only some of their chunks.
@@ -86,16 +88,19 @@ def on_a_sample_if_vast(
 ) -> T:
     """Call `plan` with a `SampledContext` if the request has many chunks, and else with `context`.
 
-    What lacks the memory for a sample lacks it for the whole. Any other refusal may be the sample's
-    alone, so the whole then decides.
+    What lacks the memory for a sample lacks it for the whole, unless the sample had to allow for a
+    model that it did not read. Any other refusal may be the sample's alone, so the whole decides.
     """
     names = request.observations if isinstance(request, PlanRequest) else [request.observation]
     whole = [] if isinstance(request, NewRegroup) else list(map(context.observations.get, names))
     if sum(each.accepted.chunks for each in whole) > MANY_CHUNKS:
         try:
             return plan(SampledContext(context, whole))
-        except (TooLittleMemoryError, TooManyPartsError):
+        except TooManyPartsError:
             raise
+        except TooLittleMemoryError:
+            if isinstance(request, PlanRequest) or not any(map(vars(request).get, _MODELS)):
+                raise
         except BadInputError:
             pass
     return plan(context)

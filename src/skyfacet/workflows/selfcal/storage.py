@@ -33,9 +33,9 @@ def expire_old_images(attempt: Attempt, begun: set[str]) -> None:
     psfs = {each for each in ends if each.kind == "psf"}  # which stay without their major cycle
     needed = {*ends - psfs, *models[-2:], *models[: models.index(attempt.quietest_round)][-1:]}
     needed |= {e for e in steps if e.result in (attempt.gains, gains_of(attempt.residual))}
-    for each in filter(None, (attempt, attempt.alone)):
-        undone = [name for round in each.rounds[-1:] for name in _cleaned_by(round)]
-        needed |= {each.residual, *(step for step in steps if step.name in undone)}
+    for way in filter(None, (attempt, attempt.alone)):
+        undone = [name for round in way.rounds[-1:] for name in _cleaned_by(round)]
+        needed |= {way.residual, *(step for step in steps if step.name in undone)}
     if attempt.verdict is Verdict.PENDING:  # the image is compared with the first model
         needed.add(models[0])
     psfs |= set({each.data.thin: each for each in steps if each.kind == "psf"}.values())
