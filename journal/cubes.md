@@ -19,6 +19,7 @@ would have been shorter than that runner, and would have drifted.
 4,096 planes took 1.35 MB of the catalog.
 
 **Passes of the whole cluster stay for a few dirty sub-bands.** We meant to delete them. But a plane of 65,536 pixels fits no gridder, and two planes would use two cores.
+We looked again once planes had strips, and both still hold. The release makes such sub-bands, so users would lose them. The two ways share `Image.sub_band`, and differ only in their means.
 
 **A mean that misses is made from finer planes.** At first it only got a warning, where 111f88ec had made it again. The mean of 64 planes of noise already had a bound of 1.6e-6, since the alias of a hidden source would not average down.
 A pass over all the data would need every plane's density. So the planes are made again from the same pieces, as drafts, with a kernel as fine as the miss asks for. Each draft also stores what rounding to single precision took from it,
@@ -45,6 +46,9 @@ The first try left the number of w-planes to the planner. Strips then had one sl
 
 **Admission looks at no data.** A plane halves its chunks until its plan fits, down to a fixed size. The trial plans chunks of that size in the grid's corners, with the finest kernel too.
 A first version stopped at the limits of ordinary parts, which refused cleaning 1,024 pixels in 1 GiB.
+
+**A plane's lists are counted.** Its pieces and chunks had a 32nd of its memory, which nothing enforced. A snapshot of the true run may have a piece in each of 4.3 million objects, and so three times that.
+The transform now gives up what the lists take. Smaller loads were not tried, since they make more chunks. Dynamic spectra hold no list.
 
 **The list of scratch is shared.** A unit's objects go to one facet, which its first chunk chooses, so that every attempt chooses alike. An object takes 48 bytes there, and begins with an entry of
 fixed size for each of its planes. So a plane reads its pages of the list, and then 108 bytes of each object, where it read a directory as long as its piece.

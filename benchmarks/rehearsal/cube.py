@@ -32,7 +32,7 @@ from skyfacet.planning.costs import CostModel
 from skyfacet.science.calibration import GainSolveSetup
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.service.workflows.builder import WorkflowBuilder
-from skyfacet.service.workflows.cube import reach_grid
+from skyfacet.service.workflows.cube_costs import reach_grid
 from skyfacet.state.artifacts import StoredGains, refs_in
 from skyfacet.state.records import SimulationSpec, Step, decode, encode
 from skyfacet.state.sources import simulation_of
@@ -151,6 +151,7 @@ class CubeDirector(Director):
             f"The mean has {plane.rows.mean():.2g} rows, in pieces of {self._piece_rows:,.0f}."
         )
         sizes = {"plane": plane, "channels": channels, "piece_rows": self._piece_rows}
+        sizes["saved_parts"] = plane.reads
         true = PlanesWorkload(step, plan, axes.count, PassCosts(), *means, **sizes)
         hastened = max(max(each.seconds for each in true.units) / LONGEST_PLANE, 1)
         return replace(true, whole=replace(plan, costs=plan.costs / hastened), hastened=hastened)

@@ -121,7 +121,7 @@ class PlaneSampler:
         began, self._reads = time.process_time(), self._reads + 1
         for samples, rows in self._patches:
             plan = self._recipe.plan(samples.footprints, self._recipe.precision.kernel)
-            reduce(self._timed(samples.units(plan), rows))
+            reduce(self._timed(samples.units(plan, self._recipe.memory), rows))
         self._patch_seconds += time.process_time() - began
 
     def _timed(self, units: Iterator[UnitInStrip], rows: int) -> Iterator[UnitInStrip]:

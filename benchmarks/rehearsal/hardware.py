@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
+from skyfacet.service.workflows.cube_costs import FETCH_SECONDS, WRITE_SECONDS
 from skyfacet.system.machine import memory_caps
 
 GIB = 2**30
@@ -30,8 +31,8 @@ class Hardware:
     spread: float = 0.1  # the standard deviation of the logarithms of the machines' speeds
 
     is_remote: bool = True  # the store is Ceph, and not a folder
-    fetch_cost: float = 7.6e-9  # on the reader's machine and the store's together
-    write_cost: float = 17.4e-9  # likewise, for all the copies
+    fetch_cost: float = FETCH_SECONDS
+    write_cost: float = WRITE_SECONDS
     cached_cost: float = 0.3e-9
     cache_hits: float = 0.92  # when data are read again
     ingest_cost: float = 29e-9

@@ -91,6 +91,8 @@ class StandInRuntime:
         }
         self.units_done = Counter[str]()
         """By run, in its present step."""
+        self.parts_saved = Counter[tuple[str, str, int]]()
+        """By run, step and unit."""
         self.cleaners: dict[tuple[str, str, int], tuple[Machine, float]] = {}
         """By run, step and facet: where and when its minor cycles began."""
         self.leader_lost_at: float | None = None
@@ -195,9 +197,15 @@ class _Attempt:
     hosts: Hosts
     reading: Counter[Worker] = field(default_factory=Counter)  # shards of the model, by host
     seconds: float = 0.0  # of computing
+    began: float = 0.0
     ends: float = math.inf
     outcome: object = None
     stalled_at: float | None = None  # if it waits for a host that is lost
+    skipped: int = 0  # of its unit's `saved_parts`
+
+    @property
+    def work(self) -> tuple[str, str, int]:
+        return self.job.run, self.workload.step.name, self.unit
 
 
 class _Gridder(_Worker):
@@ -295,7 +303,9 @@ class _Gridder(_Worker):
         work, size = workload.units[attempt.unit], int(workload.plan.sizes[attempt.unit])
         seconds = work.seconds * self.runtime.random.lognormvariate(0, UNIT_SPREAD)
         seconds *= self.runtime.hardware.slowness
-        seconds = (seconds + work.overhead_seconds) * machine.slowness
+        attempt.began, attempt.skipped = now, self.runtime.parts_saved[attempt.work]
+        left = 1 - attempt.skipped / workload.saved_parts
+        seconds = left * (seconds + work.overhead_seconds) * machine.slowness
         taken = min(machine.owed, seconds)
         machine.owed -= taken
         has_model = self._pull_model(attempt, work)
@@ -340,11 +350,18 @@ class _Gridder(_Worker):
             ready = max(ready, served, machine.link_out.serve_first(now, size / runtime.link))
         return ready
 
+    def _keep_finished_parts(self, attempt: _Attempt) -> None:
+        if attempt.workload.saved_parts > 1:
+            share = (self.now() - attempt.began) / (attempt.ends - attempt.began)
+            more = int(share * (attempt.workload.saved_parts - attempt.skipped)) - 1
+            self.runtime.parts_saved |= {attempt.work: attempt.skipped + more}
+
     def _leave_core(self, attempt: _Attempt, outcome: object, seconds: float = 0.0) -> None:
         if self._on_core is attempt:
             self.runtime.core_seconds[attempt.job.run] += seconds
             if isinstance(outcome, Exception):
                 self._held.pop((attempt.job.id, attempt.id), None)
+                self._keep_finished_parts(attempt)
             else:
                 self.runtime.units_done[attempt.job.run] += 1
             self.answer(attempt.reply, outcome)

@@ -68,6 +68,7 @@ class Workload:
         is_cached: Whether an earlier pass has left the data in the nodes' caches.
         finishing_seconds: For each facet, besides its FFTs: to solve, clean or restore.
         hastened: How many times shorter than in truth its units are.
+        saved_parts: Of a unit. A repeat skips those that are finished, apart from the first.
     """
 
     step: Step
@@ -79,6 +80,7 @@ class Workload:
     is_cached: bool = False
     finishing_seconds: float = 0.0
     hastened: float = 1.0
+    saved_parts: int = 1
 
     @cached_property
     def sampled(self) -> NDArray[np.int64]:

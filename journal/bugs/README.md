@@ -405,6 +405,7 @@ Of 372 bugs, 341 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [An exported column no longer gives the run's image to 1e-6, if the run rejected outliers](export-cannot-hold-shares.md) | fixed |
 | [Loud interference on few antennas can give false gains, which are kept](interference-on-few-antennas-gives-false-gains.md) | fixed |
 | [Rejected interference vouched for gains that had absorbed a line](interference-vouches-for-false-gains.md) | fixed |
+| [A cube failed when the store spoilt some writes](spoilt-scratch-fails-a-cube.md) | fixed |
 | [Interference alone can pass for a line or a flare, and is then kept](interference-passes-for-sky.md) | a stated limit remains |
 | [A flare that no search finds loses flux](unfound-flares-lose-flux.md) | partly fixed |
 | [Lines that are not named lose their mean](unnamed-lines-lose-their-mean.md) | open |

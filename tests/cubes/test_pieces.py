@@ -11,7 +11,7 @@ from skyfacet import reference
 from skyfacet.data.chunks import Chunk, Sampling, Tally, footprints
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.errors import ConflictError
+from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.operations import in_process
 from skyfacet.operations.base import Input, Job, Precision, RewriteUnit
 from skyfacet.planning import task_plan
@@ -22,7 +22,7 @@ from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.images import read_region
-from skyfacet.state.pieces import PieceReader, PieceWriter
+from skyfacet.state.pieces import PIECE, PieceReader, PieceWriter
 from skyfacet.state.planes import read_plane, tiles_of_plane
 from skyfacet.state.records import Observation, encode
 from skyfacet.state.runs import write_document
@@ -126,6 +126,18 @@ def test_a_plane_whose_piece_is_damaged_is_left_for_the_next_try(scattered, plac
         make(store, table, 0, is_last_try=True)
 
 
+def test_an_object_that_is_spoilt_on_its_way_to_the_store_is_written_again(monkeypatch, request):
+    put = MemoryStore.put
+
+    def spoil_first(store, key, *parts):
+        put(store, key, *(parts if key in store.objects else parts[:-1]))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(MemoryStore, "put", spoil_first)
+        scattered = request.getfixturevalue("scattered")
+    assert error_of_third_plane(*scattered) <= 1e-6
+
+
 def test_a_plane_reads_nothing_of_the_list_of_other_planes_objects():
     uvw, band, values, weights = blocks_of()[0]
     whole = Chunk(Sampling(uvw, band, np.arange(len(uvw))), values, weights)
@@ -190,10 +202,32 @@ def test_a_plane_is_cleaned_in_strips_with_its_images_in_the_store(scattered, mo
     assert set(store.keys("runs/a/planes/")) == named
 
 
+def test_long_lists_take_their_room_from_the_transform_or_else_are_refused(scattered, monkeypatch):
+    setting, plan, rooms = (
+        "skyfacet.workflows.cube.samples._PLANNED_CHUNK_BYTES",
+        PlaneRecipe.plan,
+        [],
+    )
+
+    def watched(recipe, footprints, kernel):
+        rooms.append((len(footprints), recipe.memory._for_transform))
+        return plan(recipe, footprints, kernel)
+
+    monkeypatch.setattr(PlaneRecipe, "plan", watched)
+    make(*scattered, 2)
+    chunks, usual = rooms[-1]
+    monkeypatch.setattr(setting, int(RECIPE.memory.for_lists + 2**24) // chunks)
+    assert error_of_third_plane(*scattered) <= 1e-6 and rooms[-1][1] <= usual - 2**24
+    monkeypatch.setattr(setting, 2**28 // chunks)
+    with pytest.raises(BadInputError, match="Plane 2 has too many pieces"):
+        make(*scattered, 2)
+
+
 def test_a_default_gridder_of_the_true_run_has_room_to_clean_its_planes():
     image, cleaning = ImageGeometry(8192, 7e-6), Cleaning(niter=10**6, multiscale=True)
     room = int(SLACK * memory_caps(64 * 2**30, 8)[0])
     (recipe := replace(RECIPE, image=image, cleaning=cleaning, gridder_bytes=room)).require_room()
+    replace(recipe, list_bytes=4_300_000 * PIECE.itemsize).require_room()  # one in every object
 
     uvw = np.random.default_rng(0).uniform([-7e4, 0, -5e4], [7e4, 7e4, 5e4], (2000, 1, 3))
     chunks = np.concatenate([footprints(each, [np.array([3e8])]) for each in uvw])
@@ -218,7 +252,7 @@ def test_a_small_gridder_that_is_accepted_has_room_for_scattered_rows(
         reader = PieceReader(store, FOLDER, listed(store, table), threads)
         samples = PlaneSamples(reader, 4, recipe.memory, recipe.load_bytes, FINENESSES[-1])
     for kernel in 1e-6, min(FINE_KERNELS):
-        units = list(samples.units(recipe.plan(samples.footprints, kernel)))
+        units = list(samples.units(recipe.plan(samples.footprints, kernel), recipe.memory))
         assert sum(chunk.weights.size for each in units for chunk in each.chunks) == ones.size
         spectra = (e.slots * e.layout.facet_count * spectrum_bytes(e.layout) for e in units)
         assert 2 * max(spectra) <= 1.01 * recipe.memory._for_spectra

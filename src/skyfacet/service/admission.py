@@ -44,7 +44,7 @@ from skyfacet.service.room import unwritten_bytes
 from skyfacet.service.sampling import SampledContext, on_a_sample_if_vast
 from skyfacet.service.workflows import build_workflow
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
-from skyfacet.service.workflows.cube import cube_figures
+from skyfacet.service.workflows.cube_costs import cube_figures
 from skyfacet.state.drains import all_drains
 from skyfacet.state.nodes import all_nodes, live_nodes
 from skyfacet.state.observations import copy_bytes
@@ -250,8 +250,9 @@ def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
 def forecast_cube(context: Context, new: NewInvert) -> dict[str, float]:
     """Plan a run of many planes without running it, and estimate its size and time."""
     builder = WorkflowBuilder(context, "plan", partial(plan_pass, context, new.options))
-    workflow, cores = build_workflow(builder, new), _resources(_known_nodes(context)).gridders
-    return {"planes": new.plane_count} | cube_figures(workflow, builder.documents, cores)
+    workflow, cluster = build_workflow(builder, new), _resources(_known_nodes(context))
+    figures = cube_figures(workflow, builder.documents, cluster, context.store.remote)
+    return {"planes": new.plane_count} | figures
 
 
 def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str, float]:

@@ -32,7 +32,7 @@ from skyfacet.state.scratch import (
     read_scratch,
     sum_of_hashes,
 )
-from skyfacet.store import Bytes, Ref, Store, checksum, read_unchecked
+from skyfacet.store import Bytes, Ref, Store, checksum, read_unchecked, write_new
 
 PIECE = np.dtype(
     [
@@ -136,8 +136,7 @@ class PieceWriter:
                 plane = interval * self._band_count + band
                 self._written.count(plane, SampleSums(values.size, digest))
         entries["checksum"] = [_digest(each.tobytes()) for each in pieces]
-        # It is not read back, since its readers check every byte.
-        self._store.put(self._folder + place.name, entries.tobytes(), *parts)
+        write_new(self._store, [self._folder + place.name], entries.tobytes(), *parts)
         self._written.list_object(place)
 
     def _by_shift(self, chunk: Chunk) -> list[tuple[int, Chunk]]:
@@ -185,15 +184,14 @@ class PieceReader:
     def __init__(self, store: Store, folder: str, scratch: Scratch, threads: Executor) -> None:
         self._store, self._folder, self._scratch, self._threads = store, folder, scratch, threads
 
-    def pieces_of(self, plane: int) -> NDArray[np.void]:
-        """List a plane's pieces as [piece] of `PIECE`, always in the same order."""
+    def pieces_of(self, plane: int) -> Iterator[NDArray[np.void]]:
+        """List a plane's pieces a few at a time, as [piece] of `PIECE`, always in one order."""
         entry = partial(self._entry, *divmod(plane, self._scratch.band_count))
-        found = bytearray()
         for objects in self._scratch.objects_with(self._store, plane):
             for first in range(0, len(objects), _READS_AT_ONCE):
-                found += b"".join(self._threads.map(entry, objects[first : first + _READS_AT_ONCE]))
-        pieces = np.frombuffer(found, PIECE)
-        return pieces[pieces["rows"] > 0]
+                found = b"".join(self._threads.map(entry, objects[first : first + _READS_AT_ONCE]))
+                pieces = np.frombuffer(found, PIECE)
+                yield pieces[pieces["rows"] > 0]
 
     def read(self, pieces: NDArray[np.void]) -> Iterator[Chunk]:
         """Begin to read some pieces at once, and return an iterator that waits for each."""

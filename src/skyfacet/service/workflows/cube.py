@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Iterator
-from contextlib import suppress
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -10,7 +9,7 @@ from numpy.typing import NDArray
 
 from skyfacet.api.schemas import MAX_PORTIONS, NewInvert
 from skyfacet.data.doppler import MOST_PLANES_OF_A_SAMPLE
-from skyfacet.data.ordering import MAX_CHUNK_ROWS, channel_blocks
+from skyfacet.data.ordering import channel_blocks
 from skyfacet.data.planes import PlaneAxes, PlaneNames
 from skyfacet.data.sky import Direction, ImageGeometry, Stokes, same_centre
 from skyfacet.errors import BadInputError
@@ -27,9 +26,15 @@ from skyfacet.science.continuum import MAX_BINS, REACH
 from skyfacet.service.inputs import ImageData, InvertInputs
 from skyfacet.service.workflows.alignment import aligned, planes_with_lines
 from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
+from skyfacet.service.workflows.cube_costs import (
+    PIXEL_SECONDS,
+    STEP_SECONDS,
+    TASK_SECONDS,
+    plane_seconds,
+    reach_grid,
+)
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.records import encode
-from skyfacet.workflows.base import RunDocuments, Workflow
 from skyfacet.workflows.cube import Averaging, ContinuumFit, Cube
 from skyfacet.workflows.cube.fitting import Bins, too_few_planes
 from skyfacet.workflows.cube.plane import PlaneRecipe
@@ -37,20 +42,15 @@ from skyfacet.workflows.cube.plane import PlaneRecipe
 FEW_SUB_BANDS = 4
 """So many take no more steps by passes of their own, and those use every core."""
 
-_STEP_SECONDS = 0.5  # that a step takes however little it does
 _OBJECT_BYTES, _VAST_OBJECT_BYTES = 32 * MIB, 128 * MIB
 _MOST_BLOCKS = 16  # of channels, that a vast scatter keeps in different units
-_TRIAL_CHUNKS, _AMPLE_BYTES = 512, 2**40  # of a plane, from which its time is estimated
-_ROW_SECONDS, _SAMPLE_SECONDS = 4e-7, 1e-7  # of a pass over more than those
 _MEAN_PIXEL_BYTES, _SMOOTHING_PIXEL_BYTES = 28, 48  # besides the images that they have made
 _ONE_STEP_MEAN = 64  # planes, beyond which their mean takes two steps
 _NARROW = 2.0**-12  # times the image's field: one so small that no chunk is too wide for a unit
-_TASK_SECONDS, _PIXEL_SECONDS = 0.05, 5e-9  # for any plane, and to read or write a pixel of it
 _SMOOTHING_SECONDS = 5e-8  # a pixel
 _FITTING_SECONDS = 1e-5  # a pixel
 _FIT_PIXEL_BYTES = 8  # for each term, and for the few images that are worked on
 _STRIP_PIXELS = 2**17
-_CLEANING_PASSES = 8  # a usual clean, in inverts
 _LACKS_THE_MODEL = (
     "The restored image lacks the subtracted model, which is never put back: to go on cleaning "
     "from a model, give --continue."
@@ -112,7 +112,7 @@ def cube_workflow(
         builder.warnings.append(_LACKS_THE_MODEL)
     recipe = trial.recipe
     names = PlaneNames(new.intervals_out, new.channels_out, recipe.products, has_means)
-    smoothing = _TASK_SECONDS + _SMOOTHING_SECONDS * new.image.size**2
+    smoothing = TASK_SECONDS + _SMOOTHING_SECONDS * new.image.size**2
     operation, data = scatter.register(builder, axes, new.image.pixel)
     work = recipe.work_bytes * min(count, resources.gridders)
     copies = MOST_PLANES_OF_A_SAMPLE if axes.alignment else 1
@@ -263,51 +263,16 @@ def _fit_plane(
     channels = math.inf
     if new.channels_out > 1:
         channels = len(_channels(builder, new)) / new.channels_out
-    return _PlaneTrial(recipe, _plane_seconds(recipe, new, inputs, channels))
-
-
-def _plane_seconds(
-    recipe: PlaneRecipe, new: NewInvert, inputs: InvertInputs, channels: float
-) -> float:
-    """Estimate the time of a plane of so many channels, from its grid and its samples."""
-    source = inputs.data_for_stokes(inputs.stokes[0], inputs.selection).source
-    pages, samples, seconds = [], 0.0, 0.0
-    for page in (each[reach_grid(each, new.image.pixel)] for each in source.footprint_pages()):
-        samples += source.stands_for * (page["rows"] @ page["channels"].astype(float))
-        pages.append(_some_of(page))
-    if not len(some := _some_of(np.concatenate(pages))):
-        return _TASK_SECONDS
-    channels = min(channels, float(some["channels"].mean()))
-    rows = samples / new.plane_count / channels
-    some["rows"] = np.clip(rows / len(some), 1, MAX_CHUNK_ROWS)
-    some["channels"], some["track"] = 1, 0
-    # Stored chunks may be broader than a plane's, which are cut to fit.
-    roomy = replace(recipe, gridder_bytes=_AMPLE_BYTES)
-    with suppress(BadInputError):  # a flagged row may have a wild w, which no plane will see
-        plan = roomy.plan(some, recipe.precision.kernel)
-        seconds = float(plan.costs.sum()) + plan.fold_seconds
-    seconds += rows * (_ROW_SECONDS + _SAMPLE_SECONDS * math.sqrt(channels * min(channels, 16)))
-    passes = _CLEANING_PASSES if recipe.cleaning else len(recipe.products)
-    writing = _PIXEL_SECONDS * recipe.image.size**2 * len(recipe.products)
-    return _TASK_SECONDS + writing + passes * seconds
-
-
-def _some_of(footprints: NDArray[np.void]) -> NDArray[np.void]:
-    count = len(footprints)
-    return footprints[np.random.default_rng(0).choice(count, min(count, _TRIAL_CHUNKS), False)]
-
-
-def reach_grid(footprints: NDArray[np.void], pixel: float) -> NDArray[np.bool_]:
-    """Return which chunks may have samples on the grid of an image with this pixel."""
-    nearest = np.maximum(footprints["low"], -footprints["high"])
-    return np.less(np.maximum(nearest[:, 0], nearest[:, 1]) * pixel, 0.5)
+    return _PlaneTrial(
+        recipe, plane_seconds(recipe, new, inputs, channels, builder.context.store.remote)
+    )
 
 
 def _passes_are_quicker(new: NewInvert, trial: _PlaneTrial, resources: WorkerResources) -> bool:
     """Compare passes that share every plane among all the cores with one core for each plane."""
     count, cores = new.channels_out, resources.gridders
     steps = len(trial.recipe.products) + new.weighting.needs_density
-    by_passes = count * (steps * _STEP_SECONDS + trial.seconds / cores)
+    by_passes = count * (steps * STEP_SECONDS + trial.seconds / cores)
     return by_passes < trial.seconds * math.ceil(count / cores)
 
 
@@ -317,7 +282,7 @@ def _averagings(
     given, pixels = names.channels, recipe.image.size**2 * len(recipe.products)
     while names.has_means and given > 1:
         made = math.isqrt(given) if given == names.channels > _ONE_STEP_MEAN else 1
-        seconds = _TASK_SECONDS + _PIXEL_SECONDS * pixels * given / made
+        seconds = TASK_SECONDS + PIXEL_SECONDS * pixels * given / made
         yield Averaging(
             made, tasks_of(builder, whole, names.intervals * made, seconds, recipe.gridder_bytes)
         )
@@ -343,7 +308,7 @@ def _fit(
     strips = math.ceil(pixels / max(_STRIP_PIXELS, 8 * REACH * recipe.image.size))  # they overlap
 
     def tasks(count: int, planes_read: float, seconds: float = 0.0) -> Dataset:
-        seconds += _TASK_SECONDS + _PIXEL_SECONDS * pixels * planes_read
+        seconds += TASK_SECONDS + PIXEL_SECONDS * pixels * planes_read
         return tasks_of(builder, whole, count, seconds, recipe.gridder_bytes)
 
     return ContinuumFit(
@@ -370,20 +335,6 @@ def scratch_bytes(whole: ImageData, pixel: float = 0.0) -> int:
     pages = (each[reach_grid(each, pixel)] for each in whole.source.footprint_pages())
     size = sum(int(each["rows"] @ (24 + 12 * each["channels"].astype(int))) for each in pages)
     return round(whole.source.stands_for * size)
-
-
-def cube_figures(workflow: Workflow, documents: RunDocuments, cores: int) -> dict[str, float]:
-    """Estimate the size and the time of a run of many planes, on so many cores."""
-    steps, scratch = workflow.replay(()).forecast, getattr(workflow, "scratch_bytes", 0)
-    units = [documents.unit_counts[each.data.plan] for each in steps]
-    rounds = [math.ceil(each / cores) / each for each in units]
-    return {
-        "steps": len(steps),
-        "result_bytes": sum(each.stored_bytes for each in steps),
-        "scratch_bytes": scratch,
-        "core_seconds": sum(each.effort for each in steps),
-        "seconds": sum(_STEP_SECONDS + s.effort * r for s, r in zip(steps, rounds, strict=True)),
-    }
 
 
 def _too_large(new: NewInvert, resources: WorkerResources) -> BadInputError:

@@ -50,7 +50,7 @@ class SumPlaces(FromPieces):
         starts = np.array([each.first for each in unit.cached(self._read_axes).bands])
         sums, found = np.zeros((places.shape[1] + 1, len(starts))), SampleSums()
         [reader] = self._readers(unit)
-        for piece in reader.pieces_of(unit.index)[:, None]:
+        for piece in (each for some in reader.pieces_of(unit.index) for each in some[:, None]):
             unit.check()
             [chunk] = reader.read(piece)
             found = found.plus(SampleSums.of(chunk.sampling))

@@ -28,7 +28,8 @@ FINENESSES = 1.0, 0.4, 0.0
 # Shares of a gridder's room.
 _IMAGES_SHARE, _DOCUMENTS_SHARE = 1 / 8, 1 / 64
 _LOAD_SHARE, _LOAD_COPIES = 1 / 16, 3  # one that is being read, and two of one being sorted
-_LISTS_SHARE = 1 / 32  # for the records of pieces and chunks
+_LISTS_SHARE = 1 / 32  # for the records of pieces and chunks. More is taken from the transform.
+_LIST_COPIES = 4  # while they are being sorted, when there is no transform
 
 # Bytes for each pixel.
 _SUM_BYTES = 8  # and as many for a model
@@ -53,12 +54,14 @@ class PlaneMemory:
     Attributes:
         held_images: How many images its steps may need at once.
         subtracts: Whether its passes hold a model too.
+        list_bytes: Of the records of its pieces and chunks, as far as those are known.
     """
 
     image: ImageGeometry
     gridder_bytes: int
     held_images: int
     subtracts: bool
+    list_bytes: int = 0
 
     @property
     def room(self) -> int:
@@ -75,6 +78,10 @@ class PlaneMemory:
     def w_planes(self) -> int:
         """How many a strip has room for. With more, each unit may have to fold them again."""
         return max(2, int(2 * self._for_spectra / self._whole_spectra))
+
+    @property
+    def for_lists(self) -> float:
+        return max(_LISTS_SHARE * self.room, self.list_bytes)
 
     @property
     def for_load(self) -> int:
@@ -126,6 +133,11 @@ class PlaneMemory:
         if is_low or self._for_spectra < _PASSING_BYTES * self.image.size**2:
             raise TooLittleMemoryError("A gridder has no room for this plane's spectra.")
 
+    def require_lists(self, size: int) -> None:
+        """Raise `TooLittleMemoryError` unless so many more bytes of records can be sorted."""
+        if _LIST_COPIES * size > self._beside_loads(_LOAD_COPIES):
+            raise TooLittleMemoryError("A gridder has no room to list this plane's samples.")
+
     def strips(self, layout: Layout, chunks: NDArray[np.void]) -> "Strips":
         """Choose the height of strips, such that facets hold as many w-planes as they can."""
         boxes = chunk_boxes(layout, chunks)
@@ -164,7 +176,7 @@ class PlaneMemory:
         return max(self._beside_loads(_LOAD_COPIES) - pixel * self.image.size**2, 0)
 
     def _beside_loads(self, copies: int) -> float:
-        return (1 - _LISTS_SHARE) * self.room - self.for_images - copies * self.for_load
+        return self.room - self.for_lists - self.for_images - copies * self.for_load
 
 
 @dataclass

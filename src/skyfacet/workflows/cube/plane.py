@@ -59,6 +59,7 @@ class PlaneRecipe:
     subgrids: int | None = None
     gridder_bytes: int
     checkpoint_seconds: float
+    list_bytes: int = 0  # see `PlaneMemory`
 
     @property
     def products(self) -> tuple[str, ...]:
@@ -72,7 +73,9 @@ class PlaneRecipe:
     @property
     def memory(self) -> PlaneMemory:
         held = 2 * self.stored_images + 1 + _KEPT_STEPS * bool(self.cleaning)
-        return PlaneMemory(self.image, self.gridder_bytes, held, bool(self.cleaning))
+        return PlaneMemory(
+            self.image, self.gridder_bytes, held, bool(self.cleaning), self.list_bytes
+        )
 
     @property
     def load_bytes(self) -> int:
@@ -244,7 +247,7 @@ class _PlaneSteps(StepHistory):
             sample_bytes=plan.sample_bytes,
         )
         manifest, statistics = (
-            means.reduce(job, samples.units(plan))
+            means.reduce(job, samples.units(plan, self._recipe.memory))
             if isinstance(operation, Reduce)
             else means.per_facet(job)
         )

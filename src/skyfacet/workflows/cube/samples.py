@@ -15,12 +15,14 @@ from skyfacet.operations.in_process import UnitInStrip
 from skyfacet.planning import Plan
 from skyfacet.planning.parts import halve_until_small
 from skyfacet.planning.strays import trim_outlier_rows
-from skyfacet.state.pieces import PieceReader, bytes_in_memory, joined
+from skyfacet.state.pieces import PIECE, PieceReader, bytes_in_memory, joined
 from skyfacet.state.scratch import SampleSums
 from skyfacet.workflows.cube.memory import PlaneMemory
 
 Chunks = tuple[list[Chunk], NDArray[np.void]]
 """Some chunks, and their footprints."""
+
+_PLANNED_CHUNK_BYTES = 64  # for its place in the plans, the units and the strips
 
 
 class PlaneSamples:
@@ -33,12 +35,14 @@ class PlaneSamples:
         sums: Of all that the pieces hold.
         tally: Of the chunks, which lack the rows that have no weight in this plane.
         footprints: [chunk], from which a pass is planned.
+        list_bytes: What the records of its pieces and chunks take during a pass.
     """
 
     def __init__(
         self, reader: PieceReader, plane: int, memory: PlaneMemory, load_bytes: int, fineness: float
     ) -> None:
-        self._reader, self._memory, pieces = reader, memory, reader.pieces_of(plane)
+        self._reader, self._memory, self.list_bytes = reader, memory, 0
+        pieces = np.concatenate([np.empty(0, PIECE), *map(self._listed, reader.pieces_of(plane))])
         self._too_large = partial(memory.too_large, fineness=fineness)
         self._loads, self._kept = list(_in_loads(pieces, load_bytes)), list[Chunk]()
         self.sums, self.tally, self._starts, footprints = SampleSums(), Tally(), [0], []
@@ -48,14 +52,14 @@ class PlaneSamples:
             self.sums = self.sums.plus(sums)
             self.tally = sum((each.tally for each in self._kept), self.tally)
             self._starts.append(self._starts[-1] + len(own))
-            footprints.append(own)
+            footprints.append(self._listed(own, _PLANNED_CHUNK_BYTES))
         self.footprints = np.concatenate(footprints)
         if bytes_in_memory(pieces).sum() > load_bytes:
             self._kept = []
 
-    def units(self, plan: Plan) -> Iterator[UnitInStrip]:
+    def units(self, plan: Plan, memory: PlaneMemory) -> Iterator[UnitInStrip]:
         """Yield each unit of a plan. One that spans loads or strips is a unit in each."""
-        strips = self._memory.strips(plan.layout, self.footprints)
+        strips = memory.strips(plan.layout, self.footprints)
         places = np.argsort(plan.chunks)
         units = plan.edges.searchsorted(places, side="right")
         loads = self._read_loads()
@@ -66,6 +70,11 @@ class PlaneSamples:
                 for own in np.split(inside - start, np.flatnonzero(np.diff(units[inside])) + 1):
                     yield UnitInStrip([chunks[each] for each in own], layout, strips.slots)
             del chunks
+
+    def _listed(self, records: NDArray[np.void], bytes_beside: int = 0) -> NDArray[np.void]:
+        self.list_bytes += records.nbytes + bytes_beside * len(records)
+        self._memory.require_lists(self.list_bytes)
+        return records
 
     def _read_loads(self) -> Iterator[Iterator[Chunk]]:
         """Yield the pieces of each load, while those of the next are being read."""

@@ -261,20 +261,27 @@ class ImagePlanes(FromPieces, _ImageTasks):
         return self._store_plane(unit, work, record, *remedies, *["resumed"] * work.is_resumed)
 
     def _make(self, unit: RewriteUnit, work: PlaneWork) -> tuple[PlaneRecord, list[str]]:
-        """Make the plane, from smaller chunks if need be. The run has room for the smallest."""
-        for fineness in FINENESSES[:-1]:
+        """Make the plane, from smaller chunks if need be.
+
+        The run has room for the smallest, unless the very list of them outgrows its share.
+        """
+        for fineness in FINENESSES:
             with suppress(TooLittleMemoryError):
                 return self._make_from_chunks(unit, work, fineness)
-        return self._make_from_chunks(unit, work, FINENESSES[-1])
+        raise BadInputError(
+            f"Plane {unit.index} has too many pieces for one gridder: raise the nodes' "
+            "--gridder-memory, or select less data."
+        )
 
     def _make_from_chunks(
         self, unit: RewriteUnit, work: PlaneWork, fineness: float
     ) -> tuple[PlaneRecord, list[str]]:
-        recipe, plane = self.recipe, unit.index
-        samples = [
-            PlaneSamples(each, plane, recipe.memory, recipe.load_bytes, fineness)
-            for each in self._readers(unit)
-        ]
+        recipe, plane, samples = self.recipe, unit.index, list[PlaneSamples]()
+        for each in self._readers(unit):
+            samples.append(PlaneSamples(each, plane, recipe.memory, recipe.load_bytes, fineness))
+            recipe = replace(recipe, list_bytes=recipe.list_bytes + samples[-1].list_bytes)
+        if recipe.list_bytes > self.recipe.memory.for_lists:
+            recipe.require_room()
         self._require_all_samples(unit, [each.sums for each in samples])
         where = unit.cached(self._read_axes).pointing_of(plane, unit.job.observation.pointing)
         pointings = [replace(where, stokes=each) for each in self.stokes]
