@@ -54,6 +54,7 @@ nav:
       - docs/imaging.md
       - docs/selection.md
       - docs/cubes.md
+      - docs/mosaics.md
       - docs/cleaning.md
       - docs/calibration.md
       - docs/selfcal.md

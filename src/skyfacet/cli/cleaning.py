@@ -55,7 +55,8 @@ def write_outputs(
     client: Client, run: str, image: Path, primary_beam: str = "auto", aim: Direction | None = None
 ) -> None:
     """Write a cleaned run's restored image, and its other images and source lists beside it."""
-    from skyfacet.client.primary_beam import beam_named, stated_aim
+    from skyfacet.api.beams import stated_aim
+    from skyfacet.client.primary_beam import beam_named
     from skyfacet.client.results import spectral_products
     from skyfacet.formats.sources import write_catalogue
 

@@ -138,7 +138,7 @@ def print_written(files: list[Path]) -> None:
 def planes_beside(status: RunStatus) -> list[str]:
     """List the kinds of image that -o writes for each plane of a cube."""
     products = status.planes.products if status.planes else ()
-    if "model" in products:
+    if "model" in products or status.kind == "mosaic":
         return list(products)
     return ["image", "psf"] if status.provenance.settings.get("cube") else ["image"]
 

@@ -122,7 +122,7 @@ def _old_targets(
         run = kept.pop()
         settings = run.provenance.settings
         parent = (settings.get("parent") or {}).get("run")
-        used = set(filter(None, [parent, *map(settings.get, _INPUTS)]))
+        used = set(filter(None, [parent, *map(settings.get, _INPUTS), *settings.get("runs", ())]))
         kept += [old.pop(id) for id in used if id in old]
         in_use.update(run.observation.split(", "))
         ids_in_use |= used

@@ -107,6 +107,8 @@ def status(run: RunId, json: Json = False) -> None:
         "error": found.error,
         "warnings": " ".join(found.warnings) or None,
     }
+    if found.kind == "mosaic":  # which reads none
+        figures |= dict.fromkeys(["chunks", "visibilities", "off_the_grid", "visibilities/s"])
     display.print_figures({name: value for name, value in figures.items() if value is not None})
     display.print_cycles(found)
 
@@ -131,10 +133,12 @@ def verify(run: RunId) -> None:
         problems = client.verify(run, rows=True)
     if problems:
         raise DamagedError("\n".join(problems))
-    print(
-        f"Run {run} is sound: every checksum matches, and it counted the {total.chunks:,} "
-        f"chunks and {total.visibilities:,} visibilities that ingest accepted."
+    counts = (
+        f"it counted the {total.chunks:,} chunks and {total.visibilities:,} visibilities that "
+        "ingest accepted"
     )
+    counts = "no tile is missing" if total.kind == "mosaic" else counts
+    print(f"Run {run} is sound: every checksum matches, and {counts}.")
 
 
 def export(

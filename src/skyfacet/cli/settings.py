@@ -17,7 +17,7 @@ from skyfacet.client.cycles import cycle_text
 from skyfacet.data import quantities
 from skyfacet.errors import BadInputError
 
-_NOT_OPTIONS = ("kind", "owner", "observation", "combined")
+_NOT_OPTIONS = ("kind", "owner", "observation", "combined", "runs")
 _RENAMED = {
     "psf": "make-psf",
     "continue_from": "continue",
@@ -78,7 +78,7 @@ def settings(run: RunId) -> None:
         status = client.status(run)
     request = status.provenance.settings
     stokes = "".join(request.get("stokes", ""))
-    names = [request["observation"], *request.get("combined", ())]
+    names = request.get("runs") or [request["observation"], *request.get("combined", ())]
     if stokes:  # which finds NAME.Q and the others from NAME
         names = [*dict.fromkeys(re.sub(r"\.[QUV]$", "", name) for name in names)]
     print(f"# Run {run}, by Skyfacet {status.provenance.version}. To repeat it:")

@@ -20,8 +20,8 @@ SERIES = rf"(?:{_PLANE}(?:[IQUV]-)?|[IQUV]-)(?:image|psf)"
 CLEANED_PLANES = rf"{SERIES}|{_PLANE}(?:dirty|model|residual)"
 """And those of planes that are cleaned."""
 
-CLEANED = rf"dirty|psf|model|model-term\d+|residual|pb|alpha|alpha-pb|{SERIES}"
-"""And those of all the images that cleaning may write beside the restored one."""
+CLEANED = rf"dirty|psf|model|model-term\d+|residual|pb|alpha|alpha-pb|{SERIES}|(?:{_PLANE})?weight"
+"""And those of all the images that cleaning may write beside the restored one, or a mosaic."""
 
 
 def is_beside(path: Path, image: Path, ends: str = CLEANED, gains: bool = True) -> bool:

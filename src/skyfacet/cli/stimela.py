@@ -6,7 +6,7 @@ from typing import Any
 
 import typer
 
-_COMMANDS = ("ingest", "invert", "predict", "solve", "selfcal", "export")
+_COMMANDS = ("ingest", "invert", "predict", "solve", "selfcal", "mosaic", "export")
 _TYPE_NAMES = {bool: "bool", int: "int", float: "float"}
 
 

@@ -410,7 +410,8 @@ class Client(Jobs):
     ) -> BeamCorrected | None:
         if text == "none":  # so that nothing slow is imported
             return None
-        from skyfacet.client.primary_beam import BeamCorrected, beam_named, stated_aim
+        from skyfacet.api.beams import stated_aim
+        from skyfacet.client.primary_beam import BeamCorrected, beam_named
 
         status = self.status(run)
         pointing = pointing or stated_aim(status)

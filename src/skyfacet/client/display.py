@@ -165,11 +165,15 @@ def activity(status: RunStatus) -> str:
     if live is None:
         return state(status)
     pace = f"{live.streamed:.0%} streamed, {live.rate:.3g} visibilities/s, "
+    if status.kind == "mosaic":
+        pace = f"{live.streamed:.0%} done, "
     return f"{pace if live.placement else ''}waiting for {live.waiting_for}"
 
 
 def outcome(status: RunStatus) -> str:
     """Describe in one sentence what a complete run has done, and how fast."""
+    if status.kind == "mosaic":
+        return f"Run {status.id} is complete: {status.observation} in {status.seconds or 0:.1f} s."
     text = f"Run {status.id} is complete: {status.visibilities:,} visibilities"
     text += f" ({status.off_grid or 0:,} off the grid)"
     if status.seconds:

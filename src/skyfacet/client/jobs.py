@@ -13,6 +13,7 @@ from skyfacet.api.schemas import (
     MAX_PORTIONS,
     NewDynspec,
     NewInvert,
+    NewMosaic,
     NewPredict,
     NewRegroup,
     NewRun,
@@ -163,7 +164,7 @@ class Jobs(Api):
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
-        with self._model_uploader(
+        with self.model_uploader(
             [name, *combined],
             options,
             progress,
@@ -216,7 +217,7 @@ class Jobs(Api):
         `places` are in J2000 radians. The rest is as for `invert`.
         """
         options = options or RunOptions()
-        with self._model_uploader(
+        with self.model_uploader(
             [name], options, progress, None, selection.centre, may_sum=True
         ) as stored:
             new = NewDynspec(
@@ -257,7 +258,7 @@ class Jobs(Api):
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names))
         defaults = default_cycles(done=parent.cycle if parent else 0)
-        with self._model_uploader(
+        with self.model_uploader(
             [name, *combined], options, progress, image, selection.centre, follow=follow
         ) as stored:
             new = NewSelfcal(
@@ -310,7 +311,7 @@ class Jobs(Api):
         are always for the observation's own phase centre.
         """
         options = options or RunOptions()
-        with self._model_uploader(
+        with self.model_uploader(
             [name], options, progress, None, centre, flagged=True, may_sum=True
         ) as stored:
             new = NewPredict(
@@ -347,7 +348,7 @@ class Jobs(Api):
         needs_pixels = (
             residual or gains or any(e.directions or e.regions or e.search for e in refinements)
         )
-        with self._model_uploader(
+        with self.model_uploader(
             [name], options, progress, None, selection.centre, may_sum=not needs_pixels
         ) as stored:
             new = NewSolve(
@@ -363,6 +364,47 @@ class Jobs(Api):
                 options=options,
             )
             return self._queue(new)
+
+    def mosaic(
+        self,
+        runs: str | Sequence[str],
+        options: RunOptions | None = None,
+        *,
+        size: int | None = None,
+        height: int | None = None,
+        pixel: float | None = None,
+        centre: Direction | None = None,
+        primary_beam: str = "auto",
+        cube: bool | None = None,
+        rest_frequency: float | None = None,
+    ) -> RunStatus:
+        """Queue a run that joins images or cubes into the products `image` and `weight`.
+
+        Args:
+            runs: that are complete, and have restoring beams.
+            size: in pixels. By default the mosaic is the least rectangle that holds every image.
+            height: if it is not the same as `size`.
+            pixel: in radians. By default it is the finest of the runs'.
+            centre: in J2000 radians. By default it is the mean of the runs'.
+            primary_beam: "meerkat", "airy", "airy:13.5m" or "none", if not each run's own.
+            cube: whether the planes are meant for one file. By default, as the first run's.
+            rest_frequency: in Hz, for that file. Likewise.
+        """
+        runs = [runs] if isinstance(runs, str) else list(runs)
+        first = self.status(runs[0]).provenance.settings if runs else {}
+        new = NewMosaic(
+            owner=self.owner,
+            runs=runs,
+            size=size,
+            height=height,
+            pixel=pixel,
+            centre=centre,
+            primary_beam=primary_beam,
+            cube=first.get("cube", False) if cube is None else cube,
+            rest_frequency=rest_frequency or first.get("rest_frequency"),
+            options=options or RunOptions(),
+        )
+        return self._queue(new)
 
     def regroup(
         self, name: str, copy: str, shuffle: bool = True, options: RunOptions | None = None
@@ -415,7 +457,7 @@ class Jobs(Api):
         raise NotFoundError(f"There is no Stokes {stokes} of {name}: ingest it with --stokes.")
 
     @contextmanager
-    def _model_uploader(
+    def model_uploader(
         self,
         names: Sequence[str],
         options: RunOptions,
@@ -426,6 +468,7 @@ class Jobs(Api):
         flagged: bool = False,
         may_sum: bool = False,
         follow: bool = False,
+        keep: bool = True,
     ) -> Iterator[Callable[..., str]]:
         """Yield a function that uploads a model and returns its id.
 
@@ -434,7 +477,7 @@ class Jobs(Api):
         for the baselines up to `max_uv` wavelengths at least, and for `flagged` samples if asked.
         If the run `may_sum`, a short list is summed where drawing is dearer or is refused.
 
-        What it uploads is deleted again if the run is refused.
+        What it uploads is deleted again if the run is refused, or if it is not to `keep` that.
         """
         sent = []
 
@@ -477,10 +520,12 @@ class Jobs(Api):
         except UnavailableError:
             raise  # the run may have been queued
         except (SkyfacetError, ValidationError):
-            for id in sent:
+            keep = False
+            raise
+        finally:
+            for id in () if keep else sent:
                 with suppress(SkyfacetError):
                     self.delete_model(id)
-            raise
 
     def _upload(
         self,
@@ -506,7 +551,9 @@ class Jobs(Api):
 
     def _queue(self, new: NewRun) -> RunStatus:
         id, imaging = new_id(), new if isinstance(new, PlanRequest) else None
-        found = self.find(imaging.observations if imaging else new.observation)
+        found = []
+        if not isinstance(new, NewMosaic):
+            found = self.find(imaging.observations if imaging else new.observation)
         # Each sub-band may be planned by itself, from a sweep of the whole chunk table.
         chunks = sum(each.accepted.chunks for each in found)
         chunks *= min(imaging.channels_out, MAX_PORTIONS) if imaging else 1

@@ -116,7 +116,7 @@ def export_cube(
     rest_frequency = status.provenance.settings.get("rest_frequency")
     names, products = names_of(status), _products(status, kinds)
     (axes := api.planes(run).axes).require_one_file()
-    if "psf" not in names.products:
+    if "psf" not in names.products and status.kind != "mosaic":
         raise BadInputError(f"Run {run} fitted no beams, which a cube lists: invert with --cube.")
     paths = cube_paths(path, products)
     writing: Callable[[FitsCube, Path], AbstractContextManager[PlaneWriter]] = FitsCube.writing

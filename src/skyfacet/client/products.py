@@ -4,7 +4,6 @@ import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import partial
-from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -24,8 +23,8 @@ from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.fits import sky_keywords
 from skyfacet.formats.output import ImageMetadata, Part, Piece, check_destination, image_format
 from skyfacet.formats.sources import write_catalogue
-from skyfacet.science.deconvolution.minor_cycles import boxes, robust_deviation
-from skyfacet.science.noise_map import NoiseCells
+from skyfacet.science.deconvolution.minor_cycles import boxes
+from skyfacet.science.noise_map import NoiseMap
 
 _DERIVED = ("noise", "beam", "pb", "alpha-pb", "catalogue")
 """The products that are worked out from what a cleaned run has stored."""
@@ -75,14 +74,11 @@ def noise_pieces(residual: RemoteImage, beam: float, part: Part | None) -> Itera
     """Yield the map of a residual's noise in Jy/beam, given the beam's width in pixels."""
     geometry, tile = residual.info.geometry, residual.info.tile
     part = part or geometry.window
-    rows, columns = (NoiseCells(*x, tile, beam) for x in zip(geometry.window, part, strict=True))
-    noise = np.empty((len(rows.cells), len(columns.cells)), np.float32)
-    for top, left, pixels in residual.pieces((rows.extent, columns.extent)):
-        cells = product(rows.within(top, len(pixels)), columns.within(left, pixels.shape[1]))
-        for (row, y), (column, x) in cells:
-            noise[row, column] = robust_deviation(pixels[y, x].astype(np.float32))
+    noise = NoiseMap(geometry.window, part, tile, beam)
+    for piece in residual.pieces(noise.extent):
+        noise.measure(*piece)
     for y, x in (box.core for box in boxes(part, geometry.size, tile)):
-        yield y.start, x.start, rows.interpolate(columns.interpolate(noise.T, x).T, y)
+        yield y.start, x.start, noise.of_region(y, x)
 
 
 class Products:

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from skyfacet.data.sky import HALF_POWER, Beam
 
 _REACH = 2.5  # widths of the smoothing, where it is 3e-8
+_TAPER = 16  # pixels
 
 
 def common_beam(beams: Iterable[Beam]) -> Beam:
@@ -23,7 +24,21 @@ def common_beam(beams: Iterable[Beam]) -> Beam:
         root = np.linalg.cholesky(first)  # in whose frame the first is a unit circle
         squares, axes = np.linalg.eigh(np.linalg.solve(root, np.linalg.solve(root, other).T))
         first = (root @ axes * np.maximum(squares, 1)) @ (root @ axes).T
-    squares, axes = np.linalg.eigh(first)
+    return _beam_of(first)
+
+
+def transformed(beam: Beam, matrix: NDArray[np.floating]) -> Beam:
+    """Return a beam as it appears once this matrix has moved every step (north, east)."""
+    return _beam_of(matrix @ _squared_widths(beam) @ matrix.T)
+
+
+def smoothing_width(own: Beam, wanted: Beam) -> float:
+    """Bound the width in radians of the Gaussian that turns one beam into a larger."""
+    return math.sqrt(max((_squared_widths(wanted) - _squared_widths(own)).trace(), 0))
+
+
+def _beam_of(squared_widths: NDArray[np.float64]) -> Beam:
+    squares, axes = np.linalg.eigh(squared_widths)
     angle = math.remainder(math.atan2(axes[1, 1], axes[0, 1]), math.pi)
     return Beam(math.sqrt(squares[1]), math.sqrt(squares[0]), angle)
 
@@ -36,7 +51,7 @@ def smoothed(
     A point keeps its height. `pixel` is in radians, and the sky beyond the edges is taken as 0.
     """
     extra, size = (_squared_widths(wanted) - _squared_widths(own)) / pixel**2, len(pixels)
-    margin = min(math.ceil(_REACH * math.sqrt(max(extra.trace(), 0))), size)
+    margin = min(math.ceil(_REACH * smoothing_width(own, wanted) / pixel), size)
     side = scipy.fft.next_fast_len(size + margin, real=True)
     east, gain = -np.fft.rfftfreq(side), wanted.major * wanted.minor / (own.major * own.minor)
     spectrum = scipy.fft.rfft2(pixels, (side, side))
@@ -44,6 +59,18 @@ def smoothed(
         form = extra[0, 0] * north**2 + 2 * extra[0, 1] * north * east + extra[1, 1] * east**2
         row *= gain * np.exp(form * (-(np.pi**2) / HALF_POWER))
     return np.ascontiguousarray(scipy.fft.irfft2(spectrum, (side, side))[:size, :size], np.float32)
+
+
+def smoothing_kernel(own: Beam, wanted: Beam, pixel: float) -> NDArray[np.float32]:
+    """Return a small, odd [y, x] kernel that does what `smoothed` does, for parts of an image.
+
+    A smoothing of under two pixels rings far out, which would leave seams, so that is tapered off.
+    """
+    reach = math.ceil(_REACH * max(smoothing_width(own, wanted) / pixel, 2)) + _TAPER
+    inside = reach + 1 - np.abs(np.arange(-reach, reach + 1, dtype=np.float32))
+    taper = np.sin(np.pi / 2 * np.minimum(inside / _TAPER, 1)) ** 2
+    point = np.pad(np.ones((1, 1)), reach)
+    return smoothed(point, own, wanted, pixel) * np.outer(taper, taper)
 
 
 def _squared_widths(beam: Beam) -> NDArray[np.float64]:

@@ -1,13 +1,17 @@
 """A map of an image's noise: measured in cells of its residual, and interpolated between them."""
 
 import math
-from itertools import pairwise
+from itertools import pairwise, product
 
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.science.deconvolution.minor_cycles import robust_deviation
+
 CELL_BEAMS = 20
 """The side of the square in which the local noise is measured, in widths of the beam."""
+
+_UNTOUCHED = 0.01  # of the noise
 
 
 class NoiseCells:
@@ -52,3 +56,40 @@ class NoiseCells:
         below, above = np.floor(places).astype(int), np.ceil(places).astype(int)
         share = (places - below).astype(np.float32)[:, None]
         return values[below] * (1 - share) + values[above] * share
+
+
+class NoiseMap:
+    """The noise in a part of an image, once all the residual in its `extent` has been measured."""
+
+    def __init__(
+        self, whole: tuple[slice, slice], part: tuple[slice, slice], tile: int, beam: float
+    ) -> None:
+        """The arguments are those of `NoiseCells`, along y and x."""
+        rows, columns = (NoiseCells(*each, tile, beam) for each in zip(whole, part, strict=True))
+        self._rows, self._columns, self.extent = rows, columns, (rows.extent, columns.extent)
+        self._noise = np.empty((len(rows.cells), len(columns.cells)), np.float32)
+
+    def measure(
+        self,
+        top: int,
+        left: int,
+        pixels: NDArray[np.floating],
+        restored: NDArray[np.floating] | None = None,
+    ) -> None:
+        """Measure the cells in what one tile has of the extent, given its first row and column.
+
+        A deep clean takes noise into its model. So given how much was `restored` to each pixel,
+        those with the most are left out, up to half of a cell.
+        """
+        height, width = pixels.shape
+        cells = product(self._rows.within(top, height), self._columns.within(left, width))
+        for (row, y), (column, x) in cells:
+            noise = robust_deviation(cell := pixels[y, x].astype(np.float32))
+            if restored is not None and (own := restored[y, x]).max() > _UNTOUCHED * noise:
+                noise = robust_deviation(
+                    cell[own <= max(float(np.median(own)), _UNTOUCHED * noise)]
+                )
+            self._noise[row, column] = noise
+
+    def of_region(self, y: slice, x: slice) -> NDArray[np.float32]:
+        return self._rows.interpolate(self._columns.interpolate(self._noise.T, x).T, y)

@@ -19,6 +19,7 @@ from scipy.ndimage import distance_transform_edt, map_coordinates
 from scipy.special import j1
 
 from skyfacet.data.sky import SPEED_OF_LIGHT, Direction, ImageGeometry, Pointing, separation
+from skyfacet.data.spectra import ImagedBand, weight_shares, weighted_bands
 from skyfacet.errors import BadInputError
 from skyfacet.science.deconvolution.spectral_index import spectral_indices
 
@@ -107,6 +108,14 @@ class MeerkatBeam:
         return np.mean([self._model.I(z.real, z.imag, frequency / 1e6) for z in turned], axis=0)
 
 
+def beam_called(name: str) -> PrimaryBeam:
+    """Return the beam that has a full name, such as `airy:13.5m` or `meerkat:L`. `none` is flat."""
+    kind, _, detail = name.partition(":")
+    if kind == "meerkat":
+        return MeerkatBeam(sum(_MEERKAT_BANDS[detail]) / 2, receiver=detail)
+    return AiryBeam(0.0 if kind == "none" else float(detail.removesuffix("m")))
+
+
 @dataclass(frozen=True)
 class SampledBeam:
     """A beam that is given on a grid, at one or more frequencies. It is unknown beyond the grid.
@@ -144,7 +153,7 @@ class SampledBeam:
         row, column = np.unravel_index(np.nanargmax(planes[-1]), planes[-1].shape)
         peak = complex(self.ls[column], self.ms[row])
         step = max(abs(each[1] - each[0]) for each in (self.ls, self.ms))
-        l, m, n = _sky_axes(*self.reference) @ _sky_axes(*pointing)[2]
+        l, m, n = sky_axes(*self.reference) @ sky_axes(*pointing)[2]
         is_field = min(separation(self.reference, each) for each in centres) <= step
         if (n > 0 and abs(peak - complex(l, m)) < abs(peak)) or (
             is_field and abs(peak) > 1.5 * step
@@ -190,7 +199,7 @@ class BeamCorrection:
         places = np.linspace(0, image.size - 1, min(_GRID, image.size))
         offsets = (places - image.size / 2) * image.pixel
         l, m = np.meshgrid(-offsets, offsets)
-        turn = _sky_axes(*pointing) @ _sky_axes(*centre).T
+        turn = sky_axes(*pointing) @ sky_axes(*centre).T
         l, m, _ = np.tensordot(turn, [l, m, np.sqrt(1 - l**2 - m**2)], 1)
         powers = np.array([beam(l, m, each) for each in frequencies])
         unknown = ~np.isfinite(powers).all(axis=0)
@@ -201,6 +210,35 @@ class BeamCorrection:
         weights = self._band_weights(np.array([USUAL_INDEX]))[:, 0]
         self._bands = [RectBivariateSpline(places, places, each) for each in powers]
         self._usual = RectBivariateSpline(places, places, np.tensordot(weights, powers, 1))
+
+    @classmethod
+    def of_image(
+        cls,
+        beam: PrimaryBeam,
+        image: ImageGeometry,
+        where: Pointing,
+        aim: Direction,
+        bands: Sequence[ImagedBand],
+        reference: float | None,
+        by_sub_band: bool,
+    ) -> "BeamCorrection":
+        """Return the correction of a stored image, whose weights are spread over these `bands`.
+
+        They are its sub-bands if `by_sub_band`, and else the pieces of its only one.
+        """
+        bands = weighted_bands(bands, where)
+        frequencies, shares = zip(*(band.quadrature() for band in bands), strict=True)
+        counts = list(map(len, shares))
+        return cls(
+            beam,
+            image,
+            where.direction,
+            aim,
+            np.concatenate(frequencies),
+            np.concatenate(shares) * np.repeat(weight_shares(bands), counts),
+            reference or where.frequency,
+            np.repeat(range(len(bands)), counts).tolist() if by_sub_band else [0] * sum(counts),
+        )
 
     def of_region(
         self, y: int, x: int, indices: NDArray[np.floating]
@@ -249,7 +287,7 @@ class BeamCorrection:
         return weights / weights.sum(axis=0)
 
 
-def _sky_axes(right_ascension: float, declination: float) -> Floats:
+def sky_axes(right_ascension: float, declination: float) -> Floats:
     """Return the unit vectors east, north and towards a direction, as [axis, (x, y, z)]."""
     east = np.array([-np.sin(right_ascension), np.cos(right_ascension), 0])
     towards = np.cos(declination) * np.array([east[1], -east[0], 0]) + [0, 0, np.sin(declination)]

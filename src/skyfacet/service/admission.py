@@ -11,6 +11,7 @@ from pydantic import ValidationError
 from skyfacet import __version__
 from skyfacet.api.schemas import (
     NewInvert,
+    NewMosaic,
     NewRegroup,
     NewRun,
     NewSelfcal,
@@ -32,6 +33,7 @@ from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.service.context import Context
 from skyfacet.service.following import early_submission, is_early, with_next_batch
 from skyfacet.service.inputs import InvertInputs
+from skyfacet.service.mosaic import mosaic_workflow
 from skyfacet.service.quotas import (
     Usage,
     receipt_bytes,
@@ -154,6 +156,8 @@ def build_submission(
             _resources(_known_nodes(context)),
         )
         workflow = regrouping_workflow(context, new, observation, resources, builder.documents)
+    elif isinstance(new, NewMosaic):
+        workflow, observation = mosaic_workflow(builder, new, _resources(_known_nodes(context)))
     else:
         try:
             workflow, observation = build_workflow(builder, new), builder.observation
@@ -213,7 +217,7 @@ def _refusal_of_whole_run(
         images.append((image, duties or ExtraPassWork()))
         return plan_pass(context, new.options, source, image, duties, facets, enough)
 
-    assert not isinstance(new, NewRegroup)
+    assert not isinstance(new, NewRegroup | NewMosaic)
     for _ in range(_MAX_REPLANS):
         try:
             build_workflow(WorkflowBuilder(context, "plan", planner), new)

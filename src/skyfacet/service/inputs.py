@@ -7,7 +7,15 @@ from typing import NamedTuple
 
 from skyfacet.api.schemas import PlanRequest
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import SAME_POINTING, SPEED_OF_LIGHT, STOKES, Stokes, same_centre, separation
+from skyfacet.data.sky import (
+    SAME_POINTING,
+    SPEED_OF_LIGHT,
+    STOKES,
+    ImageGeometry,
+    Stokes,
+    same_centre,
+    separation,
+)
 from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.science.calibration import Span
 from skyfacet.service.context import Context
@@ -146,13 +154,13 @@ class InvertInputs:
                 raise BadInputError(
                     f"{which} point {math.degrees(apart) * 60:.3g} arcminutes apart, so a source "
                     "has another flux in each, and no one model fits them: clean each pointing by "
-                    "itself and join the -pb.fits images as a linear mosaic, or give --pointing "
+                    "itself and join the runs with `skyfacet mosaic`, or give --pointing "
                     "if only their phase centres were moved."
                 )
 
     def _require_one_frame(self) -> None:
         names = {each.pointing.frame: each.name for each in self._members}
-        if len(names) > 1 and _UNNOTICED * self._request.image.pixel < _FRAMES_APART:
+        if len(names) > 1 and frames_differ_in(self._request.image):
             raise BadInputError(
                 f"{names['FK5']} was ingested as FK5 and {names['ICRS']} as ICRS, which these "
                 "pixels can tell apart: put both in one frame, and ingest them again."
@@ -195,6 +203,11 @@ class InvertInputs:
         if absent := sorted(set(wanted) - there):
             listing = ", ".join(map(str, sorted(there)))
             raise BadInputError(f"There is no spectral window {absent[0]}: choose from {listing}.")
+
+
+def frames_differ_in(image: ImageGeometry) -> bool:
+    """Return whether an image's pixels are fine enough to tell FK5 from ICRS."""
+    return _UNNOTICED * image.pixel < _FRAMES_APART
 
 
 def _left_lines_out(context: Context, model: str) -> bool:

@@ -10,7 +10,7 @@ from copy import copy
 from dataclasses import replace
 from typing import TypeVar
 
-from skyfacet.api.schemas import NewRegroup, NewRun, PlanRequest
+from skyfacet.api.schemas import NewMosaic, NewRegroup, NewRun, PlanRequest
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError
 from skyfacet.planning.parts import TooManyPartsError
@@ -91,8 +91,10 @@ def on_a_sample_if_vast(
     What lacks the memory for a sample lacks it for the whole, unless the sample had to allow for a
     model that it did not read. Any other refusal may be the sample's alone, so the whole decides.
     """
+    if isinstance(request, NewRegroup | NewMosaic):
+        return plan(context)
     names = request.observations if isinstance(request, PlanRequest) else [request.observation]
-    whole = [] if isinstance(request, NewRegroup) else list(map(context.observations.get, names))
+    whole = list(map(context.observations.get, names))
     if sum(each.accepted.chunks for each in whole) > MANY_CHUNKS:
         try:
             return plan(SampledContext(context, whole))

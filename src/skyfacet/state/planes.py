@@ -18,6 +18,9 @@ from skyfacet.store import Ref, Store, read
 PLANES, MEANS = "planes", "means"
 """The kinds of step whose receipts name a cube's planes, and its means over sub-bands."""
 
+TILES = "tiles"
+"""The kind of step whose receipts name the tiles of a mosaic."""
+
 
 @dataclass(frozen=True)
 class PlaneRecord:

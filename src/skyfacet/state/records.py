@@ -57,7 +57,7 @@ _ROUNDING = 1e-12  # of a sum of shares
 
 T = TypeVar("T")
 RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
-RunKind = Literal["invert", "predict", "solve", "selfcal", "regroup", "dynspec"]
+RunKind = Literal["invert", "predict", "solve", "selfcal", "regroup", "dynspec", "mosaic"]
 Priority = Literal["low", "normal", "high", "urgent"]
 
 THIN_DIRTY = "thin-dirty"

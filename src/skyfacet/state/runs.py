@@ -24,6 +24,7 @@ from skyfacet.state.intents import intent_key
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.planes import (
     PLANES,
+    TILES,
 )
 from skyfacet.state.records import (
     BATCH,
@@ -101,7 +102,9 @@ def bytes_written(run: Run) -> int:
     if "visibilities" in run.step.makes and not run.step.manifest:  # its chunks stay readable
         held += round(run.step_progress * VISIBILITY_BYTES * run.observation.accepted.visibilities)
     names = run.agenda.planes
-    if names and names.products and run.step.kind == PLANES and not run.step.manifest:
+    if run.step.kind == TILES and not run.step.manifest:
+        held += round(run.step_progress * run.step.operation["stored_bytes"])
+    if names and run.kind == "invert" and run.step.kind == PLANES and not run.step.manifest:
         pixels = run.provenance.settings["image"]["size"] ** 2 * names.count * len(names.products)
         held += round(run.step_progress * 4 * pixels)  # and so do its finished planes
     return held

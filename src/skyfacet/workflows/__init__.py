@@ -24,6 +24,7 @@ from skyfacet.workflows.cube import Cube
 from skyfacet.workflows.cube.dynspec import DynamicSpectra
 from skyfacet.workflows.following import Follow
 from skyfacet.workflows.image import Image
+from skyfacet.workflows.mosaic import Mosaic
 from skyfacet.workflows.predict import Prediction
 from skyfacet.workflows.regroup import Regroup
 from skyfacet.workflows.selfcal import SelfCalibrate
@@ -35,6 +36,7 @@ WORKFLOWS: list[type[Workflow]] = [
     DynamicSpectra,
     Follow,
     Image,
+    Mosaic,
     Prediction,
     Regroup,
     SelfCalibrate,

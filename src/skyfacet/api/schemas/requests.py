@@ -223,6 +223,35 @@ class NewDynspec(RequestBody):
         return self
 
 
+class NewMosaic(RequestBody):
+    kind: Literal["mosaic"] = "mosaic"
+    owner: Owner
+    runs: list[Identifier] = Field(description="1 to 256 complete runs, of images or of cubes.")
+    size: int | None = Field(default=None, description="Pixels. Default: enough for every image.")
+    height: int | None = Field(default=None, description="If not the same as `size`.")
+    pixel: float | None = Field(default=None, description="Radians. Default: the runs' finest.")
+    centre: Direction | None = Field(
+        default=None, description="J2000 radians. Default: the mean of the runs'."
+    )
+    primary_beam: str = Field(
+        default="auto", max_length=32, description="Or meerkat, airy, airy:13.5m or none."
+    )
+    cube: bool = Field(default=False, description="The planes are meant for one FITS file.")
+    rest_frequency: float | None = Field(default=None, gt=0, description="Hz, for that file.")
+    options: RunOptions = Field(default_factory=RunOptions)
+
+    @model_validator(mode="after")
+    def _check(self) -> Self:
+        check_direction(self.centre)
+        if not 0 < len(self.runs) <= MAX_PORTIONS:
+            raise errors.BadInputError(f"Name 1 to {MAX_PORTIONS} runs, not {len(self.runs):,}.")
+        if len(set(self.runs)) < len(self.runs):
+            raise errors.BadInputError("A run would count twice: name each only once.")
+        if self.height is not None and self.size is None:
+            raise errors.BadInputError("An image's height needs its width: give --size too.")
+        return self
+
+
 class NewRegroup(RequestBody):
     kind: Literal["regroup"] = "regroup"
     owner: Owner
@@ -293,4 +322,4 @@ class SelfcalPlanRequest(RequestBody):
     )
 
 
-NewRun = NewInvert | NewPredict | NewSolve | NewSelfcal | NewRegroup | NewDynspec
+NewRun = NewInvert | NewPredict | NewSolve | NewSelfcal | NewRegroup | NewDynspec | NewMosaic

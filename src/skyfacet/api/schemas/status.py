@@ -88,7 +88,7 @@ class RunObservation(ResponseBody):
 class RunStatus(ResponseBody):
     id: str
     owner: str
-    kind: Literal["invert", "predict", "solve", "selfcal", "regroup", "dynspec"]
+    kind: Literal["invert", "predict", "solve", "selfcal", "regroup", "dynspec", "mosaic"]
     observation: str = Field(description="For display: the names, joined by commas.")
     observations: list[RunObservation] = Field(default=[])
     state: Literal["queued", "running", "complete", "failed", "cancelled"]

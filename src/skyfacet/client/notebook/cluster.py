@@ -233,6 +233,33 @@ class Cluster:
             )
         return Run(self.client, status.id)
 
+    @with_options
+    def mosaic(
+        self,
+        runs: Sequence[Run | str],
+        size: int | None = None,
+        scale: "Written | None" = None,
+        *,
+        height: int | None = None,
+        centre: wording.Centre = None,
+        primary_beam: str = "auto",
+        options: Running,
+    ) -> Run:
+        """Join complete runs' images or cubes, weighted by their primary beams and noise.
+
+        By default the mosaic holds them all, with the finest of their pixels.
+        """
+        status = self.client.mosaic(
+            [each.id if isinstance(each, Run) else each for each in runs],
+            options,
+            size=size,
+            height=height,
+            pixel=wording.pixel(scale),
+            centre=wording.direction(centre),
+            primary_beam=primary_beam,
+        )
+        return Run(self.client, status.id)
+
     def run(self, id: str) -> Run:
         """Look up a run by its id, whoever submitted it."""
         return Run(self.client, self.client.status(id).id)

@@ -107,7 +107,7 @@ def _lacks_chunks(context: Context, run: Run, observation: Observation) -> bool:
     """Return whether the chunks of one of a run's steps cannot be read, as yet or any longer."""
     is_early = run.provisional or observation.state == "open"
     is_swept = observation.is_batch and run.finished is not None
-    return is_early or is_swept or _is_deleted(context, observation)
+    return run.kind == "mosaic" or is_early or is_swept or _is_deleted(context, observation)
 
 
 def _coverage(context: Context, id: str) -> Coverage:

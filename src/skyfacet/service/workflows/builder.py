@@ -229,6 +229,11 @@ class WorkflowBuilder:
         if model is None:
             with suppress(NotFoundError):
                 run = runs.complete(id)
+                if run.kind == "mosaic":
+                    raise BadInputError(
+                        f"Run {id} is a mosaic, and a model is one pointing's apparent sky: name "
+                        "the run of that pointing."
+                    )
                 cube = run.agenda.planes
                 cleans = run.cleans or (cube and "model" in cube.products)
                 if cube and cube.count > 1 and (cleans or cube.intervals > 1):

@@ -69,7 +69,7 @@ _WHOLE = slice(None), slice(None)
 
 
 @dataclass(frozen=True, kw_only=True)
-class _PlaneTasks(Rewrite):
+class PlaneTasks(Rewrite):
     """An operation in which each unit makes one plane, and names its record in a receipt."""
 
     KIND = PLANES
@@ -125,7 +125,7 @@ class _PlaneTasks(Rewrite):
 
 
 @dataclass(frozen=True, kw_only=True)
-class _ImageTasks(_PlaneTasks):
+class _ImageTasks(PlaneTasks):
     """An operation whose planes are images."""
 
     recipe: PlaneRecipe
@@ -171,7 +171,7 @@ class _ImageTasks(_PlaneTasks):
 
 
 @dataclass(frozen=True, kw_only=True)
-class FromPieces(_PlaneTasks):
+class FromPieces(PlaneTasks):
     """An operation that makes each plane from its pieces."""
 
     plane_count: int

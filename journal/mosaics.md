@@ -1,0 +1,54 @@
+# Mosaics by tiles
+
+Users joined `-pb.fits` files with their own scripts, on one machine. A mosaic had to become a durable run, larger than any node, for cubes too.
+
+## The shape of the run
+
+| option | why it was or was not taken |
+|---|---|
+| in the client, as cut-outs are | It is not durable, and every pixel would pass through one machine. |
+| a step for each facet | A facet has no receipt, so a fault repeats the step, and a cube would take a step for each plane. |
+| a `Rewrite` with a unit for each tile of each plane | Taken. Receipts, progress, recovery and sharing exist already, and the coordinator did not change. |
+
+Only the last was built. A mosaic of single images is a cube of one plane, so the cubes' routes, exports and verification serve it.
+A first step chooses each plane's beam, and a last one names each plane's tiles. Deleting a run deletes all that its planes' records name, so the first step lists the other runs' tiles in an object of its own.
+
+Pixels are mapped between two SIN projections by one rotation, which is exact. The tests hold it to 1e-6 of a pixel against astropy's WCS, which the gridders therefore need not load.
+Each restoring beam is turned and foreshortened into the mosaic's frame before the common one is chosen, since near a pole the pointings' norths differ by tens of degrees.
+
+## Interpolation
+
+This is how much of a Gaussian's peak is lost, midway between four pixels. The quintic was chosen.
+
+| beam, in pixels | bilinear | cubic | quintic |
+|---|---|---|---|
+| 2 | 29% | 8.4% | 5.2% |
+| 2.5 | 20% | 3.0% | 1.2% |
+| 3 | 14% | 1.2% | 0.3% |
+| 4 | 8% | 0.3% | 0.03% |
+
+## What went wrong
+
+**Tiles had seams.** Each tile's input was first smoothed in the Fourier plane, as a cube's planes are. A smoothing of under two pixels is cut off at the Nyquist frequency, and rings far beyond any margin.
+Two tilings differed by 4e-4 of the peak, which was about the noise. With a kernel that is tapered in the image, a test holds them to 1e-5.
+
+**The weights promised too little noise.** The mosaic's noise was the least possible, but 20% above 1/sqrt(W). A clean to 1 sigma within a mask takes noise into its model, and the residuals had 0.87 to 0.93 of the thermal noise.
+Each cell now leaves out the pixels to which most was restored. On the four skies of the guide, the noise is then -0.3% to +2.1% from what W says.
+That cannot mend a clean that has run away. On one sky three of the seven had components in over a quarter of their pixels, and residuals of 0.4 to 0.5 of the thermal noise. The mosaic was 20% noisier than the best.
+
+**Fluxes at the rim were 2 to 4% too high.** The first guess was noise, but every error was positive. A source is blurred before it is divided by the primary beam, so its outer side is raised by more than its inner side is lowered.
+Those skies had restoring beams of a twentieth of the primary beam, which is far coarser than a large array's. With baselines 1.6 times as long, the worst errors in a narrow band were 1.3 and 1.9%. Nothing in the product changed, and `-pb.fits` divides in the same way.
+
+**One source still misses 3%.** In a band of 50%, at 12% of the beam, the fitted peak was 2.5% too high and the summed flux 7.8%. Its spectral index changes by 1 across its own width, and each pixel is corrected for its own. One index for each source was not tried.
+
+The simulated pointings see nothing beyond the main lobe, so these figures leave out the sidelobes of sources that no image holds.
+
+## Time, memory and faults
+
+On two nodes of one core, on a shared machine, seven images of 2,048 pixels gave a mosaic of 3,402 by 3,316 in 10.6, 10.8 and 11.4 s with its export.
+reproject, in turn with it and on two threads, took 40.7, 46.1 and 42.4 s bilinearly, and 54.1, 58.8 and 53.8 s bicubically. Nothing was profiled or tuned, and no large cube was timed.
+
+A mosaic of 12,244 by 11,934 pixels, which is 1.2 GB with its weights, took 68 s on nodes whose workers had 1,000 MiB in all. No gridder passed 270 MiB.
+Killing every process of the leading node, a third of the way through the smaller one, raised 10.7 s to 19.8 s and changed no checksum.
+
+Each tile reads whole tiles of its inputs, up to five times over. With the 256 MB tiles of the largest images, reading will probably be the limit. That was not measured.

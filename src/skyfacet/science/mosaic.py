@@ -1,0 +1,186 @@
+"""Linear mosaics: where one image's pixels lie in another, and the weighted mean of pointings.
+
+Pointing p has the apparent image I_p, the primary beam A_p and the noise s_p. The unbiased estimate
+of the sky that has the least noise is (Cornwell, Holdaway and Uson 1993, A&A 271, 697)
+
+    sky = sum of A_p I_p / s_p^2, over W        W = sum of A_p^2 / s_p^2
+
+and its noise is 1 / sqrt(W). Each I_p is first smoothed to one restoring beam, and s_p is measured
+at that beam. See docs/mosaics.md.
+"""
+
+import math
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+from scipy import fft
+from scipy.ndimage import map_coordinates
+
+from skyfacet.data.sky import SMALLEST_IMAGE, Beam, Direction, ImageGeometry
+from skyfacet.science.common_beam import smoothing_kernel, smoothing_width, transformed
+from skyfacet.science.noise_map import NoiseMap
+from skyfacet.science.primary_beam import BeamCorrection, sky_axes
+
+Floats = NDArray[np.float64]
+Pixels = NDArray[np.floating]
+Region = tuple[slice, slice]
+Reader = Callable[[slice, slice], Pixels]
+"""A function that gives the region [y, x] of an image's square."""
+
+_SPLINE_ORDER = 5  # a cubic loses too much of a peak: see journal/mosaics.md
+_SPLINE_REACH = 16  # pixels, over which a quintic spline forgets an edge to 1e-6
+_WIDEST_CELL_BEAM = 12  # pixels: cells of noise grow no further, which bounds a tile's margin
+_OUTLINE = 33  # points along each side
+
+
+@dataclass(frozen=True)
+class SkyGrid:
+    """An image's pixels, in the orthographic projection about its centre."""
+
+    geometry: ImageGeometry
+    centre: Direction
+
+    def places_in(self, other: "SkyGrid", y: ArrayLike, x: ArrayLike) -> Floats:
+        """Return where pixels of this grid lie in another, as [(y, x), ...]. It is exact.
+
+        A place beyond the other's horizon is NaN.
+        """
+        own, to = self.geometry, other.geometry
+        l, m = np.subtract(own.size / 2, x) * own.pixel, np.subtract(y, own.size / 2) * own.pixel
+        n, turn = np.sqrt(1 - l**2 - m**2), sky_axes(*other.centre) @ sky_axes(*self.centre).T
+        east, north, towards = (a * l + b * m + c * n for a, b, c in turn)
+        places = to.size / 2 + np.array([north, -east]) / to.pixel
+        places[:, towards <= 0] = np.nan
+        return places
+
+    def bounds_in(self, other: "SkyGrid") -> Floats:
+        """Return the least and the greatest (y, x) in another grid of this one's window."""
+        y, x = (np.linspace(each.start, each.stop - 1, _OUTLINE) for each in self.geometry.window)
+        places = self.places_in(other, y[:, None], x)
+        return np.array([places.min(axis=(1, 2)), places.max(axis=(1, 2))])
+
+    def distortion_in(self, other: "SkyGrid") -> Floats:
+        """Return the matrix that takes a step (north, east) from this centre to another grid.
+
+        Away from that grid's centre, north is turned and the sky is foreshortened.
+        """
+        y, x = self.geometry.size / 2 + np.array([[1, 0, -1, 0], [0, -1, 0, 1]])
+        ahead, behind = np.hsplit(self.places_in(other, y, x), 2)
+        return (ahead - behind) * [[0.5], [-0.5]] * other.geometry.pixel / self.geometry.pixel
+
+
+def middle_of(directions: Iterable[Direction]) -> Direction:
+    x, y, z = np.sum([sky_axes(*each)[2] for each in directions], axis=0)
+    return math.atan2(y, x) % math.tau, math.atan2(z, math.hypot(x, y))
+
+
+def enclosing(grids: Sequence[SkyGrid], centre: Direction, pixel: float) -> ImageGeometry:
+    """Return the smallest rectangle about `centre` that holds all these images."""
+    trial = SkyGrid(ImageGeometry(SMALLEST_IMAGE, pixel), centre)
+    offsets = np.array([each.bounds_in(trial) for each in grids]) - (SMALLEST_IMAGE - 1) / 2
+    reaches = np.abs(offsets).max(axis=(0, 1))
+    height, width = (max(2 * math.ceil(each), SMALLEST_IMAGE) for each in reaches)
+    return ImageGeometry.rectangle(width, height, pixel)
+
+
+@dataclass(frozen=True)
+class PointingImages:
+    """One pointing's images in Jy/beam, of which only the parts that a tile needs are read."""
+
+    grid: SkyGrid
+    image: Reader
+    beam: Beam
+    residual: Reader  # in which the noise is measured
+    residual_beam: Beam
+    indices: Reader | None  # the apparent spectral indices, or NaN
+    correction: Callable[[], BeamCorrection]
+
+
+class MosaicTile:
+    """The sums over pointings for one region of a mosaic."""
+
+    def __init__(self, grid: SkyGrid, region: Region) -> None:
+        self._grid, self._pixels = grid, np.ogrid[region]
+        self._sums, self._weights = np.zeros((2, *(each.stop - each.start for each in region)))
+
+    def add(self, pointing: PointingImages, beam: Beam) -> None:
+        """Add one pointing, at the mosaic's restoring `beam`."""
+        geometry = pointing.grid.geometry
+        beam = transformed(beam, np.linalg.inv(pointing.grid.distortion_in(self._grid)))
+        places = self._grid.places_in(pointing.grid, *self._pixels)
+        # Smoothing dims the edge, for want of the sky beyond it.
+        edge = round(smoothing_width(pointing.beam, beam) / geometry.pixel) - 1e-3
+        first, last = np.transpose([(s.start + edge, s.stop - 1 - edge) for s in geometry.window])
+        covered = ((places >= first[:, None, None]) & (places <= last[:, None, None])).all(axis=0)
+        if not covered.any():
+            return
+        places = np.array([each[covered] for each in places])
+        rows, columns = (slice(int(each.min()), int(each.max()) + 1) for each in places)
+        region = _grown((rows, columns), _SPLINE_REACH, geometry)
+        places -= [[region[0].start], [region[1].start]]
+
+        sample = partial(map_coordinates, coordinates=places, mode="mirror", output=float)
+        power = sample(_usual_power(pointing, region), order=1)
+        noise = sample(_noise(pointing, region, beam), order=0)
+        covered[covered] = usable = (power > 0) & (noise > 0)
+        power, noise = power[usable], noise[usable]
+        read = partial(_behind_usual_beam, pointing)
+        pixels = _smoothed_region(read, region, geometry, pointing.beam, beam)
+        apparent = sample(pixels, coordinates=places[:, usable], order=_SPLINE_ORDER)
+        self._sums[covered] += power * apparent / noise**2
+        self._weights[covered] += (power / noise) ** 2
+
+    def result(self) -> tuple[Floats, Floats]:
+        """Return the sky in Jy/beam, which is NaN where nothing saw it, and its weight W."""
+        return self._sums / np.where(self._weights > 0, self._weights, np.nan), self._weights
+
+
+def _usual_power(pointing: PointingImages, region: Region) -> Pixels:
+    """Return the primary beam for a source of the usual spectrum, or NaN where it is too faint."""
+    unknown = np.full([each.stop - each.start for each in region], np.nan, np.float32)
+    return pointing.correction().of_region(region[0].start, region[1].start, unknown)[0]
+
+
+def _behind_usual_beam(pointing: PointingImages, y: slice, x: slice) -> Pixels:
+    """Read the image, with each source of a known spectrum scaled as if the usual beam had seen it.
+
+    One smooth beam then serves for every pixel, and fluxes are those of the `pb` product.
+    """
+    if pointing.indices is None:
+        return pointing.image(y, x)
+    own, _ = pointing.correction().of_region(y.start, x.start, pointing.indices(y, x))
+    return pointing.image(y, x) * np.nan_to_num(_usual_power(pointing, (y, x)) / own, nan=1.0)
+
+
+def _noise(pointing: PointingImages, region: Region, beam: Beam) -> Pixels:
+    geometry = pointing.grid.geometry
+    width = min(math.sqrt(beam.major * beam.minor) / geometry.pixel, _WIDEST_CELL_BEAM)
+    noise = NoiseMap(geometry.window, region, geometry.size, width)
+    y, x = noise.extent
+    pixels = _smoothed_region(pointing.residual, (y, x), geometry, pointing.residual_beam, beam)
+    is_comparable = pointing.residual_beam == pointing.beam  # unless a cube has been smoothed
+    restored = np.abs(pointing.image(y, x) - pointing.residual(y, x)) if is_comparable else None
+    noise.measure(y.start, x.start, pixels, restored)
+    return noise.of_region(*region)
+
+
+def _smoothed_region(
+    read: Reader, region: Region, geometry: ImageGeometry, own: Beam, wanted: Beam
+) -> Pixels:
+    kernel = smoothing_kernel(own, wanted, geometry.pixel)
+    wider = _grown(region, reach := len(kernel) // 2, geometry)
+    sides = [fft.next_fast_len(each.stop - each.start + 2 * reach, real=True) for each in wider]
+    whole = fft.irfft2(fft.rfft2(read(*wider), sides) * fft.rfft2(kernel, sides), sides)
+    y, x = (slice(a.start - b.start, a.stop - b.start) for a, b in zip(region, wider, strict=True))
+    return whole[reach:, reach:][y, x]
+
+
+def _grown(region: Region, margin: int, geometry: ImageGeometry) -> Region:
+    y, x = (
+        slice(max(own.start - margin, window.start), min(own.stop + margin, window.stop))
+        for own, window in zip(region, geometry.window, strict=True)
+    )
+    return y, x

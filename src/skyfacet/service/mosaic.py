@@ -1,0 +1,227 @@
+"""From a request for a mosaic to its workflow: its runs, checked, and its pixels and tiles."""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from skyfacet.api.beams import beam_for, stated_aim
+from skyfacet.api.schemas import NewMosaic
+from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
+from skyfacet.data.sky import SMALLEST_IMAGE, ImageGeometry, separation
+from skyfacet.errors import BadInputError
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
+from skyfacet.planning import WorkerResources, task_plan
+from skyfacet.planning.memory import MIB, PROCESS_BYTES, SLACK
+from skyfacet.science.mosaic import SkyGrid, enclosing, middle_of
+from skyfacet.service.inputs import frames_differ_in
+from skyfacet.service.planes import Planes
+from skyfacet.service.views import run_status
+from skyfacet.service.workflows.builder import WorkflowBuilder
+from skyfacet.state.artifacts import StoredImage, refs_in
+from skyfacet.state.planes import PLANES
+from skyfacet.state.records import Observation, Run, derived_id, encode
+from skyfacet.state.runs import Runs, folders_of
+from skyfacet.store import Ref
+from skyfacet.workflows.mosaic import (
+    KEPT_BEAMS,
+    PRODUCTS,
+    JoinedRun,
+    JoinedRuns,
+    Mosaic,
+    grid_of,
+    tile_regions,
+)
+
+_FURTHEST = 30  # degrees from the mosaic's centre, where the sky is foreshortened by 13%
+_SAME_BAND = 0.1  # of its width
+_MOST_TILES, _MOST_ACROSS = 2**19, 128  # in all, and along a side
+_TILE, _VAST_TILE = 1024, 2048  # the latter reads each of the runs' own large tiles less often
+_MARGIN = 600  # pixels about a tile that are read for smoothing and for the cells of noise
+_READ_PIXEL_BYTES, _TILE_PIXEL_BYTES, _BAND_BYTES = 40, 120, 2 * MIB
+_RECORD_BYTES = 400  # of memory, to list one plane of one run
+_TASK_SECONDS, _PIXEL_SECONDS = 0.05, 5e-7  # for any unit, and for each pointing at a pixel
+
+
+@dataclass(frozen=True)
+class _Imaged:
+    """A complete run, with the manifest of its image or its planes, and its first image."""
+
+    run: Run
+    result: Ref
+    image: StoredImage
+    axes: PlaneAxes
+
+    @property
+    def bands(self) -> tuple[AxisCell, ...]:
+        where = self.image.pointing
+        return self.axes.bands or (AxisCell(0, where.frequency, where.bandwidth),)
+
+
+def mosaic_workflow(
+    builder: WorkflowBuilder, new: NewMosaic, resources: WorkerResources
+) -> tuple[Mosaic, Observation]:
+    """Plan a mosaic, and return it with an observation of no chunks. This stores nothing.
+
+    It needs only its runs, so their observations may have been deleted.
+    """
+    found = [_imaged(builder.context.runs, id) for id in new.runs]
+    first, documents, grid = found[0], builder.documents, _grid(new, found)
+    for other in found[1:]:
+        _require_alike(first, other, grid.geometry)
+    if new.cube:
+        if first.axes.count == 1:
+            raise BadInputError("These runs made single images: leave out --cube.")
+        first.axes.require_one_file()
+    joined = [_joined(builder, each, new.primary_beam, grid) for each in found]
+    window = np.transpose([(each.start, each.stop) for each in grid.geometry.window])
+    covered = sum(np.ptp(np.clip(each.bounds, *window), axis=0).prod() for each in joined)
+    if not covered:
+        raise BadInputError("None of these images reaches the mosaic: check --centre and --size.")
+    tile, gridder_bytes = _tile(new, grid.geometry, found, resources)
+    planes, is_vast = first.axes.count, grid.geometry.size > _MOST_ACROSS * tile
+    if is_vast or (tiles := planes * len(tile_regions(grid.geometry, tile))) > _MOST_TILES:
+        raise BadInputError(
+            f"This mosaic has too many tiles of {tile} pixels: give a coarser --scale, or make it "
+            "in parts with --centre and --size."
+        )
+    runs = documents.add("runs", encode(JoinedRuns(joined)))
+    pointing = replace(first.image.pointing.at(grid.centre), field="", beam_centre=None)
+    name = f"{len(found)} pointing{'s' * (len(found) > 1)}"
+    observation = Observation(
+        name, derived_id(runs.key.encode()), new.owner, pointing, "", "sealed"
+    )
+
+    def tasks(count: int, seconds: float = 0.0) -> Dataset:
+        costs = np.full(count, _TASK_SECONDS + seconds / count)
+        return documents.dataset(observation, task_plan(np.ones(count, int), costs, gridder_bytes))
+
+    return Mosaic(
+        names=PlaneNames(1, planes, PRODUCTS),
+        axes=documents.add("axes", encode(first.axes)),
+        runs=runs,
+        geometry=grid.geometry,
+        pointing=pointing,
+        tile=tile,
+        tile_count=tiles,
+        planes=tasks(planes),
+        tiles=tasks(tiles, _PIXEL_SECONDS * covered * planes),
+    ), observation
+
+
+def _imaged(runs: Runs, id: str) -> _Imaged:
+    run = runs.complete(id)
+    names, settings = run.agenda.planes, run.provenance.settings
+    if run.kind not in ("invert", "selfcal"):
+        raise BadInputError(f"Run {id} is a {run.kind}: name runs of `invert` or `selfcal`.")
+    if settings.get("intervals_out", 1) > 1 or len(settings.get("stokes", ())) > 1:
+        raise BadInputError(
+            f"Run {id} has several intervals or Stokes parameters: give each a run of its own."
+        )
+    if names:
+        result = [each.manifest for each in run.steps if each.kind == PLANES][-1]
+    elif settings.get("channels_out", 1) > 1:
+        raise BadInputError(f"Run {id} made its sub-bands one by one: invert again with --cube.")
+    else:
+        result = run.result_of(run.resolve_product("image"))
+    image = runs.manifest(run).image
+    assert image and result
+    if not ("psf" in names.products if names else image.beam):
+        raise BadInputError(f"Run {id} has no restoring beam: give it --niter or --make-psf.")
+    return _Imaged(run, result, image, Planes(runs, run).axes() if names else PlaneAxes())
+
+
+def _grid(new: NewMosaic, found: list[_Imaged]) -> SkyGrid:
+    """Choose the pixels: by default the finest of the runs', and enough to hold all of theirs."""
+    grids = [grid_of(each.image) for each in found]
+    centre = new.centre or middle_of(each.centre for each in grids)
+    for each, grid in zip(found, grids, strict=True):
+        degrees = math.degrees(separation(centre, grid.centre))
+        corner = math.degrees(math.acos(1 - grid.geometry.max_abs_n_minus_one))
+        if degrees > min(_FURTHEST, 90 - corner):
+            raise BadInputError(
+                f"Run {each.run.id} is {degrees:.0f} degrees from the mosaic's centre, which is "
+                "too far for one projection: check --centre, or make several mosaics."
+            )
+    pixel = min(each.geometry.pixel for each in grids) if new.pixel is None else new.pixel
+    if new.size is None:
+        return SkyGrid(enclosing(grids, centre, pixel), centre)
+    height = new.size if new.height is None else new.height
+    return SkyGrid(ImageGeometry.rectangle(new.size, height, pixel), centre)
+
+
+def _require_alike(one: _Imaged, other: _Imaged, geometry: ImageGeometry) -> None:
+    both, a, b = f"Runs {one.run.id} and {other.run.id}", one.image.pointing, other.image.pointing
+    if a.stokes != b.stokes:
+        raise BadInputError(f"{both} are of Stokes {a.stokes} and {b.stokes}: join them apart.")
+    if a.frame != b.frame and frames_differ_in(geometry):
+        raise BadInputError(
+            f"{both} are in {a.frame} and {b.frame}, which these pixels can tell apart: put their "
+            "data in one frame, and ingest them again."
+        )
+    if one.axes.bands and a.spectral_frame != b.spectral_frame:
+        raise BadInputError(f"{both} have different spectral frames: give one --spectral-frame.")
+    if len(one.bands) != len(other.bands) or any(
+        max(abs(x.middle - y.middle), abs(x.width - y.width) / 2) > _SAME_BAND * abs(x.width)
+        for x, y in zip(one.bands, other.bands, strict=True)
+    ):
+        raise BadInputError(
+            f"{both} have different bands or planes: image them with the same --freq-range and "
+            "--channels-out."
+        )
+
+
+def _joined(builder: WorkflowBuilder, found: _Imaged, beam: str, grid: SkyGrid) -> JoinedRun:
+    """Find a run's primary beam, and keep its images from deletion until the mosaic has ended."""
+    run, runs, status = found.run, builder.context.runs, run_status(found.run)
+    aim = stated_aim(status)
+    known = beam_for(status.observations, beam, aim)
+    if known is None and beam.lower() != "none":
+        raise BadInputError(
+            f"The primary beam of run {run.id} is not known: give one like --primary-beam "
+            "airy:13.5m, or none."
+        )
+    residual, terms = None, None
+    if run.cleans and (ref := run.result_of(run.resolve_product("residual"))):
+        residual, model = builder.documents.result(ref), runs.manifest(run, "model").image
+        terms = model.terms if model and found.image.sub_bands else None
+    images = [found.image, residual and residual.image(runs.store)]
+    builder.documents.needs |= folders_of(found.result, *refs_in(images))
+    builder.fingerprints[f"run {run.id}"] = found.result.checksum
+    return JoinedRun(
+        Input(None, found.result),
+        residual,
+        terms.reference if terms else None,
+        known[0] if known else "none",
+        aim or status.observations[0].pointing.aim,
+        grid_of(found.image).bounds_in(grid).tolist(),
+    )
+
+
+def _tile(
+    new: NewMosaic, geometry: ImageGeometry, found: list[_Imaged], resources: WorkerResources
+) -> tuple[int, int]:
+    """Return the side of the largest tiles that gridders have room for, and the bytes for one."""
+    images = [each.image for each in found]
+
+    def reading_bytes(image: StoredImage, tile: int) -> float:
+        side = math.sqrt(2) * tile * geometry.pixel / image.geometry.pixel + 2 * _MARGIN
+        beams = (KEPT_BEAMS + 2) * _BAND_BYTES * len(image.sub_bands or image.band_weights)
+        pixels = _READ_PIXEL_BYTES * min(side, image.geometry.size) ** 2
+        return pixels + PIXEL_BYTES * image.tile**2 + beams
+
+    largest = _VAST_TILE if max(each.tile for each in images) > _VAST_TILE else _TILE
+    across = min(math.ceil(geometry.size / largest), _MOST_ACROSS)
+    across = max(across, math.isqrt(new.options.facets or 1))
+    tile = max(2 * math.ceil(geometry.size / across / 2), SMALLEST_IMAGE)
+    listing = _RECORD_BYTES * len(found) * found[0].axes.count
+    while tile >= SMALLEST_IMAGE:
+        reading = max(reading_bytes(each, tile) for each in images)
+        needed = round(PROCESS_BYTES + max(_TILE_PIXEL_BYTES * tile**2 + reading, listing))
+        if needed <= SLACK * resources.gridder_memory:
+            return tile, needed
+        tile = 2 * math.ceil(tile / 4)
+    raise BadInputError(
+        f"A tile of this mosaic needs {math.ceil(needed / SLACK / MIB):,} MiB: raise the nodes' "
+        "--gridder-memory, or make the images with more --facets."
+    )
