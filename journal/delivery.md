@@ -9,6 +9,14 @@ The noise map is not stored either. Its cells are laid over the whole image, so 
 PyBDSF, with no options about the header, read 200-pixel cut-outs of nine products of one small self-calibration, and one of Python's.
 It found a noise of 10.05 mJy/beam, where our map's mean was 10.07. It gave up on the two maps of indices, in which it found no unmasked region.
 
+No header can mend that. PyBDSF does read a map of indices: with `stop_at="read"` it has no complaint. It fails at its next step, which measures the noise between the sources,
+and such a map is NaN there: 97% of one that we tried. Filling it would invent indices, so it stays as it is. With `rms_map=False, mean_map="zero"`, PyBDSF runs to its end.
+It stopped at the same step on a model's term and on a mosaic's weights, which have no noise either. It found the sources in a mosaic, and in a cut-out of one, unaided.
+
+## Plans
+
+`plan` takes every option of `invert` and `selfcal`, and a test compares the three lists. A model changes the plan by its terms and its pixels, so it is uploaded as for the job, and deleted afterwards.
+
 ## Errors
 
 The first plan was to give Condon's (1997) errors to the columns that we had, which come from the clean components. We cleaned fields of 144 like sources,

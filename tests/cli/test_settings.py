@@ -2,7 +2,9 @@ import json
 
 import numpy as np
 import pytest
+import typer
 
+from skyfacet.cli import app
 from skyfacet.client.wording import date_text
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
@@ -117,3 +119,27 @@ def test_a_file_with_a_byte_order_mark_is_read(place):
     (place[1].folder / "marked.toml").write_text('priority = "low"\r\n', "utf-8-sig")
     _, request = submitted(place, f"invert obs {SKY} --settings marked.toml")
     assert request["options"]["priority"] == "low"
+
+
+def test_a_plan_takes_every_option_of_an_imaging_job_and_leaves_nothing_behind(place):
+    commands = typer.main.get_command(app).commands
+    plan, invert, selfcal = (
+        {flag for each in commands[name].params for flag in each.opts + each.secondary_opts}
+        for name in ("plan", "invert", "selfcal")
+    )
+    assert invert | selfcal <= plan
+
+    client, shell = place
+    before = len(client.runs()), len(client.models())
+    flags = f"plan obs {SKY} --mask sky.fits -o planned.fits --json"
+    short, long = (
+        json.loads(shell.run(f"{flags} --continue sky.fits --niter 50 --nmiter {count}"))
+        for count in (1, 5)
+    )
+    assert short["steps"] < long["steps"] and short["facets"]
+    assert json.loads(shell.run(f"{flags} --selfcal --model sky.fits"))["sub_bands"]
+    assert "other pixels" in shell.refusal(
+        "plan obs --size 64 --scale 1amin --niter 5 --mask sky.fits"
+    )
+    assert (len(client.runs()), len(client.models())) == before
+    assert not list(shell.folder.glob("planned*"))

@@ -48,6 +48,15 @@ NameOrFile = Annotated[
 Sky = Annotated[
     str, typer.Option(help="MODEL.fits in Jy/pixel, a cube, a source list, or a complete run's id.")
 ]
+Subtract = Annotated[
+    str | None, typer.Option(metavar="MODEL", help="Image the data minus MODEL.fits or a run.")
+]
+Continue = Annotated[
+    str | None, typer.Option("--continue", metavar="MODEL", help="Go on cleaning from this model.")
+]
+MakePsf = Annotated[
+    bool, typer.Option("--make-psf", help="Make the PSF, and leave it for `export`.")
+]
 Detach = Annotated[bool, typer.Option("--detach", help="Print the run's id, and do not wait.")]
 Follow = Annotated[
     bool, typer.Option("--follow", help="Begin while NAME is being ingested, and end after that.")
@@ -73,23 +82,16 @@ def invert(
     fit_order: selecting.FitOrder = None,
     stokes: selecting.StokesOption = None,
     weighting: Weights,
-    subtract: Annotated[
-        str | None, typer.Option(metavar="MODEL", help="Image the data minus MODEL.fits or a run.")
-    ] = None,
+    subtract: Subtract = None,
     applied: gains.Applied = None,
     clean: AnyCleaning,
     mask: cleaning.Mask = None,
-    continue_from: Annotated[
-        str | None,
-        typer.Option("--continue", metavar="MODEL", help="Go on cleaning from this model."),
-    ] = None,
+    continue_from: Continue = None,
     primary_beam: cleaning.PrimaryBeam = "auto",
     aim: Pointed,
     output: outputs.ImageOutput = None,
     psf: outputs.PsfOutput = None,
-    with_psf: Annotated[
-        bool, typer.Option("--make-psf", help="Make the PSF, and leave it for `export`.")
-    ] = False,
+    with_psf: MakePsf = False,
     follow: Follow = False,
     detach: Detach = False,
     options: Running,

@@ -1,19 +1,22 @@
 """The command that estimates a job without running it."""
 
 import json as jsonlib
+from contextlib import ExitStack
 from dataclasses import replace
 from typing import Annotated, Any
 
 import typer
 
 from skyfacet.api.schemas import NewInvert, NewSelfcal, PlanRequest, SelfcalPlanRequest
-from skyfacet.cli import outputs, selecting, settings, sizing
+from skyfacet.cli import cleaning, files, jobs, outputs, selecting, settings, sizing
+from skyfacet.cli.gains import Regions, regions_in
 from skyfacet.cli.runs import Json
-from skyfacet.cli.selfcal import Count, Each, cycles_asked
+from skyfacet.cli.selfcal import Count, Each, Origin, Start, cycles_asked, parent_and_its_data
 from skyfacet.cli.service import connect_with_workers
-from skyfacet.client import display
+from skyfacet.client import Client, cycles, display, wording
 from skyfacet.client.options import (
     OptionGroup,
+    Pointed,
     Running,
     Selecting,
     SelfcalStrategy,
@@ -21,6 +24,7 @@ from skyfacet.client.options import (
     Weights,
     cleaning_if_asked,
 )
+from skyfacet.data import quantities
 from skyfacet.data.sky import stokes_in
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy
@@ -31,28 +35,39 @@ _CLEANING = OptionGroup.of(Cleaning, dict, niter=None)  # whose defaults differ 
 
 def plan(
     context: typer.Context,
-    names: Annotated[
-        list[str], typer.Argument(metavar="NAME...", help="One observation, or several to combine.")
-    ],
+    names: selecting.Names,
     *,
     size: sizing.Size = None,
     height: sizing.Height = None,
     scale: sizing.Scale = None,
+    column: files.Column = None,
+    field: files.Field = None,
+    weights_from: files.WeightsFrom = None,
     selection: Selecting,
     stokes: selecting.StokesOption = None,
     weighting: Weights,
+    subtract: jobs.Subtract = None,
     residual: Annotated[bool, typer.Option("--residual", help="As with --subtract.")] = False,
     gains: Annotated[str | None, typer.Option(metavar="RUN", help="Correct by its gains.")] = None,
     channels_out: selecting.ChannelsOut = 1,
     intervals_out: selecting.IntervalsOut = 1,
     cube: outputs.Cube = False,
+    rest_frequency: selecting.RestFrequency = None,
     spectral_frame: selecting.Frame = None,
     common_beam: selecting.CommonBeam = False,
     fit_order: selecting.FitOrder = None,
     clean: Annotated[dict[str, Any], _CLEANING],
+    mask: cleaning.Mask = None,
+    continue_from: jobs.Continue = None,
+    aim: Pointed,
+    psf: outputs.PsfOutput = None,
+    with_psf: jobs.MakePsf = False,
     selfcal: Annotated[bool, typer.Option("--selfcal", help="A whole self-calibration.")] = False,
     count: Count = None,
     cycle: Each = None,
+    origin: Origin = None,
+    model: Start = None,
+    regions: Regions = None,
     solving: SolvingInCycles,
     strategy: SelfcalStrategy,
     nodes: Annotated[
@@ -66,48 +81,104 @@ def plan(
         typer.Option(min=1e-6, max=1e4, help="With --selfcal: of a longer observation like it."),
     ] = None,
     options: Running,
+    _output: outputs.ImageOutput = None,
+    _detach: jobs.Detach = False,
+    _follow: jobs.Follow = False,
+    _write_flags: outputs.WriteFlags = False,
+    to_ms: outputs.ToMs = None,
+    to_column: outputs.ToColumn = None,
+    copy_to: outputs.CopyTo = None,
+    primary_beam: cleaning.PrimaryBeam = "auto",
     _file: settings.File = None,
     json: Json = False,
 ) -> None:
     """Show how a run would be laid out and what it would need, without running it.
 
-    It takes the options of `invert`, or with --selfcal those of `selfcal` and their defaults, but
-    no files, models or outputs. A chunk counts whole if the selection takes any of it.
+    It takes every option of `invert`, or with --selfcal those of `selfcal` and their defaults, and
+    writes no output. A chunk counts whole if the selection takes any of it.
     """
     if (nodes or terabytes) and not selfcal:
         raise BadInputError("Give --selfcal too, or leave out --nodes and --terabytes.")
-    if (count is not None or cycle or strategy != Strategy()) and not selfcal:
+    calibrates = count is not None or cycle or strategy != Strategy() or origin or model or regions
+    if calibrates and not selfcal:
         raise BadInputError("Give --selfcal too, or leave out the options of self-calibration.")
-    if selfcal and (stokes or gains):
+    planes: dict[str, Any] = {"cube": cube, "spectral_frame": spectral_frame}
+    planes |= {
+        "common_beam": common_beam,
+        "rest_frequency": quantities.frequency.read(rest_frequency),
+    }
+    has_planes = channels_out * intervals_out > 1 or fit_order is not None or any(planes.values())
+    if selfcal and (has_planes or stokes or gains or subtract or continue_from):
         raise BadInputError(
-            "A self-calibration takes neither --stokes nor --gains: leave them out."
+            "A self-calibration makes one image, with its own model and gains: leave out --stokes, "
+            "--gains, --subtract, --continue and the options of cubes."
         )
-    has_planes = channels_out * intervals_out > 1
-    cleaning = None if selfcal else cleaning_if_asked(**clean)
-    needs_planes = cube or cleaning or spectral_frame or common_beam or fit_order is not None
-    if (selfcal or residual) if has_planes else needs_planes:
-        raise BadInputError(
-            "Plan a cube with --channels-out or --intervals-out, and no --selfcal or --residual."
-        )
-    with connect_with_workers() as (client, ensure_workers):
+    if residual and has_planes:
+        raise BadInputError("A cube's plan needs the real model: give --subtract, not --residual.")
+    named = {"mask": mask, "subtract": subtract, "continue_from": continue_from, "model": model}
+    models = {
+        role: jobs.model_named(text, "mask" if role == "mask" else "model")
+        for role, text in named.items()
+        if text is not None
+    }
+    sizing.check(size, scale)
+    h5parm = gains if gains and "." in gains else None
+    parent, its_data = parent_and_its_data(origin)
+    names = files.observation_names(
+        names,
+        column,
+        field,
+        stokes,
+        h5parm,
+        preferred=its_data,
+        selection=selection,
+        weights=weights_from,
+    )
+    with connect_with_workers() as (client, ensure_workers), ExitStack() as uploads:
         found = client.find(names, stokes)
-        chunks = sum(each.accepted.chunks for each in found)
+        chunks, members = sum(each.accepted.chunks for each in found), [each.name for each in found]
+        if parent:
+            image = cycles.image_of(client, parent, size, wording.pixel(scale), height)
+        else:
+            image = sizing.geometry(client, names, size, scale, stokes, height)
+        ensure_workers()
+        upload = uploads.enter_context(
+            client.model_uploader(
+                members,
+                options,
+                None,
+                image,
+                selection.centre,
+                weighting.max_uv,
+                may_sum=not (selfcal or continue_from),
+                keep=False,
+            )
+        )
         asked: dict[str, Any] = {
-            "observation": found[0].name,
-            "combined": [each.name for each in found[1:]],
-            "image": sizing.geometry(client, names, size, scale, stokes, height),
+            "owner": client.owner,
+            "observation": members[0],
+            "combined": members[1:],
+            "image": image,
             "selection": selection,
             "stokes": [] if stokes is None else list(stokes_in(stokes)),
             "weighting": weighting,
-            "gains": gains,
+            "gains": None if h5parm else gains,
+            "pointing": aim,
             "options": options,
         }
-        ensure_workers()
+        asked |= {role: upload(each, role == "subtract") for role, each in models.items()}
         if selfcal:
-            final = replace(FINAL_CLEANING, **_stated(context, clean))
-            cycles = cycles_asked(context, count, cycle, final, solving)
+            final, done = (
+                replace(FINAL_CLEANING, **_stated(context, clean)),
+                parent.cycle if parent else 0,
+            )
             run = NewSelfcal(
-                owner=client.owner, cycles=cycles, cleaning=final, strategy=strategy, **asked
+                cycles=cycles_asked(context, count, cycle, final, solving, done),
+                cleaning=final,
+                strategy=strategy,
+                parent=parent,
+                regions=list(regions_in(regions, client, members[0], selection)),
+                **asked,
             )
             request = SelfcalPlanRequest(
                 run=run,
@@ -117,26 +188,33 @@ def plan(
                 terabytes=terabytes,
             )
             summary = client.estimate_selfcal(request, chunks)
-        elif has_planes:
-            planes = NewInvert(
-                owner=client.owner,
+        else:
+            invert = NewInvert(
                 channels_out=channels_out,
                 intervals_out=intervals_out,
-                cube=cube,
-                spectral_frame=spectral_frame,
-                common_beam=common_beam,
                 fit_order=fit_order,
-                cleaning=cleaning,
+                cleaning=cleaning_if_asked(**clean),
+                psf=with_psf or bool(psf),
+                **planes,
                 **asked,
             )
-            summary = client.estimate_cube(planes, chunks)
-        else:
-            invert = PlanRequest(subtract="any" if residual else None, **asked)
-            summary = client.estimate(invert, chunks)
+            summary = _figures_of(client, invert, chunks, residual)
     if json:
         print(jsonlib.dumps(summary, indent=2))
     else:
         display.print_figures(summary)
+
+
+def _figures_of(client: Client, new: NewInvert, chunks: int, residual: bool) -> dict[str, float]:
+    """Estimate one pass of an image, and the whole run if it has more to do than that."""
+    figures = {}
+    if new.plane_count == 1:
+        fields = {name: getattr(new, name) for name in PlanRequest.model_fields}
+        fields |= {"subtract": "any"} if residual or new.cleaning else {}
+        figures = client.estimate(PlanRequest(**fields), chunks)
+    if new.plane_count > 1 or new.cleaning or new.subtract or new.psf:
+        figures |= client.estimate_cube(new, chunks)
+    return figures
 
 
 def _stated(context: typer.Context, clean: dict[str, Any]) -> dict[str, Any]:

@@ -4,6 +4,7 @@ from typing import Annotated, Any
 
 import typer
 
+from skyfacet.api.schemas import Parent
 from skyfacet.cli import (
     cleaning,
     files,
@@ -96,11 +97,7 @@ def selfcal(
     sky = None if model is None else jobs.model_named(model)
     window = None if mask is None else jobs.model_named(mask, "mask")
     sizing.check(size, scale)
-    parent, its_data = None, []
-    if origin:
-        with connect() as client:
-            parent = cycles.parent_named(client, origin)
-            its_data = [each.name for each in client.status(parent.run).observations]
+    parent, its_data = parent_and_its_data(origin)
     names = files.observation_names(
         names, column, field, preferred=its_data, selection=selection, weights=weights_from
     )
@@ -151,6 +148,15 @@ def selfcal(
                 copy_to=copy_to,
                 ensure_workers=ensure_workers,
             )
+
+
+def parent_and_its_data(origin: str | None) -> tuple[Parent | None, list[str]]:
+    """Find the cycle that --from names, if any, and the names of its run's observations."""
+    if not origin:
+        return None, []
+    with connect() as client:
+        parent = cycles.parent_named(client, origin)
+        return parent, [each.name for each in client.status(parent.run).observations]
 
 
 def cycles_asked(
