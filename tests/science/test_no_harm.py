@@ -864,7 +864,18 @@ def test_a_gain_that_would_overflow_is_flagged():
     assert statistics.good == 0
 
 
-@open_bug("east-west-arrays-come-to-harm")
+def test_a_run_without_gains_gives_the_image_of_cleaning_alone_by_the_same_plan(monkeypatch):
+    """Other plans round otherwise, and cleaning alone then has from 1.59 to 1.69 sigmas here."""
+    case = Case.random(871089)
+    run = case.service.selfcal(**case.request)
+    plan = case.service.plan
+    monkeypatch.setattr("tests.support.inline_runs.plan_with_parts", lambda *_: plan)
+    cleaning = run.history.outcomes[-1].operation.cleaning
+    assert not run.has_gains
+    cleaned = case.service.clean(**case.request, cleaning=cleaning)
+    assert np.abs(run.image - cleaned.image).max() < 1e-6
+
+
 def test_seven_antennas_in_a_line_come_to_no_harm():
     case = Case.random(871081)
     assert not case.trial(case.service.selfcal(**case.request)).own_harms

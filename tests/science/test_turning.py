@@ -8,7 +8,7 @@ import scipy
 
 from skyfacet.api.schemas import RunOptions
 from skyfacet.science.calibration import antenna_sums
-from skyfacet.science.calibration.refinement.sky_shift import turning_shift
+from skyfacet.science.calibration.refinement.sky_shift import turning_refutes, turning_shift
 from skyfacet.science.calibration.refinement.turning import likeliest_shift
 from tests.support.random_skies import Case
 
@@ -80,6 +80,31 @@ def test_perfect_or_flagged_gains_move_nothing(intervals, precision):
     patterns = places_over(9)[:, :intervals, :, None] * [1, 0, 0]
     precisions = np.tile(precision * np.eye(3), (intervals, ANTENNAS, 1, 1))
     assert not turning_shift(0 * patterns[0], precisions, patterns).any()
+
+
+def is_refuted(by_phases: float, by_delays: float, clocks: float) -> bool:
+    """Let noisy phases and delays show these two shifts, beside errors of the clocks."""
+    dice, patterns = np.random.default_rng(3), places_over(9)[..., None] * [1, 0.2, 0]
+    phases = patterns[0] * [by_phases, by_delays, 0]
+    phases += dice.normal(size=phases.shape) * [0.2, 0.001, 0]
+    phases[..., 1] += clocks * dice.normal(size=ANTENNAS) + clocks * dice.normal(size=SHAPE)
+    precisions = np.tile(1e4 * np.eye(3), (*SHAPE, 1, 1))
+    return turning_refutes(by_delays * patterns[0], phases, precisions, patterns)
+
+
+@pytest.mark.parametrize("radians", [0.1, 0.5])
+def test_phases_refute_rough_delays_however_far_those_would_move_the_sky(radians):
+    assert is_refuted(0, radians, clocks=0.1)
+    assert not is_refuted(radians, radians, clocks=0.1)
+
+
+def test_phases_do_not_refute_far_sharper_delays():
+    assert not is_refuted(0.05, 0.1, clocks=0)
+
+
+def test_phases_that_are_out_by_chance_do_not_keep_the_sky_from_its_place():
+    case = Case.random(881090)
+    assert case.errors(case.service.selfcal(**case.request)).position < 0.07  # or 0.14
 
 
 def test_steady_errors_in_a_narrow_band_do_not_move_the_sky():

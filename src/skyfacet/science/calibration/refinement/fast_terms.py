@@ -36,6 +36,7 @@ from skyfacet.science.calibration.refinement.sky_shift import (
     phases_of_offset,
     pulled_shift,
     shift_patterns,
+    turning_refutes,
     turning_shift,
 )
 from skyfacet.science.calibration.refinement.statistics import RefinementStatistics
@@ -157,9 +158,9 @@ def refine_fast_terms(
     elif mean_square(new[0].imag, good) > DISPLACING_PHASE**2:
         if model_moves and band[1] > _WIDE_BAND * band[0]:
             hidden = hidden_shift(estimate.imag, combined, shifts)
-        if holds_sky and turning_shift(estimate.imag - hidden, combined, shifts).any():
-            # The phases rule out the place where the sky is, or to which the delays would move it.
-            hidden, turning = 0 * hidden, turning_shift(estimate.imag, combined, shifts)
+        fit = estimate.imag, combined, shifts
+        if holds_sky and (not hidden.any() or turning_refutes(hidden, *fit)):
+            hidden, turning = 0 * hidden, turning_shift(*fit)
     recentred = hidden.any() or turning.any()
     misplaced[0] -= 1j * hidden
     misplaced[outside] += 1j * hidden

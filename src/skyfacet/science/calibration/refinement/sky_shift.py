@@ -90,6 +90,30 @@ def turning_offset(phases: Floats, precisions: Floats, patterns: Floats) -> Floa
         precisions: [interval, antenna, term, term], which are 0 where a gain is not used.
         patterns: See `shift_patterns`.
     """
+    offset, sigmas = _fit_of_turning(phases, precisions, patterns)
+    shift = phases_of_offset(offset, precisions, patterns)
+    plain, used = fitted_patterns(phases, precisions, patterns), precisions[..., 0, 0] > 0
+    size, plain_size = (math.sqrt(2 * mean_square(each, used)) for each in (shift, plain))
+    is_near = min(size, plain_size) < MAX_SHIFT and size < FARTHEST
+    return offset * (is_near and sigmas > _TURNING_SIGMAS)
+
+
+def turning_refutes(hidden: Floats, phases: Floats, precisions: Floats, patterns: Floats) -> bool:
+    """Return whether the phases' turning rules out the `hidden_shift` that their delays show.
+
+    Each of the two puts the sky in one place, and the one that misfits the other's place by more
+    sigmas prevails. Delays are wrong where the model's spectra can absorb them, as with few
+    antennas in a line, and phases are wrong by chance.
+    """
+    offset, sigmas = _fit_of_turning(phases - hidden, precisions, patterns)
+    if sigmas <= _TURNING_SIGMAS:
+        return False
+    left = phases - hidden - phases_of_offset(offset, precisions, patterns)
+    return sigmas > likeliest_shift(left[..., 1], precisions[..., 1, 1], patterns[..., 1])[1]
+
+
+def _fit_of_turning(phases: Floats, precisions: Floats, patterns: Floats) -> tuple[Floats, float]:
+    """Return the `likeliest_shift` of some phases, or none if they vary too much to unwrap."""
     own = precisions[..., 0, 0]
     used = own > 0
     phasors = np.exp(1j * np.where(used, phases[..., 0], 0))
@@ -97,13 +121,9 @@ def turning_offset(phases: Floats, precisions: Floats, patterns: Floats) -> Floa
     steady = np.angle((weights * phasors).sum(axis=0))
     varying = np.angle(phasors * np.exp(-1j * steady))
     if not (weights * varying**2).sum() < _UNWRAPPED_PHASE**2 * weights.sum():
-        return np.zeros(2)
+        return np.zeros(2), 0.0
     patterns = np.array([each - weighted_mean(each, precisions, 1) for each in patterns])
-    offset, sigmas = likeliest_shift(steady + varying, weights, patterns[..., 0])
-    shift, plain = np.tensordot(offset, patterns, 1), fitted_patterns(phases, precisions, patterns)
-    size, plain_size = (math.sqrt(2 * mean_square(each, used)) for each in (shift, plain))
-    is_near = min(size, plain_size) < MAX_SHIFT and size < FARTHEST
-    return offset * (is_near and sigmas > _TURNING_SIGMAS)
+    return likeliest_shift(steady + varying, weights, patterns[..., 0])
 
 
 def pulled_shift(
