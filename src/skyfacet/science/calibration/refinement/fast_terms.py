@@ -160,7 +160,7 @@ def refine_fast_terms(
             hidden = hidden_shift(estimate.imag, combined, shifts)
         fit = estimate.imag, combined, shifts
         if holds_sky and (not hidden.any() or turning_refutes(hidden, *fit)):
-            hidden, turning = 0 * hidden, turning_shift(*fit)
+            hidden, turning = 0 * hidden, turning_shift(*fit, centred)
     recentred = hidden.any() or turning.any()
     misplaced[0] -= 1j * hidden
     misplaced[outside] += 1j * hidden

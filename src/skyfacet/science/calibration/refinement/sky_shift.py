@@ -22,6 +22,7 @@ from skyfacet.science.calibration.shrinkage import times
 
 _SHIFT_CHI_SQUARED = 25.0
 _TURNING_SIGMAS = 2.45  # which chance passes once in 20 times
+_SHARPER = 2.0  # in sigmas: delays that a model had misled were up to 1.3 times as sharp as phases
 _HEAVIEST_INTERVAL = 3.0  # times the median one
 DISPLACING_PHASE = 0.1  # rms radians: less moves the sky by less than delays can be trusted to show
 _HARMLESS_SHIFT = MAX_SHIFT / 3  # a tenth of a beam's mean width, if its axes are as 9 to 1
@@ -74,12 +75,17 @@ def hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Floats
     return hidden * (np.std(hidden[..., 0]) < FARTHEST)
 
 
-def turning_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Floats:
-    """Return the part of the phases that turns with the Earth, if that is significant."""
-    return phases_of_offset(turning_offset(phases, precisions, patterns), precisions, patterns)
+def turning_shift(
+    phases: Floats, precisions: Floats, patterns: Floats, centred: bool = False
+) -> Floats:
+    """Return the part of the phases that turns with the Earth, by `turning_offset`."""
+    offset = turning_offset(phases, precisions, patterns, centred)
+    return phases_of_offset(offset, precisions, patterns)
 
 
-def turning_offset(phases: Floats, precisions: Floats, patterns: Floats) -> Floats:
+def turning_offset(
+    phases: Floats, precisions: Floats, patterns: Floats, centred: bool = False
+) -> Floats:
     """Return how much of each pattern the phases' turning shows, or zeros if it is in doubt.
 
     It only follows a model which steady errors have displaced. A shift that is large by the plain
@@ -89,27 +95,34 @@ def turning_offset(phases: Floats, precisions: Floats, patterns: Floats) -> Floa
         phases: [interval, antenna, term], in radians, of the whole track.
         precisions: [interval, antenna, term, term], which are 0 where a gain is not used.
         patterns: See `shift_patterns`.
+        centred: Whether an earlier solve has moved the sky. Its place is then only a rougher
+            estimate, so a shift that matters need not be significant, but only the likelier.
     """
     offset, sigmas = _fit_of_turning(phases, precisions, patterns)
     shift = phases_of_offset(offset, precisions, patterns)
     plain, used = fitted_patterns(phases, precisions, patterns), precisions[..., 0, 0] > 0
     size, plain_size = (math.sqrt(2 * mean_square(each, used)) for each in (shift, plain))
     is_near = min(size, plain_size) < MAX_SHIFT and size < FARTHEST
+    if centred and size > _HARMLESS_SHIFT and sigmas <= _TURNING_SIGMAS:
+        here, there = (_sigmas_of_delays(e, precisions, patterns) for e in (phases, phases - shift))
+        return offset * (is_near and math.hypot(sigmas, here) > there)
     return offset * (is_near and sigmas > _TURNING_SIGMAS)
 
 
 def turning_refutes(hidden: Floats, phases: Floats, precisions: Floats, patterns: Floats) -> bool:
     """Return whether the phases' turning rules out the `hidden_shift` that their delays show.
 
-    Each of the two puts the sky in one place, and the one that misfits the other's place by more
-    sigmas prevails. Delays are wrong where the model's spectra can absorb them, as with few
-    antennas in a line, and phases are wrong by chance.
+    Delays are wrong where the model's spectra can absorb them, as with few antennas in a line.
+    Phases are wrong by chance, so they do not overrule delays that place the sky far more sharply.
     """
     offset, sigmas = _fit_of_turning(phases - hidden, precisions, patterns)
-    if sigmas <= _TURNING_SIGMAS:
-        return False
     left = phases - hidden - phases_of_offset(offset, precisions, patterns)
-    return sigmas > likeliest_shift(left[..., 1], precisions[..., 1, 1], patterns[..., 1])[1]
+    return sigmas > max(_TURNING_SIGMAS, _sigmas_of_delays(left, precisions, patterns) / _SHARPER)
+
+
+def _sigmas_of_delays(phases: Floats, precisions: Floats, patterns: Floats) -> float:
+    """Return how many sigmas the shift that the delays show is from none."""
+    return likeliest_shift(phases[..., 1], precisions[..., 1, 1], patterns[..., 1])[1]
 
 
 def _fit_of_turning(phases: Floats, precisions: Floats, patterns: Floats) -> tuple[Floats, float]:
