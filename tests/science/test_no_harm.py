@@ -228,7 +228,7 @@ def test_cleaning_spreads_a_flare_that_its_dump_sees_as_a_ridge():
 
 @pytest.mark.parametrize(
     "seed",
-    [898087],
+    [898087, 903991],
 )
 def test_it_does_no_harm_that_the_true_gains_do_not(seed):
     case = Case.random(seed)
@@ -862,6 +862,12 @@ def test_a_gain_that_would_overflow_is_flagged():
     new, statistics = refine_fast_terms(sums, old, (1e9, 1.4e9), [], True, False)
     assert (new["gain"] == 1).all() and (new["flag"] == Flag.NOT_CONVERGED).all()
     assert statistics.good == 0
+
+
+@open_bug("four-baselines-get-no-gains")
+def test_four_baselines_get_gains():
+    case = Case.random(870022)
+    assert case.errors(case.service.selfcal(**case.request)).image < 21  # the true gains give 13.9
 
 
 def test_a_run_without_gains_gives_the_image_of_cleaning_alone_by_the_same_plan(monkeypatch):

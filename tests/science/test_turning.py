@@ -102,6 +102,27 @@ def test_phases_do_not_refute_far_sharper_delays():
     assert not is_refuted(0.05, 0.1, clocks=0)
 
 
+@pytest.mark.parametrize(
+    ("centred", "clocks", "moved"), [(False, 1, False), (True, 1, True), (True, 1e-3, False)]
+)
+def test_only_a_sky_that_was_moved_and_that_no_delays_hold_follows_a_doubtful_shift(
+    centred, clocks, moved
+):
+    dice, patterns = np.random.default_rng(4), places_over(0)[..., None] * [1, 0.01, 0]
+    phases = dice.normal(size=(*SHAPE, 3)) * [0, clocks, 0]
+    phases[..., 0] = 0.5 * dice.normal(size=ANTENNAS)
+    for term in (0, 1):  # so that the errors hold no shift by chance
+        design, values = patterns[..., term].reshape(2, -1).T, phases[..., term].ravel()
+        phases[..., term] -= (design @ np.linalg.lstsq(design, values)[0]).reshape(SHAPE)
+    precisions = np.tile(1e4 * np.eye(3), (*SHAPE, 1, 1))
+    assert turning_shift(phases + 0.1 * patterns[0], precisions, patterns, centred).any() == moved
+
+
+def test_what_the_first_model_lacks_does_not_move_the_sky_of_an_east_west_array():
+    case = Case.random(903497)
+    assert case.errors(case.service.selfcal(**case.request)).position < 0.06  # or 0.10 to 0.16
+
+
 def test_phases_that_are_out_by_chance_do_not_keep_the_sky_from_its_place():
     case = Case.random(881090)
     assert case.errors(case.service.selfcal(**case.request)).position < 0.07  # or 0.14

@@ -144,7 +144,7 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 yield "from", f"{value['run']}:{value['cycle']}"
             case "psf" | "channels_out" | "intervals_out" if group["kind"] == "selfcal":
                 pass
-            case "afresh" | "cautious" | "holds_sky" | "sky_has_moved" if not value:
+            case "afresh" | "cautious" | "holds_sky" | "sky_has_moved" | "first_model" if not value:
                 pass  # only cycles set them
             case "refinements" if value:
                 if any(each != value[0] for each in value) or not value[0]["bandpass"]:

@@ -253,7 +253,8 @@ class ChainRefinement:
         levels = usual_levels(
             last.levels, median_levels(medians), math.exp(-2 * common[0]), self.solving.weight_scale
         )
-        offset = pooled_offset(each for shard in shards for each in shard.pools)
+        pools = (each for shard in shards for each in shard.pools)
+        offset = pooled_offset(pools, self.settings.first_model)
         settled = (0.0, 0.0) if self.sky_offset else None
         chain = replace(chain, levels=levels, sky_offset=offset or settled)
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
@@ -528,6 +529,7 @@ class _FacetSums:
                 settings.sky_has_moved,
                 self._refinement.sky_offset,
                 share_of_power(self._refinement.flares, times.mean(axis=1), power),
+                settings.first_model,
             )
         return *refined, flares
 

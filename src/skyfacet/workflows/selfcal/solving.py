@@ -67,6 +67,7 @@ def solver_for(settings: SelfcalSettings, attempt: Attempt, major_cycle: MajorCy
         model_moves=not is_deep,
         holds_sky=not (settings.anchored or settings.branch),
         sky_has_moved=is_centred(settings, attempt),
+        first_model=len(rounds) <= 1,
         directions=refinement.directions * mature,
         regions=refinement.regions if mature else (),
         search=refinement.search and searches and (mature or len(rounds) > 1),

@@ -66,6 +66,7 @@ def refine_fast_terms(
     centred: bool = False,
     sky_offset: tuple[float, float] | None = None,
     flaring: Floats | float = 0.0,
+    first_model: bool = False,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -85,6 +86,7 @@ def refine_fast_terms(
         centred: Whether an earlier solve has moved the sky, which then is not pulled back.
         sky_offset: As in `Chain`. It is taken out, and the delays then have no say.
         flaring: [interval], the share of surveyed flares' power that exceeds the steady sky's.
+        first_model: As for `turning_offset`.
 
     Returns:
         The new solutions, as [interval, antenna], and their statistics.
@@ -160,7 +162,7 @@ def refine_fast_terms(
             hidden = hidden_shift(estimate.imag, combined, shifts)
         fit = estimate.imag, combined, shifts
         if holds_sky and (not hidden.any() or turning_refutes(hidden, *fit)):
-            hidden, turning = 0 * hidden, turning_shift(*fit, centred)
+            hidden, turning = 0 * hidden, turning_shift(*fit, centred, first_model)
     recentred = hidden.any() or turning.any()
     misplaced[0] -= 1j * hidden
     misplaced[outside] += 1j * hidden

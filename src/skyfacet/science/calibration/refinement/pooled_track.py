@@ -33,7 +33,9 @@ def pooled(solutions: NDArray[np.void], sums: Floats, block: range, intervals: i
     return [(each, values[:, numbers == each].sum(axis=1)) for each in np.unique(numbers).tolist()]
 
 
-def pooled_offset(pools: Iterable[tuple[int, Floats]]) -> tuple[float, float] | None:
+def pooled_offset(
+    pools: Iterable[tuple[int, Floats]], first_model: bool = False
+) -> tuple[float, float] | None:
     """Return the `turning_offset` of all the blocks' pools, or None if they show none."""
     totals = dict[int, Floats]()
     for number, sums in pools:
@@ -44,5 +46,6 @@ def pooled_offset(pools: Iterable[tuple[int, Floats]]) -> tuple[float, float] | 
     phases, patterns = np.arctan2(sines, cosines)[..., None], (places / counts.clip(1))[..., None]
     if mean_square(phases, counts > 0) <= DISPLACING_PHASE**2:
         return None
-    along_u, along_v = turning_offset(phases, precisions[..., None, None], patterns).tolist()
+    offset = turning_offset(phases, precisions[..., None, None], patterns, first_model=first_model)
+    along_u, along_v = offset.tolist()
     return (along_u, along_v) if along_u or along_v else None

@@ -23,6 +23,7 @@ from skyfacet.science.calibration.shrinkage import times
 _SHIFT_CHI_SQUARED = 25.0
 _TURNING_SIGMAS = 2.45  # which chance passes once in 20 times
 _SHARPER = 2.0  # in sigmas: delays that a model had misled were up to 1.3 times as sharp as phases
+_LINE_WIDTH = 0.1  # of an array's length
 _HEAVIEST_INTERVAL = 3.0  # times the median one
 DISPLACING_PHASE = 0.1  # rms radians: less moves the sky by less than delays can be trusted to show
 _HARMLESS_SHIFT = MAX_SHIFT / 3  # a tenth of a beam's mean width, if its axes are as 9 to 1
@@ -76,15 +77,23 @@ def hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Floats
 
 
 def turning_shift(
-    phases: Floats, precisions: Floats, patterns: Floats, centred: bool = False
+    phases: Floats,
+    precisions: Floats,
+    patterns: Floats,
+    centred: bool = False,
+    first_model: bool = False,
 ) -> Floats:
     """Return the part of the phases that turns with the Earth, by `turning_offset`."""
-    offset = turning_offset(phases, precisions, patterns, centred)
+    offset = turning_offset(phases, precisions, patterns, centred, first_model)
     return phases_of_offset(offset, precisions, patterns)
 
 
 def turning_offset(
-    phases: Floats, precisions: Floats, patterns: Floats, centred: bool = False
+    phases: Floats,
+    precisions: Floats,
+    patterns: Floats,
+    centred: bool = False,
+    first_model: bool = False,
 ) -> Floats:
     """Return how much of each pattern the phases' turning shows, or zeros if it is in doubt.
 
@@ -97,7 +106,11 @@ def turning_offset(
         patterns: See `shift_patterns`.
         centred: Whether an earlier solve has moved the sky. Its place is then only a rougher
             estimate, so a shift that matters need not be significant, but only the likelier.
+        first_model: Whether the phases were solved against the first round's model. What that
+            lacks tilts them, and along a line of antennas no later solve can undo such a tilt.
     """
+    if first_model and _lie_in_a_line(patterns[..., 0] * (precisions[..., 0, 0] > 0)):
+        return np.zeros(2)
     offset, sigmas = _fit_of_turning(phases, precisions, patterns)
     shift = phases_of_offset(offset, precisions, patterns)
     plain, used = fitted_patterns(phases, precisions, patterns), precisions[..., 0, 0] > 0
@@ -118,6 +131,12 @@ def turning_refutes(hidden: Floats, phases: Floats, precisions: Floats, patterns
     offset, sigmas = _fit_of_turning(phases - hidden, precisions, patterns)
     left = phases - hidden - phases_of_offset(offset, precisions, patterns)
     return sigmas > max(_TURNING_SIGMAS, _sigmas_of_delays(left, precisions, patterns) / _SHARPER)
+
+
+def _lie_in_a_line(places: Floats) -> bool:
+    """Return whether [(u, v), interval, antenna] places, about their middle, do so at each time."""
+    narrow, wide = np.linalg.eigvalsh(np.einsum("ita,jta->tij", places, places)).sum(axis=0)
+    return bool(narrow < _LINE_WIDTH**2 * wide)
 
 
 def _sigmas_of_delays(phases: Floats, precisions: Floats, patterns: Floats) -> float:
