@@ -181,7 +181,7 @@ It stays far from the true gains' 13.9. Within its `--max-uv` it has so few base
 ## A trial after these repairs
 
 Seeds 881000 to 881123 were run once, at `3606a201`, until the time for them ran out. None came to harm beyond the true gains', none gave up good gains, and 116 of the 124 are near the ideal.
-The farthest is 881090, at 14.7 sigmas against the true gains' 1.61, and it was not traced. Seed 881029 has a flare on an east-west array, and goes from 39.8 to 51.1, as it does with the true gains.
+The farthest is 881090, at 14.7 sigmas against the true gains' 1.61, and it was [mended later](steady-errors.md#when-phases-and-delays-disagree). Seed 881029 has a flare on an east-west array, and goes from 39.8 to 51.1, as it does with the true gains.
 Another 36 from seed 884000, with slight errors and diffuse emission, a taper or a `--max-uv`, had no harm either. The comparison after as many rounds decided none of those, so only seed 840215 speaks for it.
 
 Two whole trials were each run once.

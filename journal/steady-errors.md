@@ -84,6 +84,28 @@ Such a source now has no say in where the sky lies. The shift that it asks for s
 The first 40 steady skies from seed 880100 with such a source and errors of 4 degrees or more were then run once before and once after. Nine became over 5% better, the best from 5.76 to 1.55, and the mean went from 1.87 to 1.73.
 Two became worse, and were not traced: 880660 from 3.21 to 4.24, and 880112 from 2.62 to 2.95, where cleaning alone has 52 and 8.7. None came to harm.
 
+## When phases and delays disagree
+
+Seed 871081 went from 5.97 sigmas to 34.1 with the fit, and we guessed that it had found a false shift. Printing each solve's shifts beside those of the true gains showed that the fit was right and the delays were wrong.
+With seven antennas in a line, the delays asked for several times each move back, and the sky swung by a fifth of a beam. The phases were against that by up to 39 sigmas. But they overruled only by a shift that was both significant and near, so the worst delays passed.
+
+Four changes followed, each on top of the last. Figures are the image's error in sigmas.
+
+| change | what it gained by itself |
+|---|---|
+| Phases refute delays however far those are out | 871081: 34.1 to 6.84 |
+| But not delays that are over twice as sharp, by the same fit. In 881090, phases that were 3 sigmas out by chance had blocked the right delays in every solve | 881090: 14.7 to 2.24, and 903798: 7.33 to 2.65, both with a factor of 1. That factor took 903558 from 1.96 to 3.49, and 2 takes it back |
+| A sky that has been moved follows a likelier place, even if the step is insignificant | 903497: 13.6 to 9.02 |
+| If the antennas lie in a line, the first model's phases move nothing | 903497: 9.02 to 1.78, and 903991: 5.91 to 3.85. But 871081: 6.84 to 8.94, in 23 reads for 9 |
+
+In 903991 the first solve showed a shift of 9.6 sigmas, where the true phases have 0.6. Its error was a tilt along the array that changed with time, probably from a source one beam from the brightest. The move turned that into a larger, steady tilt.
+Each dump of such an array lies on its own line in uv, so the model absorbed the tilt, and no later solve saw it.
+Waiting for the second model on every array failed: the later move raised the residual of 33033, its cycle was rolled back, and it went from 2.59 to 18.0.
+
+The trial had 154 skies from seed 903000 with errors of 15 or 30 degrees, on east-west arrays or at most 20 antennas, each run once. With the first three changes, five of 124 became over 5% better and two worse, by 8% at most. The other 30 were run only with the first two, and did not change.
+With all four, 11 of the 82 east-west skies became better and five worse: 903294 from 1.44 to 2.58, 903929 from 2.49 to 4.02, and the others by under 18%. Four of the better and one of the worse have flares, whose handling changed meanwhile.
+Three of these seeds prompted changes, so the trial is no independent test of the last ones.
+
 ## Large tables
 
 A table of over 16,384 gains is fitted in blocks of time, none of which sees the whole track. Each block now pools its solved phases into some of 32 parts of the track, and the same fit is made to all the pools (`refinement/pooled_track.py`).

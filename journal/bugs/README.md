@@ -412,5 +412,6 @@ Of 372 bugs, 341 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [A line in thinned data made an image noisier](line-in-thinned-data-adds-noise.md) | no bug |
 | [Beside a flare on few antennas, gains made fluxes worse](flare-on-few-antennas-spoils-fluxes.md) | fixed |
 | [Gains make up for a bright point just past the last pixel](gains-make-up-for-a-point-past-the-edge.md) | open |
-| [Two east-west arrays came to harm](east-west-arrays-come-to-harm.md) | open |
+| [East-west arrays came to harm](east-west-arrays-come-to-harm.md) | fixed |
+| [Four baselines get no gains](four-baselines-get-no-gains.md) | open |
 | [The survey preferred a faint peak to a bright line](faint-peak-hides-a-line.md) | fixed |

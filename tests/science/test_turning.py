@@ -115,7 +115,8 @@ def test_only_a_sky_that_was_moved_and_that_no_delays_hold_follows_a_doubtful_sh
         design, values = patterns[..., term].reshape(2, -1).T, phases[..., term].ravel()
         phases[..., term] -= (design @ np.linalg.lstsq(design, values)[0]).reshape(SHAPE)
     precisions = np.tile(1e4 * np.eye(3), (*SHAPE, 1, 1))
-    assert turning_shift(phases + 0.1 * patterns[0], precisions, patterns, centred).any() == moved
+    phases[..., 0] += 0.1 * patterns[0, ..., 0]
+    assert turning_shift(phases, precisions, patterns, centred).any() == moved
 
 
 def test_what_the_first_model_lacks_does_not_move_the_sky_of_an_east_west_array():
