@@ -15,7 +15,7 @@ A change of the true gains shows in every curve. So a direction flares where it 
 The sums are then changed as if the flare had been subtracted, so no gain follows it. Later passes do subtract it, which keeps its mean out of the model, and each solve corrects its fluxes. Finding it takes no read.
 Sources within 24 pixels share a direction. The solve's sample tells which of them flared, which needs far less signal than finding it (`flare_hosts.py`).
 
-The search of the sample now takes a flare on a steady source too, unless the other sources have risen with it.
+At first, the search of the sample took a flare on a steady source unless the other sources had risen with it.
 
 | error of the flare's flux, on seeds that nothing was tuned on | before | after |
 |---|---|---|
@@ -34,11 +34,41 @@ Harder cases, all after the change:
 | with 14 antennas | -12% | -0.5% | -4.3% | -0.3% |
 | on an east-west array | -89% | -40% | -79% | -5.7% |
 
-Before it, the east-west flares lost 90, 76, 79 and 78%. The first is now given to the wrong source, which is a new fault. Of the seeds used in the design, 1 was the worst: -19% with 14 antennas, and -12% on a source whose own gains were wrong.
+Before it, the east-west flares lost 90, 76, 79 and 78%. The first was given to the wrong source, which is mended below. Of the seeds used in the design, 1 was the worst: -19% with 14 antennas, and -12% on a source whose own gains were wrong.
 Neither new rule acted in any of seeds 895000 to 895099 of `benchmarks.no_harm`. The search's was made stricter after that trial, and after the first table.
+
+## Measuring a flare in every solve
+
+Four faults were left. `benchmarks.flare_fluxes` measures them, and we traced each on one seed.
+
+| fault | cause | change | that seed, before and after |
+|---|---|---|---|
+| with no directions, a bright source's flare was lost | the common gains followed it, which left it as a fall of the other sources | the sample keeps the model, and each bin is fitted with a factor on it. The highest peak, the lowest and the brightest source compete | see the next table |
+| few antennas kept a share | the flare was measured once, after they had taken it | every solve measures it again: by its direction's sums if it has one, and otherwise by the sample | 1: -44%, +6.6%. 11: -11%, -6.6% |
+| | the cycle ended while damped steps were still giving it back | the last cycle goes on until four solves have measured it | 104: -7.0%, -3.9% |
+| | its first, faint dump was never found | the sample's measure can lengthen it | 902007: -6.6%, under 4% |
+| large data hid it | a sample was one channel | each also has the mean of the channels within half a uv cell, up to its own share of the data | 1: -25%, +0.6% |
+| it went to the wrong one of two sources | both were tried at the whole flux, but the model had taken most of it | clear evidence for a part of it also decides | 895220: -89%, -17% |
+
+| new seeds | within 7%, before | worst | after | worst |
+|---|---|---|---|---|
+| 902300 to 902323, on five sources and in empty sky | not run | | 24 of 24 | -5.1% |
+| 902330 to 902347, with no directions | 0 of 18 | -81% | 18 | -5.1% |
+| 902360 to 902383, with 14 antennas | 15 of 24 | -39% | 22 | -32% and -14% |
+| 902400 to 902411, with 64 channels and a sample of 4,096 | 1 of 12 | -28% | 12 | -1.9% |
+| 902200 and 902201, with 2,048 channels and the real sample | not run | | 2 of 2 | +2.1% |
+| 902420 to 902431, beside sources whose own gains are wrong | not run | | 11 of 12 | -9.1% |
+| 902450 to 902455, with 8 antennas | not run | | 1 of 6 | -95% |
+
+Seeds 902500 to 902599 of `benchmarks.no_harm` came to no harm, and no solve measured a flare that was not there. Three made a search in vain, which takes a read.
+Measuring again takes the last facet about 0.4 s in each solve. The means of the channels were not timed. They touch each visibility about once at most, and only in passes that draw a sample.
+
+**The misses are no limit of the data.** On each of them, a fit that knows the sky but not the gains is within 5.1%.
+With 8 antennas no snapshot's peak can stand 8 sigmas above its own sidelobes, so the search never begins. Cleaning alone, with true gains and no other source, then takes 23 to 34% (three seeds), and the gains take most of the rest.
 
 ## What failed
 
+- Always measuring the two dumps beside a direction's flare took -14% to -11%, and -9.1% to -7.0%. It closed no miss, and was not kept.
 - Taking each direction for one point missed both of two neighbours, which lost 61% and 33%.
 - Dividing an interval's sigmas by their scatter counted the misfit twice, and missed a flare on 14 antennas.
 - Letting the search take a flare on any source but the brightest invented one. The brightest had faded for a dump, and the gains had followed it.

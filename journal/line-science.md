@@ -30,7 +30,11 @@ Is the third row the run's own fault? The model has a polynomial spectrum, so le
 | with that share added back | 2.6% | +2.7% | -0.6% | -0.2% |
 
 So that share is the whole miss, and what is left is as small as with a fit. The benchmark now holds this case to that prediction, within the same limits on both sides.
-New seeds 103 and 104 met it: up to 24% of excess noise and 25% of flux became 3.5% and 2.0%. But with `--fit-order 1`, seed 104's cleaned galaxy lacked 5.2%, which misses the aim of 4% and has not been traced.
+New seeds 103 and 104 met it: up to 24% of excess noise and 25% of flux became 3.5% and 2.0%. But with `--fit-order 1`, seed 104's cleaned galaxy lacked 5.2%, which missed the aim of 4%.
+
+That was not the noise. With true gains and continuum (`--perfect`) it lacked 3.8%, and in dirty planes 3.6%, of which a fit that is told the lines left only 0.9%. Seven other seeds lacked 0.8 to 2.2%.
+The galaxy's outskirts and sidelobes are under three sigmas in each bin, so the fit took their mean. It now also leaves out the bins in which a pixel nearby has a clear line.
+That took the cleaned galaxy from -5.2 to -3.5%. Dirty planes gained only about half a point, since their sidelobes reach farther. Leaving a line's bins out of the whole image was not tried.
 
 ## The flare
 

@@ -18,9 +18,12 @@ On 60 skies that projection had a median of 3.9%, a ninth decile of 10% and a ma
 
 **Fixed.** A run that knows of a line or a flare [now looks for more flares](../line-science.md#beside-a-known-flare) between its cycles. The solves find and measure [the flares of bright steady sources](../flaring-sources.md), at any size of data.
 
-**Open.** The search sees a sample of fixed size, and so misses faint flares in large data, unless they are on a direction. With a sample of 2^8, four lost 14 to 21%. It takes none at the time of a known flare.
-On [an east-west array](../flaring-sources.md#east-west-arrays) most of a faint flare goes to the model, and one has been given to the wrong source.
-With `--directions 0`, a flare of under twice its source's flux lost 62 to 78% on the brightest source, and about 34% on the next. Directions still take any change that is not 8 times their own scatter, or that fills half a block of intervals.
+Every solve [measures a faint flare again](../flaring-sources.md#measuring-a-flare-in-every-solve), and the search sees one that the common gains have followed, or that many channels hide.
+
+**Open.** With 8 antennas five of six flares were not found, and lost 81 to 95%. With 14, two of 24 lost 32 and 14%. Beside sources whose own gains were wrong, one of 12 lost 9%.
+The sample has a fixed size, and so misses a faint flare if it has few of the rows, unless that is on a direction. With a sample of 2^8, four lost 14 to 21%. It takes none at the time of a known flare.
+On [an east-west array](../flaring-sources.md#east-west-arrays) much of a faint flare goes to the model.
+Directions still take any change that is not 8 times their own scatter, or that fills half a block of intervals. If two of a direction's sources flare, its sums give both flares to the first.
 Beside a known line or flare, it misses one that shows only in the last cycle.
 
 **Tried in vain.** Denying a direction any single large value unless its others have a spread changed neither loss by as much as 0.1%.

@@ -6,7 +6,7 @@ import pytest
 from skyfacet import reference
 from skyfacet.client import Selection
 from skyfacet.errors import BadInputError
-from skyfacet.science.continuum import fit_continuum, polynomials
+from skyfacet.science.continuum import REACH, fit_continuum, polynomials
 from tests.cubes.truth import IMAGE, SKY, blocks_of, image_of, parts, push_blocks
 
 
@@ -34,6 +34,20 @@ def test_the_faint_outskirts_of_a_clear_line_keep_their_flux():
     continuum = np.tensordot(basis, fit_continuum(spectra, basis, np.ones(64)), 1)
 
     assert abs(continuum[line > 0].sum() / line.sum()) < 0.02
+
+
+def test_a_strip_with_the_rows_within_reach_is_fitted_as_in_the_whole_image():
+    basis, spectra = (
+        polynomials(np.arange(16.0), 1),
+        np.random.default_rng(2).normal(size=(16, 40, 8)),
+    )
+    spectra[5, REACH + 3] += 50
+
+    whole, strip = (
+        fit_continuum(e, basis, np.ones(16)) for e in (spectra, spectra[:, : REACH + 4])
+    )
+
+    assert strip[:, :4] == pytest.approx(whole[:, :4])
 
 
 def test_named_lines_and_blank_planes_have_no_say_in_the_fit(client):

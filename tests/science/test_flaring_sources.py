@@ -12,6 +12,8 @@ from skyfacet.science.calibration.transients import fluxes_of
 from tests.support.line_skies import LIMITS, LineSky
 from tests.support.random_skies import PIXEL
 
+still_open = pytest.mark.xfail(strict=True, reason="journal/bugs/unfound-flares-lose-flux.md")
+
 
 def flares_of(sky: LineSky, **request) -> list[Transient]:
     run = sky.service.selfcal(image=sky.image, **request)
@@ -84,7 +86,25 @@ def test_a_small_sample_shows_a_flare_by_the_channels_beside_its_own(monkeypatch
     assert error_of_flux(LineSky(1, flare=True, channels=64)) < 0.04
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/unfound-flares-lose-flux.md")
+@still_open
+@pytest.mark.parametrize(
+    ("seed", "host", "antennas"),
+    [(902451, None, 8), (902373, 1, 14)],
+)
+def test_a_flare_keeps_its_flux_on_few_antennas(seed, host, antennas):
+    sky = LineSky(seed, flare=True, antennas=antennas, channels=8, host=host)
+
+    assert error_of_flux(sky) < LIMITS["flare"]
+
+
+@still_open
+def test_a_flare_keeps_its_flux_beside_sources_with_errors_of_their_own():
+    sky = LineSky(902427, flare=True, directions=True, channels=8, host=0)
+
+    assert error_of_flux(sky) < LIMITS["flare"]
+
+
+@still_open
 def test_a_flare_in_empty_sky_is_found_though_the_sample_has_few_of_its_rows(monkeypatch):
     monkeypatch.setattr(samples, "SAMPLES", 256)
 
