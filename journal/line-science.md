@@ -35,6 +35,7 @@ New seeds 103 and 104 met it: up to 24% of excess noise and 25% of flux became 3
 That was not the noise. With true gains and continuum (`--perfect`) it lacked 3.8%, and in dirty planes 3.6%, of which a fit that is told the lines left only 0.9%. Seven other seeds lacked 0.8 to 2.2%.
 The galaxy's outskirts and sidelobes are under three sigmas in each bin, so the fit took their mean. It now also leaves out the bins in which a pixel nearby has a clear line.
 That took the cleaned galaxy from -5.2 to -3.5%. Dirty planes gained only about half a point, since their sidelobes reach farther. Leaving a line's bins out of the whole image was not tried.
+On new seeds 902600 and 902601 every fitted cube met the aims, with -3.6% at worst. Without the fit, the first one's cleaned point kept 4.8% more than least squares predicts. The benchmark counts that as a miss, and it was not traced.
 
 ## The flare
 

@@ -1,12 +1,14 @@
 """Taking a polynomial out of each pixel's spectrum, and leaving its lines."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from skyfacet import reference
 from skyfacet.client import Selection
 from skyfacet.errors import BadInputError
-from skyfacet.science.continuum import REACH, fit_continuum, polynomials
+from skyfacet.science.continuum import fit_continuum, polynomials
 from tests.cubes.truth import IMAGE, SKY, blocks_of, image_of, parts, push_blocks
 
 
@@ -36,18 +38,19 @@ def test_the_faint_outskirts_of_a_clear_line_keep_their_flux():
     assert abs(continuum[line > 0].sum() / line.sum()) < 0.02
 
 
-def test_a_strip_with_the_rows_within_reach_is_fitted_as_in_the_whole_image():
-    basis, spectra = (
-        polynomials(np.arange(16.0), 1),
-        np.random.default_rng(2).normal(size=(16, 40, 8)),
-    )
-    spectra[5, REACH + 3] += 50
+def test_an_image_of_two_strips_is_fitted_as_a_whole(client):
+    line = 50 * (abs(np.arange(20) - 9) < 2)
+    push_blocks(client, "wide", SKY, [(uvw, f, v + line, w) for uvw, f, v, w in blocks_of()])
+    image, cubes = replace(IMAGE, size=512), []
+    for order in None, 1:
+        run = client.wait(client.invert("wide", image, channels_out=20, fit_order=order).id)
+        cubes.append(np.array([client.image(run.id, f"{e:04}-image") for e in range(20)], "f4"))
 
-    whole, strip = (
-        fit_continuum(e, basis, np.ones(16)) for e in (spectra, spectra[:, : REACH + 4])
-    )
-
-    assert strip[:, :4] == pytest.approx(whole[:, :4])
+    used, bands = cubes[0].any(axis=(1, 2)), client.planes(run.id).axes.bands
+    (dirty, lines), middles = (each[used] for each in cubes), [each.middle for each in bands]
+    basis = polynomials(np.array(middles), 1)[used]
+    continuum = np.tensordot(basis, fit_continuum(dirty, basis, np.ones(len(basis))), 1)
+    assert reference.error(lines + continuum, dirty) <= 2e-6
 
 
 def test_named_lines_and_blank_planes_have_no_say_in_the_fit(client):
