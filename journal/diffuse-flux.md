@@ -122,3 +122,41 @@ With 40 antennas the sample has seven passes, and the trade gained nothing, so i
 
 With phase errors of 5 degrees in place of 25, the comparison with cleaning alone takes that read. Seeds 952 and 953 gave +7.0 and -9.4%, at 1.27 and 1.33 times the noise, and this change does nothing for them.
 A cheaper comparison was not tried.
+
+## A sample that fits the limit
+
+Were those errors the price of the limit? `python -m benchmarks.limited_reads` cleans the same sky and noise with no faults, as the true gains would leave it. It does so by the self-calibration's own rounds, and by four reads of all the data.
+By the same rounds the true gains were within 3.4% where self-calibration erred by 7 to 9%. So the gains lacked passes, and not the cleaning.
+
+The sample kept 8 visibilities a pixel, since a thinner one saves no time. But a user who limits reads has said that those are dear. It is now thinned until 14 passes fit, as far as its chunks allow, which is to an eighth here.
+
+A second search for flares could also take the pass that was left for the next major cycle, which then cost a whole read. That cycle now ends there, and a search that would itself cost that read is left out. Such a one had taken seed 930 to -16%.
+By itself the first rule took seed 904100 from 3.38 reads, 1.19 times the noise and -6.6% to 4.25, 1.03 and -1.8%. The other rows ran before it.
+
+Each cell has the error of diffuse flux with `--max-reads 4.3`, and the image's error over the noise, from one run. Nothing was tuned on the seeds from 904101.
+
+| seed | antennas, degrees | before | now | true gains, same rounds | true gains, four whole reads |
+|---|---|---|---|---|---|
+| 405 | 40, 25 | +7.8%, 1.06 | -5.6%, 1.02 | -2.7% | -2.6% |
+| 924 | 40, 25 | -7.9%, 1.18 | -5.0%, 1.01 | -1.0% | -13.7% |
+| 930 | 32, 25 | -6.6% | -8.0%, 1.00 | -4.5% | -7.3% |
+| 952 | 32, 5 | +7.0%, 1.27 | -2.7%, 1.13 | -0.1% | -0.9% |
+| 953 | 32, 5 | -9.4%, 1.33 | -1.5%, 1.19 | -3.4% | -3.6% |
+| 904100 | 32, 25 | | -1.8%, 1.03 | +0.1% | -12.2% |
+| 904101 | 32, 25 | | +0.6%, 1.03 | +0.2% | +0.2% |
+| 904102 | 32, 5 | -39.5%, 1.61 | -0.8%, 1.37 | -2.7% | -3.4% |
+| 904103 | 32, 5 | | +4.8%, 1.25 | -0.8% | -1.5% |
+| 904104 | 32, 5 | | -2.5%, 1.13 | +0.1% | +0.1% |
+| 904105 | 40, 25 | | -1.9%, 1.03 | -0.8% | -13.3% |
+| 904106 | 40, 25 | | +1.2%, 1.01 | +0.9% | -0.5% |
+| 904107 | 40, 25 | | +0.8%, 1.05 | -1.5% | -1.6% |
+
+So twelve of the thirteen are within the 6% of runs with no limit. Seed 930 became worse, and the true gains lose most of that too.
+Slight errors still cost a whole read for their comparison, and leave up to 1.37 times the noise. Seed 904104's faint points sum to 25% too much, and to 15% with the true gains.
+
+| also tried | result |
+|---|---|
+| that sample with two whole reads, for 14 passes | -7.2, -12.1 and -13.6% for seeds 405, 924 and 930 |
+| a seventh | -2.5% for seed 952, but -44% for seed 904102, so [that loss stays open](bugs/tight-limit-loses-diffuse-flux.md) |
+| an eleventh, by leaving out groups of rows | -7.8% at 1.13 times the noise for seed 930 |
+| that, with five passes kept for the comparison | -41% for seed 904102, though it had three whole reads |

@@ -161,7 +161,7 @@ The amplitudes fell as the square of each antenna's v, to -1%. A model can only 
 Points up to a quarter of a pixel out count as inside. Without that allowance, at f16d7531, the survey subtracted and restored this one, and the error was 1.03.
 On 12 new skies from seed 882300, each given such a point, the mean error went from 2.78 to 1.97, and the reads from 20.0 to 16.8. Four became over 5% better, the best from 12.6 to 1.89. Three became worse, the worst from 3.35 to 4.98. Those have errors of 15 or 30 degrees, and over 23 sigmas with cleaning alone.
 
-**That was undone, and the miss is open.** A source exactly on a corner pixel is often fitted a little beyond it, and was then taken out of the model. Eight tests on real nodes failed, and one thinned run took 14 reads where its limit is 6.7. With a tenth of a pixel, five still failed.
+**That was undone, and [the uncertainty of the place](points-on-the-edge.md) now decides.** A source exactly on a corner pixel is often fitted a little beyond it, and was then taken out of the model. Eight tests on real nodes failed, and one thinned run took 14 reads where its limit is 6.7. With a tenth of a pixel, five still failed.
 
 | also tried | result |
 |---|---|

@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 372 bugs, 341 are fixed, 11 went with their feature, 14 leave a stated limit, 3 are only partly fixed, and 3 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 375 bugs, 342 are fixed, 11 went with their feature, 14 leave a stated limit, 3 are only partly fixed, and 5 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -411,7 +411,10 @@ Of 372 bugs, 341 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [Lines that are not named lose their mean](unnamed-lines-lose-their-mean.md) | open |
 | [A line in thinned data made an image noisier](line-in-thinned-data-adds-noise.md) | no bug |
 | [Beside a flare on few antennas, gains made fluxes worse](flare-on-few-antennas-spoils-fluxes.md) | fixed |
-| [Gains make up for a bright point just past the last pixel](gains-make-up-for-a-point-past-the-edge.md) | open |
+| [Gains make up for a bright point just past the last pixel](gains-make-up-for-a-point-past-the-edge.md) | fixed |
+| [On few antennas, a very bright point between pixels is cleaned badly](bright-point-near-the-edge.md) | open |
+| [A comparison takes a small array past its limit on reads](comparison-overruns-the-limit-on-reads.md) | open |
+| [A tight limit on reads can still cost a small array its diffuse flux](tight-limit-loses-diffuse-flux.md) | open |
 | [East-west arrays came to harm](east-west-arrays-come-to-harm.md) | fixed |
 | [Four baselines get no gains](four-baselines-get-no-gains.md) | open |
 | [The survey preferred a faint peak to a bright line](faint-peak-hides-a-line.md) | fixed |

@@ -24,4 +24,4 @@ The last two trials ran before `acd65d2`, which lets runs in one process make th
 
 **Cost.** The workflow has the new fields `inherited_solves` and `inherits_doubt`.
 
-**What is left.** Gains that do settle beside a far source [can still harm the image](lower-residual-worse-image.md), in a branch as in any run. Four of those 46 branches came to harm, before and after: in seeds 30147, 31318 and 31785. [The survey](../sky-survey.md) now finds those three far sources. Both branches of 30147 have an error of 1.47 sigmas, where cleaning alone has 34. The other two seeds have no errors of gain, and their runs now keep no cycle to branch from: they end at 0.97 and 1.23 sigmas, against 12 and 50. The tester also saw changes of 0.16 pass for settled, which this fix does not address.
+**What the survey mended later.** Gains that did settle beside a far source [could still harm the image](lower-residual-worse-image.md), and four of those 46 branches came to harm: in seeds 30147, 31318 and 31785. [The survey](../sky-survey.md) now finds those three far sources, and none comes to harm. Branches of 30147 from cycles 1 and 3, with no more cycles and with one, have errors of 1.47 to 1.52 sigmas, where cleaning alone has 34. The other two seeds have no errors of gain, and their runs now keep no cycle, so a branch is refused. They end at 0.97 and 1.23 sigmas, against 12 and 50. The tester also saw changes of 0.16 pass for settled, which this fix does not address.

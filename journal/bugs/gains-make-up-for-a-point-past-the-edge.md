@@ -1,11 +1,13 @@
-# Gains make up for a bright point just past the last pixel
+# Gains made up for a bright point just past the last pixel
 
-State: open. Found by: `python -m benchmarks.no_harm 861029 861030`.
+State: fixed. Found by: `python -m benchmarks.no_harm 861029 861030`.
 
-**How it shows.** The image's error is 1.66 sigmas, where cleaning alone gives 1.23.
+**How it showed.** The image's error was 1.66 sigmas, where cleaning alone gives 1.23. A point between the last two pixels did the same.
 
-**Cause.** A model can only extrapolate to such a point, and the gains' amplitudes make up for its excess. [The known misses](../known-misses.md#a-point-just-beyond-the-last-pixel) has five things that were tried.
+**Cause.** A model can only extrapolate to such a point, and the gains' amplitudes made up for its excess.
 
-**A lead.** Call a point outside if it is past the last pixel by more than its place is uncertain, which depends on its flux and on the errors of phase.
+**Fix.** The survey [counts it as outside](../points-on-the-edge.md) if it is further from any pixel than its place is uncertain. The error is 1.03.
 
-The expected failure is `test_gains_do_not_make_up_for_a_point_just_beyond_the_last_pixel`.
+**Test.** `test_gains_do_not_make_up_for_a_point_just_beyond_the_last_pixel`, and the two after it in `tests/science/test_no_harm.py`.
+
+**Cost.** Such a point is in the gains and the restored image, but not in the model. A run from a starting model is as before.

@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from benchmarks.edge_points import OFFSETS, with_edge_point
 from skyfacet.api.schemas import NewSelfcal, Parent, RunOptions
 from skyfacet.client.cycles import cycles
 from skyfacet.errors import NotFoundError
@@ -343,10 +344,31 @@ def test_a_starting_model_that_is_far_too_bright_does_no_harm(monkeypatch):
     assert case.errors(run).image < 1.2 and case.errors(run).flux < 0.005
 
 
-@open_bug("gains-make-up-for-a-point-past-the-edge")
 def test_gains_do_not_make_up_for_a_point_just_beyond_the_last_pixel():
     case = Case.random(861029)
     assert case.errors(case.service.selfcal(**case.request)).image < 1.2  # or 1.66
+
+
+@pytest.mark.parametrize(("seed", "degrees"), [(904000, 0), (904050, 1)], ids=["edge", "corner"])
+def test_gains_do_not_make_up_for_a_point_between_the_last_two_pixels(seed, degrees):
+    case = with_edge_point(seed, OFFSETS, degrees)
+    assert case.errors(case.service.selfcal(**case.request)).image < 1.5  # or 6.7 and 10.6
+
+
+def test_a_starting_model_keeps_its_point_between_the_last_two_pixels(monkeypatch):
+    case = Case(904500, (*FAINT, Source(62.6, 20, 3)), antennas=24, degrees=4)
+    run = from_model(monkeypatch, case, (*FAINT, Source(63, 20, 1.8), Source(62, 20, 1.2)))
+    assert run.has_gains and case.errors(run).image < 1.5  # or 3.4, if it is subtracted twice
+
+
+@open_bug("bright-point-near-the-edge")
+@pytest.mark.parametrize(
+    ("seed", "offsets"), [(904050, [-1.5] * 10), (904217, [-20.5] * 6)], ids=["corner", "inside"]
+)
+def test_a_very_bright_point_between_pixels_is_cleaned_on_few_antennas(seed, offsets):
+    case = with_edge_point(seed, offsets, degrees=0)
+    cleaning = case.service.workflow(**case.request).cleaning
+    assert case.errors(case.service.clean(**case.request, cleaning=cleaning)).image < 3
 
 
 def branch_of(monkeypatch, case: Case, parent: Run, count: int, cycle: int = 2):
@@ -389,7 +411,7 @@ def test_a_branch_knows_that_its_parent_found_no_clear_errors_at_first(
     assert objection.call_args.args[0].doubted == doubted
 
 
-@pytest.mark.parametrize("seed", [12089, 20175])
+@pytest.mark.parametrize("seed", [12089, 20175, 30147])
 def test_a_branch_beside_aliases_is_no_worse_than_cleaning_alone(monkeypatch, seed):
     case = Case.random(seed)
     parent = case.service.unfinished("model-final-1", **case.request)
@@ -645,6 +667,28 @@ def test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux(max_reads):
 def test_a_small_array_keeps_its_diffuse_flux_under_a_tight_limit_on_reads(seed):
     run, misses = of_diffuse_sky(seed, 4.3, antennas=32, dumps=12)
     assert not misses and 3.5 < run.reads <= 4.3
+
+
+def test_a_tight_limit_on_reads_leaves_rounds_for_gains_that_must_be_compared():
+    run, misses = of_diffuse_sky(952, 4.3, antennas=32, dumps=12, gain_phase=5)
+    assert run.history.has("uncalibrated-image") and not misses and run.reads <= 4.3
+
+
+@open_bug("comparison-overruns-the-limit-on-reads")
+def test_a_comparison_keeps_within_the_least_limit_on_reads():
+    case = Case(904501, BRIGHT, **THINNED, degrees=5)
+    assert case.service.selfcal(**case.request, strategy=Strategy(max_reads=3)).reads <= 3
+
+
+@open_bug("tight-limit-loses-diffuse-flux")
+def test_slight_errors_lose_no_diffuse_flux_if_the_sample_can_only_be_a_seventh(monkeypatch):
+    monkeypatch.setattr("skyfacet.service.workflows.selfcal.MAX_THINNING", 7)
+    assert "diffuse_flux" not in of_diffuse_sky(904102, 4.3, antennas=32, dumps=12, gain_phase=5)[1]
+
+
+def test_a_search_for_flares_ends_its_cycle_and_does_not_cost_a_whole_read():
+    run, misses = of_diffuse_sky(904100, 4.3, antennas=32, dumps=12)
+    assert not misses and 3.5 < run.reads <= 4.3  # or 3.38
 
 
 @pytest.mark.parametrize(("max_reads", "whole"), [(None, True), (7, True), (6, False)])

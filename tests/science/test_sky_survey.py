@@ -50,6 +50,22 @@ def test_nothing_is_found_in_a_steady_sky_within_the_image(changes):
     assert not sky.outside and not sky.transients
 
 
+@pytest.mark.parametrize("place", [(63.1, 20), (5, -64.2), (62.5, -20), (-63.8, 63)])
+def test_a_point_that_is_surely_off_the_last_pixels_counts_as_outside(place):
+    sky = surveyed(Case(1, (*FAINT, Source(*place, 8))))
+    assert places(sky.outside) == pytest.approx(np.array([place]), abs=0.01)
+
+
+@pytest.mark.parametrize("degrees", [0, 3, 10])
+def test_points_on_the_last_pixels_stay_inside_wherever_errors_seem_to_put_them(degrees):
+    sky = Source(63, 63, 8), Source(-64, -64, 6), Source(63, -64, 5), Source(20.5, 63, 4)
+    assert not surveyed(Case(1, (*FAINT, *sky), degrees=degrees, steady=0.5)).outside
+
+
+def test_a_resolved_source_between_the_last_pixels_is_left_to_the_model():
+    assert not surveyed(Case(1, (*FAINT, Source(62.5, -20, 8, width=1)))).outside
+
+
 def test_a_jet_that_an_east_west_array_sees_only_briefly_is_no_flare():
     jet = (Source(5 + t * np.cos(1), -8 + t * np.sin(1), 20 / 41) for t in np.linspace(-40, 40, 41))
     array = {"layout": "east-west", "antennas": 12, "dumps": 48, "hours": 12, "channels": 4}

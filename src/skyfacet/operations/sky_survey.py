@@ -57,6 +57,8 @@ class SkySurvey(Reduce):
 
     solver: Solver  # whose band and limits on uv hold for the sample
     gains: Input | None = None  # by which the data are corrected
+    uncorrected: Input | None = None  # the survey of the same data without those gains
+    judges_edge: bool = False  # it decides which points at the image's edge count as outside
     survey: Input | None = None
 
     def result_bytes(self, data: Dataset) -> int:
@@ -89,7 +91,8 @@ class SkySurvey(Reduce):
         with ONE_FIT:
             sky = Pursuit(samples, job.layout.image, band, coarse_image)
             if not (self.model or self.survey):
-                return survey(sky, is_corrected=bool(self.gains))
+                earlier = surveyed_sky(self.uncorrected, store).outside if self.uncorrected else ()
+                return survey(sky, bool(self.gains), None if self.judges_edge else earlier)
             found = [transients.refit(sky, e) if e.is_loud else e for e in known.transients]
             if self.model:
                 del sky  # a plan has memory for one
@@ -103,6 +106,7 @@ class InvertAndSurvey(Invert):
     """Make the dirty image and survey the sky, in one read of the data."""
 
     solver: Solver  # as for `SkySurvey`
+    judges_edge: bool = False  # likewise
 
     def grid(self, unit: Unit) -> Gridding:
         sample, prepare = _UnitSample(self._survey, unit), unit.cached(self.chunk_preparer)
@@ -122,7 +126,7 @@ class InvertAndSurvey(Invert):
 
     @property
     def _survey(self) -> SkySurvey:
-        return SkySurvey(solver=self.solver)
+        return SkySurvey(solver=self.solver, judges_edge=self.judges_edge)
 
 
 class _UnitSample:

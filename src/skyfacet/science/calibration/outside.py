@@ -5,7 +5,7 @@ sidelobes of a source inside the image do not pass for sources outside, nor the 
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -32,12 +32,31 @@ _MAX_SIDELOBE = 0.1  # of a peak that the model has left: a fainter one may be i
 MAX_ARTEFACT = 0.03  # of a source that was subtracted without gains of its own
 _KEEP_AWAY = 8  # pixels of the nearer search, around a source that is known
 _RIM = 0.25  # pixels: a bright source twice as far out has left an error of 100 sigmas
+_EDGE = 1.0  # pixels from the last, within which a model lacks those that would interpolate a point
+_SURE = 4.0  # standard errors of a place
+_LEAST_OFFSET = 0.01  # pixels, to about which a fit converges
+_UNRESOLVED = 0.98  # of its flux, on the longest baselines: pixels hold a wider source better
 _MAX_OTHERS = 16
 
 
-def is_outside(image: ImageGeometry, l: float, m: float) -> bool:
-    """Return whether a place is too far beyond the outermost pixels for a model to hold it."""
-    return max(abs(l / image.pixel - 0.5), abs(m / image.pixel + 0.5)) > (image.size - 1) / 2 + _RIM
+def is_outside(image: ImageGeometry, l: float, m: float, rim: float = _RIM) -> bool:
+    """Return whether a place is over `rim` pixels beyond the middles of the outermost ones."""
+    return bool(_beyond(image, l, m).max() > rim)
+
+
+def is_off_the_last_pixels(sky: Pursuit, point: PointSource) -> bool:
+    """Return whether a point at the edge is surely on no pixel, by a sample without gains.
+
+    A model holds it badly, and gains would make up for that. See journal/points-on-the-edge.md.
+    """
+    beyond = _beyond(sky.image, point.l, point.m)
+    offsets = np.abs(beyond - np.rint(beyond).clip(max=0)) * (beyond > -_EDGE)
+    doubts = (_SURE * sky.uncertainty(point) / sky.image.pixel).clip(_LEAST_OFFSET)
+    return bool((offsets > doubts).any()) and sky.is_compact(point, _UNRESOLVED)
+
+
+def _beyond(image: ImageGeometry, l: float, m: float) -> Floats:
+    return np.abs([l / image.pixel - 0.5, m / image.pixel + 0.5]) - (image.size - 1) / 2
 
 
 class Search:
@@ -49,6 +68,7 @@ class Search:
         known: The directions that there are already.
         regions: Where the user expects sources, which then get the regions' names.
         only_points: Whether a new source must be compact, as it must while there is no model.
+        at_edge: Tells which points at the image's edge count as outside too. By default none does.
 
     Attributes:
         outside: The new sources outside the image.
@@ -63,10 +83,12 @@ class Search:
         known: Sequence[Direction] = (),
         regions: Sequence[SkyCircle] = (),
         only_points: bool = False,
+        at_edge: Callable[[PointSource], bool] | None = None,
     ) -> None:
         self._sky, self._artefacts, self._known, self._regions = sky, artefacts, known, regions
         self.outside, self.others, self.floor = list[Direction](), list[PointSource](), 0.0
         self._near, self._only_points = search_geometry(sky.image), only_points
+        self._at_edge = at_edge
 
     def go_deeper(self, thorough: bool = False) -> bool:
         """Make the coarse images and take their peaks. Return whether more may have been hidden.
@@ -78,7 +100,7 @@ class Search:
         if search_geometry(sky.image, FAR, self._near.size) != self._near:
             edge = (self._near.size / 2 - 2) * self._near.pixel
             peaks += (p for p in sky.peaks(FAR, _MIN_SIGMAS_IN_REGION) if _reach_of(p) > edge)
-        while peaks and (thorough or any(map(self._name_for, peaks))):
+        while peaks and (thorough or any(map(self._may_be_new, peaks))):
             peak = max(peaks, key=lambda each: each.height)
             peaks.remove(peak)
             point = self._take(peak)
@@ -100,15 +122,18 @@ class Search:
         sky = self._sky
         if self._is_free(peak.l, peak.m) and not self._name_for(peak):
             return None
-        if len(self.others) >= _MAX_OTHERS and not self._name_for(peak):
+        if len(self.others) >= _MAX_OTHERS and not self._may_be_new(peak):
             self.floor = max(self.floor, peak.height)  # since its sidelobes stay
             return None
         point = sky.fit(peak.l, peak.m, peak.pixel)
         if not point:
             return None
         flux = sky.flux_of(point)
-        name = self._name_for(peak._replace(l=point.l, m=point.m, height=flux))
-        if not self._is_free(point.l, point.m):
+        fitted = peak._replace(l=point.l, m=point.m, height=flux)
+        counts = self._at_edge and self._name_for(fitted, -_EDGE) and self._at_edge(point)
+        rim = -_EDGE if counts and self._is_real(point) else _RIM
+        name = self._name_for(fitted, rim)
+        if not self._is_free(point.l, point.m, rim):
             self.others.append(point)
             self.floor = max(self.floor, _MAX_SIDELOBE * flux)
         elif name and (self._is_real(point) or not name.startswith(OUTSIDE_PREFIX)):
@@ -122,9 +147,14 @@ class Search:
     def _is_real(self, point: PointSource) -> bool:
         return self._sky.is_steady(point) and (not self._only_points or self._sky.is_compact(point))
 
-    def _name_for(self, peak: Peak) -> str | None:
+    def _may_be_new(self, peak: Peak) -> bool:
+        """Return whether a fit may show a peak to be a source outside."""
+        doubt = peak.pixel / self._sky.image.pixel / 4
+        return bool(self._name_for(peak, -_EDGE - doubt if self._at_edge else _RIM))
+
+    def _name_for(self, peak: Peak, rim: float = _RIM) -> str | None:
         """Return the name that a new source outside would have, if this peak could be one."""
-        if not self._is_free(peak.l, peak.m):
+        if not self._is_free(peak.l, peak.m, rim):
             return None
         taken = [each.name for each in (*self._known, *self.outside)]
         for region in self._regions:
@@ -135,11 +165,11 @@ class Search:
         is_bright = peak.height > max(_MIN_SIGMAS * peak.noise, self.floor)
         return unused_name(OUTSIDE_PREFIX, taken) if is_bright and count < MAX_OUTSIDE else None
 
-    def _is_free(self, l: float, m: float) -> bool:
+    def _is_free(self, l: float, m: float, rim: float = _RIM) -> bool:
         """Return whether a place is outside the image, and not beside a source that is known."""
         distances = (math.hypot(l - each.l, m - each.m) for each in (*self._known, *self.outside))
         is_apart = min(distances, default=math.inf) > _KEEP_AWAY * self._near.pixel
-        return is_apart and is_outside(self._sky.image, l, m)
+        return is_apart and is_outside(self._sky.image, l, m, rim)
 
 
 def find_outside_sources(

@@ -107,7 +107,7 @@ class Pursuit:
         while count < len(self.left):
             count = int(self._lengths.searchsorted(limit))
             uvw, weights = self._uvw[:count], self.weights[:count]
-            slopes = math.tau * (uvw[:, :2] - uvw[:, 2:] * place / (1 + towards(*place)[2]))
+            slopes = _slopes(uvw, place)
             weighted = slopes.T * weights
             inverse = linear.pinv(weighted @ slopes, rcond=1e-6, hermitian=True)
             for _ in range(_STEPS * bool(weights.any())):
@@ -129,6 +129,18 @@ class Pursuit:
         sums, weights = (np.where(weights > 0, each, each.mean()) for each in (sums, weights))
         normal = self._powers.T * weights @ self._powers
         return PointSource(l, m, tuple(linear.lstsq(normal, sums @ self._powers, 1e-7).tolist()))
+
+    def uncertainty(self, point: PointSource) -> Floats:
+        """Return the standard errors of l and m, for a point that is not yet subtracted.
+
+        All the samples of an antenna share its errors of phase, so only antennas are independent.
+        """
+        slopes = _slopes(self._uvw, np.array([point.l, point.m]))
+        weighted = slopes.T * self.weights
+        phases = (self.left * self.wave(point.l, point.m).conj()).imag / self.flux_of(point)
+        pulls = linear.pinv(weighted @ slopes, rcond=1e-6, hermitian=True) @ (weighted * phases)
+        antennas = self.samples["antennas"].ravel()
+        return np.array([math.hypot(*np.bincount(antennas, each.repeat(2))) for each in pulls])
 
     def subtract(self, point: PointSource) -> None:
         fluxes = np.float32(self._powers @ point.spectrum)
@@ -162,9 +174,9 @@ class Pursuit:
         """
         return self._is_in_all_parts(point, np.unique(self.samples["time"], return_inverse=True)[1])
 
-    def is_compact(self, point: PointSource) -> bool:
-        """Return whether baselines of all lengths see it, unlike an alias of diffuse emission."""
-        return self._is_in_all_parts(point, np.arange(len(self.left)))
+    def is_compact(self, point: PointSource, share: float = _LEAST_IN_PART) -> bool:
+        """Return whether baselines of all lengths see this share of it, unlike diffuse emission."""
+        return self._is_in_all_parts(point, np.arange(len(self.left)), share)
 
     def flux_of(self, point: PointSource) -> float:
         """Return a point's mean flux over the sample, in Jy."""
@@ -183,17 +195,24 @@ class Pursuit:
         """Return the size of what is left of each sample, in proportion to its noise."""
         return np.abs(self.left) * np.sqrt(self.samples["weight"])
 
-    def _is_in_all_parts(self, point: PointSource, ranks: NDArray[np.intp]) -> bool:
+    def _is_in_all_parts(
+        self, point: PointSource, ranks: NDArray[np.intp], share: float = _LEAST_IN_PART
+    ) -> bool:
         shares = np.bincount(ranks, self.weights) / self.weights.sum()
         parts = ((shares.cumsum() - shares / 2) * _PARTS).astype(int)[ranks]
         sums = np.bincount(parts, self.weights * self.seen_at(point.l, point.m))
-        least = _LEAST_IN_PART * self.flux_of(point) * np.bincount(parts, self.weights)
+        least = share * self.flux_of(point) * np.bincount(parts, self.weights)
         return bool((sums >= least).all())
 
     def _weigh(self) -> None:
         sizes = self.sizes()
         self.weights = self._even / (sizes / (_LOUD * np.median(sizes) or np.inf)).clip(1) ** 2
         self.weights[self._ignored] = 0
+
+
+def _slopes(uvw: Floats, place: Floats) -> Floats:
+    """Return how the phase of a point changes with its l and m, as [sample, 2]."""
+    return math.tau * (uvw[:, :2] - uvw[:, 2:] * place / (1 + towards(*place)[2]))
 
 
 def _peaks_of(pixels: NDArray, search: ImageGeometry, sigmas: float) -> list[Peak]:

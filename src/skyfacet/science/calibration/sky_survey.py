@@ -3,6 +3,7 @@
 That is bright sources outside the image, lines and flares. See docs/selfcal.md.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -13,8 +14,8 @@ from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.science.calibration import transients
 from skyfacet.science.calibration.chain import Visibilities, spectra_of, towards
-from skyfacet.science.calibration.directions import PointSource, SurveyedSky, Transient
-from skyfacet.science.calibration.outside import ROUNDS, Search, is_outside
+from skyfacet.science.calibration.directions import Direction, PointSource, SurveyedSky, Transient
+from skyfacet.science.calibration.outside import ROUNDS, Search, is_off_the_last_pixels, is_outside
 from skyfacet.science.calibration.pursuit import Pursuit
 from skyfacet.science.calibration.samples import NEAR, phasors
 from skyfacet.transform.sub_bands import band_sums_of
@@ -28,9 +29,23 @@ _ABOVE_WHAT_IS_LEFT = 4.0
 sky that they lack. On sparse east-west arrays false ones had 2, and true ones over 9."""
 
 
-def survey(sky: Pursuit, is_corrected: bool) -> SurveyedSky:
-    """Survey a sample of the data. The points inside are listed only beside other findings."""
-    search, loud = Search(sky, _LEAST_SOURCE[is_corrected]), transients.are_loud(sky)
+def survey(
+    sky: Pursuit, is_corrected: bool, earlier: Sequence[Direction] | None = ()
+) -> SurveyedSky:
+    """Survey a sample of the data. The points inside are listed only beside other findings.
+
+    Gains hide how uncertain a place is. So given the sources of an `earlier` survey, a point at the
+    edge counts as outside only if it is one of them. With None, this sample decides.
+    """
+
+    def at_edge(point: PointSource) -> bool:
+        if earlier is None:
+            return is_off_the_last_pixels(sky, point)
+        places = ((e.l, e.m) for e in earlier if not is_outside(sky.image, e.l, e.m))
+        return any(math.dist(each, (point.l, point.m)) < sky.image.pixel for each in places)
+
+    search = Search(sky, _LEAST_SOURCE[is_corrected], at_edge=at_edge)
+    loud = transients.are_loud(sky)
     _subtract_steady_points(sky, search, loud)
     if not loud.any() and (bared := transients.are_loud(sky)).any():  # by the brightest points
         _subtract_steady_points(sky, search, bared)

@@ -23,6 +23,7 @@ MIN_VISIBILITIES_PER_PIXEL = 8
 """The fewest visibilities per pixel to thin to. With fewer, a pass is mostly FFTs, and saves
 little."""
 
+_WANTED_PASSES = 14  # over a sample: ten for its cycles, and the rest for cleaning it alone
 _ENOUGH_BASELINES = 32  # for each antenna in each dump
 _FEW_ANTENNAS, _FEW_DUMPS = 64, 12
 _GOLDEN = (1 + math.sqrt(5)) / 2
@@ -35,6 +36,14 @@ def safe_thinning(antennas: int, dumps: float) -> int:
     is too faint for a sample, and all the data give only a part of it back.
     """
     return MIN_THINNING if antennas <= _FEW_ANTENNAS and dumps <= _FEW_DUMPS else MAX_THINNING
+
+
+def thinning_within(reads: float) -> int:
+    """Return the least factor of thinning by which a sample's passes fit into so many reads.
+
+    With fewer passes, gains keep the diffuse flux that they absorbed (journal/diffuse-flux.md).
+    """
+    return math.ceil(_WANTED_PASSES / reads) if reads > 0 else MAX_THINNING
 
 
 def choose_thinned_chunks(

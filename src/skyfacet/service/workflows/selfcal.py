@@ -28,6 +28,7 @@ from skyfacet.science.calibration.thinning import (
     MIN_THINNING,
     MIN_VISIBILITIES_PER_PIXEL,
     safe_thinning,
+    thinning_within,
 )
 from skyfacet.service.inputs import ImageData, InvertInputs
 from skyfacet.service.workflows.branch import (
@@ -45,6 +46,7 @@ from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.records import THIN_DIRTY
 from skyfacet.workflows import SelfCalibrate
 from skyfacet.workflows.selfcal import SelfcalStage
+from skyfacet.workflows.selfcal.settings import FULL_READS
 
 MIN_MAJOR_CYCLES_TO_THIN = 4
 _VERY_WIDE_FIELD = 0.35
@@ -233,6 +235,8 @@ def _thinned_data(
     major_cycles = sum(cycle.cleaning.nmiter for cycle, _ in chosen)
     if factor < MIN_THINNING or major_cycles < MIN_MAJOR_CYCLES_TO_THIN:
         return None
+    if limit := new.strategy.max_reads:  # so reads are dearer than FFTs
+        factor = min(most, max(factor, thinning_within(limit - FULL_READS)))
     bands = {band for _, solving in chosen for band in solving.intervals.bands}
     sample = inputs.thinned(bands, factor)
     kept = sample.observation.accepted

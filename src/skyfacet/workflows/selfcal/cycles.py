@@ -72,6 +72,8 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
         must_follow = _has_moved_sky(attempt.solves[-1:]) or _gains_hold_a_flare(attempt)
         if major_cycle.is_last and (imager.settings.max_reads or not must_follow):
             break
+        if attempt.last.kind == "survey" and not _has_passes(imager, attempt, stage, 1):
+            break  # that survey has taken the pass which was left for another major cycle
     if attempt.first_cycle is FirstCycle.PROMISING:
         attempt = replace(attempt, first_cycle=FirstCycle.OVER)
     return replace(attempt, in_cycle=False)
@@ -91,6 +93,13 @@ def _has_reads_for(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> boo
         needed + imager.settings.share(data)
     )
     return not (is_between and spares_a_read)
+
+
+def _has_passes(imager: Imager, attempt: Attempt, stage: SelfcalStage, count: int) -> bool:
+    """Return whether so many more of a cycle's passes leave the reads for all that follows it."""
+    data = imager.data_for(attempt, stage)
+    later = _reads_after_thinned_cycle(imager, attempt, data) if data.thin else 1
+    return imager.may_read(count * imager.settings.share(data) + later)
 
 
 def _reads_after_thinned_cycle(imager: Imager, attempt: Attempt, sample: Dataset) -> float:
@@ -182,6 +191,8 @@ def _with_faint_flares(imager: Imager, attempt: Attempt, major_cycle: MajorCycle
         return attempt
     if not imager.may_read(settings.share(solve.data) + FULL_READS):
         return attempt
+    if not _has_passes(imager, attempt, stage, 1):
+        return attempt
     search = SkySurvey(solver=stage.solver, model=attempt.model, gains=attempt.gains)
     attempt = imager.run(attempt, imager.history.unused(SURVEY), search, solve.data, stage.series)
     found = attempt.last
@@ -196,14 +207,13 @@ def _needs_no_more_gains(imager: Imager, attempt: Attempt, data: Dataset) -> boo
 
 def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     """Return whether the major cycle that the latest round begins is the last of its cycle."""
-    stage, round, share = major_cycle.stage, imager.history.outcomes[-1], imager.settings.share
+    stage, round = major_cycle.stage, imager.history.outcomes[-1]
     data = imager.data_for(attempt, stage)
     if major_cycle.place == stage.cycle.cleaning.nmiter - 1:
         return True
     if _has_no_sky(attempt, round):
         return False
-    later = _reads_after_thinned_cycle(imager, attempt, data) if data.thin else 1
-    if not imager.may_read(2 * share(data) + later):  # this pass and the next must leave those
+    if not _has_passes(imager, attempt, stage, 2):  # this one and the next
         return True
     if not attempt.stages and imager.is_finishing(attempt):
         return True

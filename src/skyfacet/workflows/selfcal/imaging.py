@@ -37,7 +37,9 @@ class Imager(Cleaner[Attempt]):
             precision = None if place else data.precision  # the first chooses the kernel for all
             dirty = replace(self.imaging(candidate, data), precision=precision)
             if self.settings.surveys and name == self.settings.first_image:
-                dirty = InvertAndSurvey(**vars(dirty), solver=self.settings.stages[0].solver)
+                solver = self.settings.stages[0].solver
+                is_free = not self.settings.model  # which may hold a point at the edge already
+                dirty = InvertAndSurvey(**vars(dirty), solver=solver, judges_edge=is_free)
             candidate = self.run(candidate, name, dirty, data)
         return candidate
 

@@ -49,7 +49,7 @@ def with_surveyed_sky(imager: Imager, dirty: Attempt) -> Attempt:
         return attempt
     if attempt.first_cycle is FirstCycle.UNPROVEN:
         attempt = replace(attempt, first_cycle=FirstCycle.PROMISING)
-    again = SkySurvey(solver=stage.solver, gains=gains)
+    again = SkySurvey(solver=stage.solver, gains=gains, uncorrected=sky)
     attempt = imager.run(replace(attempt, gains=gains), SURVEY, again, data, stage.series)
     if not attempt.last.statistics["outside_sources"]:  # so those were artefacts of the errors
         attempt = replace(attempt, outside=None)
