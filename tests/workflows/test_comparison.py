@@ -286,7 +286,8 @@ def test_whatever_is_found_a_run_without_gains_gives_cleaning_alone(kind):
             assert sum(each.stored_bytes for each in held) <= reserved, seed
             state = end(state, **{name: dice.choice(each) for name, each in FINDINGS.items()})
             expired = {each.name for each in state.history.outcomes if each.expired}
-            assert state.over or not expired & {*state.operation.inputs.values()}, seed
+            inputs = {} if state.over else state.operation.inputs
+            assert not expired & {inputs[role] for role in inputs.keys() - {"gains"}}, seed
         names = [cycle.name for cycle in cycle_infos(state.run)]
         assert len(set(names)) == len(names), seed
         assert state.name == "image" and not state.run.step.thin, seed

@@ -5,7 +5,6 @@ from itertools import pairwise
 from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.state.checkpoints import COPIES
 from skyfacet.workflows.base import StepOutcome
-from skyfacet.workflows.candidate import gains_of
 from skyfacet.workflows.selfcal.attempt import Attempt, Verdict
 from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalSettings
 
@@ -32,7 +31,7 @@ def expire_old_images(attempt: Attempt, begun: set[str]) -> None:
     ends = set({(each.series, each.kind): each for each in steps}.values())
     psfs = {each for each in ends if each.kind == "psf"}  # which stay without their major cycle
     needed = {*ends - psfs, *models[-2:], *models[: models.index(attempt.quietest_round)][-1:]}
-    needed |= {e for e in steps if e.result in (attempt.gains, gains_of(attempt.residual))}
+    needed |= {each for each in steps if each.result == attempt.gains}
     for way in filter(None, (attempt, attempt.alone)):
         undone = [name for round in way.rounds[-1:] for name in _cleaned_by(round)]
         needed |= {way.residual, *(step for step in steps if step.name in undone)}
