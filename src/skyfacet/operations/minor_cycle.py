@@ -89,6 +89,7 @@ class MinorCycle(ResidualOperation):
     iterations_done: int = 0  # by earlier rounds; `MAX_ITERATIONS` makes this one idle
     noise_before: float | None = None  # Jy/beam, which tells whether the noise is still falling
     floor: NoiseFloor | None = None  # if the residual has reached it, nothing is cleaned
+    forgets: bool = False  # it only takes what is below the cleaning's threshold out of the model
 
     @property
     def planes(self) -> int:
@@ -134,7 +135,9 @@ class MinorCycle(ResidualOperation):
         state.round_residuals(_RESIDUAL_STEP * min(orders.noise, orders.threshold))
         terms, total, worst = state.terms.copy(), 0, Ending.REACHED
         clean = partial(self._clean_box, facet, psf, orders)
-        if spectra and joined:
+        if self.forgets:
+            clean = partial(BoxImages.forget_below, least=self.cleaning.threshold)
+        elif spectra and joined:
             multiscale = bool(self.cleaning.multiscale)
             prepared = spectra.prepare(psf, state.widest_box, state.beam, multiscale)
             clean = partial(self._clean_joined_box, facet, psf, prepared, orders)

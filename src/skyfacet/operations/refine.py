@@ -134,7 +134,7 @@ class _RefinedShard(NamedTuple):
     pools: Sequence[tuple[int, Floats]] = ()  # see `pooled_track`
     flares: Sequence[Floats] = ()  # of each of its blocks: see `without_flares`
     sightings: Sightings | None = None  # from the last facet's sample
-    measured: Mapping[Transient, Transient] = {}  # likewise: what each faint flare has become
+    measured: Mapping[Transient, Transient | None] = {}  # likewise: what each faint flare is now
 
 
 class ChainRefinement:
@@ -478,7 +478,7 @@ class _FacetSums:
         refinement, image = self._refinement, self._facet.job.layout.image
         if len(sample := averaged(self._reservoir.kept())) < FEWEST_SAMPLES:
             return shard
-        if flares := [each for each in refinement.faint_flares if not each.has_host]:
+        if flares := refinement.faint_flares:
             sky = Pursuit(sample, image, self._table.band, coarse_image)
             shard = shard._replace(measured={each: measured_again(sky, each) for each in flares})
         may_flare = not refinement.faint_flares and may_hold_a_flare(sample, image)

@@ -134,6 +134,9 @@ class Transient:
     strip: Strip | None = None  # through (l, m), if the data do not tell its place
     is_loud: bool = False  # it stood out in the data themselves, before any model took its mean
     has_host: bool = False  # it is a direction's flare, which the solves measure
+    ridge: float | None = None
+    """For a faint flare on parallel baselines, the mean Jy by which its last measurement changed
+    it. The residual of that time has a ridge so high, which cleaning would take for steady sky."""
 
 
 @dataclass(frozen=True)
@@ -166,7 +169,9 @@ class SurveyedSky:
     def counts(self) -> dict[str, float]:
         """The statistics of the step that found these lines and flares."""
         unplaced = sum(bool(each.strip) for each in self.transients)
-        return {"transients": len(self.transients), "unplaced_transients": unplaced}
+        ridge = max((each.ridge or 0 for each in self.transients), default=0)
+        more = {"ridge": ridge} if ridge else {}
+        return {"transients": len(self.transients), "unplaced_transients": unplaced, **more}
 
     @property
     def lines(self) -> list[Span]:

@@ -7,6 +7,7 @@ See journal/line-science.md and journal/flaring-sources.md.
 """
 
 from collections.abc import Sequence
+from copy import copy
 from dataclasses import replace
 
 import numpy as np
@@ -14,7 +15,7 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.science.calibration import transients
+from skyfacet.science.calibration import ridges, transients
 from skyfacet.science.calibration.chain import Floats, Visibilities
 from skyfacet.science.calibration.directions import PointSource, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
@@ -23,6 +24,7 @@ from skyfacet.science.calibration.samples import Samples
 
 FEWEST_BINS = 8  # from which a light curve has a level and a scatter
 CLEAR, LIT = 8.0, 3.0  # sigmas: of a flare's peak, and of the other bins that it has
+_KEPT = CLEAR - LIT  # sigmas, that a flare which was once clear must still have as a ridge
 _MOST_CELLS = 512  # along a snapshot's side
 _MOST_FLARES = 3
 _LEAST_DISTINCT = 0.01  # of a point's power: a model that differs less from it is that very point
@@ -38,22 +40,81 @@ def find_flares(sky: Pursuit, known: Sequence[Transient]) -> list[Transient]:
 
     The times of `known` flares are not searched, since what is left of one would pass for another.
     """
-    edges, found = _time_edges(sky.samples), []
+    edges, found = _time_edges(sky.samples), list[Transient]()
     middles, peaked = (edges[:-1] + edges[1:]) / 2, _peaked_bins(sky.samples, sky.image, edges)
     spans = [each.edges for each in known if each.axis == "time"]
     new = [n for n in peaked if not any(span[0] < middles[n] < span[-1] for span in spans)]
     for number in new[:_MOST_FLARES]:
-        if flare := _flare_in(sky, edges, number):
-            transients.subtract(sky, flare)
-            found.append(flare)
+        is_taken = any(e.edges[0] < middles[number] < e.edges[-1] for e in found)
+        if is_taken or not (flare := _flare_in(sky, edges, number)):
+            continue
+        is_ridge = ridges.are_parallel(ridges.at_peak(sky, flare))
+        if is_ridge and not _is_true_ridge(sky, flare, edges):
+            continue
+        transients.subtract(sky, flare)
+        found += filter(None, [_along_ridge(sky, flare, edges) if is_ridge else flare])
     return found
 
 
-def measured_again(sky: Pursuit, flare: Transient) -> Transient:
-    """Correct the place, fluxes and length of a flare that has been subtracted from a sample."""
+def measured_again(sky: Pursuit, flare: Transient) -> Transient | None:
+    """Correct the place, fluxes and length of a flare that has been subtracted from a sample.
+
+    It returns None for a ridge that has faded as the gains and the model improved.
+    """
     if not len(edges := _time_edges(sky.samples)):
         return flare
-    flare, edges = transients.refit(sky, flare), np.union1d(edges, flare.edges)
+    edges, is_ridge = np.union1d(edges, flare.edges), flare.ridge is not None
+    if flare.has_host and ridges.are_parallel(ridges.at_peak(sky, flare)):
+        transients.subtract(sky, flare, -1)
+        is_ridge = _sigmas_of(sky, flare, edges) > _KEPT and _is_true_ridge(sky, flare, edges)
+        transients.subtract(sky, flare)
+    if is_ridge:
+        return _along_ridge(sky, flare, edges)
+    return flare if flare.has_host else _corrected(sky, transients.refit(sky, flare), edges)
+
+
+def _is_true_ridge(sky: Pursuit, flare: Transient, edges: Floats) -> bool:
+    """Return whether it is a flare, with most of the power by which its bins exceed the usual."""
+    fluxes = transients.fluxes_of(flare, sky.samples["time"]).astype(np.complex64)
+    sky, whole = copy(sky), fluxes * sky.wave(flare.l, flare.m)
+    sky.left = whole + _beside_model(sky.samples, sky.left - whole, edges)
+    own, powers, sums = (_products(sky.samples, e, e, edges) for e in (fluxes, sky.left, fluxes**0))
+    excess = powers - sums * np.median(powers[sums > 0] / sums[sums > 0])
+    return bool(2 * own.sum() > excess[own > 0].sum()) and ridges.must_be_a_flare(sky, flare)
+
+
+def _along_ridge(sky: Pursuit, flare: Transient, edges: Floats) -> Transient | None:
+    """Measure a subtracted flare where its ridge crosses those of the bins beside it, if any."""
+    first, last = edges.searchsorted([flare.edges[0], flare.edges[-1]])
+    near, before = slice(max(first - 1, 0), last + 1), sky.left.copy()
+
+    def explained(place: Transient) -> float:
+        fluxes, precisions = _light_curve(sky, place.l, place.m, edges)
+        return float(precisions[near] @ (fluxes - np.median(fluxes))[near].clip(0) ** 2)
+
+    transients.subtract(sky, flare, -1)
+    if flare.ridge is None:  # cleaning has not yet been kept from any of it
+        before = sky.left.copy()
+    if part := transients.part_of(sky, "time", tuple(edges[near.start : near.stop + 1])):
+        flare = max(ridges.places_along(part, flare), key=explained, default=flare)
+    transients.subtract(sky, flare)
+    found = _corrected(sky, flare, edges)
+    transients.subtract(sky, flare, -1)
+    if _sigmas_of(sky, found, edges) <= _KEPT:
+        return None
+    transients.subtract(sky, found)
+    change = float(np.abs(before - sky.left).mean())
+    return ridges.with_strip(sky, replace(found, ridge=change, has_host=False))
+
+
+def _sigmas_of(sky: Pursuit, flare: Transient, edges: Floats) -> float:
+    """Return how clear the peak of a flare is, in a sample that still has it."""
+    own = slice(*edges.searchsorted([flare.edges[0], flare.edges[-1]]))
+    return float(_rises(sky, flare.l, flare.m, edges)[1][own].max())
+
+
+def _corrected(sky: Pursuit, flare: Transient, edges: Floats) -> Transient:
+    """Add to a subtracted flare what is left of it, in its own bins and in any lit ones beside."""
     (left, sigmas), middles = _rises(sky, flare.l, flare.m, edges), (edges[:-1] + edges[1:]) / 2
     known = (flare.edges[0] < middles) & (middles < flare.edges[-1])
     fluxes = transients.fluxes_of(flare, middles) + left
@@ -71,6 +132,8 @@ def _peaked_bins(samples: Samples, image: ImageGeometry, edges: Floats) -> list[
     """List the bins whose images have a clear peak, the clearest first, unless most have one.
 
     Each sample goes to its nearest cell, and w is left out, which in a snapshot only moves a peak.
+    Parallel baselines show a ridge, which rules its image's rms. So it is held against the other
+    bins' peaks, which are themselves some `LIT` sigmas high.
     """
     if not len(edges):
         return []
@@ -78,14 +141,23 @@ def _peaked_bins(samples: Samples, image: ImageGeometry, edges: Floats) -> list[
     cells = np.rint(samples["uvw"][:, :2] * (2 * image.size * image.pixel)).astype(np.int64)
     bins = np.where(np.abs(cells).max(axis=1) < side // 2, edges.searchsorted(samples["time"]), 0)
     terms = samples["weight"] * _beside_model(samples, samples["value"], edges)
-    contrasts = np.zeros(len(edges) - 1)
+    heights, contrasts, parallel = np.zeros((3, len(edges) - 1))
     for number, own in scipy.ndimage.value_indices(bins, ignore_value=0).items():
         grid = np.zeros((side, side), complex)
         np.add.at(grid, tuple(cells[own].T), terms[own])
-        pixels = scipy.fft.fft2(grid).real
-        contrasts[number - 1] = np.abs(pixels).max() / (pixels.std() or np.inf)
-    count = np.count_nonzero(contrasts > CLEAR)
-    return np.argsort(-contrasts)[: count * (2 * count < len(contrasts))].tolist()
+        pixels = np.abs(scipy.fft.fft2(grid).real) / np.sqrt(samples["weight"][own].sum())
+        heights[number - 1] = peak = pixels.max()
+        contrasts[number - 1] = peak / (np.sqrt(np.mean(pixels**2)) or np.inf)
+        parallel[number - 1] = ridges.are_parallel(samples[own])
+    contrasts *= 2 * np.count_nonzero(contrasts > CLEAR) < len(contrasts)
+    if parallel.any():
+        rises = heights - np.median(heights[heights > 0])
+        contrasts = np.where(parallel, LIT + rises / _spread(rises[heights > 0]), contrasts)
+    return np.argsort(-contrasts)[: np.count_nonzero(contrasts > CLEAR)].tolist()
+
+
+def _spread(values: Floats) -> float:
+    return 1.4826 * float(np.median(np.abs(values))) or np.inf
 
 
 def _flare_in(sky: Pursuit, edges: Floats, number: int) -> Transient | None:
@@ -96,7 +168,9 @@ def _flare_in(sky: Pursuit, edges: Floats, number: int) -> Transient | None:
     fluxes, sigmas = _rises(sky, point.l, point.m, edges)
     if sigmas[number] <= CLEAR:
         return None
-    return Transient(point.l, point.m, "time", *_lit_run(edges, fluxes, sigmas > LIT, number))
+    return Transient(
+        float(point.l), float(point.m), "time", *_lit_run(edges, fluxes, sigmas > LIT, number)
+    )
 
 
 def _rises(sky: Pursuit, l: float, m: float, edges: Floats) -> tuple[Floats, Floats]:
@@ -106,7 +180,7 @@ def _rises(sky: Pursuit, l: float, m: float, edges: Floats) -> tuple[Floats, Flo
         return precisions, precisions
     fluxes[present] -= np.median(fluxes[present])  # negative if the model has a flare's mean
     rises = fluxes * np.sqrt(precisions)
-    return fluxes, rises / (1.4826 * np.median(np.abs(rises[present])) or np.inf)
+    return fluxes, rises / _spread(rises[present])
 
 
 def _lit_run(
@@ -140,10 +214,11 @@ def _lone_point(part: Pursuit) -> PointSource | None:
     if not (peaks := part.peaks(1, 0)):
         return None
     peak, *others = peaks
-    if any(e.height > transients.AS_HIGH * peak.height for e in others):
+    if not ((point := part.fit(peak.l, peak.m, peak.pixel)) and part.is_compact(point)):
         return None
-    point = part.fit(peak.l, peak.m, peak.pixel)
-    return point if point and part.is_compact(point) else None
+    if ridges.are_parallel(part.samples):  # the rest of its own ridge is none
+        others = part.without_sidelobes(others, point)
+    return None if any(e.height > transients.AS_HIGH * peak.height for e in others) else point
 
 
 def _light_curve(sky: Pursuit, l: float, m: float, edges: Floats) -> tuple[Floats, Floats]:

@@ -69,7 +69,7 @@ class FlareHosts:
         for each in self._known.transients:
             if each.axis == "time" and each not in self._flares.values():
                 elsewhere |= fluxes_of(each, times) != 0
-        return fluxes, elsewhere
+        return fluxes, elsewhere | any(map(_is_ridge, self._known.transients))
 
     def sightings(self, residuals: Samples) -> Sightings:
         bins, found = self._edges[1:-1].searchsorted(residuals["time"]), {}
@@ -88,7 +88,7 @@ class FlareHosts:
         return found
 
     def sky_with(
-        self, shares: Floats, sightings: Sightings, measured: Mapping[Transient, Transient]
+        self, shares: Floats, sightings: Sightings, measured: Mapping[Transient, Transient | None]
     ) -> SurveyedSky | None:
         """Add these [direction, interval] shares of their brightness to the known flares.
 
@@ -96,6 +96,7 @@ class FlareHosts:
         It returns None if that changes nothing. A flare whose source is in doubt is left out.
         """
         found, known = {}, self.subtracted(range(len(self._middles)))[0]
+        shares = shares * (not any(map(_is_ridge, measured.values())))
         for number in np.flatnonzero(shares.any(axis=1)).tolist():
             host, more = self._directions[number], shares[number]
             if member := self._flaring(number, more, sightings.get(host.name)):
@@ -106,7 +107,7 @@ class FlareHosts:
                 found[number] = Transient(*member.place, "time", *bins, has_host=True)
         replaced = [self._flares.get(number) for number in found]
         others = (measured.get(e, e) for e in self._known.transients if e not in replaced)
-        sky = replace(self._known, transients=(*others, *found.values()))
+        sky = replace(self._known, transients=(*filter(None, others), *found.values()))
         return sky if found or measured else None
 
     def _is_host(self, host: Direction, flare: Transient) -> bool:
@@ -141,6 +142,14 @@ class FlareHosts:
                 l, m = np.average(places, axis=0, weights=core).tolist()
                 found.append(_Member((l, m), flux, core.sum() > _COMPACT * flux))
         return found
+
+
+def _is_ridge(measured: Transient | None) -> bool:
+    """Return whether the sample has taken a flare over, beside which no other is looked for.
+
+    Its ridge may cross any direction, and the model is made shallow for it.
+    """
+    return not measured or measured.ridge is not None
 
 
 def _misfits(fluxes: Floats, shares: Floats, sums: Floats) -> Floats:

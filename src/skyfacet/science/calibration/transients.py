@@ -31,7 +31,7 @@ _LEAST = {False: 0.8, True: 0.3}
 whether errors of phase are ruled out. A single dump averages few of them away."""
 
 _TELLING_SHARE = 0.1  # of its peak: a fainter bin may hold only errors, and cannot tell its place
-_STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
+STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
 ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
 
 
@@ -129,7 +129,7 @@ def _fit(
     least = max(least, ABOVE_STEADY * float(np.median(seen[others])))
     if not (is_explained and min(part.flux_of(point), np.median(seen[~others])) > least):
         return None
-    if _flux_beside(sky, ~others, found) > _STEADY_SHARE * part.flux_of(point):
+    if len(shares := shares_beside(sky, found)) and np.median(shares) > STEADY_SHARE:
         return None
     has_rival = len(peaks) > 1 and peaks[1].height > AS_HIGH * peaks[0].height
     if axis == "time" and (has_rival or has_few_gains(part.samples)):
@@ -166,16 +166,20 @@ def _shows_in_power(part: Pursuit, data: Visibilities, point: PointSource) -> bo
     return bool(with_it < without)
 
 
-def _flux_beside(sky: Pursuit, run: NDArray[np.bool_], towards: Transient) -> float:
-    """Return the flux in Jy that is left in the samples next to a run's in the uv plane, or 0.
+def shares_beside(sky: Pursuit, found: Transient) -> NDArray[np.float32]:
+    """Return the share of a transient that is seen next to each of its samples in the uv plane.
 
     An east-west array sees a jet only while it looks along it, as if a point had flared. But steady
     sky within the image changes little in half a uv cell, whenever that is sampled.
     """
+    fluxes, seen = fluxes_of(found, sky.samples[found.axis]), sky.seen_at(found.l, found.m)
     cells = sky.samples["uvw"][:, :2] * sky.image.size * sky.image.pixel
-    distances, _ = scipy.spatial.KDTree(cells[run]).query(cells, distance_upper_bound=0.5)
-    beside = np.isfinite(distances) & ~run
-    return float(np.median(sky.seen_at(towards.l, towards.m)[beside])) if beside.any() else 0.0
+    own, others = np.flatnonzero(fluxes > fluxes.max() / 2), np.flatnonzero(fluxes == 0)
+    distances, nearest = scipy.spatial.KDTree(cells[others]).query(
+        cells[own], distance_upper_bound=0.5
+    )
+    near = np.isfinite(distances)
+    return 1 - (seen[own[near]] - seen[others[nearest[near]]]) / fluxes[own[near]]
 
 
 def _within(sky: Pursuit, axis: Axis, edges: tuple[float, ...]) -> NDArray[np.bool_]:

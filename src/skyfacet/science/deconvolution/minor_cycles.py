@@ -163,6 +163,11 @@ class BoxImages:
         found, iterations, ending = scene._run_minor_cycles(psf, cleaning, orders)
         return found + own, max(iterations, int(own.any())), ending
 
+    def forget_below(self, least: float) -> tuple[Pixels, int, Ending]:
+        """Take back all components with under `least` Jy about them. It returns as `clean`."""
+        are_faint = 9 * scipy.ndimage.uniform_filter(np.abs(self.model), 3) < least
+        return -(self.components * are_faint)[..., *self.box.inner], 1, Ending.REACHED
+
     def _subpixel_correction(self, psf: Pixels, orders: MinorCycleLimits) -> Pixels | None:
         """Return the change that moves the model's bright points to positions between pixels.
 

@@ -2,9 +2,10 @@
 
 from dataclasses import dataclass, replace
 from enum import Enum, auto
+from itertools import takewhile
 from typing import NamedTuple, Self
 
-from skyfacet.operations import ResidualAndSolve, Solve
+from skyfacet.operations import MinorCycle, ResidualAndSolve, Solve
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.science.calibration.selfcal import UNCALIBRATED
 from skyfacet.workflows.base import StepOutcome
@@ -81,12 +82,18 @@ class Attempt(Candidate):
         return any(each.statistics["amplitudes_applied"] for each in applied)
 
     @property
+    def steps_since_forgetting(self) -> list[StepOutcome]:
+        """Those after any round that took faint sources out of the model, the latest first."""
+        return list(takewhile(lambda each: not _forgets(each), self.steps[::-1]))
+
+    @property
     def quietest_round(self) -> StepOutcome:
         """The round that found the least noise, in as much of the data as the last saw.
 
         Cleaning alone does not count. Its model has absorbed the errors, which true gains lay bare.
         """
-        rounds = self.rounds
+        recent = self.steps_since_forgetting
+        rounds = [each for each in self.rounds if each in recent] or self.rounds[-1:]
         alike = (each for each in rounds if each.data.thin == rounds[-1].data.thin)
         own = (each for each in alike if UNCALIBRATED not in each.operation.inputs["residual"])
         return min(own, key=lambda each: each.statistics["noise"], default=rounds[-1])
@@ -114,6 +121,8 @@ class Attempt(Candidate):
         later = self.steps[self.steps.index(good) :]
         first = next((each for each in self.rounds if each in later), bad)
         back = replace(self.before(first), gains=gains)
+        surveys = (e.result for e in back.steps[::-1] if e.statistics.get("transients"))
+        back = replace(back, survey=self.survey and next(surveys, None))
         kept = f"the gains of {gains.step}" if gains else "no gains"
         if self.last.data.thin:
             return replace(back, sample=None).warn(
@@ -147,3 +156,7 @@ class Attempt(Candidate):
             in_cycle=False,
             verdict=Verdict.SETTLED if alone.residual.data.thin else Verdict.CLEANING_ALONE,
         )
+
+
+def _forgets(step: StepOutcome) -> bool:
+    return isinstance(step.operation, MinorCycle) and step.operation.forgets

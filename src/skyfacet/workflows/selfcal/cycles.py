@@ -6,6 +6,7 @@ from dataclasses import replace
 from skyfacet.operations import SkySurvey
 from skyfacet.operations.base import Dataset
 from skyfacet.science.calibration import safeguards
+from skyfacet.science.calibration.ridges import LEAST_LEFT
 from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of, is_empty
@@ -128,6 +129,14 @@ def _clean(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt
     if attempt.afresh and gains_of(attempt.residual):
         cleaning = replace(cleaning, afresh=True, negative=False)
         attempt = replace(attempt, afresh=False)
+    # No later round could tell a flare's ridge from steady sky. See journal/flares-on-ridges.md.
+    ridges = {each.result: each.statistics.get("ridge", 0) for each in attempt.steps}
+    if attempt.survey and (ridge := ridges.get(attempt.survey)):
+        is_held = any(each.statistics["threshold"] < ridge for each in attempt.rounds[-1:])
+        reads = _GIVING_BACK * imager.settings.share(attempt.residual.data) + FULL_READS
+        if is_held and ridge == max(ridges.values()) and imager.may_read(reads):
+            return imager.forget_below(attempt, major_cycle, ridge / LEAST_LEFT)
+        cleaning = replace(cleaning, threshold=max(cleaning.threshold, 2 * ridge))
     lag = 1 + stage.cycle.fused
     return imager.minor_cycle(attempt, major_cycle.label, cleaning, stage.series, lag)
 
@@ -240,7 +249,8 @@ def _has_moved_sky(solves: list[StepOutcome]) -> bool:
 
 def _gains_hold_a_flare(attempt: Attempt) -> bool:
     """Return whether the last cycle's solves have yet to give back what they took of a flare."""
-    measured = sum("transients" in each.statistics for each in attempt.solves)
+    solves = (each for each in attempt.solves if each in attempt.steps_since_forgetting)
+    measured = sum("transients" in each.statistics for each in solves)
     return not attempt.stages and 0 < measured < _GIVING_BACK
 
 

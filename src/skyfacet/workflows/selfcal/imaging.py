@@ -4,7 +4,7 @@ import math
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
-from skyfacet.operations import Density, InvertAndSurvey
+from skyfacet.operations import Density, InvertAndSurvey, MinorCycle
 from skyfacet.operations.base import Dataset, Input, Operation
 from skyfacet.science.calibration.safeguards import AT_THE_NOISE, STILL_CHANGING
 from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, LARGE_ARRAY, UNCALIBRATED
@@ -13,7 +13,7 @@ from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of
 from skyfacet.workflows.clean import DIVERGED, NEARLY, Cleaner
-from skyfacet.workflows.selfcal.attempt import Attempt, Verdict
+from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle, Verdict
 from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
 from skyfacet.workflows.selfcal.storage import expire_old_images
 
@@ -52,6 +52,14 @@ class Imager(Cleaner[Attempt]):
 
     def make_residual(self, candidate: Attempt, name: str, data: Dataset, series: str) -> Attempt:
         return super().make_residual(self.with_psf(candidate, data, series), name, data, series)
+
+    def forget_below(self, attempt: Attempt, major_cycle: MajorCycle, least: float) -> Attempt:
+        """Add a round that only takes the components of under `least` Jy out of the model."""
+        stage, name = major_cycle.stage, f"model-{major_cycle.label}"
+        attempt = self.ready_to_clean(attempt, stage.series)
+        cleaning = replace(stage.cycle.cleaning, threshold=least)
+        round = MinorCycle(**self._images(attempt), cleaning=cleaning, forgets=True)
+        return self.run(attempt, name, round, self._cleaning_dataset(attempt), stage.series)
 
     # Reads
 

@@ -1,0 +1,58 @@
+"""Faint flares on east-west arrays, which a steady model would take, and jets like them."""
+
+import math
+
+import numpy as np
+import pytest
+
+from skyfacet.workflows.selfcal.surveying import HAS_STRIP, HAS_TRANSIENTS
+from tests.support.line_skies import LIMITS, LineSky
+from tests.support.random_skies import PIXEL, Case, Source
+
+STILL_LOST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/unfound-flares-lose-flux.md"
+)
+
+
+def east_west(seed: int, **shape) -> LineSky:
+    return LineSky(seed, flare=True, channels=8, east_west=True, **shape)
+
+
+def with_jet(seed: int) -> Case:
+    dice = np.random.default_rng(seed)
+    angle, half = dice.uniform(-0.8, 0.8), int(dice.uniform(10, 50))
+    flux = 10 ** dice.uniform(-0.7, 0.2) / 2 / half
+    jet = (Source(k * math.sin(angle) - 15, k * math.cos(angle), flux) for k in range(-half, half))
+    sources = Source(10, 5, 2), Source(-35, 30, 1), Source(40, -38, 0.5), *jet
+    return Case(seed, sources, "east-west", int(dice.uniform(12, 32)), 24, 4, degrees=15)
+
+
+@pytest.mark.parametrize(
+    ("sky", "facets"),
+    [
+        pytest.param(east_west(901004), 4, id="found once the model has half of it"),
+        pytest.param(east_west(901501), 1, id="across a bright source"),
+        pytest.param(east_west(901025, host=1), 1, id="on a bright source"),
+        pytest.param(east_west(901516, host=1), 1, id="taken by early gains", marks=STILL_LOST),
+        pytest.param(east_west(901028, dumps=8), 1, id="an hour between dumps", marks=STILL_LOST),
+    ],
+)
+def test_subtracting_the_model_leaves_a_flare_whole(sky, facets):
+    run = sky.service.selfcal(image=sky.image, options={"facets": facets})
+
+    assert abs(sky.error_of("flare", sky.service.residuals(run))) < LIMITS["flare"]
+    [found] = run.history.outcomes[-1].result.read(sky.service.store).transients
+    flare, truth = found.source, sky.targets["flare"]
+    assert math.dist((-flare.l / PIXEL, flare.m / PIXEL), truth[:2]) < flare.strip.ends[1] / PIXEL
+
+
+@pytest.mark.parametrize(
+    "case",
+    [with_jet(901104), Case.random(901104), Case.random(901228)],
+    ids=["jet", "errors that later gains mend", "errors of five antennas"],
+)
+def test_steady_sky_is_not_left_as_a_flare(case):
+    run = case.service.selfcal(**case.request)
+
+    assert not {HAS_STRIP, HAS_TRANSIENTS} & set(run.history.warnings)
+    assert case.errors(run).image < 2
