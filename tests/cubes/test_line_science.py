@@ -54,3 +54,11 @@ def test_a_faint_flare_keeps_its_flux_beside_a_bright_one(client):
     _, errors = next(trial(client, sky, named=False, cleaning=None))
 
     assert max(abs(errors["flare"]), abs(errors["bright"])) < LIMITS["flare"]
+
+
+def test_a_faint_flare_keeps_its_flux_on_an_east_west_array(client):
+    sky = LineSky(901030, flare=True, channels=8, east_west=True)
+
+    _, errors = next(trial(client, sky, named=False, cleaning=None))
+
+    assert abs(errors["flare"]) < LIMITS["flare"]

@@ -71,6 +71,19 @@ def test_the_errors_of_a_loud_dump_beside_a_flare_do_not_place_it():
     assert HAS_STRIP in case.service.selfcal(**case.request).history.warnings
 
 
+MISPLACED = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/flare-on-few-antennas-spoils-fluxes.md",
+)
+
+
+@pytest.mark.parametrize("draw", [1, pytest.param(5, marks=MISPLACED)])
+def test_a_flare_among_interference_on_six_antennas_does_no_harm(draw):
+    case = replace(Case.random(903520), draw=draw)
+    assert not case.trial(case.service.selfcal(**case.request)).own_harms
+
+
 @pytest.mark.parametrize(("turn", "length"), [(0, 128), (1e-3, 52), (0.1, 0)])
 def test_a_strip_shortens_as_the_array_turns_during_its_flare(turn, length):
     samples, u = np.zeros(1000, SAMPLE), np.linspace(0.01, 0.25, 1000) / PIXEL

@@ -30,6 +30,7 @@ _LEAST = {False: 0.8, True: 0.3}
 """The shares of the data's usual amplitude that errors of gain may scatter into a false finding, by
 whether errors of phase are ruled out. A single dump averages few of them away."""
 
+_COHERENT = 0.5  # of the highest peak, at a flare's true place: errors of 30 degrees leave 0.75
 _TELLING_SHARE = 0.1  # of its peak: a fainter bin may hold only errors, and cannot tell its place
 STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
 ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
@@ -135,7 +136,8 @@ def _fit(
     if axis == "time" and (has_rival or has_few_gains(part.samples)):
         subtract(part, found, -1)
         point = placed_by_closure(part, data, point, is_corrected)
-        found = measured(part, replace(found, l=point.l, m=point.m))
+        moved = measured(part, replace(found, l=point.l, m=point.m))
+        found = moved if sum(moved.fluxes) > _COHERENT * sum(found.fluxes) else found
         subtract(part, found)
     subtract(sky, found)
     fluxes = fluxes_of(found, part.samples[axis])
