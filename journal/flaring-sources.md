@@ -87,4 +87,4 @@ So protecting the gains is not enough: the flare must stay out of the model.
 | taking any place on the strip, and putting the flare back for the final clean | -72, -71, -52% |
 | keeping it subtracted, which draws a point at a guessed place | -32, -37, -43% |
 
-None was kept. The last needs a way to draw a strip, and a flux that allows for what the gains and the model have taken before the search.
+None was kept. The last needed [what came later](flares-on-ridges.md): a way to draw a strip, and a flux that allows for what the gains and the model have taken before the search.

@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 375 bugs, 342 are fixed, 11 went with their feature, 14 leave a stated limit, 3 are only partly fixed, and 5 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 375 bugs, 341 are fixed, 11 went with their feature, 14 leave a stated limit, 4 are only partly fixed, and 5 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -410,7 +410,7 @@ Of 375 bugs, 342 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [A flare that no search finds loses flux](unfound-flares-lose-flux.md) | partly fixed |
 | [Lines that are not named lose their mean](unnamed-lines-lose-their-mean.md) | open |
 | [A line in thinned data made an image noisier](line-in-thinned-data-adds-noise.md) | no bug |
-| [Beside a flare on few antennas, gains made fluxes worse](flare-on-few-antennas-spoils-fluxes.md) | fixed |
+| [Beside a flare on few antennas, gains made fluxes worse](flare-on-few-antennas-spoils-fluxes.md) | partly fixed |
 | [Gains make up for a bright point just past the last pixel](gains-make-up-for-a-point-past-the-edge.md) | fixed |
 | [On few antennas, a very bright point between pixels is cleaned badly](bright-point-near-the-edge.md) | open |
 | [A comparison takes a small array past its limit on reads](comparison-overruns-the-limit-on-reads.md) | open |
