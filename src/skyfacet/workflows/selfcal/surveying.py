@@ -6,7 +6,7 @@ subtracted too, but join neither the gains nor the model image. Restoring draws 
 
 from dataclasses import replace
 
-from skyfacet.operations import AddSources, SkySurvey, Solve
+from skyfacet.operations import AddSources, Invert, SkySurvey, Solve
 from skyfacet.science.calibration.safeguards import (
     CLEAR_SIGNIFICANCE,
     Figures,
@@ -67,6 +67,8 @@ def with_transients_measured(imager: Imager, attempt: Attempt) -> Attempt:
 
 def with_transients_told(imager: Imager, restored: Attempt) -> Attempt:
     """Tell the user if the image has lines or flares that its model lacks."""
+    if isinstance(made := restored.residual.operation, Invert):  # its own solve may know better
+        restored = replace(restored, survey=made.survey)
     if not restored.survey:
         return restored
     found = _figures_of_survey(imager, restored)
