@@ -88,6 +88,10 @@ class Cuber(Astronomer):
         super()._follow(run, needs)
         status = self._insist("GET", f"/runs/{run}")["answer"]
         if status["planes"] and status["kind"] != "dynspec":
+            for plane in self._insist("GET", f"/runs/{run}/planes")["answer"]["finished"]:
+                for product in self._products[run][plane]:
+                    if product not in status["products"]:  # which a cancelled cube does not list
+                        self._team.read_image(run, product)
             self._read_spectrum(run)
             if status["state"] == "complete" and "t0000-image" in status["products"]:
                 self._export_snapshots(run)
