@@ -31,6 +31,7 @@ _ROW_SECONDS, _SAMPLE_SECONDS = 4e-7, 1e-7  # of a transform over more than thos
 _SORTING_SECONDS = 1.7e-8  # for a byte, each time that it is read
 _ROUND_SECONDS = 1e-6  # for a pixel, in each round of minor cycles
 _USUAL_CYCLES = 6
+_SPREAD = 0.2  # of the logarithms of units' times. A step waits for its slowest.
 
 
 def plane_seconds(
@@ -75,7 +76,8 @@ def cube_figures(
             )
             effort += is_remote * (read * FETCH_SECONDS + written * WRITE_SECONDS)
             disks = is_remote * _DISK_SECONDS * (read + _DISK_USES * written)
-        cores = effort / units * math.ceil(units / cluster.gridders)
+        slowest = math.exp(_SPREAD * math.sqrt(2 * math.log(min(units, cluster.gridders))))
+        cores = effort / units * (math.ceil(units / cluster.gridders) - 1 + slowest)
         core_seconds += effort
         seconds += STEP_SECONDS + max(cores, disks / cluster.facet_workers)
     return {
