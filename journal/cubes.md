@@ -74,19 +74,36 @@ A resumed plane still reads and sorts its samples once, to count them and to pla
 
 ## The rehearsal
 
-The aim was 1.5 hours, and the estimate is 17.5, from one rehearsal on a crowded Xeon. The sampled plane's times were carried over from a run of it that was stopped after measuring them.
+The aim was 1.5 hours. On a Xeon the rehearsal gave 17.5 and 17.0, and once its stand-ins kept their finished passes, 19.7. A repeat of that took 0.3 more for the planes.
+The last three share one sampled plane, and the last two have later code throughout.
 
 | part | hours | roofline | why |
 |---|---|---|---|
-| planning | 0.04 | | the run is accepted after 0.8 s |
-| `pieces` | 0.98 | 0.90 | disks. Four fifths of the data are off the planes' grid, and are read only to be counted |
-| `planes` | 16.5 | 6.0 | 6.2e8 rows a plane at 24.5 microseconds, in 10 reads, and 1,300 s besides |
+| planning | 0.03 | | the run is accepted after 0.7 s |
+| `pieces` | 0.99 | 0.91 | disks. Four fifths of the data are off the planes' grid, and are read only to be counted |
+| `planes` | 18.7 | 5.8 | 6.2e8 rows a plane at 23.2 microseconds, in 10 reads, and 1,240 s besides |
 
-The sampled plane of 8,192 pixels peaked at 2.9 GiB. We had guessed at three major cycles and 8 microseconds a row.
-The step takes nearly three times its roofline because a plane is six hours of one core: 96 must wait for a second round, and the end waits for the slowest.
+The sampled plane of 8,192 pixels peaked at 3.0 GiB. We had guessed at three major cycles and 8 microseconds a row.
 
-Nothing was done about it yet. In the order of their likely gain: share a plane's loads among gridders; take middle major cycles on a sample of the rows; keep sorted loads on the node's disk;
+The step takes three times its roofline. We guessed that lent gridders were to blame, but in a trace of the repeat no plane was called off, so checkpoints gain nothing without faults.
+Nine planes in ten had ended by 7.6 hours. But 96 must wait for a second round, and those that did were mostly of the lowest frequencies, which have 1.3 times the mean of rows, where the highest have 0.8.
+Many also began hours after the first gridders were free. The last one took 13 hours, by the rehearsal's assumed spread of speeds.
+
+Nothing was done about it yet. In the order of their likely gain: give each plane its own cost, so that the largest go first; share a plane's loads among gridders; take middle major cycles on a sample of the rows; keep sorted loads on the node's disk;
 the separable w-kernel; and leave chunks off the grid unread. All were estimated only by this table.
+
+## What `plan` says
+
+For the true cube it said 2.5 hours. It took a clean for eight inverts, and left out reading, minor cycles and the wait for the slowest plane.
+
+| counted as well, in turn | hours |
+|---|---|
+| six major cycles, their rounds, and ten reads that are each sorted | 8.7 |
+| what Ceph costs the cores and the disks, as in the rehearsal | 11.1 |
+| the slowest of 4,000 planes, whose times have a spread of 20% | 17.7 |
+
+The costs of sorting and of a round, and the spread, were taken from the rehearsal, so that agreement is no test. Five real cubes on two cores, of 1,024 and 2,048 pixels, dirty and cleaned, were not used in the fit.
+For those, `plan` gave 0.9 to 2.0 times the true time.
 
 ## Speed
 
