@@ -34,8 +34,13 @@ The solves' samples showed when the flux goes. The first still had about 95% of 
 
 The worst, 901618, was never found: the first search could not tell it from its uncleaned source, and by the second, the model and the gains had it all. With eight dumps in eight hours, seed 901028 cannot be shown to be no jet, and loses 95%. [Both kinds are open](bugs/unfound-flares-lose-flux.md).
 
+Seed 902441, with its flare on the third source, also gets a false second flare 31 pixels away. That is open too.
+
+Twelve new jets and the 38 unthinned east-west skies with errors of gain from 901700 to 901999 came to no harm, and none had a false ridge.
+
 ## What failed
 
+- Sampling again in the solve after one that saw a possible flare mended only one of six misses.
 - Making the model afresh did nothing when the residual was below the threshold. Elsewhere its positive components spoilt a bright source, and the cycle diverged.
 - Testing for a jet only at the flare's guessed place took 3 of 11 jets for flares, and doubled one image's error. With three places, none of 13 new jets was taken. One of the old three still is, and is then let go.
 - Errors of gain passed for a flare in 2 of 26 random skies. One is now let go. The other had five antennas, so a ridge needs 32 baselines.

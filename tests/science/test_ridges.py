@@ -46,6 +46,15 @@ def test_subtracting_the_model_leaves_a_flare_whole(sky, facets):
     assert math.dist((-flare.l / PIXEL, flare.m / PIXEL), truth[:2]) < flare.strip.ends[1] / PIXEL
 
 
+@STILL_LOST
+def test_one_flare_is_not_found_twice():
+    sky = east_west(902441, host=2)
+
+    run = sky.service.selfcal(image=sky.image)
+
+    assert len(run.history.outcomes[-1].result.read(sky.service.store).transients) == 1
+
+
 @pytest.mark.parametrize(
     "case",
     [with_jet(901104), Case.random(901104), Case.random(901228)],
