@@ -34,6 +34,7 @@ from skyfacet.client.options import (
 )
 from skyfacet.client.parallel import in_daemon_thread
 from skyfacet.data import quantities
+from skyfacet.data.sky import stokes_read
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Refinement
 
@@ -81,6 +82,7 @@ def invert(
     common_beam: selecting.CommonBeam = False,
     fit_order: selecting.FitOrder = None,
     stokes: selecting.StokesOption = None,
+    parang: selecting.Parang = False,
     weighting: Weights,
     subtract: Subtract = None,
     applied: gains.Applied = None,
@@ -128,8 +130,9 @@ def invert(
     window = None if mask is None else model_named(mask, "mask")
     sizing.check(size, scale)
     h5parm = applied if applied and "." in applied else None  # no run's id has a dot
+    read = stokes_read(stokes, parang)
     names = files.observation_names(
-        names, column, field, stokes, h5parm, selection=selection, weights=weights_from
+        names, column, field, read, h5parm, selection=selection, weights=weights_from
     )
     with connect_with_workers() as (client, ensure_workers):
         cleaning.check_beam(client, client.find(names, stokes), primary_beam, aim)
@@ -149,6 +152,7 @@ def invert(
                 common_beam=common_beam,
                 fit_order=fit_order,
                 stokes=stokes,
+                parang=parang,
                 weighting=weighting,
                 psf=with_psf or bool(psf),
                 subtract=sky,

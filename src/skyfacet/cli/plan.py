@@ -25,7 +25,7 @@ from skyfacet.client.options import (
     cleaning_if_asked,
 )
 from skyfacet.data import quantities
-from skyfacet.data.sky import stokes_in
+from skyfacet.data.sky import stokes_in, stokes_read
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy
 from skyfacet.science.deconvolution import Cleaning
@@ -45,6 +45,7 @@ def plan(
     weights_from: files.WeightsFrom = None,
     selection: Selecting,
     stokes: selecting.StokesOption = None,
+    parang: selecting.Parang = False,
     weighting: Weights,
     subtract: jobs.Subtract = None,
     residual: Annotated[bool, typer.Option("--residual", help="As with --subtract.")] = False,
@@ -128,7 +129,7 @@ def plan(
         names,
         column,
         field,
-        stokes,
+        stokes_read(stokes, parang),
         h5parm,
         preferred=its_data,
         selection=selection,
@@ -161,6 +162,7 @@ def plan(
             "image": image,
             "selection": selection,
             "stokes": [] if stokes is None else list(stokes_in(stokes)),
+            "parang": parang,
             "weighting": weighting,
             "gains": None if h5parm else gains,
             "pointing": aim,

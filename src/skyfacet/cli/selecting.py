@@ -37,6 +37,9 @@ FitOrder = Annotated[
 StokesOption = Annotated[
     str | None, typer.Option("--stokes", help="Such as Q or IQUV, if they were ingested.")
 ]
+Parang = Annotated[
+    bool, typer.Option("--parang", help="Turn Q and U from the feeds' frame to the sky's.")
+]
 
 
 def describe(name: Annotated[str, typer.Argument(metavar="NAME")], json: Json = False) -> None:

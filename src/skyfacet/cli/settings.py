@@ -142,7 +142,7 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 yield "cycle", [cycle_text(*each) for each in enumerate(value, done + 1)]
             case "parent":
                 yield "from", f"{value['run']}:{value['cycle']}"
-            case "psf" | "channels_out" | "intervals_out" if group["kind"] == "selfcal":
+            case "psf" | "channels_out" | "intervals_out" | "parang" if group["kind"] == "selfcal":
                 pass
             case "afresh" | "cautious" | "holds_sky" | "sky_has_moved" | "first_model" if not value:
                 pass  # only cycles set them

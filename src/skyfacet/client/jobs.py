@@ -37,6 +37,7 @@ from skyfacet.data.sky import (
     is_rounding_of,
     stokes_in,
     stokes_name,
+    stokes_read,
 )
 from skyfacet.errors import (
     BadInputError,
@@ -136,6 +137,7 @@ class Jobs(Api):
         common_beam: bool = False,
         fit_order: int | None = None,
         stokes: str | None = None,
+        parang: bool = False,
         weighting: Weighting = NATURAL,
         psf: bool = False,
         subtract: AnyModel | None = None,
@@ -160,9 +162,12 @@ class Jobs(Api):
         with `common_beam` their images are smoothed to one beam. `fit_order` is that of a
         polynomial to take out of each pixel's spectrum. A `spectral_frame`, "barycentric" or
         "lsrk", aligns the sub-bands of all times in that frame. With `follow`, the observation may
-        still be open, and the run completes after its seal.
+        still be open, and the run completes after its seal. `parang` turns Q and U from the feeds'
+        frame to the sky's.
         """
         options = options or RunOptions()
+        if parang:
+            self.find(names, stokes_read(stokes, parang))  # which says if Q or U is missing
         name, *combined = (each.name for each in self.find(names, stokes))
         with self.model_uploader(
             [name, *combined],
@@ -196,6 +201,7 @@ class Jobs(Api):
                 common_beam=common_beam,
                 fit_order=fit_order,
                 stokes=list(stokes_in(stokes)) if stokes is not None else [],
+                parang=parang,
                 pointing=pointing,
                 follow=follow,
             )

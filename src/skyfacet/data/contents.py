@@ -2,7 +2,7 @@
 
 import dataclasses
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -16,6 +16,8 @@ MAX_DUMPS = 2**17
 
 LOWEST_FREQUENCY, HIGHEST_FREQUENCY = 1e-3, 1e18
 """The limits of a channel's frequency, in Hz. Far beyond them, powers of their ratios overflow."""
+
+_SAME_FEED_ANGLE = math.radians(0.1)
 
 
 @dataclass(frozen=True)
@@ -64,6 +66,8 @@ class Contents:
     """Bounds on the variance of a sample's real part times its weight, if they were measured."""
     site: Site | None = dataclasses.field(default=None, repr=False, compare=False)
     """The middle of the array, in metres from the Earth's centre, if it lies in one known place."""
+    feed_angle: float | None = dataclasses.field(default=None, repr=False, compare=False)
+    """The first RECEPTOR_ANGLE in radians, if all antennas are alt-azimuth dishes that share it."""
 
     def __post_init__(self) -> None:
         if not 0 < len({window.number for window in self.windows}) == len(self.windows):
@@ -84,6 +88,8 @@ class Contents:
             raise BadInputError("Give the dishes' diameter in metres, or 0.")
         if self.site and not is_on_earth(self.site):
             raise BadInputError("Give the telescope's site in metres from the Earth's centre.")
+        if not math.isfinite(self.feed_angle or 0):
+            raise BadInputError("Give the feeds' angle in radians, or leave it out.")
         if not 0 <= self.interval < math.inf:
             raise BadInputError("Give the length of a dump in seconds, or 0.")
 
@@ -93,6 +99,13 @@ class Contents:
 
 def is_on_earth(site: Iterable[float]) -> bool:
     return 6.3e6 < math.hypot(*site) < 6.4e6
+
+
+def shared_feed_angle(angles: Sequence[float | None]) -> float | None:
+    """Return the first of some feeds' angles, if all are known and alike but for half turns."""
+    known = [each for each in angles if each is not None and math.isfinite(each)]
+    alike = all(abs(math.sin(each - known[0])) < _SAME_FEED_ANGLE for each in known)
+    return known[0] if known and alike and len(known) == len(angles) else None
 
 
 def dishes_differ(diameters: Iterable[float]) -> bool:

@@ -35,14 +35,14 @@ def direction_at(l: float, m: float, centre: Direction) -> Direction:
     The right ascension is within half a turn of the centre's. WSClean needs that of an H5parm,
     since it finds a facet's nearest direction by plain differences.
     """
-    x, y, z = np.array([l, m, math.sqrt(max(1 - l * l - m * m, 0))]) @ _uvw_axes(centre)
+    x, y, z = np.array([l, m, math.sqrt(max(1 - l * l - m * m, 0))]) @ uvw_axes(centre)
     east = math.remainder(math.atan2(y, x) - centre[0], math.tau)
     return centre[0] + east, math.atan2(z, math.hypot(x, y))
 
 
 def rotation_between(old: Direction, new: Direction) -> NDArray[np.float64]:
     """Return the matrix that turns (l, m, n) or (u, v, w) about one centre to about another."""
-    return _uvw_axes(new) @ _uvw_axes(old).T
+    return uvw_axes(new) @ uvw_axes(old).T
 
 
 @dataclass(frozen=True)
@@ -115,7 +115,7 @@ class PhaseShift:
         return rotation_between(self.old, self.new)
 
 
-def _uvw_axes(centre: Direction) -> NDArray[np.float64]:
+def uvw_axes(centre: Direction) -> NDArray[np.float64]:
     """Return the unit vectors east, north and towards a direction, as the rows of a matrix."""
     (sin_ra, sin_dec), (cos_ra, cos_dec) = np.sin(centre), np.cos(centre)
     return np.array(

@@ -5,7 +5,14 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
-from skyfacet.data.contents import MAX_DUMPS, Contents, Window, band_centre_and_width, dishes_differ
+from skyfacet.data.contents import (
+    MAX_DUMPS,
+    Contents,
+    Window,
+    band_centre_and_width,
+    dishes_differ,
+    shared_feed_angle,
+)
 from skyfacet.data.coverage import ADVICE, Coverage, joined, shared_frequency
 from skyfacet.data.dumps import middles_of
 from skyfacet.data.noise import widest
@@ -70,6 +77,7 @@ class FileSetDescription:
             middles=tuple(middles) if len(middles) <= MAX_DUMPS else (),
             noise=widest([ours.noise, theirs.noise]),
             site=ours.site or theirs.site,
+            feed_angle=shared_feed_angle([ours.feed_angle, theirs.feed_angle]),
             dish=min(filter(None, (ours.dish, theirs.dish)), default=0.0),
             interval=min(filter(None, (ours.interval, theirs.interval)), default=0.0),
         )

@@ -220,6 +220,19 @@ def stokes_name(name: str, stokes: Stokes) -> str:
     return name if stokes == "I" else f"{name}.{stokes}"
 
 
+def partner_name(name: str) -> str | None:
+    """Return NAME.U for NAME.Q and the reverse, which the feeds' turning mixes, or else None."""
+    ending = {".Q": ".U", ".U": ".Q"}.get(name[-2:])
+    return name[:-2] + ending if ending else None
+
+
+def stokes_read(stokes: str | None, parang: bool) -> str | None:
+    """Return the Stokes parameters that are read to image these, perhaps in the sky's frame."""
+    if not (parang and stokes and {"Q", "U"} & {*stokes_in(stokes)}):
+        return stokes
+    return "".join(sorted({*stokes_in(stokes), "Q", "U"}))
+
+
 def stokes_sibling_names(name: str) -> list[str]:
     """Return the observation names NAME, NAME.Q, NAME.U and NAME.V, given any one of them."""
     stem, _, ending = name.rpartition(".")

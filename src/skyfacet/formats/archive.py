@@ -37,6 +37,7 @@ class Field(NamedTuple):
     aims: tuple[Aim, ...] = ()
     interval: float = 0.0  # the usual length of a dump in seconds, or 0 if it is not given
     site: Site | None = None
+    feed_angle: float | None = None  # as in `Contents`
 
 
 class ScatteredReads(NamedTuple):

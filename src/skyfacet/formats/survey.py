@@ -104,6 +104,7 @@ class FileSurvey:
             middles=middles,
             noise=self._noise.bounds(),
             site=field.site,
+            feed_angle=field.feed_angle,
         )
         spectrum = band_centre_and_width(
             channel for window in contents.windows for channel in window.channels

@@ -226,8 +226,9 @@ class Invert(Reduce):
         tally = gathered.counted[0]
         if not (self.precision and tally.amplitudes and tally.gridded_weight):
             return {}
-        is_shifted = gathered.job.observation.selection.centre is not None
-        rounded = self.weighting != NATURAL or bool(self.gains) or is_shifted
+        data = gathered.job.observation
+        is_changed = bool(self.gains or data.selection.centre or data.turnings)
+        rounded = self.weighting != NATURAL or is_changed
         weight, kernel = float(tally.gridded_weight), self.precision.kernel
         error = image_error(tally.amplitudes, weight, gathered.job.layout.kernel, kernel, rounded)
         error = error._replace(steady=error.steady + self.precision.model_floor)

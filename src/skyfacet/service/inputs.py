@@ -19,6 +19,7 @@ from skyfacet.data.sky import (
 from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.science.calibration import Span
 from skyfacet.service.context import Context
+from skyfacet.service.parallactic import turnings
 from skyfacet.service.repeats import require_distinct_samples, require_no_copies
 from skyfacet.state.records import Observation
 from skyfacet.state.sources import ChunkSource
@@ -53,8 +54,11 @@ class InvertInputs:
     def __init__(self, context: Context, request: PlanRequest, needs_weight: bool = True) -> None:
         self._request = request
         self._fits = getattr(request, "fit_order", None) is not None
-        self._members = list(map(context.observations.get, request.observations))
-        self._sources = list(map(context.source, self._members))
+        found = {name: context.observations.get(name) for name in request.observations}
+        self._read = {name: (each, context.source(each)) for name, each in found.items()}
+        self._members = [found[name] for name in (request.observation, *request.combined)]
+        self._sources = [self._read[name][1] for name in (request.observation, *request.combined)]
+        self._turnings = turnings(context, found, request.pointing) if request.parang else {}
         if getattr(request, "cleaning", None) and not request.pointing:
             self._require_one_pointing()
         if not request.selection.centre:
@@ -89,9 +93,14 @@ class InvertInputs:
         members, sources = zip(*chosen, strict=True)
         if stokes and len(self.stokes) == 1 and selection == self._request.selection:
             return self.whole
-        if len(members) == 1 and not selection:
+        names = [each.name for each in members]
+        turned = {name: self._turnings[name] for name in names if name in self._turnings}
+        if len(members) == 1 and not (selection or turned):
             return ImageData(members[0], sources[0])
         view = View.choose(members, sources, selection)
+        if turned:
+            partners = (each.partner for each in turned.values() if each.partner not in names)
+            view = view.turned(turned, [self._read[name] for name in partners])
         return ImageData(view.observation, view, view.picks)
 
     def thinned(self, bands: Collection[Span], most: int) -> ImageData:
@@ -106,11 +115,11 @@ class InvertInputs:
 
     def _cautions(self, context: Context) -> Iterator[str]:
         request, selection = self._request, self._request.selection
-        if {"Q", "U"}.intersection(self.stokes):
+        if {"Q", "U"}.intersection(self.stokes) and not request.parang:
             yield (
                 "Q and U are in the frame that the data have. That is the feeds', which turns on "
-                "the sky, unless you have corrected for the parallactic angle, as CASA's applycal "
-                "does with parang=True."
+                "the sky: give --parang, unless you have corrected for the parallactic angle, as "
+                "CASA's applycal does with parang=True."
             )
         is_spectral = request.channels_out > 1 or selection.channels or selection.frequencies
         if request.subtract and is_spectral and not _left_lines_out(context, request.subtract):

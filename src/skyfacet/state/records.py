@@ -45,7 +45,7 @@ from skyfacet.catalog import Entry
 from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneNames
 from skyfacet.data.selection import EVERYTHING, Selection
-from skyfacet.data.sky import Pointing
+from skyfacet.data.sky import Direction, Pointing
 from skyfacet.errors import BadInputError, UnreadableError
 from skyfacet.state.artifacts import ArtifactKind
 from skyfacet.state.versions import FORMAT_VERSION
@@ -163,6 +163,16 @@ class SimulationSpec:
 
 
 @dataclass(frozen=True)
+class Turning:
+    """How a view turns an observation of Q or U to the sky's frame: see `data.parallactic`."""
+
+    partner: str  # the name of the member that has the other of the two
+    aim: Direction  # of the antennas
+    offsets: tuple[tuple[int, int], ...] = ()
+    """Ascending indices of chunks, each with what is added from there on to give the partner's."""
+
+
+@dataclass(frozen=True)
 class Observation:
     """The catalog's record of an observation: its owner, state, pointing and accepted totals."""
 
@@ -187,6 +197,7 @@ class Observation:
     digest: str = ""  # of every chunk that was sent to it; set by sealing
     is_metered: bool = False  # meters have counted all its chunks, as they have since format 4
     is_batch: bool = False  # it is only some of the chunks, with a table that its run keeps
+    turnings: dict[str, Turning] = field(default_factory=dict)  # of a view, by its members' names
 
     @property
     def originals(self) -> tuple["Observation", ...]:

@@ -59,6 +59,10 @@ class OpenChunk(ABC):
         """Tell whether `read` is known not to wait for a disk or a network."""
         return False
 
+    def sharing(self, sampling: Sampling) -> "OpenChunk":
+        """Return this chunk with equal coordinates that are held anyway, if that saves memory."""
+        return self
+
 
 class ChunkSource(ABC):
     """A reader of an observation's chunks by index, whether they are stored or generated.
@@ -275,6 +279,9 @@ class OpenStoredChunk(OpenChunk):
 
     def is_in_memory(self) -> bool:
         return self.stored.is_in_memory(self.store)
+
+    def sharing(self, sampling: Sampling) -> OpenChunk:
+        return replace(self, sampling=sampling)
 
 
 def _with_shared_frequencies(sampling: Sampling) -> Sampling:

@@ -5,6 +5,7 @@ touches, numbered afresh, and it has accepted what ingest accepted of just those
 the passes and the proof of exactly-once treat it as they do any other. It exists only in its run.
 
 A view may also have another phase centre. Its chunks are then shifted as they are read.
+It may turn Q or U to the sky's frame too. The other is then a member, even if it gives no chunks.
 """
 
 import zlib
@@ -22,12 +23,14 @@ from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling, Tally, footprints, 
 from skyfacet.data.contents import Contents, band_centre_and_width
 from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
+from skyfacet.data.parallactic import FeedRotation
 from skyfacet.data.parts import HeldBytes
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import DIRECTION_ROUNDING, Pointing, shared_spectral_frame
+from skyfacet.data.sky import DIRECTION_ROUNDING, Pointing, Stokes, shared_spectral_frame
+from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.thinning import choose_thinned_chunks
-from skyfacet.state.records import Observation, derived_id, encode
+from skyfacet.state.records import Observation, Turning, derived_id, encode
 from skyfacet.state.sources import ChunkSource, OpenChunk, WholeSource, whole_source
 from skyfacet.store import RangeReader, Store, read, read_ranges
 
@@ -94,6 +97,8 @@ class View(ChunkSource):
             row, sample = row + 3, sample + 4
         if selection.centre:  # new baselines and visibilities
             row, sample = row + 24, sample + 8
+        if self.observation.turnings:  # the partner's chunk, and new visibilities and weights
+            row, sample = row + 2 * HeldBytes()[0], sample + 24
         return HeldBytes(row, sample)
 
     @classmethod
@@ -138,6 +143,22 @@ class View(ChunkSource):
         )
         bits = _compress_mask(np.concatenate(picks))
         return cls(observation, sources, lambda: bits)
+
+    def turned(
+        self, turnings: dict[str, Turning], partners: Sequence[tuple[Observation, WholeSource]]
+    ) -> "View":
+        """Return this view in the sky's frame, given those `partners` that are not members yet."""
+        identity = derived_id(encode((self.observation.id, turnings, [e.id for e, _ in partners])))
+        observation = replace(
+            self.observation,
+            id=identity,
+            fingerprint=f"view-{identity}",
+            members=(*self.observation.members, *(each for each, _ in partners)),
+            turnings=turnings,
+        )
+        unpicked = np.zeros(sum(each.accepted.chunks for each, _ in partners), bool)
+        bits = _compress_mask(np.concatenate([self._selection_mask(), unpicked]))
+        return View(observation, [*self._sources, *(each for _, each in partners)], lambda: bits)
 
     def thinned(self, bands: Collection[Span], most: int) -> "View":
         """Return a view of as little as 1 / `most` of the chunks, with every row in every band."""
@@ -186,6 +207,7 @@ class View(ChunkSource):
 
     def expect(self, indices: Iterable[int]) -> None:
         places = list(map(self.locate, indices))
+        places += [self._partner_of(*each) for each in places if each[0] in self._rotations]
         for number, source in enumerate(self._sources):
             source.expect(own for member, own in places if member == number)
 
@@ -196,9 +218,42 @@ class View(ChunkSource):
             self._cuts[member],
             self._shifts[member],
         )
+        if member in self._rotations:
+            chunk = self._open_turned(member, own, chunk)
         if cut:
             chunk = _OpenCutChunk(chunk, cut, cut.sampling(chunk.sampling))
         return _OpenShiftedChunk(chunk, shift, shift.sampling(chunk.sampling)) if shift else chunk
+
+    def _open_turned(self, member: int, index: int, own: OpenChunk) -> OpenChunk:
+        members, (partner, place) = self.observation.members, self._partner_of(member, index)
+        other = self._sources[partner].open(place)
+        for name in "rows", "uvw", "frequencies", "times", "antennas":
+            if not np.array_equal(getattr(own.sampling, name), getattr(other.sampling, name)):
+                raise BadInputError(
+                    f"Chunk {index} of {members[member].name} has other samples than that of "
+                    f"{members[partner].name}: for --parang, send both in the same chunks."
+                )
+        stokes = members[member].pointing.stokes
+        other = other.sharing(own.sampling)
+        return _OpenTurnedChunk(own, other, stokes, self._rotations[member], own.sampling)
+
+    def _partner_of(self, member: int, index: int) -> tuple[int, int]:
+        """Locate the chunk that has the same samples in the other of Q and U."""
+        turning = self.observation.turnings[self.observation.members[member].name]
+        begun = bisect_right(turning.offsets, index, key=lambda each: each[0])
+        offset = turning.offsets[begun - 1][1] if begun else 0
+        return self._numbers[turning.partner], index + offset
+
+    @cached_property
+    def _numbers(self) -> dict[str, int]:
+        return {each.name: number for number, each in enumerate(self.observation.members)}
+
+    @cached_property
+    def _rotations(self) -> dict[int, FeedRotation]:
+        """By member. Samples of tables are only planned from, and their chunks do not pair up."""
+        turnings = self.observation.turnings if self.stands_for == 1 else {}
+        aims = {self._numbers[name]: each.aim for name, each in turnings.items()}
+        return {k: FeedRotation(self._sources[k].contents, aim) for k, aim in aims.items()}
 
     @cached_property
     def _shifted_footprint_pages(self) -> list[NDArray[np.void]]:
@@ -267,6 +322,27 @@ class View(ChunkSource):
     def _shifts(self) -> list[PhaseShift | None]:
         centre, members = self.observation.selection.centre, self.observation.members
         return [PhaseShift(each.pointing.direction, centre) if centre else None for each in members]
+
+
+@dataclass(frozen=True)
+class _OpenTurnedChunk(OpenChunk):
+    own: OpenChunk
+    other: OpenChunk
+    stokes: Stokes
+    rotation: FeedRotation
+    sampling: Sampling
+
+    def read(self, visibilities: bool = True) -> Chunk:
+        own, other = self.own.read(visibilities), self.other.read(visibilities)
+        return self.rotation.on_sky(self.stokes, own, other, visibilities)
+
+    def max_bytes(self, visibilities: bool = True) -> int:
+        rows, channels = self.sampling.shape
+        made = rows * channels * (4 + 8 * visibilities) + 64 * rows
+        return self.own.max_bytes(visibilities) + self.other.max_bytes(visibilities) + made
+
+    def is_in_memory(self) -> bool:
+        return self.own.is_in_memory() and self.other.is_in_memory()
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from skyfacet.data.options import Option
 from skyfacet.data.planes import MAX_PLANES, SpectralFrame
 from skyfacet.data.quantities import duration
 from skyfacet.data.selection import EVERYTHING, Selection
-from skyfacet.data.sky import Direction, ImageGeometry, Stokes, check_direction
+from skyfacet.data.sky import Direction, ImageGeometry, Stokes, check_direction, partner_name
 from skyfacet.science.calibration import Calibration, Refinement, SkyCircle
 from skyfacet.science.calibration.selfcal import (
     FINAL_CLEANING,
@@ -76,13 +76,22 @@ class PlanRequest(RequestBody):
     stokes: list[Stokes] = Field(
         default=[], description="An image for each, from the observations that hold it."
     )
+    # Keeps the polarised flux that the feeds' turning would smear, and gives true angles. It is off
+    # because calibrated data have often been turned already, and no file says so. Turn it on for
+    # data of alt-azimuth dishes that have not. See journal/polarisation.md.
+    parang: bool = Field(
+        default=False, description="Turn Q and U to the sky's frame. Both must be ingested."
+    )
     pointing: Direction | None = Field(
         default=None, description="Where the antennas pointed, if not where the data say. Radians."
     )
 
     @property
     def observations(self) -> list[str]:
-        return [self.observation, *self.combined]
+        """All that are read: those that are imaged, and then any that `parang` needs besides."""
+        imaged = [self.observation, *self.combined]
+        partners = map(partner_name, imaged if self.parang else ())
+        return [*imaged, *sorted(set(filter(None, partners)).difference(imaged))]
 
     @property
     def plane_count(self) -> int:
@@ -289,6 +298,8 @@ class NewSelfcal(PlanRequest):
                 "Self-calibration makes one image, with its own model and gains: "
                 "leave out channels_out, intervals_out, stokes, subtract and gains."
             )
+        if self.parang:
+            raise errors.BadInputError("Give --parang to an invert with this run's --gains.")
         Refinement(directions=self.strategy.directions, regions=tuple(self.regions))
         if self.model and self.parent:
             raise errors.BadInputError("A branch has its parent's model: leave out --model.")

@@ -1,9 +1,11 @@
-"""Where a Measurement Set's feeds looked, if that was not along their dishes' axes."""
+"""Where a Measurement Set's feeds looked, and how they were turned about their dishes' axes."""
 
 import math
+import re
 
 import numpy as np
 
+from skyfacet.data.contents import shared_feed_angle
 from skyfacet.data.directions import direction_at
 from skyfacet.data.sky import SAME_POINTING, Direction
 from skyfacet.errors import BadInputError
@@ -12,6 +14,25 @@ from skyfacet.formats.ms.tables import Table, filled, open_subtable, read_column
 Offset = tuple[float, float]
 
 _ONE_BEAM = 1e-4  # radians, by which the antennas' own measured offsets may differ
+_NOT_STEERED = re.compile(
+    r"MWA|LWA|OVRO_MMA|LOFAR|AARTFAAC|NENUFAR|HERA|PAPER|CHIME|SKA.*LOW|AAVS|\bEDA|OSKAR", re.I
+)
+"""Arrays that are fixed to the ground, though their sets may call their mounts alt-azimuth."""
+
+
+def feed_angle(main: Table, telescope: str, windows: list[int]) -> float | None:
+    """Return the `Contents.feed_angle` of these spectral windows."""
+    try:
+        with open_subtable(main, "ANTENNA") as antennas, open_subtable(main, "FEED") as feeds:
+            if _NOT_STEERED.search(telescope) or not (antennas.nrows() and feeds.nrows()):
+                return None
+            if {each.strip().lower() for each in antennas.getcol("MOUNT")} != {"alt-az"}:
+                return None
+            rows = np.flatnonzero(np.isin(feeds.getcol("SPECTRAL_WINDOW_ID"), [-1, *windows]))
+            cells = [feeds.getcell("RECEPTOR_ANGLE", row) for row in rows.tolist()]
+    except (RuntimeError, UnicodeDecodeError):  # some writers leave a table or its cells out
+        return None
+    return shared_feed_angle([float(each[0]) if len(each) else None for each in cells])
 
 
 def beam_offset(main: Table, field: int) -> Offset | None:

@@ -19,6 +19,7 @@ from skyfacet.formats.archive import (
 )
 from skyfacet.formats.correlations import Samples
 from skyfacet.formats.ms.description import field_names, identity, read_field, read_setup, uvw_frame
+from skyfacet.formats.ms.feeds import feed_angle
 from skyfacet.formats.ms.restoring import require_restored
 from skyfacet.formats.ms.stokes import CellReader, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
@@ -118,7 +119,9 @@ class MainTable(VisibilityReader):
 
     def field(self) -> Field:
         with self._open() as main:
-            return read_field(main, self._field)
+            field = read_field(main, self._field)
+            windows = [each.window.number for each in self.setups.values()]
+            return field._replace(feed_angle=feed_angle(main, field.telescope, windows))
 
     def segments(self, setup: int) -> list[range]:
         return self._segments

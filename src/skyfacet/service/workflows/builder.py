@@ -176,6 +176,7 @@ class WorkflowBuilder:
         """
         model = self.find_image(id, imaging.image if imaging else None)
         self._require_centred(model)
+        self._require_same_feed_frame(id)
         if model.max_uv and not (imaging and imaging.weighting.uv_range[1] <= model.max_uv):
             raise BadInputError(
                 f"The model {id} is a list whose pixels are too coarse for baselines beyond "
@@ -221,6 +222,20 @@ class WorkflowBuilder:
             raise BadInputError(
                 f"The model is not centred on the phase centre of {self.observation.name}: "
                 f"use one that is, or give --centre {direction_text(centres[0])}."
+            )
+
+    def _require_same_feed_frame(self, model: str) -> None:
+        """Raise if a run made this model from the same Q or U, and only one of us turns them."""
+        ours = self.observation
+        if ours.pointing.stokes not in "QU" or self.context.models.find(model):
+            return
+        theirs = self.context.runs.get(model).observation
+        shared = {each.id for each in ours.originals} & {each.id for each in theirs.originals}
+        if shared and bool(ours.turnings) != bool(theirs.turnings):
+            how = "with" if theirs.turnings else "without"
+            raise BadInputError(
+                f"Run {model} was made {how} --parang, so its Q and U are in another frame than "
+                f"these: give it only to an invert {how} --parang."
             )
 
     def stored_image(self, id: str) -> StoredImage:

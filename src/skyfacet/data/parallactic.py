@@ -1,0 +1,82 @@
+"""Turning Stokes Q and U from the frame of the feeds to that of the sky.
+
+A dish on an alt-azimuth mount has its first receptor at the position angle chi, from north through
+east, which is the parallactic angle plus the receptor's own. For linear and circular feeds alike,
+
+    Q = Q' cos(2 chi) - U' sin(2 chi)        U = U' cos(2 chi) + Q' sin(2 chi)
+
+where Q' and U' are the stored visibilities (Hamaker, Bregman and Sault 1996, A&AS 117, 137).
+"""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk
+from skyfacet.data.contents import Contents
+from skyfacet.data.directions import uvw_axes
+from skyfacet.data.sky import Direction, Stokes
+
+_MJD_ZERO = 2400000.5
+_SAMPLES_IN_CACHE = 2**14
+
+
+class FeedRotation:
+    """How the feeds of one observation turned on the sky, while they pointed at `aim` in J2000.
+
+    All antennas are given the angle of the array's middle. UTC is taken for UT1, which errs by less
+    than a second, and aberration and refraction are left out.
+    """
+
+    def __init__(self, contents: Contents, aim: Direction) -> None:
+        from erfa import WGS84, ufunc
+
+        assert contents.site and contents.feed_angle is not None
+        self._feed_angle = contents.feed_angle
+        self._longitude, self._latitude, *_ = ufunc.gc2gd(WGS84, contents.site)
+        to_date = ufunc.c2i06a(_MJD_ZERO, sum(contents.times) / 2 / 86400)
+        self._axes = uvw_axes(aim) @ to_date.T
+
+    def zenith(self, times: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Return the zenith's (l, m, n) about the aim as [3, time], for seconds since MJD 0."""
+        from erfa import ufunc
+
+        around = ufunc.era00(_MJD_ZERO, times / 86400) + self._longitude
+        return self._axes @ ufunc.s2c(around, self._latitude).T
+
+    def angles(self, times: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Return chi, in radians."""
+        distinct, places = np.unique(times, return_inverse=True)
+        east, north, _ = self.zenith(distinct)
+        return (np.arctan2(east, north) + self._feed_angle)[places]
+
+    def on_sky(self, stokes: Stokes, own: Chunk, other: Chunk, visibilities: bool = True) -> Chunk:
+        """Turn a chunk of Q with the same chunk of U, or one of U with that of Q.
+
+        A sample takes the lesser of its two weights. The tally stays what ingest accepted of `own`.
+        """
+        weights = np.minimum(own.weights, other.weights)
+        chunk = replace(own, weights=weights, whole=own.tally)
+        if not visibilities:
+            return chunk
+        assert own.sampling.times is not None, "ingest checks every chunk against the contents"
+        twice = self.angles(own.sampling.times)[:, None] * (-2 if stokes == "Q" else 2)
+        cosines, sines = np.cos(twice), np.sin(twice)
+        out = np.empty(own.sampling.shape, np.complex64)
+        # In double precision, since the terms may all but cancel.
+        with np.errstate(invalid="ignore", over="ignore"):  # a flagged sample need not be finite
+            for rows in _in_cache(*out.shape):
+                first, second = (_parts(each.visibilities[rows]) for each in (own, other))
+                _parts(out[rows])[:] = first * cosines[rows] + second * sines[rows]
+        return replace(chunk, visibilities=out)
+
+
+def _in_cache(rows: int, channels: int) -> Iterator[slice]:
+    step = max(1, _SAMPLES_IN_CACHE // channels)
+    return (slice(first, first + step) for first in range(0, rows, step))
+
+
+def _parts(visibilities: NDArray[np.complex64]) -> NDArray[np.float32]:
+    return np.ascontiguousarray(visibilities).view(np.float32)

@@ -1,0 +1,75 @@
+"""Checking that Q and U can be turned to the sky's frame, and pairing their chunks."""
+
+from collections.abc import Mapping
+from itertools import groupby
+
+import numpy as np
+
+from skyfacet.data.parallactic import FeedRotation
+from skyfacet.data.sky import Direction, partner_name
+from skyfacet.errors import BadInputError
+from skyfacet.service.context import Context
+from skyfacet.state.records import Observation, Turning
+
+
+def turnings(
+    context: Context, found: Mapping[str, Observation], aim: Direction | None
+) -> dict[str, Turning]:
+    """Say how each observation of Q or U is turned, by its name, or raise if one cannot be.
+
+    Args:
+        found: All that a run reads, by name.
+        aim: Where the antennas pointed, if not where the data say.
+    """
+    linear = {name: each for name, each in found.items() if each.pointing.stokes in "QU"}
+    if not linear:
+        raise BadInputError("--parang turns only Q and U: give --stokes with either of them.")
+    return {
+        name: _turning(context, each, found.get(partner_name(name) or "", each), aim)
+        for name, each in linear.items()
+    }
+
+
+def _turning(
+    context: Context, own: Observation, partner: Observation, aim: Direction | None
+) -> Turning:
+    def identity(each: Observation) -> tuple[object, ...]:
+        size = each.accepted.chunks, each.accepted.visibilities
+        return each.owner, context.observations.origin(each), each.pointing.direction, size
+
+    parameters = {own.pointing.stokes, partner.pointing.stokes}
+    if parameters != {"Q", "U"} or identity(own) != identity(partner):
+        raise BadInputError(
+            f"--parang needs Q and U from one ingest, and {own.name} has no such partner: "
+            "ingest both together under a new name, with --stokes IQUV."
+        )
+    contents = context.source(own).contents
+    if contents.feed_angle is None or not contents.site:
+        raise BadInputError(
+            "--parang needs alt-azimuth dishes at one site with feeds at one angle, which "
+            f"{own.name} is not recorded to have: if it has them, ingest its Measurement Set again "
+            "under a new name, and otherwise correct the data with another program."
+        )
+    if own.pointing.mixed_pointings and not aim:
+        raise BadInputError(
+            f"--parang needs the one direction in which the antennas of {own.name} pointed, and "
+            "the data do not give it: add --pointing."
+        )
+    aim = aim or own.pointing.aim
+    heights = FeedRotation(contents, aim).zenith(np.array(contents.dumps or contents.times))[2]
+    if np.median(heights) < 0:
+        raise BadInputError(
+            f"The times and the site of {own.name} put its field below the horizon, so its "
+            "parallactic angles would be wrong: repair them, and ingest it under a new name."
+        )
+    return Turning(partner.name, aim, _offsets(context, own, partner) if own.senders > 1 else ())
+
+
+def _offsets(
+    context: Context, own: Observation, partner: Observation
+) -> tuple[tuple[int, int], ...]:
+    """Find `Turning.offsets`, since senders may have reached the two in different orders."""
+    ours, theirs = (context.observations.deliveries(each).each for each in (own, partner))
+    starts = {each.sender: each.first_chunk for each in theirs}
+    offsets = ((each.first_chunk, starts[each.sender] - each.first_chunk) for each in ours)
+    return tuple(next(alike) for _, alike in groupby(offsets, lambda each: each[1]))
