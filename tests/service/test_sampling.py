@@ -11,6 +11,7 @@ from skyfacet.client import Cleaning
 from skyfacet.client.models import Model
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.formats.recordings import open_chunked_file
 from skyfacet.planning import parts, planner
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.service import admission, sampling
@@ -22,6 +23,7 @@ from skyfacet.state.records import Run
 from skyfacet.state.table_sample import TableSample
 from tests.support.planning import plan_once
 from tests.support.plans import new_epoch
+from tests.support.polarised_skies import PolarisedSky
 from tests.support.service import SIMULATION
 
 IMAGE = SIMULATION.image
@@ -163,3 +165,16 @@ def test_a_predict_keeps_its_inputs_and_has_no_chunks_until_it_is_planned(servic
 def test_no_spare_plan_is_made_for_a_new_run(context):
     documents = admission.build_submission(context, "run", INVERT).documents
     assert sum("/plan-" in ref.key for ref in documents) == 1
+
+
+def test_q_is_turned_with_a_partner_that_the_request_does_not_name(service, context, tmp_path):
+    sky = PolarisedSky(1, antennas=40, dumps=12)
+    service.client.ingest(open_chunked_file(sky.write(tmp_path / "p.ms"), stokes="QU"), "p")
+    new = NewInvert(owner="tester", observation="p.Q", image=sky.image, parang=True)
+    service.client.submit("run", new)
+    assert context.runs.get("run").provisional
+
+    run, direct = planned(context, "run"), admission.build_submission(context, "run", new)
+
+    assert run == replace(direct.run, submitted=run.submitted)
+    assert [each.name for each in run.observation.members] == ["p.Q", "p.U"]

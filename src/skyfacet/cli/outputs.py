@@ -85,9 +85,10 @@ def check_cube_output(path: Path, product: str, stokes: str | None, cleaned: boo
     from skyfacet.client.planes import cube_paths
 
     several = stokes.upper() if stokes and len(stokes) > 1 else ""
-    images = [f"{each}-image" for each in several] or ["image"]
-    images += ["dirty", "model", "residual"] * cleaned
-    cube_paths(path, [*images, "psf"] if product == "image" else ["psf"])
+    starts = [f"{each}-" for each in several] or [""]
+    kinds = ["image", *["dirty", "model", "residual"] * cleaned] if product == "image" else []
+    psfs = [f"{each}psf" for each in starts] if cleaned else ["psf"]
+    cube_paths(path, [each + kind for each in starts for kind in kinds] + psfs)
 
 
 def check_ms_output(
@@ -137,9 +138,8 @@ def print_written(files: list[Path]) -> None:
 
 def planes_beside(status: RunStatus) -> list[str]:
     """List the kinds of image that -o writes for each plane of a cube."""
-    products = status.planes.products if status.planes else ()
-    if "model" in products or status.kind == "mosaic":
-        return list(products)
+    if status.planes and (status.planes.called("model") or status.kind == "mosaic"):
+        return list(status.planes.products)
     return ["image", "psf"] if status.provenance.settings.get("cube") else ["image"]
 
 

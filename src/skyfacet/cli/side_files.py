@@ -17,7 +17,7 @@ _PLANE = r"(?:t\d{4,5}-)?(?:t?\d{4,5}|MFS|cube)-"
 SERIES = rf"(?:{_PLANE}(?:[IQUV]-)?|[IQUV]-)(?:image|psf)"
 """The ends of the names of several planes or Stokes parameters, such as t0002-0001-Q-image."""
 
-CLEANED_PLANES = rf"{SERIES}|{_PLANE}(?:dirty|model|residual)"
+CLEANED_PLANES = rf"{SERIES}|{_PLANE}(?:[IQUV]-)?(?:dirty|model|residual)"
 """And those of planes that are cleaned."""
 
 CLEANED = rf"dirty|psf|model|model-term\d+|residual|pb|alpha|alpha-pb|{SERIES}|(?:{_PLANE})?weight"

@@ -35,11 +35,6 @@ def names_of(status: RunStatus) -> PlaneNames:
     return status.planes
 
 
-def products_called(names: PlaneNames, kind: str) -> list[str]:
-    """List the products of one kind, such as `image`, which has one for each Stokes parameter."""
-    return [each for each in names.products if kind in (each, each.partition("-")[2])]
-
-
 def finished_images(
     api: Api, status: RunStatus, products: Sequence[str], means: bool
 ) -> Iterator[PlaneProduct]:
@@ -79,7 +74,7 @@ def export_planes(
     names, provenance = names_of(status), status.provenance.model_dump()
     products = _products(status, kinds)
     stem, suffix = split_name(path)
-    is_alone = names.count == 1 and len(products_called(names, kinds[0])) == 1
+    is_alone = names.count == 1 and len(names.called(kinds[0])) == 1
     stem = stem.removesuffix("-image") if is_alone else stem
 
     def write(which: PlaneProduct) -> Path:
@@ -116,7 +111,7 @@ def export_cube(
     rest_frequency = status.provenance.settings.get("rest_frequency")
     names, products = names_of(status), _products(status, kinds)
     (axes := api.planes(run).axes).require_one_file()
-    if "psf" not in names.products and status.kind != "mosaic":
+    if not names.called("psf") and status.kind != "mosaic":
         raise BadInputError(f"Run {run} fitted no beams, which a cube lists: invert with --cube.")
     paths = cube_paths(path, products)
     writing: Callable[[FitsCube, Path], AbstractContextManager[PlaneWriter]] = FitsCube.writing
@@ -193,7 +188,7 @@ def require_fits(path: Path) -> None:
 
 def _products(status: RunStatus, kinds: Sequence[str]) -> list[str]:
     names = names_of(status)
-    products = [product for kind in kinds for product in products_called(names, kind)]
+    products = [product for kind in kinds for product in names.called(kind)]
     if not products:
         raise BadInputError(
             f"Run {status.id} has no {kinds[0]}: choose from {', '.join(names.products)}."

@@ -48,6 +48,10 @@ class PlaneNames:
     def count(self) -> int:
         return self.intervals * self.channels
 
+    def called(self, kind: str) -> list[str]:
+        """List the products of a kind, such as `image`, which has one for each Stokes parameter."""
+        return [each for each in self.products if kind in (each, each.partition("-")[2])]
+
     def name(self, image: PlaneProduct) -> str:
         interval, band = (image.plane, 0) if image.is_mean else divmod(image.plane, self.channels)
         time = f"t{interval:04}-" * (self.intervals > 1)

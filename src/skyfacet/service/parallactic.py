@@ -46,9 +46,9 @@ def _turning(
     contents = context.source(own).contents
     if contents.feed_angle is None or not contents.site:
         raise BadInputError(
-            "--parang needs alt-azimuth dishes at one site with feeds at one angle, which "
-            f"{own.name} is not recorded to have: if it has them, ingest its Measurement Set again "
-            "under a new name, and otherwise correct the data with another program."
+            "--parang needs alt-azimuth dishes at one site with feeds at one angle and positions "
+            f"that fit the UVW, which {own.name} is not recorded to have: if it has them, ingest "
+            "its Measurement Set again under a new name, and otherwise correct it elsewhere."
         )
     if own.pointing.mixed_pointings and not aim:
         raise BadInputError(

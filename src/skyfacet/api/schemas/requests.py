@@ -159,9 +159,10 @@ class NewInvert(PlanRequest):
             raise errors.BadInputError("--spectral-frame aligns sub-bands: give --channels-out.")
         if self.rest_frequency and not self.cube:
             raise errors.BadInputError("A rest frequency is for one file: give --cube too.")
-        if self.cleaning and len(self.stokes) > 1:
+        if self.cleaning and len(self.stokes) > 1 and self.plane_count == 1:
             raise errors.BadInputError(
-                "A run cleans one Stokes parameter: give each a run of its own."
+                "A run cleans one Stokes parameter, unless it makes planes: give each a run of its "
+                "own, or add --channels-out."
             )
         spectra = (self.cleaning.spectral_terms, self.cleaning.sub_bands) if self.cleaning else ()
         is_planes = self.plane_count > 1 or self.subtract

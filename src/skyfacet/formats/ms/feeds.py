@@ -6,14 +6,17 @@ import re
 import numpy as np
 
 from skyfacet.data.contents import shared_feed_angle
-from skyfacet.data.directions import direction_at
+from skyfacet.data.directions import direction_at, uvw_axes
 from skyfacet.data.sky import SAME_POINTING, Direction
 from skyfacet.errors import BadInputError
-from skyfacet.formats.ms.tables import Table, filled, open_subtable, read_column, segments
+from skyfacet.formats.ms.pointings import antenna_positions
+from skyfacet.formats.ms.tables import Table, filled, open_subtable, read_column, segments, select
 
 Offset = tuple[float, float]
 
 _ONE_BEAM = 1e-4  # radians, by which the antennas' own measured offsets may differ
+_TRIED_ROWS = 128
+_SAME_UVW = 0.02  # of its length, which allows for axes of another epoch
 _NOT_STEERED = re.compile(
     r"MWA|LWA|OVRO_MMA|LOFAR|AARTFAAC|NENUFAR|HERA|PAPER|CHIME|SKA.*LOW|AAVS|\bEDA|OSKAR", re.I
 )
@@ -33,6 +36,26 @@ def feed_angle(main: Table, telescope: str, windows: list[int]) -> float | None:
     except (RuntimeError, UnicodeDecodeError):  # some writers leave a table or its cells out
         return None
     return shared_feed_angle([float(each[0]) if len(each) else None for each in cells])
+
+
+def geometry_gives_uvw(main: Table, field: int, centre: Direction) -> bool:
+    """Return whether the antennas' positions and the times bear out the UVW of some rows.
+
+    Nothing else in an image depends on them, and some converters mirror the positions.
+    """
+    from erfa import ufunc
+
+    spans = segments(main, _TRIED_ROWS**2)
+    own = (s.start + np.flatnonzero(read_column(main, "FIELD_ID", s) == field) for s in spans)
+    rows, places = next(filter(len, own)), antenna_positions(main)
+    some = select(main, rows[:: len(rows) // _TRIED_ROWS + 1])
+    first, second, times, uvw = map(some.getcol, ("ANTENNA1", "ANTENNA2", "TIME", "UVW"))
+    with np.errstate(all="ignore"):  # a flagged row may hold anything
+        date, lengths = (2400000.5, times / 86400), np.linalg.norm(uvw, axis=1)
+        baselines = places.take(second, 0, mode="clip") - places.take(first, 0, mode="clip")
+        true = ufunc.trxp(ufunc.c2t00b(*date, *date, 0, 0), baselines) @ uvw_axes(centre).T
+        misses = (np.linalg.norm(uvw - sign * true, axis=1) for sign in (1, -1))
+        return any(2 * sum(each < _SAME_UVW * lengths) > sum(lengths > 0) for each in misses)
 
 
 def beam_offset(main: Table, field: int) -> Offset | None:

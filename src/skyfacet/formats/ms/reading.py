@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
+from skyfacet.formats import frames
 from skyfacet.formats.archive import (
     Field,
     Rows,
@@ -19,7 +20,7 @@ from skyfacet.formats.archive import (
 )
 from skyfacet.formats.correlations import Samples
 from skyfacet.formats.ms.description import field_names, identity, read_field, read_setup, uvw_frame
-from skyfacet.formats.ms.feeds import feed_angle
+from skyfacet.formats.ms.feeds import feed_angle, geometry_gives_uvw
 from skyfacet.formats.ms.restoring import require_restored
 from skyfacet.formats.ms.stokes import CellReader, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
@@ -121,7 +122,12 @@ class MainTable(VisibilityReader):
         with self._open() as main:
             field = read_field(main, self._field)
             windows = [each.window.number for each in self.setups.values()]
-            return field._replace(feed_angle=feed_angle(main, field.telescope, windows))
+            angle = feed_angle(main, field.telescope, windows)
+            if angle is None or not (field.site and frames.is_supported(field.frame)):
+                return field
+            centre = frames.to_j2000(field.direction, field.frame).direction
+            is_sound = geometry_gives_uvw(main, self._field, centre)
+            return field._replace(feed_angle=angle) if is_sound else field
 
     def segments(self, setup: int) -> list[range]:
         return self._segments

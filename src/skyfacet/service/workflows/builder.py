@@ -250,7 +250,7 @@ class WorkflowBuilder:
                         "the run of that pointing."
                     )
                 cube = run.agenda.planes
-                cleans = run.cleans or (cube and "model" in cube.products)
+                cleans = run.cleans or (cube and cube.called("model"))
                 if cube and cube.count > 1 and (cleans or cube.intervals > 1):
                     raise BadInputError(
                         f"Run {id} has a model for each of its planes: export the one that you "

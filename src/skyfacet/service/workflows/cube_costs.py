@@ -47,8 +47,8 @@ def plane_seconds(
         return TASK_SECONDS
     channels = min(channels, float(some["channels"].mean()))
     rows, pixels = samples / new.plane_count / channels, recipe.image.size**2
-    cycles = min(recipe.cleaning.nmiter, _USUAL_CYCLES) if recipe.cleaning else 0
-    inverts = len(recipe.images) + bool(recipe.psf or recipe.cleaning)
+    cycles = min(recipe.cleaning.nmiter, _USUAL_CYCLES) * recipe.cleans if recipe.cleaning else 0
+    inverts = len(recipe.images) + (recipe.cleans or recipe.psf)
     size, reads = rows * (24 + 12 * channels), len(recipe.images)
     if size > recipe.load_bytes:
         reads += recipe.weighting.needs_density + inverts + cycles

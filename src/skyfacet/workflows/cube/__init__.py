@@ -123,7 +123,8 @@ class Cube(Workflow):
     def aliases(self, history: StepHistory) -> dict[str, str]:
         """A product's bare name means that of the first mean, or else of the first plane."""
         names, products = self.names, {each: each for each in self.names.products}
-        products["image"] = self.recipe.images[0]
+        first = self.recipe.images[0].removesuffix("image")  # such as Q-, among several
+        products |= {each.removeprefix(first): each for each in names.products}
         return {
             alias: names.name(PlaneProduct(0, product, names.has_means))
             for alias, product in products.items()

@@ -60,10 +60,24 @@ class PlaneRecipe:
     gridder_bytes: int
     checkpoint_seconds: float
     list_bytes: int = 0  # see `PlaneMemory`
+    held_beside: int = 0  # images, of the plane's other Stokes parameters
+
+    @property
+    def for_one_image(self) -> "PlaneRecipe":
+        """The recipe for one of several Stokes parameters, with the same shares of memory."""
+        alone = replace(self, images=("image",))
+        return replace(alone, held_beside=self.memory.held_images - alone.memory.held_images)
 
     @property
     def products(self) -> tuple[str, ...]:
-        return CLEANED if self.cleaning else ("psf",) * self.psf + self.images
+        if not self.cleaning:
+            return ("psf",) * self.psf + self.images
+        return tuple(each.removesuffix("image") + kind for each in self.images for kind in CLEANED)
+
+    @property
+    def cleans(self) -> int:
+        """How many images a plane cleans."""
+        return len(self.images) if self.cleaning else 0
 
     @property
     def stored_images(self) -> int:
@@ -72,7 +86,7 @@ class PlaneRecipe:
 
     @property
     def memory(self) -> PlaneMemory:
-        held = 2 * self.stored_images + 1 + _KEPT_STEPS * bool(self.cleaning)
+        held = 2 * self.stored_images + 1 + _KEPT_STEPS * self.cleans + self.held_beside
         return PlaneMemory(
             self.image, self.gridder_bytes, held, bool(self.cleaning), self.list_bytes
         )
@@ -85,7 +99,7 @@ class PlaneRecipe:
     @property
     def work_bytes(self) -> int:
         """The most that a plane has in the store for a while, besides its products."""
-        passing = 2 + 2 * _KEPT_STEPS * bool(self.cleaning)  # of the last save, and since
+        passing = 2 + 2 * _KEPT_STEPS * self.cleans  # of the last save, and since
         return PIXEL_BYTES * self.image.size**2 * (passing + self.stored_images)
 
     def require_room(self) -> None:
@@ -130,7 +144,16 @@ def make_plane(
         pointings: Likewise, with the plane's own band and start.
         job: The cube's.
     """
-    sums, history = tuple(each.sums for each in samples), _PlaneSteps(recipe, job, means, work)
+    sums = tuple(each.sums for each in samples)
+    if recipe.cleans > 1:  # each has its own flags, and so its own weights and PSF
+        record, warnings, alone = PlaneRecord({}, sums), [], recipe.for_one_image
+        for own, where in zip(samples, pointings, strict=True):
+            part, said = make_plane(alone, [own], [where], job, means, work)
+            record.images.update((f"{where.stokes}-{k}", v) for k, v in part.images.items())
+            record.statistics.update((f"{where.stokes}-{k}", v) for k, v in part.statistics.items())
+            warnings += said
+        return record, warnings
+    history = _PlaneSteps(recipe, job, means, work)
     if not any(each.tally.weight_sum for each in samples):
         return PlaneRecord(_blank_images(recipe, pointings), sums), []
     data = list(map(history.dataset, samples, pointings))
@@ -222,7 +245,8 @@ class _PlaneSteps(StepHistory):
         described = describe(operation)
         step = Step(name, operation.kind, data.observation, data.plan, described, series=series)
         done = self._work.step(
-            encode((name, data.plan, described)), partial(self._carry_out, step, operation)
+            encode((name, data.observation.pointing.stokes, data.plan, described)),
+            partial(self._carry_out, step, operation),
         )
         self._steps.append(replace(step, manifest=done.manifest, statistics=done.statistics))
         self._forget_old_cycle()

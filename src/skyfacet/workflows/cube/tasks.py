@@ -161,7 +161,9 @@ class _ImageTasks(PlaneTasks):
         worst = max(each.accuracy or 0 for each in manifests.values())
         figures |= {"accuracy": worst} if worst > self.recipe.precision.wanted else {}
         figures |= {} if counted.gridded_weight else {"blank": 1.0}
-        if self.reports_beams and (beam := images[0].beam):
+        beams = list(dict.fromkeys(each.beam for each in images if each.beam))
+        if self.reports_beams and beams:
+            beam = common_beam(beams) if self.recipe.cleans > 1 else beams[0]
             figures |= dict(zip(_BEAM, astuple(beam), strict=True))
         return Receipt(
             Tally(visibilities=counted.visibilities, off_grid=counted.off_grid),
@@ -289,8 +291,8 @@ class ImagePlanes(FromPieces, _ImageTasks):
         means = InProcess(work, unit.cached(self._workspace), unit.check, remainders)
         record, warnings = make_plane(recipe, samples, pointings, unit.job, means, work)
         left_out = [each.left_out_of(plane) for each in unit.cached(self._scratch)]
-        own = dict(zip(recipe.images, left_out, strict=True))
-        images = {k: _counting(v, own.get(k, left_out[0])) for k, v in record.images.items()}
+        own = dict[str, Tally](zip(self.stokes, left_out, strict=True))
+        images = {k: _counting(v, own.get(k[0], left_out[0])) for k, v in record.images.items()}
         return replace(record, images=images), warnings
 
     def _workspace(self, job: Job, store: Store) -> Workspace:
