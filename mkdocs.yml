@@ -55,6 +55,7 @@ nav:
       - docs/selection.md
       - docs/cubes.md
       - docs/mosaics.md
+      - docs/polarisation.md
       - docs/cleaning.md
       - docs/calibration.md
       - docs/selfcal.md

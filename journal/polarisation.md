@@ -1,0 +1,43 @@
+# Q and U in the sky's frame
+
+**The problem.** Q and U were imaged in the feeds' frame. On a simulated track over which the feeds turn by 150 degrees, a source's polarised flux was wrong by up to 93%, and the cleaned cubes had 20 times the thermal noise.
+[The guide](../docs/polarisation.md#how-good-it-is) has today's figures.
+
+## Where to turn them
+
+| option | for | against |
+|---|---|---|
+| at ingest (not built) | one read of each, and no pairing of chunks | a wrong choice costs a new ingest, and gains for each feed could never be applied afterwards |
+| in a cube's planes, from pieces of both (not built) | one read of each | only cubes would have it, and a model is subtracted before that |
+| **in the view, as a chunk is read** | every pass has it unchanged, with its proof that each chunk counts once | Q and U are each read twice |
+
+The partner is a member of the view that gives no chunks of its own, so it is kept from deletion, awaited by `--follow` and named in the provenance like any input.
+Ingest cuts all parameters alike, but several senders may be numbered in another order in each. So the view holds offsets, and compares the coordinates of every pair that it opens.
+Nothing was profiled.
+
+## Signs
+
+The tests' skies are made with a Jones matrix for each antenna. That could share a wrong convention with the product, so CASA's calibrater corrected them for the parallactic angle, with a receptor angle of 0.4 radians.
+Against the same sky with fixed feeds, the cross hands' error fell from 150% to 0.86% for linear feeds, and from 144% to 0.67% for circular ones. That is about a quarter of a degree, whose cause was not looked for.
+No real set with a known angle was at hand.
+
+## What is refused
+
+Three of the four real sets would have misled a reader that trusted them:
+
+- The MWA's calls its mounts alt-azimuth. Arrays that are fixed to the ground are therefore known by name.
+- ALMA's has its positions mirrored, to 68 degrees east. A first guard, that the field be above the horizon, would miss that for a site nearer to Greenwich. So ingest now works out some rows' UVW from the positions and times. That set fails, and passes once its positions are put right.
+- The VLBA's has no one angle. Calibration may also have absorbed the differences between its antennas, which no file records.
+
+## Gains for each feed: not built
+
+With gains g exp(±d) for the two feeds, the difference of the parallel hands gains (d_p + d_q*) I, which is linear in d. The sources' own polarisation is in that difference too.
+A NumPy trial solved each dump of 28 antennas against a perfect model of I, with the polarised flux of the K brightest points left free in each channel. Sources were 5 to 20% polarised, and d was 4% rms. These are the errors left in d, on two skies of each kind:
+
+| sky | K = 0 | 8 | 32 |
+|---|---|---|---|
+| 30 points | 0.28 to 0.37% | 0.07 to 0.09% | 0.02% |
+| one extended source of 200 points, each with its own angle | 1.2 to 1.3% | 1.2 to 1.3% | 1.1% |
+
+So this cheap solve suits fields of points, but would silently write an extended source's polarisation into the gains.
+A safe one probably needs cleaned models of Q and U, with their Faraday spectra, turned back to the feeds' frame. That was not tried.
