@@ -448,3 +448,53 @@ def test_the_store_that_a_restored_backup_has_replaced_is_refused(tmp_path, cata
             with pytest.raises(OldStoreError):
                 call()
     restored.check()
+
+
+@pytest.fixture
+def bucket(monkeypatch):
+    store = MemoryStore()
+    monkeypatch.setattr(identity, "open_store", lambda *_, **__: store)
+    return store
+
+
+def test_a_node_that_loses_every_race_at_its_start_lists_once_and_shares_a_mark(
+    catalog, bucket, monkeypatch
+):
+    rival = open_cluster_store("bucket", catalog)
+    assert rival.mark_start()
+    rivals_marks, listings = iter([False, False, True, True]), []
+
+    class Outrun(MemoryStore):
+        def put(self, key, *parts):
+            rival.mark(lasting=next(rivals_marks))
+            super().put(key, *parts)
+
+        def keys(self, prefix):
+            listings.append(prefix)
+            return super().keys(prefix)
+
+    (outrun := Outrun()).objects = bucket.objects
+    monkeypatch.setattr(identity, "open_store", lambda *_, **__: outrun)
+    node = open_cluster_store("bucket", catalog)
+    assert [node.mark_start() for _ in range(5)] == [False] * 4 + [True]
+    assert listings == ["identity/"]
+
+
+def test_a_start_finds_a_restore_though_its_first_attempt_fails(catalog, bucket, monkeypatch):
+    users, store = Users(catalog), open_cluster_store("bucket", catalog)
+    users.add(User("eve"))
+    _, token = users.issue("eve", "")
+    assert store.mark_start()
+    backup = catalog.get("store/mark").value
+    for _ in range(3):
+        store.mark()
+    catalog.commit({}, {"store/mark": backup})
+
+    def refuse(*_):
+        raise UnavailableError("The store is away.")
+
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError):
+        patch.setattr(bucket, "put", refuse)
+        store.mark_start()
+    assert store.mark_start()
+    assert not users.get("eve").holds(token)

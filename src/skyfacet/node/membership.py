@@ -341,7 +341,7 @@ class Membership:
         """Leave a lasting mark as the node starts, and whenever its folder is mounted anew."""
         place = self._store.place() if self._store.place else ""
         if place != self._marked_place and any(
-            self._store.mark(lasting=True) for _ in range(_MARK_ATTEMPTS)
+            self._store.mark_start() for _ in range(_MARK_ATTEMPTS)
         ):
             self._marked_place = place
 

@@ -12,6 +12,7 @@ numbers on, which it can only have gained after a later mark of its own had been
 
 A store that was replaced by its backup has such later marks too. So the mark of a node's start is
 never deleted, the catalog names the last of those as well, and a store that is ahead must have it.
+Nodes that start together share such a mark, unless the store is a folder.
 
 A folder needs more, since its path may lead to a copy at any moment, as when a mount drops:
 
@@ -181,6 +182,7 @@ class IdentifiedStore:
         self._known_place = ""  # from which it may mark the folder
         self._new_place: tuple[str, int, float] | None = None  # with the marks' version then
         self._version_seen = ABSENT  # of the marks, by `mark_if_nobody_has`
+        self._seen_at_start: list[Entry | None] = []  # the marks, at each attempt of `mark_start`
         self._marking = threading.Lock()
         self._next_mark = Future[None]()  # for all who ask before it is begun
 
@@ -226,6 +228,24 @@ class IdentifiedStore:
             self._require_identity()
             Runs(self._catalog, self).warn_of_restore("store")
         return self._mark_after(self._catalog.get(_MARK), _LASTING * (lasting or trust), trust)
+
+    def mark_start(self) -> bool:
+        """Try to leave the lasting mark of a node's start. Call it again until it returns True.
+
+        Only one of the nodes that try together can succeed, and looking for a restore lists the
+        store. So once another mark has been named, whose maker has looked, this does not look again.
+        And the second lasting mark that others name will do, since its maker had read the first.
+        """
+        if self._catalog is None or self.place:  # a folder's mark also records this node's place
+            return self.mark(lasting=True)
+        self._identity()  # which may rewrite the marks
+        seen = self._seen_at_start
+        if (entry := self._catalog.get(_MARK)) not in seen:
+            seen.append(entry)
+        is_shared = len({tuple(_lasting(_marks_in(each))[:1]) for each in seen}) >= 3
+        if is_done := is_shared or self._mark_after(entry, _LASTING, is_recent=len(seen) > 1):
+            seen.clear()
+        return is_done
 
     def mark_if_nobody_has(self) -> None:
         """Mark a folder if no mark has been named since the last call, to show that it is used."""
@@ -284,15 +304,21 @@ class IdentifiedStore:
         while len(versions) < 3 and not self._mark_after(entry, _BRIEF):
             versions.add(_version_of(entry := catalog.get(_MARK)))
 
-    def _mark_after(self, entry: Entry | None, kind: str, trust: bool = False) -> bool:
-        """Write the mark that follows those of `entry`, and return whether it could be named."""
+    def _mark_after(
+        self, entry: Entry | None, kind: str, trust: bool = False, is_recent: bool = False
+    ) -> bool:
+        """Write the mark that follows those of `entry`, and return whether it could be named.
+
+        `is_recent` says that `entry` was written while this process ran, and so is no backup's.
+        """
         assert self._catalog is not None
         self._require_identity()
         marks = _marks_in(entry)
         number = _number_of(marks[0]) if marks else 0
         has_latest = bool(marks) and exists(self._store, marks[0])
         is_restored = False
-        if kind == _LASTING or not (has_latest and self._has_ruled_out_restore):
+        is_ruled_out = is_recent or (self._has_ruled_out_restore and kind != _LASTING)
+        if not (has_latest and is_ruled_out):
             if marks and self._is_ahead_of(marks):
                 if self._catalog.get(_MARK) != entry:
                     return False
