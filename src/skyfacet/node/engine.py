@@ -162,10 +162,12 @@ def head_command(node: NodeSettings, folders: RayFolders, redis: bool, tls: bool
 
 
 def ray_head_environment() -> dict[str, str]:
-    """Return the environment that gives Ray's head the Redis password, which a command line would
-    show.
+    """Return the variables that Ray's head has beside those of `ray_environment`.
+
+    A command line would show the Redis password. With the workers' one arena, the head's threads
+    would queue for malloc while a large cluster connects: see journal/a-thousand-nodes.md.
     """
-    return {"FLAGS_redis_password": redis_password()}
+    return {"FLAGS_redis_password": redis_password(), "MALLOC_ARENA_MAX": "64"}
 
 
 def raylet_command(node: NodeSettings, folders: RayFolders, head: str) -> list[str]:

@@ -66,7 +66,7 @@ class ManagedProcess:
         self.log_path = logs / f"{name}.log"
         self._environment = environment
         self._new_health_check = new_health_check or (lambda: lambda: True)
-        self._patience = patience
+        self.patience = patience
         self._once_per_term = once_per_term
         self._process: subprocess.Popen[bytes] | None = None
         self._launch: LaunchSpec | None = None
@@ -156,7 +156,7 @@ class ManagedProcess:
             self.answered, self._silence = True, 0.0
             if self._age > _STEADY_SECONDS:
                 self.failures = 0
-        if self._silence > (self._patience if self.answered else STARTUP_SECONDS):
+        if self._silence > (self.patience if self.answered else STARTUP_SECONDS):
             return f"gave no sign of life for {self._silence:.0f} s"
         return None
 

@@ -74,6 +74,10 @@ _SLOWEST_START = 3 * STARTUP_SECONDS
 """So much time in which its processes are starting is not counted, since on a busy cluster every
 leader would give way before its coordinator was ready."""
 
+_HEAD_SECONDS = 12.0
+"""How long Ray's head may be silent, once a coordinator has attached to it. Until then it is still
+starting: while a thousand raylets connect to it at once, it answers nobody else."""
+
 _CLOCK_STEP_SECONDS = 2.0
 
 
@@ -112,9 +116,7 @@ class Supervisor:
         head_check = partial(ServerReplyCheck, host, ports.head, ray_greeting)
         raylet_check = partial(ServerReplyCheck, host, ports.raylet, ray_greeting)
         self._api = ManagedProcess("api", logs, for_api, api_check, patience=20.0)
-        self._head = ManagedProcess(
-            "head", logs, for_ray, head_check, patience=12.0, once_per_term=True
-        )
+        self._head = ManagedProcess("head", logs, for_ray, head_check, once_per_term=True)
         self._raylet = ManagedProcess("raylet", logs, for_ray, raylet_check, patience=12.0)
         self._coordinator = ManagedProcess(
             "coordinator",
@@ -233,6 +235,10 @@ class Supervisor:
             self._holds_epoch = None
         elif on_redis and self._coordinator.healthy_term == term.fence:
             self._holds_epoch = leader.epoch
+        if self._head.healthy_term != leader.epoch:
+            self._head.patience = STARTUP_SECONDS
+        elif self._coordinator.healthy_term == term.fence:
+            self._head.patience = _HEAD_SECONDS
         if is_ready:
             command = self._head_commands[on_redis]
             self._head.match_launch_spec(
