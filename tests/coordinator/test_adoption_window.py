@@ -1,10 +1,12 @@
 """A new coordinator waits for inherited workers while they keep answering, and no longer."""
 
 import asyncio
-from concurrent.futures import Future
+import threading
+from concurrent.futures import Future, ThreadPoolExecutor
 from types import SimpleNamespace
 from typing import Any
 
+from skyfacet.coordinator import staffing
 from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.staffing import ADOPTION_LULL_SECONDS, ADOPTION_SECONDS, Staffing
 from skyfacet.scheduler.messages import WorkerHoldings
@@ -17,10 +19,10 @@ NODES = [f"n{number:02}" for number in range(12)]
 class Takeover:
     """A fleet that has inherited a facet worker on each node, and a clock that the test sets."""
 
-    def __init__(self) -> None:
+    def __init__(self, adopt: Any = lambda _: None) -> None:
         self.now = 0.0
         self._greetings: dict[str, Future[Any]] = {}
-        runtime = SimpleNamespace(adopt=lambda _: None, start=lambda *_: None, send=self._send)
+        runtime = SimpleNamespace(adopt=adopt, start=lambda *_: None, send=self._send)
         clock = SimpleNamespace(now=lambda: self.now)
         self._tasks: list[asyncio.Task[None]] = []
         self.fleet = WorkerFleet(runtime, 2, clock, self._spawn, print)
@@ -36,7 +38,7 @@ class Takeover:
             self._greetings[name.partition("/")[0]] = reply
         return reply
 
-    async def greet(self) -> None:
+    async def greet(self, count: int = len(NODES)) -> None:
         def roster(node: str) -> Roster:
             return Roster(1, 1, 1, {worker_name(node, "FacetWorker", 1, 1): node})
 
@@ -45,7 +47,7 @@ class Takeover:
         fields |= {"reaches_store": True, "failed_starts": 0, "rack": None}
         nodes = [SimpleNamespace(name=n, host=n, **fields) for n in NODES]
         self.staffing.sync_with_live_nodes({node: node for node in NODES}, nodes)
-        while len(self._greetings) < len(NODES):
+        while len(self._greetings) < count:
             await asyncio.sleep(0.01)
 
     async def answer(self, node: str, at: float) -> None:
@@ -76,4 +78,50 @@ def test_a_lull_ends_the_wait_for_good() -> None:
         assert not takeover.staffing.adopting
         assert [each.node for each in takeover.fleet.facet_workers] == NODES[:1]
 
+    asyncio.run(scenario())
+
+
+def test_only_some_workers_are_greeted_at_a_time(monkeypatch) -> None:
+    async def scenario() -> None:
+        takeover = Takeover()
+        await takeover.greet(3)
+        await takeover.answer(NODES[0], 0)
+        while len(takeover._greetings) < 4:
+            await asyncio.sleep(0.01)
+        assert sorted(takeover._greetings) == NODES[:4]
+
+    monkeypatch.setattr(staffing, "GREETINGS_AT_ONCE", 3)
+    asyncio.run(scenario())
+
+
+def test_many_workers_are_adopted_though_none_answers_at_first(monkeypatch) -> None:
+    """Each of these stands for 700. Among 8,096 real ones, the first answer took 11 s."""
+
+    async def scenario() -> None:
+        takeover = Takeover()
+        await takeover.greet()
+        takeover.now = 11
+        takeover.staffing.liveness.tick()
+        await asyncio.sleep(0.02)
+        for node in NODES:
+            assert takeover.staffing.adopting
+            await takeover.answer(node, 11)
+        assert len(takeover.fleet.facet_workers) == len(NODES)
+
+    monkeypatch.setattr(staffing, "SLOWEST_GREETING", 700 * staffing.SLOWEST_GREETING)
+    asyncio.run(scenario())
+
+
+def test_a_slow_ray_leaves_threads_for_the_catalog(monkeypatch) -> None:
+    async def scenario() -> None:
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(4))
+        committed, waits = threading.Event(), []
+        takeover = Takeover(lambda _: waits.append(committed.wait(10)))
+        greeting = asyncio.create_task(takeover.greet())
+        await asyncio.sleep(0.02)
+        await asyncio.to_thread(committed.set)
+        await greeting
+        assert waits == [True] * len(NODES)
+
+    monkeypatch.setattr(staffing, "RAY_THREADS", 2)
     asyncio.run(scenario())

@@ -5,7 +5,8 @@ import logging
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import suppress
+from contextlib import nullcontext, suppress
+from functools import partial
 
 from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.fleet import START_SECONDS, Member, Spawn, WorkerFleet, WorkerLostError
@@ -34,6 +35,17 @@ ADOPTION_SECONDS = 3.0
 ADOPTION_LULL_SECONDS = 1.5
 """It waits on until none has answered for this long, since greeting a thousand takes longer."""
 
+SLOWEST_GREETING = 0.004
+"""That wait, and the deadline of each greeting, are at least this times the number of workers.
+A new head of Ray finds none for the coordinator until their peers have all asked for them again."""
+
+GREETINGS_AT_ONCE = 512
+"""The most inherited workers that are being looked up or called for the first time. Ray connects
+to about a thousand a second, and its backlog must not count against their deadlines."""
+
+RAY_THREADS = 16
+"""The most threads that start or look up workers. The rest are for the catalog and the store."""
+
 REPLACEMENT_SECONDS = 5.0
 """The longest that facets wait for a replacement facet worker on a node that is otherwise well."""
 
@@ -59,6 +71,7 @@ class Staffing:
         self._on_overflow = on_overflow
         self._unheard: set[str] | None = None  # inherited workers, once the raylets are known
         self._adoption_ends = math.inf
+        self._greeting_seconds = 0.0  # that greeting all the inherited workers may take
         self._unadopted: list[str] = []
         self._stranding = StoreCutOffDetector()
         self._processes: dict[tuple[str, int], Worker] = {}  # facet workers, by node and process id
@@ -74,6 +87,8 @@ class Staffing:
         self._rosters: defaultdict[str, dict[str, str]] = defaultdict(dict)
         self._unwritten: set[str] = set()  # nodes whose roster has changed
         self._roster_changed = asyncio.Event()
+        self._greetings = asyncio.Semaphore(GREETINGS_AT_ONCE)
+        self._ray_threads = asyncio.Semaphore(RAY_THREADS)
 
     def adopt_earlier_workers(self, rosters: Mapping[str, Roster], leader: Leader | None) -> None:
         """Adopt the live workers of earlier coordinators, except those on a leader that fell
@@ -146,7 +161,8 @@ class Staffing:
             inherited = {name: id for each in self._rosters.values() for name, id in each.items()}
             self._unheard = {name for name, id in inherited.items() if id in self._raylets}
             self._unadopted += sorted(name for name, id in inherited.items() if id not in raylets)
-            self._adoption_ends = self._clock.now() + ADOPTION_SECONDS
+            self._greeting_seconds = SLOWEST_GREETING * len(self._unheard)
+            self._adoption_ends = self._clock.now() + max(ADOPTION_SECONDS, self._greeting_seconds)
 
     async def changed_rosters(self, most: int) -> dict[str, Roster]:
         """Wait until some nodes' rosters of workers have changed, and return up to `most` of them.
@@ -225,26 +241,13 @@ class Staffing:
         while staff is not None and self._raylets.get(raylet) is staff:  # not a later spell's
             name = inherited or self._add_worker_to_roster(role, raylet, node.name)
             worker = Worker(name, node.name, memory, node.rack or "")
-            try:
-                if inherited:
-                    await asyncio.to_thread(self._runtime.adopt, worker.name)
-                else:
-                    await asyncio.to_thread(self._runtime.start, role, worker.name, raylet, memory)
-            except TransportError as error:
-                log.warning("Ray does not have %s: %s", worker.name, error)
-                self._remove_from_roster(worker)
-            else:
-                self._fleet.members[worker] = Member(inherited=bool(inherited))
-                staff.append(worker)
-                if self._raylets.get(raylet) is not staff:
-                    self._fleet.retire(worker, "its node left while it was being made")
+            async with self._greetings if inherited else nullcontext():
+                is_found = await self._engage(role, worker, raylet, staff, bool(inherited))
+            if is_found:
                 with suppress(WorkerLostError):
-                    await self._make_first_call(
-                        role, worker, WORKER_FLOOR if inherited else START_SECONDS
-                    )
-                    if role is Gridder:
+                    if worker in self._fleet.gridders:
                         await self.liveness.watch_gridder(worker)
-                    else:
+                    elif worker in self._fleet.facet_workers:
                         await self.liveness.watch_facet_worker(worker)
                 staff.remove(worker)
                 if inherited and role is FacetWorker:
@@ -252,6 +255,28 @@ class Staffing:
                 self._runtime.give_up([worker.name])
             inherited = None
             await asyncio.sleep(RESTART_SECONDS)
+
+    async def _engage(
+        self, role: Role, worker: Worker, raylet: str, staff: list[Worker], is_inherited: bool
+    ) -> bool:
+        """Find or start a worker, add it to `staff` and greet it. Return whether Ray has it."""
+        start = partial(self._runtime.start, role, worker.name, raylet, worker.memory)
+        adopt = partial(self._runtime.adopt, worker.name)
+        try:
+            async with self._ray_threads:
+                await asyncio.to_thread(adopt if is_inherited else start)
+        except TransportError as error:
+            log.warning("Ray does not have %s: %s", worker.name, error)
+            self._remove_from_roster(worker)
+            return False
+        self._fleet.members[worker] = Member(inherited=is_inherited)
+        staff.append(worker)
+        if self._raylets.get(raylet) is not staff:
+            self._fleet.retire(worker, "its node left while it was being made")
+        seconds = max(WORKER_FLOOR, self._greeting_seconds) if is_inherited else START_SECONDS
+        with suppress(WorkerLostError):
+            await self._make_first_call(role, worker, seconds)
+        return True
 
     def _add_worker_to_roster(self, role: Role, raylet: str, node: str) -> str:
         """Choose a new worker's name, and put it on its node's roster so that it will not be
