@@ -7,6 +7,7 @@ import math
 import sys
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import groupby
@@ -22,7 +23,9 @@ from benchmarks.checks import PROMISED_ERROR
 from benchmarks.cycle import Cycle
 from benchmarks.dropping import NOTE
 from benchmarks.main_job import figures
-from skyfacet.api.schemas import CHECKPOINT_SECONDS
+from benchmarks.overload import Crowd
+from benchmarks.sharing import SMALL
+from skyfacet.api.schemas import CHECKPOINT_SECONDS, SimulationRecipe
 from skyfacet.cli.parsing import shard
 from skyfacet.client import Client, RunOptions, RunStatus, wording
 from skyfacet.client.ingest import nearby_urls
@@ -33,6 +36,7 @@ from skyfacet.science.weighting import NATURAL
 
 SUSTAINED_SECONDS = 180.0
 _TRACE_SECONDS = 2.0
+_SMALL_RUNS = 200  # at once
 _READERS = 5  # in each process
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, help=__doc__)
@@ -104,6 +108,31 @@ def invert(
             _require_exact_counts(cycle, record)
             if weighting != NATURAL:
                 _require(points.lone_source_error(client, record.run, cycle.simulation))
+
+
+@app.command()
+def small(until: Path, every: float = 5.0, seed: int = 0) -> None:
+    """Submit a small invert or predict every few seconds, until the file `until` exists.
+
+    Each is checked whole. None waits for another, so a stall counts against all that meet it.
+    """
+    with Client(owner="small", patience=600) as client, ThreadPoolExecutor(_SMALL_RUNS) as pool:
+        crowd = Crowd(client, SimulationRecipe(preset="standin", seed=seed, options=SMALL))
+
+        def run_and_check(draw: float) -> float:
+            sent = time.time()
+            run = client.wait(crowd.submit(client, "common", draw))
+            seconds, error = time.time() - sent, float(crowd.error(run))
+            record = {"run": run.id, "kind": run.kind, "submitted": sent, "seconds": seconds}
+            sys.stdout.write(msgspec.json.encode(record | {"error": error}).decode() + "\n")
+            sys.stdout.flush()
+            return error
+
+        errors, rng = [], np.random.default_rng(seed)
+        while not until.exists():
+            errors.append(pool.submit(run_and_check, rng.random()))
+            time.sleep(every)
+        _require(np.max([each.result() for each in errors], initial=0.0))
 
 
 @app.command()
