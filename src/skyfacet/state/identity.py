@@ -233,7 +233,7 @@ class IdentifiedStore:
         """Try to leave the lasting mark of a node's start. Call it again until it returns True.
 
         Only one of the nodes that try together can succeed, and looking for a restore lists the
-        store. So once another mark has been named, whose maker has looked, this does not look again.
+        store. So once another mark is named, whose maker has looked, this does not look again.
         And the second lasting mark that others name will do, since its maker had read the first.
         """
         if self._catalog is None or self.place:  # a folder's mark also records this node's place
