@@ -19,6 +19,7 @@ from skyfacet.planning import (
     planner,
 )
 from skyfacet.planning.planner import GridderMemoryError
+from skyfacet.planning.units import UnitPartition
 from skyfacet.simulate import Simulation
 
 SIMULATION = Simulation("karoo", 3, antennas=200, dumps=2, size=4096, w_depth=20, hours=0.1)
@@ -65,13 +66,13 @@ def test_a_broad_chunk_that_the_sample_missed_is_cut(table, monkeypatch, options
     with pytest.raises(GridderMemoryError):
         make_plan(SIMULATION.image, table.found[-1:], RESOURCES, options)
     if search == "fails":
-        real = planner._nearest_fit
+        real = planner._LayoutSearch.cut
 
-        def overrunning(image, found, *others):
-            plan = real(image, found, *others)
-            return replace(plan, gridder_bytes=2**31) if len(found.chunks) >= COUNT else plan
+        def not_cutting(search, layout):
+            is_whole = len(search._groups.chunks) >= COUNT
+            return UnitPartition.whole(len(search._chunks)) if is_whole else real(search, layout)
 
-        monkeypatch.setattr(planner, "_nearest_fit", overrunning)
+        monkeypatch.setattr(planner._LayoutSearch, "cut", not_cutting)
 
     plan = table.plan(options)
 

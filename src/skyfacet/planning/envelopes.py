@@ -22,6 +22,8 @@ from skyfacet.planning.request import ExtraPassWork, PlanOptions, WorkerResource
 _DRAWN = 4096
 _SHARES_KEPT = 1.0, 0.997, 0.99, 0.97, 0.9, 0.7, 0.4
 
+_SHIFTS = np.arange(0, 128, 5)  # slabs, since a chunk may lie anywhere among the w-planes
+
 
 class Envelope:
     """The limits on the units of a plan that fits, which was made for these `groups`."""
@@ -32,7 +34,7 @@ class Envelope:
         layout, self.plan, self._samples = plan.layout, plan, groups.largest.samples
         boxes = chunk_boxes(layout, groups.footprints, groups.sizes, plan.band_edges)
         self.limits = GridderMemory(layout, groups, boxes, boxes, resources, options).limits(layout)
-        self._sample_bytes = memory.chunk_sample_bytes(boxes, self._samples).max()
+        self.sample_bytes = float(memory.chunk_sample_bytes(boxes, self._samples).max())
 
     def exceeded_by(
         self, found: NDArray[np.void], sizes: NDArray[np.integer] | None = None
@@ -40,8 +42,8 @@ class Envelope:
         """Return which footprints, each of so many chunks, could not be a unit of that plan."""
         layout, edges = self.plan.layout, self.plan.band_edges
         boxes = chunk_boxes(layout, with_credible_depth(found.copy(), layout), sizes, edges)
-        is_dense = memory.chunk_sample_bytes(boxes, self._samples) > self._sample_bytes
-        return is_dense | (self.limits.overrun(boxes) > 1)
+        is_dense = memory.chunk_sample_bytes(boxes, self._samples) > self.sample_bytes
+        return (is_dense & (boxes.chunks == 1)) | (self.limits.overrun(boxes) > 1)
 
 
 def worst_chunks(
@@ -54,8 +56,10 @@ def worst_chunks(
     edge, corners = 0.4999 / image.pixel, np.zeros(2, FOOTPRINT)
     corners["low"] = corners["high"] = [[-edge, -edge, 0], [edge, edge, 0]]
     corners["rows"] = corners["channels"] = 1
-    made = np.r_[largest_neighbourhoods(image, like.largest.channels, size), corners]
+    shapes = np.tile(largest_neighbourhoods(image, like.largest.channels, size), (len(_SHIFTS), 1))
+    for side in ("low", "high"):
+        shapes[side][..., 2] += _SHIFTS[:, None] / 2 / image.max_abs_n_minus_one
+    made = np.r_[shapes.ravel(), corners]
     made["hertz"] = like.footprints["hertz"][np.diff(duties.sub_bands_of(like.footprints)).argmax()]
     numbers, largest = np.arange(len(made), dtype=np.uint32), like.largest.including(made)
-    visibilities = int(made["rows"].astype(np.int64) @ made["channels"])
-    return ChunkGroups(made, np.ones(len(made), np.uint8), numbers, visibilities, largest)
+    return ChunkGroups(made, np.ones(len(made), np.uint8), numbers, like.visibilities, largest)

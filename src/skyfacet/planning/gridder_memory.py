@@ -135,6 +135,7 @@ class GridderMemory:
         samples = costs.STEP_BYTES * chunks.steps.sum() + costs.POINT_BYTES * chunks.points.sum()
         self._row_share = float(np.clip(1.5 * rows / (rows + planes.stores * samples), 0.25, 0.9))
         of_chunk = float(memory.chunk_sample_bytes(chunks, largest.samples).max())
+        of_chunk = min(of_chunk, groups.sample_bytes)
         self._min_samples = planes.stores * max(_MIN_SAMPLE_BYTES, of_chunk)
         self._max_samples = max(
             _SHORT_PASS_SAMPLE_BYTES * planes.stores,

@@ -53,6 +53,7 @@ class ChunkGroups:
         chunks: [chunk], their indices, group after group.
         visibilities: In all the chunks.
         largest: Bounds on any one chunk, which is all that an operation holds at a time.
+        sample_bytes: A bound on one chunk's `chunk_sample_bytes`, if the grid has been chosen.
     """
 
     footprints: NDArray[np.void]
@@ -60,6 +61,7 @@ class ChunkGroups:
     chunks: NDArray[np.uint32]
     visibilities: int
     largest: LargestChunk
+    sample_bytes: float = np.inf
 
     @classmethod
     def merge(

@@ -100,17 +100,19 @@ def plan_groups(
 
     Args:
         bundles: Those of the first groups. Each goes into one unit.
-        within: One that no group exceeds, whose layout is taken if the search finds none that fits.
+        within: One that no group exceeds, whose facets and kernel the plan then has.
         advises: Whether a refusal must say what gridders would do, which takes several more plans.
     """
     if not len(groups.chunks):
         raise BadInputError("There are no visibilities: give at least one chunk.")
     fit = partial(_nearest_fit, image, groups, bundles, options)
-    plan = fit(resources)
-    if within and _memory_overrun(plan, resources) > 1:
+    if within:
+        groups = replace(groups, sample_bytes=within.sample_bytes)
         duties = replace(options.duties, by_plane=within.plan.shards_per_facet > 1)
         alike = within.plan.layout, groups, bundles, resources, replace(options, duties=duties)
         plan = _LayoutSearch(*alike).plan_within(within)
+    else:
+        plan = fit(resources)
     fits, refolds = _memory_overrun(plan, resources) <= 1, _mostly_refolds(plan, resources)
     if options.is_spare and (refolds or not fits):
         raise BadInputError(_NO_ROOM_FOR_SPARE)
@@ -357,9 +359,15 @@ class _LayoutSearch:
         return self._best_layout(units.boxes(self._chunks), weight=weight)
 
     def plan_within(self, envelope: Envelope) -> Plan:
-        """Plan with an envelope's layout, stretched to these chunks, and with its limits."""
-        reach = next(self._layouts())
-        layout = replace(envelope.plan.layout, low=reach.low, high=reach.high)
+        """Plan with the best layout, or if that does not fit, with an envelope's and its limits."""
+        reach, layout = next(self._layouts()), envelope.plan.layout
+        u, v, slab = reach.low
+        slab -= (slab - layout.low[2]) % layout.plane_slabs  # so that its w-planes stay in place
+        layout = replace(layout, low=(u, v, slab), high=reach.high)
+        best = self.best(*self.foresee(layout))[1]
+        plan = self.plan(best, self.cut(best))
+        if _memory_overrun(plan, self._resources) <= 1:
+            return plan
         cutter = self._cutter(layout)
         limits = replace(envelope.limits, needs=cutter.limits.needs, costs=cutter.costs)
         units = replace(cutter, limits=limits).cut(self._first_units())
