@@ -42,8 +42,8 @@ Large errors leave a place too uncertain for this rule. The six misses lie from 
 
 ## What is left
 
-Cleaning fits no [point between pixels](between-pixels.md) within seven of the edge, so one that is [one to seven pixels inside](bugs/bright-point-near-the-edge.md) is still held badly on few antennas.
+Cleaning fitted no [point between pixels](between-pixels.md) within seven of the edge, so one that was [one to seven pixels inside](bugs/bright-point-near-the-edge.md) was still held badly on few antennas.
 The survey could take those too, but the model would then lack sources that lie wholly in the image.
 
 Lopsided kernels were tried again, for points that are not on the last pixel. Of 48 plain cleans from seed 904200, with points 0.7 to 5.5 pixels inside, 11 became over 5% better.
-But seed 904217 went from 6.7 to 31, and the self-calibration that they were meant to mend from 24 to 35, so they were not kept.
+But seed 904217 went from 6.7 to 31, and the self-calibration that they were meant to mend from 24 to 35, so they were not kept then. They [work now](cut-psf-and-edges.md) that two other faults are mended.

@@ -24,6 +24,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER
 from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits
+from skyfacet.science.deconvolution.continued_psf import continued_psf
 from skyfacet.science.deconvolution.minor_cycles import MARGIN, Pixels, dilate, robust_deviation
 from skyfacet.transform import _native
 
@@ -85,7 +86,7 @@ class JoinedPsf:
         # A PSF is symmetric but for the w term, so its transform is real.
         self.spectra = np.empty((len(psfs), self.size, self.size // 2 + 1), np.float32)
         for spectrum, psf in zip(self.spectra, psfs, strict=True):
-            spectrum[...] = scipy.fft.rfft2(_around_origin(psf, self.size)).real
+            spectrum[...] = scipy.fft.rfft2(continued_psf(psf, self.size)).real
         self.scales = [Scale(self, 0.0, psfs)]
         width = SMALLEST_SCALE * self.beam
         while multiscale and width <= min(_WIDEST_SCALE * MARGIN, box / 3):
@@ -292,6 +293,7 @@ class ClarkCleaner:
         floors, failed, brightest = list[float](), False, 0.0
         while done < most:
             check()
+            self._forget_padding()
             heights = [self._heights(state) for state in self._states]
             brightest = brightest or float(np.abs(heights[0][0]).max())
             allowed = self._allowed(heights, brightest)
@@ -391,6 +393,15 @@ class ClarkCleaner:
         whole = np.tensordot(np.float32(self._psf.shares), self._psf.spectra, 1)
         return scipy.fft.rfft2(self._masks.extended[None], self._grid) * whole
 
+    def _forget_padding(self) -> None:
+        """Empty the residual beyond the box again, where it was never known.
+
+        Subtracting a point near the edge leaves its negative there, which Gaussians would fit.
+        """
+        if self._pixels is None and self._states[1:]:
+            self._pixels = self._heights(self._states[0])
+            self._spectrum = scipy.fft.rfft2(self._pixels, self._grid)
+
     def _heights(self, state: _ScaleState) -> Pixels:
         if not state.scale.width and self._pixels is not None:
             return self._pixels
@@ -489,12 +500,3 @@ def _dot(one: Spectrum, other: Spectrum) -> float:
 
 def _fast_size(least: float) -> int:
     return 2 * int(scipy.fft.next_fast_len(max(math.ceil(least / 2), 4), real=True))
-
-
-def _around_origin(psf: Pixels, size: int) -> Pixels:
-    """Crop or pad a PSF to `size` pixels a side, and move its peak to [0, 0]."""
-    middle, out = len(psf) // 2, np.zeros((size, size), np.float32)
-    reach = min((len(psf) - 1) // 2, size // 2 - 1)
-    inside = slice(middle - reach, middle + reach + 1)
-    out[: 2 * reach + 1, : 2 * reach + 1] = psf[inside, inside]
-    return np.roll(out, (-reach, -reach), (0, 1))

@@ -28,6 +28,9 @@ _UNSEEN_WEIGHT = 1e-6  # of the scales that no baseline sees, in designing a ker
 Floats = NDArray[np.floating]
 Complex = NDArray[np.complexfloating]
 Patch = tuple[slice, slice]
+Sides = tuple[range, ...]  # a patch's rows and columns, counted from its peak
+
+_WHOLE: Sides = (range(-_REACH, _REACH + 1),) * 2
 
 
 class SubBands(NamedTuple):
@@ -56,19 +59,32 @@ def refit_bright_points(
     """
     if bands.psfs.shape[-1] // 2 <= 2 * _REACH:
         return None
-    fitter, change = _PointFitter(bands, noise), np.zeros_like(bands.terms)
-    for patch in bright_patches(model, FAINTEST * noise):
+    whole, change = _PointFitter(bands, noise, _WHOLE), np.zeros_like(bands.terms)
+    for peak in _bright_peaks(model, FAINTEST * noise):
+        patch, sides = _square_around(*peak, _REACH), _sides_around(peak, model.shape)
         if mask is None or mask[patch].all():
+            fitter = whole if sides == _WHOLE else _PointFitter(bands, noise, sides)
             change[:, *patch] = fitter.change(patch)
     return change if change.any() else None
 
 
 def bright_patches(model: Floats, level: float) -> Iterator[Patch]:
     """Yield disjoint patches of the model, each centred on a local peak above `level`."""
-    inside = model[_REACH:-_REACH, _REACH:-_REACH]
-    for y, x in (np.argwhere(inside > level) + _REACH).tolist():
+    for peak in _bright_peaks(model, level):
+        if _sides_around(peak, model.shape) == _WHOLE:
+            yield _square_around(*peak, _REACH)
+
+
+def _bright_peaks(model: Floats, level: float) -> Iterator[tuple[int, int]]:
+    for y, x in (np.argwhere(model[1:-1, 1:-1] > level) + 1).tolist():
         if model[y, x] == model[_square_around(y, x, 2 * _REACH)].max():
-            yield _square_around(y, x, _REACH)
+            yield y, x
+
+
+def _sides_around(peak: tuple[int, int], shape: tuple[int, ...]) -> Sides:
+    """Return what the edges leave of a patch. A point beside one gets a lopsided kernel."""
+    pairs = zip(peak, shape, strict=True)
+    return tuple(range(max(-_REACH, -at), min(_REACH + 1, size - at)) for at, size in pairs)
 
 
 def _square_around(y: int, x: int, reach: int) -> Patch:
@@ -76,16 +92,16 @@ def _square_around(y: int, x: int, reach: int) -> Patch:
 
 
 class _PointFitter:
-    """A fitter of points to the patches of one box. A patch's pixels are flattened here."""
+    """A fitter of points to a box's patches of one shape. A patch's pixels are flattened here."""
 
-    def __init__(self, bands: SubBands, noise: float) -> None:
-        self._bands, self._noise = bands, noise
+    def __init__(self, bands: SubBands, noise: float, sides: Sides) -> None:
+        self._bands, self._noise, self._sides = bands, noise, sides
 
     def change(self, patch: Patch) -> Floats:
         """Return what makes a patch one point, as [term, y, x], or zeros if that is no better."""
-        bands, side = self._bands, 2 * _REACH + 1
-        terms = bands.terms[:, *patch].reshape(-1, side**2).astype(np.float64)
-        residuals = bands.residuals[:, *patch].reshape(-1, side**2)
+        bands, (height, width) = self._bands, map(len, self._sides)
+        terms = bands.terms[:, *patch].reshape(-1, height * width).astype(np.float64)
+        residuals = bands.residuals[:, *patch].reshape(-1, height * width)
         alone = residuals + self._dirty(terms)
         flux, y, x = self._place(bands.shares @ alone)
         point = self._draw(y, x)
@@ -95,7 +111,7 @@ class _PointFitter:
         is_between = offset < 1 and offset * abs(flux) > _NEAREST * self._noise
         allowed = min(self._size(residuals), _POINT_LIKE * self._size(alone))
         is_better = self._size(alone - self._dirty(fitted)) < allowed
-        return (fitted - terms).reshape(-1, side, side) * (is_between and is_better)
+        return (fitted - terms).reshape(-1, height, width) * (is_between and is_better)
 
     def _place(self, pixels: Floats) -> Floats:
         """Fit a point's flux and its offsets in y and x to a patch of the whole band's image."""
@@ -117,7 +133,7 @@ class _PointFitter:
         return fit[0] * [unit, 1, 1]
 
     def _draw(self, y: float, x: float, orders: tuple[int, int] = (0, 0)) -> Floats:
-        """Draw a point of 1 Jy at the offset (y, x) from a patch's middle, or its derivative."""
+        """Draw a point of 1 Jy at the offset (y, x) from a patch's peak, or its derivative."""
         down, across = (
             (kernels @ (rates**order * np.exp(rates * offset))).real
             for (rates, kernels), offset, order in zip(self._kernels, (y, x), orders, strict=True)
@@ -133,10 +149,10 @@ class _PointFitter:
     @cached_property
     def _responses(self) -> Floats:
         """Each band's PSF within a patch, as [band, pixel of the image, pixel of the model]."""
-        psfs, offsets = self._bands.psfs, np.arange(2 * _REACH + 1)
-        lags = psfs.shape[-1] // 2 + offsets[:, None] - offsets
-        responses = psfs[:, lags[:, None, :, None], lags[None, :, None, :]]
-        return responses.reshape(len(psfs), len(offsets) ** 2, -1).astype(np.float64, order="C")
+        psfs = self._bands.psfs
+        y, x = (psfs.shape[-1] // 2 + np.subtract.outer(each, each) for each in self._sides)
+        responses = psfs[:, y[:, None, :, None], x[None, :, None, :]]
+        return responses.reshape(len(psfs), len(y) * len(x), -1).astype(np.float64, order="C")
 
     @cached_property
     def _response(self) -> Floats:
@@ -146,10 +162,11 @@ class _PointFitter:
     def _kernels(self) -> list[tuple[Complex, Complex]]:
         psfs, shares = self._bands.psfs, self._bands.shares
         middle = psfs.shape[-1] // 2
-        return [_interpolator(shares @ cut) for cut in (psfs[:, :, middle], psfs[:, middle])]
+        cuts = shares @ psfs[:, :, middle], shares @ psfs[:, middle]
+        return list(map(_interpolator, cuts, self._sides))
 
 
-def _interpolator(cut: Floats) -> tuple[Complex, Complex]:
+def _interpolator(cut: Floats, pixels: range) -> tuple[Complex, Complex]:
     """Design the kernels that best imitate a point between pixels, along one axis.
 
     The spectrum of a cut through the PSF is the weight of the baselines along that axis. The
@@ -165,6 +182,6 @@ def _interpolator(cut: Floats) -> tuple[Complex, Complex]:
     tapered = cut[middle + lags] * np.kaiser(len(lags), 12)
     weights = (np.cos(2 * np.pi * np.outer(turns, lags)) @ tapered).clip(0)
     weights = weights / weights.max() + _UNSEEN_WEIGHT
-    waves = np.exp(2j * np.pi * np.outer(np.arange(-_REACH, _REACH + 1), turns))
+    waves = np.exp(2j * np.pi * np.outer(pixels, turns))
     gram = (waves * weights @ waves.conj().T).real
     return -2j * np.pi * turns, np.linalg.solve(gram, waves * weights)
