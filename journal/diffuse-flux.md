@@ -157,6 +157,6 @@ Slight errors still cost a whole read for their comparison, and leave up to 1.37
 | also tried | result |
 |---|---|
 | that sample with two whole reads, for 14 passes | -7.2, -12.1 and -13.6% for seeds 405, 924 and 930 |
-| a seventh | -2.5% for seed 952, but -44% for seed 904102, so [that loss stays open](bugs/tight-limit-loses-diffuse-flux.md) |
+| a seventh | -2.5% for seed 952, but -44% for seed 904102, which [was traced later](tight-limits.md) |
 | an eleventh, by leaving out groups of rows | -7.8% at 1.13 times the noise for seed 930 |
 | that, with five passes kept for the comparison | -41% for seed 904102, though it had three whole reads |

@@ -1,9 +1,12 @@
-# A tight limit on reads can still cost a small array much of its diffuse flux
+# A tight limit on reads can still cost a small array some of its diffuse flux
 
-State: open. Found by: `benchmarks/limited_reads.py`.
+State: partly fixed. Found by: `benchmarks/limited_reads.py`.
 
-**How it shows.** Seed 904102 has 32 antennas and phase errors of 5 degrees. Under `--max-reads 4.3` its diffuse flux is 0.8% low with a sample of an eighth, which it now gets. With a fifth, a seventh or an eleventh it is about 40% low, so its good result may be luck. The true gains lose 3%.
+**How it showed.** Seed 904102 has 32 antennas and phase errors of 5 degrees. Under `--max-reads 4.3` it lost about 40% of its diffuse flux with three of four sizes of sample.
 
-**Cause.** It was not traced. The comparison with cleaning alone takes passes from the gains, and the image ends at 1.3 to 1.6 times the noise. [The journal](../diffuse-flux.md#a-sample-that-fits-the-limit) has what was tried.
+**Cause and fix.** The last solves moved the sky, and no rounds were left for the model to follow. [They no longer do](../tight-limits.md).
 
-The expected failure is `test_slight_errors_lose_no_diffuse_flux_if_the_sample_can_only_be_a_seventh`.
+**What is open.** If that sky's sample can only be a fifth, it loses 12%, at 1.3 times the noise. With an eighth its flux is right, but it has an artefact of 63 sigmas, where it had 21.
+Seed 930 loses 7.8%. With the true gains it loses 4.2% when cleaned to the end, and it lost 7.3% after four whole reads. All these runs warn that their limit ended them.
+
+The expected failure is `test_slight_errors_meet_every_aim_if_the_sample_can_only_be_a_fifth`.

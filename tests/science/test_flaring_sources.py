@@ -125,3 +125,24 @@ def test_other_changes_of_brightness_are_no_flares(sources, factor):
             return changed + blobs[sources:]
 
     assert not flares_of(Changing(2, flare=True, dumps=16, channels=4))
+
+
+class WideBandSky(LineSky):
+    frequencies = np.linspace(1e9, 1.42e9, 128)  # which can be thinned
+
+
+@pytest.mark.parametrize("max_reads", [3, 4.3])
+def test_under_a_tight_limit_a_flare_is_sought_or_the_run_says_that_it_was_not(max_reads):
+    sky = WideBandSky(906002, flare=True, channels=128, antennas=24, dumps=16)
+    run = sky.service.selfcal(image=sky.image, strategy=Strategy(max_reads=max_reads))
+    assert run.reads <= max_reads
+    if max_reads == 3:
+        assert any("may have a faint flare" in each for each in run.history.warnings)
+    else:
+        assert abs(sky.error_of("flare", sky.service.residuals(run))) < LIMITS["flare"]  # or 20%
+
+
+@pytest.mark.xfail(strict=True, reason="journal/tight-limits.md")
+def test_a_flare_keeps_its_flux_under_the_least_limit_on_reads():
+    sky = WideBandSky(906000, flare=True, channels=128, antennas=24, dumps=16, host=0)
+    assert error_of_flux(sky, strategy=Strategy(max_reads=3)) < LIMITS["flare"]

@@ -361,14 +361,31 @@ def test_a_starting_model_keeps_its_point_between_the_last_two_pixels(monkeypatc
     assert run.has_gains and case.errors(run).image < 1.5  # or 3.4, if it is subtracted twice
 
 
-@open_bug("bright-point-near-the-edge")
+def error_of_cleaning(case: Case) -> float:
+    cleaning = case.service.workflow(**case.request).cleaning
+    return case.errors(case.service.clean(**case.request, cleaning=cleaning)).image
+
+
 @pytest.mark.parametrize(
     ("seed", "offsets"), [(904050, [-1.5] * 10), (904217, [-20.5] * 6)], ids=["corner", "inside"]
 )
 def test_a_very_bright_point_between_pixels_is_cleaned_on_few_antennas(seed, offsets):
-    case = with_edge_point(seed, offsets, degrees=0)
-    cleaning = case.service.workflow(**case.request).cleaning
-    assert case.errors(case.service.clean(**case.request, cleaning=cleaning)).image < 3
+    assert error_of_cleaning(with_edge_point(seed, offsets, degrees=0)) < 3
+
+
+def test_a_baseline_shorter_than_a_wide_field_does_not_make_the_major_cycles_swing():
+    case = with_edge_point(904217, [-20.5] * 3, degrees=0)
+    sources = tuple(each._replace(x=5 * each.x, y=5 * each.y) for each in case.sources)
+    assert error_of_cleaning(replace(case, size=640, sources=sources)) < 1.2  # or 11
+
+
+def test_a_very_bright_point_three_pixels_from_the_edge_is_restored_without_rings():
+    assert error_of_cleaning(with_edge_point(904213, [-3.3] * 3, degrees=0)) < 3
+
+
+@open_bug("bright-point-near-the-edge")
+def test_a_very_bright_point_beside_the_last_pixel_is_cleaned_to_the_noise():
+    assert error_of_cleaning(with_edge_point(904200, [-1.5] * 3, degrees=0)) < 1.5
 
 
 def branch_of(monkeypatch, case: Case, parent: Run, count: int, cycle: int = 2):
@@ -674,16 +691,27 @@ def test_a_tight_limit_on_reads_leaves_rounds_for_gains_that_must_be_compared():
     assert run.history.has("uncalibrated-image") and not misses and run.reads <= 4.3
 
 
-@open_bug("comparison-overruns-the-limit-on-reads")
 def test_a_comparison_keeps_within_the_least_limit_on_reads():
     case = Case(904501, BRIGHT, **THINNED, degrees=5)
+    run = case.service.selfcal(**case.request, strategy=Strategy(max_reads=3))
+    assert run.reads <= 3 and run.has_gains and case.errors(run).image < 1.2
+
+
+@open_bug("comparison-overruns-the-limit-on-reads")
+def test_a_comparison_beside_a_line_keeps_within_the_limit_on_reads():
+    case = Case.random(906263)
     assert case.service.selfcal(**case.request, strategy=Strategy(max_reads=3)).reads <= 3
 
 
-@open_bug("tight-limit-loses-diffuse-flux")
 def test_slight_errors_lose_no_diffuse_flux_if_the_sample_can_only_be_a_seventh(monkeypatch):
     monkeypatch.setattr("skyfacet.service.workflows.selfcal.MAX_THINNING", 7)
     assert "diffuse_flux" not in of_diffuse_sky(904102, 4.3, antennas=32, dumps=12, gain_phase=5)[1]
+
+
+@open_bug("tight-limit-loses-diffuse-flux")
+def test_slight_errors_meet_every_aim_if_the_sample_can_only_be_a_fifth(monkeypatch):
+    monkeypatch.setattr("skyfacet.service.workflows.selfcal.MAX_THINNING", 5)
+    assert not of_diffuse_sky(904102, 4.3, antennas=32, dumps=12, gain_phase=5)[1]
 
 
 def test_a_search_for_flares_ends_its_cycle_and_does_not_cost_a_whole_read():

@@ -153,6 +153,8 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 yield from _request_options(value[0])
             case "regions" if value:
                 yield name, json.dumps(value)
+            case "is_late" if not value:
+                pass
             case "robust" | "refinements" | "regions" | "bandpass" | "step" | "model_moves":
                 pass
             case "min_uvw_metres" | "max_uvw_metres":

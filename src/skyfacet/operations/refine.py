@@ -190,6 +190,8 @@ class ChainRefinement:
         self.shares_sums = shares_slow_sums(settings, solving)
         self.pools_track = settings.holds_sky and len(time_blocks(solving.intervals)) > 1
         self.sky_offset = self.chain.sky_offset if self.pools_track else None
+        if self.sky_offset and settings.is_late:
+            self.sky_offset = 0.0, 0.0
         names = {each.name for each in self.table.directions}
         self.new_regions = [each for each in settings.regions if each.name not in names]
         chosen = sum(each.is_automatic for each in self.table.directions)
@@ -254,7 +256,7 @@ class ChainRefinement:
             last.levels, median_levels(medians), math.exp(-2 * common[0]), self.solving.weight_scale
         )
         pools = (each for shard in shards for each in shard.pools)
-        offset = pooled_offset(pools, self.settings.first_model)
+        offset = None if self.settings.is_late else pooled_offset(pools, self.settings.first_model)
         settled = (0.0, 0.0) if self.sky_offset else None
         chain = replace(chain, levels=levels, sky_offset=offset or settled)
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
@@ -530,6 +532,7 @@ class _FacetSums:
                 self._refinement.sky_offset,
                 share_of_power(self._refinement.flares, times.mean(axis=1), power),
                 settings.first_model,
+                settings.is_late,
             )
         return *refined, flares
 

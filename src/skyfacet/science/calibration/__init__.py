@@ -108,6 +108,7 @@ class Refinement:
     holds_sky: bool = False  # where the uncalibrated data put it, so the gains keep no small shift
     sky_has_moved: bool = False  # from there to its true place, so it is not pulled back
     first_model: bool = False  # it is solved against that of the first round, which is shallow
+    is_late: bool = False  # too few rounds are left for a model to follow, so the sky is not moved
 
     def __post_init__(self) -> None:
         if not 0 < self.step <= 1:

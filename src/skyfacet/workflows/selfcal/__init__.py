@@ -35,6 +35,10 @@ _CUT_SHORT = (
     "The limit on reads ended cleaning before it had converged, so faint diffuse sources may lack "
     "a part of their flux. If those matter, raise --max-reads."
 )
+_DIMMED_FLARE = (
+    "The sky may have a faint flare, and the limit on reads left too few to keep it out of the "
+    "gains. If its flux matters, raise --max-reads."
+)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -107,6 +111,8 @@ def _with_thermal_warning(imager: Imager, restored: Attempt) -> Attempt:
     figures |= restored.residual.statistics | {"thermal_noise": imager.thermal_noise(restored) or 0}
     out_of_reads = restored.verdict is Verdict.SETTLED and not imager.may_read(1)
     warning = thermal_warning(restored.last.statistics, figures, out_of_reads)
+    if out_of_reads and restored.gains and cycles.may_have_dimmed_a_flare(restored):
+        restored = restored.warn(_DIMMED_FLARE)
     rounds = restored.rounds
     if out_of_reads and rounds and not rounds[-1].statistics["converged"]:
         warning = warning or _CUT_SHORT  # diffuse flux hardly shows in the residual's rms

@@ -51,7 +51,7 @@ def begin_from_cleaning_alone(imager: Imager, attempt: Attempt) -> Attempt:
     if is_empty(rounds[-1]):
         return attempt.without_gains("no source is bright enough")
     major_cycle, name = MajorCycle(stage, 0), f"gains-{UNCALIBRATED}"
-    solver = solving.solver_for(settings, attempt, major_cycle)
+    solver = solving.solver_for(imager, attempt, major_cycle)
     solved = solving.solve(imager, attempt, major_cycle, solver, name)
     attempt = replace(solving.with_longer_intervals(solved, stage), alone=solved)
     found, rms = (
@@ -128,7 +128,9 @@ def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
     evidence = _evidence(imager, attempt)
     if not attempt.alone and not judge.needs_no_comparison(evidence):
         imager.history.rename(attempt.last, _FIRST_IMAGE)
-        alone = _clean_alone(imager, replace(attempt, warnings=()), attempt.residual.data)
+        is_brief = imager.compares_briefly(attempt) and _model_is_unharmed(attempt, evidence)
+        clean = _clean_once_more if is_brief else _clean_alone
+        alone = clean(imager, replace(attempt, warnings=()), attempt.residual.data)
         alone = imager.restore(alone, "uncalibrated-image")  # which measures its residual
         return judged(imager, replace(attempt, alone=replace(alone, steps=alone.steps[:-1])), name)
     objection = attempt.alone and judge.objection(evidence)
@@ -170,6 +172,21 @@ def _clean_alone(imager: Imager, attempt: Attempt, data: Dataset) -> Attempt:
     if imager.settings.outliers or alone.has_surveyed_sky or alone.residual.data.thin != data.thin:
         alone = imager.make_residual(alone, f"residual-{UNCALIBRATED}-0", data, UNCALIBRATED)
     return imager.major_cycles(alone, UNCALIBRATED, data)
+
+
+def _clean_once_more(imager: Imager, restored: Attempt, data: Dataset) -> Attempt:
+    """Give the cycles' model one round without gains, which goes as deep as cleaning alone."""
+    alone = replace(restored, steps=restored.steps[:-1], gains=None, outliers=0.0)
+    alone = imager.make_residual(alone, f"residual-{UNCALIBRATED}-0", data, UNCALIBRATED)
+    alone = imager.minor_cycle(alone, f"{UNCALIBRATED}-1", imager.settings.cleaning, UNCALIBRATED)
+    return imager.make_residual(alone, f"residual-{UNCALIBRATED}-1", data, UNCALIBRATED)
+
+
+def _model_is_unharmed(attempt: Attempt, evidence: judge.Evidence) -> bool:
+    """Return whether it has the first model's sources in their places, and lacks no line."""
+    has_moved = evidence.solve and evidence.doubt_of_positions
+    is_whole = evidence.lost < judge.MAX_FLUX_LOST and SKY_AMONG_OUTLIERS not in attempt.warnings
+    return is_whole and not has_moved
 
 
 def _with_fair_rival(imager: Imager, attempt: Attempt) -> Attempt:

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import replace
+from itertools import takewhile
 
 from skyfacet.operations import SkySurvey
 from skyfacet.operations.base import Dataset
@@ -13,7 +14,7 @@ from skyfacet.workflows.candidate import cleaning_of, gains_of, is_empty
 from skyfacet.workflows.selfcal import solving
 from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, MajorCycle, Verdict
 from skyfacet.workflows.selfcal.imaging import Imager
-from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalStage
+from skyfacet.workflows.selfcal.settings import BRIEF_RIVAL, FULL_READS, SelfcalStage
 
 NOISIER = 3.0
 """New gains may rightly raise the peak, so a cycle is judged by the noise instead: it has diverged
@@ -104,11 +105,12 @@ def _has_passes(imager: Imager, attempt: Attempt, stage: SelfcalStage, count: in
 
 
 def _reads_after_thinned_cycle(imager: Imager, attempt: Attempt, sample: Dataset) -> float:
-    """Return the reads for later thinned cycles, the image of the outliers, and all the data."""
+    """Return the reads for later thinned cycles, the outliers, a brief rival and all the data."""
     share = imager.settings.share
     later = sum(share(imager.data_for(attempt, e)) for e in attempt.stages if e.cycle.thin)
     screening = share(sample) * bool(attempt.outliers and not attempt.screened)
-    return later + screening + FULL_READS - _sample_needs_a_read(imager, attempt, sample)
+    rival = share(sample) * BRIEF_RIVAL * imager.compares_briefly(attempt)
+    return later + screening + rival + FULL_READS - _sample_needs_a_read(imager, attempt, sample)
 
 
 def _sample_needs_a_read(imager: Imager, attempt: Attempt, sample: Dataset) -> bool:
@@ -183,7 +185,7 @@ def _solve_and_subtract(imager: Imager, attempt: Attempt, major_cycle: MajorCycl
     if solves and is_first and stage.solver.refinement and has_reads:
         attempt, solves = solving.first_gains(imager, attempt, major_cycle), fused
     if solves and attempt.in_cycle:
-        solver = solving.solver_for(imager.settings, attempt, major_cycle)
+        solver = solving.solver_for(imager, attempt, major_cycle)
         solve = solving.image_and_solve if fused else solving.solve
         attempt = solving.accept(imager, solve(imager, attempt, major_cycle, solver), major_cycle)
     if (solves and fused) or not attempt.in_cycle:
@@ -197,8 +199,6 @@ def _with_faint_flares(imager: Imager, attempt: Attempt, major_cycle: MajorCycle
     is_new = "may_flare" in solve.statistics and not (attempt.survey or attempt.screened)
     goes_on = attempt.in_cycle and (attempt.stages or not major_cycle.is_last)
     if not (is_new and goes_on and settings.surveys):
-        return attempt
-    if not imager.may_read(settings.share(solve.data) + FULL_READS):
         return attempt
     if not _has_passes(imager, attempt, stage, 1):
         return attempt
@@ -252,6 +252,13 @@ def _gains_hold_a_flare(attempt: Attempt) -> bool:
     solves = (each for each in attempt.solves if each in attempt.steps_since_forgetting)
     measured = sum("transients" in each.statistics for each in solves)
     return not attempt.stages and 0 < measured < _GIVING_BACK
+
+
+def may_have_dimmed_a_flare(attempt: Attempt) -> bool:
+    """Return whether the cycles ended before they had sought a likely flare, or given it back."""
+    since = takewhile(lambda each: each.kind != "survey", attempt.steps[::-1])
+    is_unsought = not attempt.survey and any("may_flare" in each.statistics for each in since)
+    return is_unsought or _gains_hold_a_flare(attempt)
 
 
 def _has_stalled(rounds: list[StepOutcome]) -> bool:

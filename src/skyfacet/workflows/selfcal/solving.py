@@ -26,12 +26,14 @@ with whole steps it would change its sign for ever."""
 
 MAX_FIRST_REFINEMENTS = 4
 
+_READS_TO_FOLLOW = 4  # a move of the sky: one shows it, and three rounds reach the noise again
+
 
 def first_gains(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
     """Solve in passes of their own, until the gains are near enough to make an image with."""
     settings, stage = imager.settings, major_cycle.stage
     starter = None if attempt.gains else stage.starter
-    solver = starter or solver_for(settings, attempt, major_cycle)
+    solver = starter or solver_for(imager, attempt, major_cycle)
     attempt = accept(imager, solve(imager, attempt, major_cycle, solver), major_cycle)
     for number in range(2, 2 + MAX_FIRST_REFINEMENTS * bool(stage.solver.refinement)):
         last = imager.history.outcomes[-1]
@@ -40,15 +42,15 @@ def first_gains(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> At
         affordable = imager.may_read(settings.share(last.data) + FULL_READS)
         if is_near or not (attempt.in_cycle and affordable):
             break
-        solver = solver_for(settings, attempt, major_cycle)
+        solver = solver_for(imager, attempt, major_cycle)
         attempt = solve(imager, attempt, major_cycle, solver, f"gains-{major_cycle.label}-{number}")
         attempt = accept(imager, attempt, major_cycle)
     return attempt
 
 
-def solver_for(settings: SelfcalSettings, attempt: Attempt, major_cycle: MajorCycle) -> Solver:
+def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Solver:
     """Choose what to solve for, by how good the model has become."""
-    stage, rounds = major_cycle.stage, attempt.rounds
+    settings, stage, rounds = imager.settings, major_cycle.stage, attempt.rounds
     is_deep, refinement = stage.series == UNCALIBRATED, stage.solver.refinement
     complete = is_deep or _model_is_complete(attempt)
     solver = replace(
@@ -68,6 +70,7 @@ def solver_for(settings: SelfcalSettings, attempt: Attempt, major_cycle: MajorCy
         holds_sky=not (settings.anchored or settings.branch),
         sky_has_moved=is_centred(settings, attempt),
         first_model=len(rounds) <= 1,
+        is_late=_is_late(imager, attempt, major_cycle),
         directions=refinement.directions * mature,
         regions=refinement.regions if mature else (),
         search=refinement.search and searches and (mature or len(rounds) > 1),
@@ -194,6 +197,17 @@ def as_evidence(settings: SelfcalSettings, attempt: Attempt, solve: Figures) -> 
 def doubt_of_positions(settings: SelfcalSettings, attempt: Attempt, solve: Figures) -> str | None:
     centred = is_centred(settings, attempt)
     return safeguards.reason_to_doubt_positions(as_evidence(settings, attempt, solve), centred)
+
+
+def _is_late(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
+    """Return whether the limit on reads would end the run before a model had followed a move.
+
+    What is left of the bright sources would keep the last rounds above all diffuse emission.
+    """
+    data = imager.data_for(attempt, major_cycle.stage)
+    if data.thin and (not major_cycle.is_last or any(e.cycle.thin for e in attempt.stages)):
+        return False
+    return not imager.may_read(imager.settings.share(data) + _READS_TO_FOLLOW)
 
 
 def _is_promising(attempt: Attempt) -> bool:

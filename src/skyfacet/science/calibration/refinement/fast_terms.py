@@ -67,6 +67,7 @@ def refine_fast_terms(
     sky_offset: tuple[float, float] | None = None,
     flaring: Floats | float = 0.0,
     first_model: bool = False,
+    is_late: bool = False,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -87,6 +88,7 @@ def refine_fast_terms(
         sky_offset: As in `Chain`. It is taken out, and the delays then have no say.
         flaring: [interval], the share of surveyed flares' power that exceeds the steady sky's.
         first_model: As for `turning_offset`.
+        is_late: As in `Refinement`.
 
     Returns:
         The new solutions, as [interval, antenna], and their statistics.
@@ -157,7 +159,7 @@ def refine_fast_terms(
     turning = np.zeros(estimate.shape)
     if sky_offset:
         turning = phases_of_offset(sky_offset, combined, shifts)
-    elif mean_square(new[0].imag, good) > DISPLACING_PHASE**2:
+    elif not is_late and mean_square(new[0].imag, good) > DISPLACING_PHASE**2:
         if model_moves and band[1] > _WIDE_BAND * band[0]:
             hidden = hidden_shift(estimate.imag, combined, shifts)
         fit = estimate.imag, combined, shifts
@@ -170,7 +172,7 @@ def refine_fast_terms(
     held_back = (1 - share) * trusted[..., None] * (np.array([before, *logarithms[1:]]) - new)
     fitted = np.where(good[..., None], new + held_back, np.where(drowned[..., None], new, 0))
     shift = turning * (good | drowned)[..., None]
-    if holds_sky and not (centred or recentred):
+    if holds_sky and not (centred or recentred or is_late):
         shift = pulled_shift(fitted[0].imag, combined, shifts, good)
     fitted[0] -= 1j * shift
     fitted[outside] += 1j * shift
