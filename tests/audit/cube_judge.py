@@ -26,6 +26,8 @@ class CubeJudge(PushJudge):
         kind = "cleaned" if "cleaning" in request else last["kind"]
         self.evidence[f"{last['state']} {kind} cubes"] += 1
         self.evidence["cubes scattered again"] += any("-2" in s["name"] for s in last["steps"])
+        resumed = (step["statistics"].get("resumed_planes", 0) for step in last["steps"])
+        self.evidence["planes that resumed"] += int(sum(resumed))
         self._needs_are_kept(path, statuses)
         self._planes_stay(path, products)
         for verdict in self._got("POST", f"{path}/verify"):

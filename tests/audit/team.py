@@ -245,6 +245,8 @@ class Astronomer:
     def submit(self, run: str, request: Line, intent: str = "") -> bool:
         options = {"facets": self._dice.choice([4, 9]), "checkpoint_seconds": 0.2}
         request = {"owner": "x", "observation": f"n{self._seed}", "options": options} | request
+        if request["kind"] == "mosaic":
+            del request["observation"]
         return self._insist("PUT", f"/runs/{run}", request, intent=intent)["status"] == 200
 
     def _delete_soon(self, path: str, run: str) -> None:

@@ -10,8 +10,9 @@ from pathlib import Path
 import pytest
 
 from tests.audit.cubers import Cuber
-from tests.audit.follow_judge import FollowJudge
 from tests.audit.followers import Follower
+from tests.audit.mosaic_judge import MosaicJudge
+from tests.audit.mosaickers import Mosaicker
 from tests.audit.outsider import Outsider
 from tests.audit.specialists import Specialist
 from tests.audit.surveyors import Surveyor
@@ -29,6 +30,8 @@ SNAPSHOTS, CLEANED, CORRECTED, SPECTRA = 900_000, 900_002, 900_004, 900_008
 """A cuber's seeds, likewise."""
 BATCHED, ABANDONED, WEIGHTED = 950_000, 950_002, 950_003
 """A follower's seeds."""
+JOINED = 980_002
+"""A mosaicker's seed, whose runs it does not cancel."""
 
 
 def other_weights(line: Line) -> None:
@@ -172,6 +175,33 @@ FOLLOW_TAMPERINGS = {
 }
 
 
+def _mosaic_in(line: Line, twin: str = "") -> Line | None:
+    is_manifest = re.match(rf"/runs/j\d+-{twin}\d?/manifest", line["path"])
+    return line["answer"]["image"] if is_manifest and line["status"] == 200 else None
+
+
+def a_mosaic_a_tenth_of_a_pixel_away(line: Line) -> None:
+    if image := _mosaic_in(line):
+        image["pointing"]["declination"] += image["geometry"]["pixel"] / 10
+
+
+def a_mosaic_with_a_wider_beam(line: Line) -> None:
+    if image := _mosaic_in(line):
+        image["beam"]["major"] *= 1.2
+
+
+def twins_that_differ(line: Line) -> None:
+    if image := _mosaic_in(line, "1"):
+        image["beam"]["major"] *= 1 + 1e-9
+
+
+MOSAIC_TAMPERINGS = {
+    a_mosaic_a_tenth_of_a_pixel_away: "a mosaic is the mean of its runs",
+    a_mosaic_with_a_wider_beam: "a mosaic's weights are its noise",
+    twins_that_differ: "mosaics do not depend on faults",
+}
+
+
 def tampered(folder: Path, copy: Path, tamper: Callable[[Line], None]) -> Path:
     lines = [json.loads(line) for line in (folder / "record.jsonl").read_text().splitlines()]
     for line in lines:
@@ -214,8 +244,18 @@ def submissions_win(monkeypatch) -> None:
         (Surveyor, [INTERFERENCE], {no_wish_to_reject: "residual-flagged-"}),
         (Cuber, [SNAPSHOTS, CLEANED, CORRECTED, SPECTRA], CUBE_TAMPERINGS),
         (HastyFollower, [BATCHED, ABANDONED, WEIGHTED], FOLLOW_TAMPERINGS),
+        (Mosaicker, [JOINED], MOSAIC_TAMPERINGS),
     ],
-    ids=["astronomer", "specialist", "outside", "flare", "interference", "cubes", "following"],
+    ids=[
+        "astronomer",
+        "specialist",
+        "outside",
+        "flare",
+        "interference",
+        "cubes",
+        "following",
+        "mosaics",
+    ],
 )
 def test_the_judge_passes_a_true_record_and_no_other(tmp_path, user, seeds, tamperings) -> None:
     record, outsider = Record(tmp_path), Outsider(tmp_path / "home")
@@ -229,7 +269,7 @@ def test_the_judge_passes_a_true_record_and_no_other(tmp_path, user, seeds, tamp
         team.finish(60)
     finally:
         outsider.kill_everything()
-    assert FollowJudge(tmp_path).problems == []
+    assert MosaicJudge(tmp_path).problems == []
     for tamper, promise in tamperings.items():
-        problems = FollowJudge(tampered(tmp_path, tmp_path / tamper.__name__, tamper)).problems
+        problems = MosaicJudge(tampered(tmp_path, tmp_path / tamper.__name__, tamper)).problems
         assert any(promise in problem for problem in problems), tamper.__name__

@@ -49,6 +49,7 @@ def campaign(
     specialists: AuditCount = AuditUsers.specialists,
     cubers: AuditCount = AuditUsers.cubers,
     followers: AuditCount = AuditUsers.followers,
+    mosaickers: AuditCount = AuditUsers.mosaickers,
     operators: Annotated[
         bool, typer.Option(help="Add the audit's users who export corrected data and scrub.")
     ] = AuditUsers.operators,
@@ -94,7 +95,7 @@ def campaign(
         cap = tight_cap(shape, nodes)
         setup, shape = replace(setup, facet_memory=str(cap)), replace(shape, room=(nodes, cap))
     team = AuditUsers(imagers, astronomers, calibrators, pushers, specialists, operators, aim)
-    team = replace(team, cubers=cubers, followers=followers)
+    team = replace(team, cubers=cubers, followers=followers, mosaickers=mosaickers)
     everyone = Users(users, shape, team if audit else None)
     plan = Campaign(seed, setup, everyone, faults, only.split(","), overlap, rest, settle, strand)
     folder = new_folder(out)

@@ -18,8 +18,9 @@ from skyfacet.client.address import Locator
 from skyfacet.state.backends import open_catalog, open_store
 from tests.audit.calibrators import start_calibrators
 from tests.audit.cubers import start_cubers
-from tests.audit.follow_judge import FollowJudge
 from tests.audit.followers import start_followers
+from tests.audit.mosaic_judge import MosaicJudge
+from tests.audit.mosaickers import start_mosaickers
 from tests.audit.operators import start_operators
 from tests.audit.pushers import start_pushers
 from tests.audit.specialists import start_specialists
@@ -48,6 +49,7 @@ class AuditUsers:
     aim: str = "(?!predict)"  # faults wait until a run whose id matches has saved some of its work
     cubers: int = 0
     followers: int = 0
+    mosaickers: int = 0
 
 
 @dataclass(frozen=True)
@@ -93,6 +95,7 @@ class Load:
             start_specialists(self.team, self._seed, audit.specialists)
             start_surveyors(self.team, self._seed, audit.specialists // 2)
             start_cubers(self.team, self._seed, audit.cubers)
+            start_mosaickers(self.team, self._seed, audit.mosaickers)
             start_followers(self.team, self._seed, audit.followers)
             if audit.operators:
                 start_operators(self.team, self._seed, self._store, self._backends)
@@ -162,7 +165,7 @@ def judge(folder: Path) -> Verdict:
     processes = min(len(os.sched_getaffinity(0)), MOST_JUDGES)
     with ProcessPoolExecutor(1, get_context("spawn")) as checker:
         checking = checker.submit(_check_history, folder)
-        audit = FollowJudge(folder / AUDIT_FOLDER, processes)
+        audit = MosaicJudge(folder / AUDIT_FOLDER, processes)
         verdict = checking.result()
     return replace(
         verdict,
