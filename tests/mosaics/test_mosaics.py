@@ -59,6 +59,15 @@ def test_fluxes_are_true_and_the_noise_is_the_least_possible(cluster, client, ru
     assert np.array_equal(fits.getdata(tmp_path / "again-weight.fits"), weights)
 
 
+def test_the_exported_noise_of_a_deep_clean_is_the_thermal_noise(client, runs, tmp_path):
+    ratios = []
+    for run, field in zip(runs, SKY.fields, strict=True):
+        [path] = client.export(run, tmp_path / "a.fits", ["noise"])
+        thermal = field.noise / math.sqrt(len(field.uvw) * len(SKY.hertz))
+        ratios.append(fits.getdata(path).mean() / thermal)
+    assert abs(np.mean(ratios) - 1) < 0.025, ratios  # or 3 to 4% low
+
+
 def test_tiles_leave_no_seams_and_a_smaller_mosaic_is_a_part_of_a_larger(client, runs):
     notebook, where = Cluster(client), {"scale": "22asec", "centre": "0h00m30s -55d10m00s"}
     whole = notebook.mosaic(runs, 400, **where).wait()

@@ -70,13 +70,15 @@ def part_around(image: RemoteImage, centre: SkyCoord | Direction | None, size: W
     return rows, columns
 
 
-def noise_pieces(residual: RemoteImage, beam: float, part: Part | None) -> Iterator[Piece]:
-    """Yield the map of a residual's noise in Jy/beam, given the beam's width in pixels."""
-    geometry, tile = residual.info.geometry, residual.info.tile
-    part = part or geometry.window
-    noise = NoiseMap(geometry.window, part, tile, beam)
-    for piece in residual.pieces(noise.extent):
-        noise.measure(*piece)
+def noise_pieces(image: RemoteImage, residual: RemoteImage, part: Part | None) -> Iterator[Piece]:
+    """Yield the map of a restored image's noise in Jy/beam, as measured in its residual."""
+    geometry, tile, beam = image.info.geometry, residual.info.tile, image.info.beam
+    assert beam
+    part, width = part or geometry.window, math.sqrt(beam.major * beam.minor) / geometry.pixel
+    noise = NoiseMap(geometry.window, part, tile, width)
+    for top, left, pixels in residual.pieces(noise.extent):
+        restored = image.read(range(top, top + len(pixels)), range(left, left + pixels.shape[1]))
+        noise.measure(top, left, pixels, np.abs(restored - pixels))
     for y, x in (box.core for box in boxes(part, geometry.size, tile)):
         yield y.start, x.start, noise.of_region(y, x)
 
@@ -157,10 +159,8 @@ class Products:
         if name not in _DERIVED:
             return partial(image.pieces, part), image.label()
         if name == "noise":
-            beam, residual = image.info.beam, RemoteImage(self._api, self._run, "residual")
-            assert beam
-            width = math.sqrt(beam.major * beam.minor) / image.info.geometry.pixel
-            return partial(noise_pieces, residual, width, part), image.label()
+            residual = RemoteImage(self._api, self._run, "residual")
+            return partial(noise_pieces, image, residual, part), image.label()
         corrected = self._corrected()
         if corrected is None:
             raise BadInputError(

@@ -86,7 +86,7 @@ class RemoteImage:
         def piece(place: tuple[Overlap, Overlap]) -> tuple[int, int, NDArray[np.floating]]:
             (row, from_y, to_y), (column, from_x, to_x) = place
             y, x = rows[to_y], columns[to_x]
-            pixels = self._read(y, x) if part else self.tile(row, column)[from_y, from_x]
+            pixels = self.read(y, x) if part else self.tile(row, column)[from_y, from_x]
             return y.start, x.start, pixels
 
         places = product(overlaps(rows, side), overlaps(columns, side))
@@ -144,9 +144,11 @@ class RemoteImage:
             range(geometry.size)[window][each]
             for window, each in zip(geometry.window, (y, x), strict=True)
         )
-        return self._read(rows, columns)
+        return self.read(rows, columns)
 
-    def _read(self, rows: range, columns: range) -> NDArray[np.floating]:
+    def read(self, rows: range, columns: range) -> NDArray[np.floating]:
+        """Download a region as `region` does, given its pixels in the image's square."""
+
         def pixels_fetched(side: int) -> int:
             return math.prod(side * len([*overlaps(each, side)]) for each in (rows, columns))
 
