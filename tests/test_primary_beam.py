@@ -16,6 +16,7 @@ from skyfacet.data.spectra import MOMENTS, ImagedBand
 from skyfacet.errors import BadInputError
 from skyfacet.formats.beam_cube import read_beam_cube
 from skyfacet.formats.ms import write_simulation
+from skyfacet.science.deconvolution.spectral_index import spectral_indices
 from skyfacet.science.primary_beam import AiryBeam, BeamCorrection, MeerkatBeam
 from skyfacet.science.weighting import NATURAL
 from skyfacet.simulate import Simulation
@@ -64,6 +65,21 @@ def test_corrected_fluxes_indices_and_the_catalogue_are_those_of_the_true_sky(tm
         ("spectral_index_pb", sources["index"], {"abs": 0.06}),
     ):
         assert np.asarray(catalogue[name][:4]) == pytest.approx(true, **tolerance), name
+
+
+@pytest.mark.parametrize("index", [-0.7, 0.0])
+def test_a_faint_source_at_the_rim_of_a_wide_band_is_corrected_as_a_bright_one_is(index):
+    hertz, shares, beam = np.linspace(0.92e9, 1.68e9, 8), np.full(8, 1 / 8), AiryBeam(13.5)
+    spectrum, peaks = (hertz / 1.3e9) ** index, np.array([12, 30, 100, 1e4])
+    apparent = spectrum * beam(0.0144, 0, hertz)
+    found = spectral_indices(np.outer(apparent / apparent.mean(), peaks), hertz, shares, 1.3e9, 1)
+    image = ImageGeometry(400, 1e-4)
+    correction = BeamCorrection(beam, image, CENTRE, CENTRE, hertz, shares, 1.3e9, noise=1)
+
+    power, true = correction.of_points(np.full(4, 200), np.full(4, 344), found, peaks)
+
+    assert apparent.mean() / power == pytest.approx(spectrum.mean(), rel=0.04)  # or 31% too high
+    assert true == pytest.approx(index, abs=0.25)
 
 
 def test_a_cube_is_interpolated_in_frequency_and_keeps_east_to_the_left(tmp_path):

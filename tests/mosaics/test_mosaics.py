@@ -68,6 +68,23 @@ def test_the_exported_noise_of_a_deep_clean_is_the_thermal_noise(client, runs, t
     assert abs(np.mean(ratios) - 1) < 0.025, ratios  # or 3 to 4% low
 
 
+def test_faint_sources_at_the_rim_of_a_wide_band_are_not_brightened(client, tmp_path):
+    sky = SurveySky(4, bandwidth=0.5)
+    sky.fields, sky.spectra = sky.fields[:1], sky.spectra * 3 * sky.fields[0].noise
+    sky.ingest(client)
+    [run], seen = sky.image(client), sky.fields[0].power(sky.places, sky.hertz).mean(axis=1)
+    rim = (seen > 0.1) & (seen < 0.2)
+    catalogue = client.sources(run, "auto")
+    rows = catalogue[sky.places[rim].match_to_catalog_sky(catalogue["position"])[0]]
+    [path] = client.export(run, tmp_path / "a.fits", ["pb"])
+    mosaic = client.image(client.wait(client.mosaic(run).id).id)
+
+    peaks = tuple(np.rint(rows[axis]).astype(int) for axis in "yx")
+    true = np.average(sky.fields[0].power(sky.places, sky.hertz), 1, sky.spectra)[rim]
+    used = [client.image(run)[peaks] / each[peaks] for each in (fits.getdata(path)[0, 0], mosaic)]
+    assert (true / [rows["beam"], *used]).mean(axis=1) == pytest.approx(1, abs=0.03)  # or 1.1
+
+
 def test_tiles_leave_no_seams_and_a_smaller_mosaic_is_a_part_of_a_larger(client, runs):
     notebook, where = Cluster(client), {"scale": "22asec", "centre": "0h00m30s -55d10m00s"}
     whole = notebook.mosaic(runs, 400, **where).wait()

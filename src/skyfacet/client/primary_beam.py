@@ -3,7 +3,6 @@
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import partial
-from itertools import product
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -16,12 +15,12 @@ from skyfacet.client.results import RemoteImage
 from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Part, Piece
+from skyfacet.science.deconvolution.minor_cycles import Pixels
 from skyfacet.science.primary_beam import (
     BeamCorrection,
     PrimaryBeam,
     SampledBeam,
 )
-from skyfacet.state.images import overlaps
 
 if TYPE_CHECKING:
     from astropy.table import QTable
@@ -64,7 +63,8 @@ class BeamCorrected:
         info, alpha = self.image.info, self.image.further_planes().get("alpha")
         self.indices = RemoteImage(api, run, alpha) if alpha else None
         terms = RemoteImage(api, run, "model").info.terms if info.sub_bands else None
-        observed = api.status(run).observations[0].pointing
+        status = api.status(run)
+        observed = status.observations[0].pointing
         aim = aim or observed.aim
         if isinstance(beam, SampledBeam):
             beam = beam.about(aim, [observed.direction, info.pointing.direction])
@@ -76,6 +76,7 @@ class BeamCorrected:
             info.sub_bands or info.band_weights,
             terms.reference if terms else None,
             by_sub_band=bool(info.sub_bands),
+            noise=status.steps[-1].statistics.get("noise", 0.0),
         )
 
     def label(self, indices: bool = False) -> ImageMetadata:
@@ -84,25 +85,20 @@ class BeamCorrected:
 
     def pieces(self, indices: bool = False, part: Part | None = None) -> Iterator[Piece]:
         """Yield each tile of the corrected image in Jy/beam, or of its spectral indices."""
-        if indices:
-            for y, x, known in self._apparent(indices).pieces(part):
-                yield y, x, self._correction.of_region(y, x, known)[1]
-            return
-        for (y, x, pixels), beam in zip(
-            self.image.pieces(part), self.beam_pieces(part), strict=True
-        ):
-            yield y, x, pixels / beam[2]
+        for y, x, pixels, power, true in self._corrections(part):
+            yield y, x, true if indices else pixels / power
 
     def beam_pieces(self, part: Part | None = None) -> Iterator[Piece]:
         """Yield each tile of the beam that the image is divided by."""
-        for y, x, known in self.indices.pieces(part) if self.indices else self._no_indices(part):
-            yield y, x, self._correction.of_region(y, x, known)[0]
+        for y, x, _, power, _ in self._corrections(part):
+            yield y, x, power
 
-    def _no_indices(self, part: Part | None) -> Iterator[Piece]:
-        size, tile = self.image.info.geometry.size, self.image.info.tile
-        sides = (range(size)[each] for each in part or (slice(None),) * 2)
-        for y, x in product(*([side[to] for *_, to in overlaps(side, tile)] for side in sides)):
-            yield y.start, x.start, np.full((len(y), len(x)), np.nan, np.float32)
+    def _corrections(self, part: Part | None) -> Iterator[tuple[int, int, Pixels, Pixels, Pixels]]:
+        """Yield each tile's place and pixels, with their beam and their true spectral indices."""
+        indices = self.indices.pieces(part) if self.indices else None
+        for y, x, pixels in self.image.pieces(part):
+            known = next(indices)[2] if indices else np.full_like(pixels, np.nan)
+            yield y, x, pixels, *self._correction.of_region(y, x, known, pixels)
 
     def _apparent(self, indices: bool) -> RemoteImage:
         image = self.indices if indices else self.image
@@ -113,7 +109,7 @@ class BeamCorrected:
     def add_columns(self, sources: "QTable") -> None:
         """Add `beam`, `flux_pb` and `spectral_index_pb` to a run's catalogue."""
         rows, columns = self.image.info.geometry.window
-        y, x, indices = (np.asarray(sources[name]) for name in ("y", "x", "spectral_index"))
-        power, true = self._correction.of_points(y + rows.start, x + columns.start, indices)
+        y, x, *seen = (np.asarray(sources[name]) for name in ("y", "x", "spectral_index", "peak"))
+        power, true = self._correction.of_points(y + rows.start, x + columns.start, *seen)
         sources["beam"], sources["flux_pb"] = power, sources["flux"] / power
         sources["spectral_index_pb"] = true

@@ -149,10 +149,11 @@ def _behind_usual_beam(pointing: PointingImages, y: slice, x: slice) -> Pixels:
 
     One smooth beam then serves for every pixel, and fluxes are those of the `pb` product.
     """
+    pixels = pointing.image(y, x)
     if pointing.indices is None:
-        return pointing.image(y, x)
-    own, _ = pointing.correction().of_region(y.start, x.start, pointing.indices(y, x))
-    return pointing.image(y, x) * np.nan_to_num(_usual_power(pointing, (y, x)) / own, nan=1.0)
+        return pixels
+    own, _ = pointing.correction().of_region(y.start, x.start, pointing.indices(y, x), pixels)
+    return pixels * np.nan_to_num(_usual_power(pointing, (y, x)) / own, nan=1.0)
 
 
 def _noise(pointing: PointingImages, region: Region, beam: Beam) -> Pixels:

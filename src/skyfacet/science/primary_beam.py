@@ -13,7 +13,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 from scipy.interpolate import RectBivariateSpline, RegularGridInterpolator
 from scipy.ndimage import distance_transform_edt, map_coordinates
 from scipy.special import j1
@@ -181,6 +181,7 @@ class BeamCorrection:
         shares: Floats,
         reference: float,
         bands: Sequence[int] | None = None,
+        noise: float = 0.0,
     ) -> None:
         """
         Args:
@@ -192,7 +193,9 @@ class BeamCorrection:
             shares: [point], their shares of the imaging weights.
             reference: The frequency in Hz at which spectral indices are given.
             bands: [point], the sub-band that each stands for. By default each is one by itself.
+            noise: That with which the image's spectral indices were fitted, in Jy/beam.
         """
+        self._noise = noise
         self._frequencies, self._shares, self._reference = frequencies, shares, reference
         numbers = np.arange(len(shares)) if bands is None else np.asarray(bands)
         self._in_bands = (np.unique(numbers)[:, None] == numbers) * shares  # [band, point]
@@ -221,6 +224,7 @@ class BeamCorrection:
         bands: Sequence[ImagedBand],
         reference: float | None,
         by_sub_band: bool,
+        noise: float,
     ) -> "BeamCorrection":
         """Return the correction of a stored image, whose weights are spread over these `bands`.
 
@@ -238,16 +242,18 @@ class BeamCorrection:
             np.concatenate(shares) * np.repeat(weight_shares(bands), counts),
             reference or where.frequency,
             np.repeat(range(len(bands)), counts).tolist() if by_sub_band else [0] * sum(counts),
+            noise,
         )
 
     def of_region(
-        self, y: int, x: int, indices: NDArray[np.floating]
+        self, y: int, x: int, indices: NDArray[np.floating], pixels: ArrayLike = np.inf
     ) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
         """Return the beam that a region of the image is to be divided by, and its true indices.
 
         Args:
             y, x: The region's first pixel.
             indices: [y, x], its apparent spectral indices, or NaN where there are none.
+            pixels: [y, x], its apparent brightness in Jy/beam.
         """
         height, width = indices.shape
         power = self._usual(y + np.arange(height), x + np.arange(width)).astype(np.float32)
@@ -255,22 +261,30 @@ class BeamCorrection:
         if self._unknown.any():
             power[self._is_unknown(*np.mgrid[y : y + height, x : x + width])] = np.nan
         true, known = np.full_like(power, np.nan), np.nonzero(np.isfinite(indices + power))
-        power[known], true[known] = self.of_points(y + known[0], x + known[1], indices[known])
+        seen = indices[known], np.broadcast_to(pixels, indices.shape)[known]
+        power[known], true[known] = self.of_points(y + known[0], x + known[1], *seen)
         return power, true
 
     def of_points(
-        self, y: NDArray[np.number], x: NDArray[np.number], indices: NDArray[np.floating]
+        self,
+        y: NDArray[np.number],
+        x: NDArray[np.number],
+        indices: NDArray[np.floating],
+        pixels: ArrayLike = np.inf,
     ) -> tuple[Floats, Floats]:
         """Return the same as `of_region`, for single places. All arrays are [point]."""
         powers = np.array([band.ev(y, x) for band in self._bands]).clip(1e-6)
         true = np.full(len(y), np.nan)
         if len(self._in_bands) > 1 and len(y):
             # The beam's share of an index is what the same fit finds for a usual source behind it.
+            # That must be as faint, since the fit follows less of a faint source's curvature.
             shares = self._in_bands.sum(axis=1)
             means = self._in_bands / shares[:, None]
             usual = (self._frequencies[:, None] / self._reference) ** USUAL_INDEX
-            arguments = means @ self._frequencies, shares, self._reference, 0.0
-            true = indices - spectral_indices(means @ (powers * usual), *arguments) + USUAL_INDEX
+            apparent = means @ (powers * usual)
+            noise = self._noise * (shares @ apparent) / np.where(np.isnan(indices), np.inf, pixels)
+            arguments = means @ self._frequencies, shares, self._reference, noise
+            true = indices - spectral_indices(apparent, *arguments) + USUAL_INDEX
         assumed = np.nan_to_num(true, nan=USUAL_INDEX).clip(*_INDEX_RANGE)
         power = (self._band_weights(assumed) * powers).sum(axis=0)
         blank = np.where((self._usual.ev(y, x) < FAINTEST_BEAM) | self._is_unknown(y, x), np.nan, 1)

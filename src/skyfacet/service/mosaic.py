@@ -192,6 +192,7 @@ def _joined(builder: WorkflowBuilder, found: _Imaged, beam: str, grid: SkyGrid) 
         Input(None, found.result),
         residual,
         terms.reference if terms else None,
+        status.steps[-1].statistics.get("noise", 0.0),
         known[0] if known else "none",
         aim or status.observations[0].pointing.aim,
         grid_of(found.image).bounds_in(grid).tolist(),

@@ -54,6 +54,7 @@ class JoinedRun:
     result: Input  # its restored or dirty image, or its planes
     residual: Input | None  # if it cleaned a single image
     reference: float | None  # Hz, of its spectral indices
+    noise: float  # Jy/beam, with which those were fitted
     primary_beam: str  # as `beam_called` takes it
     aim: Direction
     bounds: list[list[float]]  # in the mosaic: see `SkyGrid.bounds_in`
@@ -249,6 +250,7 @@ class MakeTiles(_MosaicTasks):
                 image.sub_bands or image.band_weights,
                 own.reference,
                 by_sub_band=bool(image.sub_bands),
+                noise=own.noise,
             )
 
         return planes, corrections

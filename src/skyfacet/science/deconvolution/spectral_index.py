@@ -18,7 +18,7 @@ def spectral_indices(
     frequencies: NDArray[np.float64],
     shares: NDArray[np.float64],
     reference: float,
-    noise: float,
+    noise: float | NDArray[np.float64],
 ) -> NDArray[np.float64]:
     """Fit S = S0 exp(alpha t + beta t^2), with t = ln(f / reference), and return alpha.
 
@@ -29,7 +29,7 @@ def spectral_indices(
         frequencies: [band], Hz. There must be two or more.
         shares: [band], each one's share of the weight.
         reference: The frequency in Hz at which the index is wanted.
-        noise: Of the whole band's image, Jy/beam.
+        noise: Of the whole band's image, Jy/beam, for all pixels or for each.
 
     Returns:
         [pixel].
