@@ -144,7 +144,7 @@ Seeds 840000 to 840299 were run once, on the code of `f386d3de`. Three came to a
 | seed | error in sigmas: cleaning alone, self-calibration, true gains | state |
 |---|---|---|
 | 840084 | 41.9, 57.6, 41.9 | mended, and now 41.9. It came with [sparing the outliers that are sky](sky-among-outliers.md) |
-| 840229 | 2.88, 3.68, 2.88 | **open**, and not traced. It has a line, and 37 Jy on the edge. It keeps gains of 0.04 degrees and 0.3%, where at `7da4e3db` it kept none, and all three had 3.53 |
+| 840229 | 2.88, 3.68, 2.88 | [since mended](restored-transients.md). It has a line, and 37 Jy on the edge. It kept gains of 0.04 degrees and 0.3%, where at `7da4e3db` it kept none, and all three had 3.53 |
 | 840098 | 24.4, 25.9, 25.6 | as at `7da4e3db`, and [since mended](flares-on-strips.md). It has a flare |
 | 840263 | 10.5, 10.5, 1.13 | gave up good gains, and [now has 1.29](steady-errors.md) |
 | 840215 | 2.27, 2.26, 1.37 | gave up good gains, and [now has 1.67](bugs/good-gains-thrown-away.md#a-rival-with-more-rounds) |

@@ -39,9 +39,26 @@ That cannot mend a clean that has run away. On one sky three of the seven had co
 **Fluxes at the rim were 2 to 4% too high.** The first guess was noise, but every error was positive. A source is blurred before it is divided by the primary beam, so its outer side is raised by more than its inner side is lowered.
 Those skies had restoring beams of a twentieth of the primary beam, which is far coarser than a large array's. With baselines 1.6 times as long, the worst errors in a narrow band were 1.3 and 1.9%. Nothing in the product changed, and `-pb.fits` divides in the same way.
 
-**One source still misses 3%.** In a band of 50%, at 12% of the beam, the fitted peak was 2.5% too high and the summed flux 7.8%. Its spectral index changes by 1 across its own width, and each pixel is corrected for its own. One index for each source was not tried.
+**One source missed 3%.** In a band of 50%, at 12% of the beam, the fitted peak was 2.5% too high and the summed flux 7.8%. An independent review traced such errors to [the correction of faint pixels](bugs/faint-sources-at-the-rim.md), which is mended.
 
 The simulated pointings see nothing beyond the main lobe, so these figures leave out the sidelobes of sources that no image holds.
+
+## An independent trial
+
+These are the worst errors of peak or summed flux, in new skies of two or three pointings, before that repair.
+
+| case | where a beam is over 40% | at the rim |
+|---|---|---|
+| around the pole, with the mosaic centred on it or beyond it | 0.4% | 2.1% |
+| declination 70, across a right ascension of 0 | 0.5% | 1.3% |
+| the same, with each image centred 0.2 degrees from its pointing | 0.5% | 1.2% |
+| pixels and beams that differ by two times | 0.2% | 0.8% |
+| a band of 50% | 1.2% | 4.8% |
+| the same, with one band 5% higher, which is accepted with no warning | 6.3% | 4.6% |
+
+Two runs of one observation give the right image and twice the right weight, with no warning. The guide states that limit and the one on bands.
+
+`export --products noise` now leaves out restored pixels as a mosaic does. On 14 deep cleans it had read 0.91 to 1.00 of the thermal noise, and now reads 0.98 to 1.03.
 
 ## Time, memory and faults
 

@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 375 bugs, 341 are fixed, 11 went with their feature, 14 leave a stated limit, 4 are only partly fixed, and 5 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 376 bugs, 342 are fixed, 11 went with their feature, 14 leave a stated limit, 4 are only partly fixed, and 5 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -60,6 +60,7 @@ Of 375 bugs, 341 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [One of two jobs that were started together on a new file failed](two-commands-one-file.md) | fixed |
 | [Samples that were in two files, or in two observations, were counted twice](overlapping-files-count-twice.md) | fixed |
 | [A beam cube was taken to be 0 beyond its edge, which inflated fluxes](beam-cube-edge-inflates-fluxes.md) | fixed |
+| [The primary beam's correction made faint sources at the rim too bright](faint-sources-at-the-rim.md) | fixed |
 | [The beam was centred on the phase centre, and not where the antennas pointed](beam-at-phase-centre.md) | a stated limit remains |
 | [An image of one band ignored how its weights were spread in frequency](beam-of-flat-model.md) | fixed |
 | [The low end of MeerKAT's L band got the UHF beam](meerkat-wrong-receiver.md) | fixed |
