@@ -199,6 +199,17 @@ def test_a_model_is_subtracted_only_in_its_own_frame(client):
         client.predict("linear.Q", model.id)
 
 
+@pytest.mark.parametrize("parang", [True, False])
+def test_another_ingest_of_the_file_takes_a_model_only_in_its_frame(client, tmp_path, parang):
+    model = client.invert("linear.Q", SKY.image, parang=parang, cleaning=Cleaning(niter=1))
+    again = ingest(client, SKY.write(tmp_path / f"again-{parang}.ms"), "QU") + ".Q"
+    client.wait(model.id)
+    with pytest.raises(BadInputError, match="in another frame"):
+        client.invert(again, SKY.image, parang=not parang, subtract=model.id)
+    run = client.invert(again, SKY.image, parang=parang, subtract=model.id)
+    assert abs(pixels(client, run) - pixels(client, model, "residual")).max() < 1e-5
+
+
 @pytest.mark.parametrize(
     ("table", "column", "change", "sentence"),
     [

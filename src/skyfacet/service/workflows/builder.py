@@ -225,17 +225,20 @@ class WorkflowBuilder:
             )
 
     def _require_same_feed_frame(self, model: str) -> None:
-        """Raise if a run made this model from the same Q or U, and only one of us turns them."""
+        """Raise if a run made this model of Q or U, and only one of us turns its data.
+
+        That holds for other observations too, which may be copies or new ingests of the same data.
+        """
         ours = self.observation
         if ours.pointing.stokes not in "QU" or self.context.models.find(model):
             return
         theirs = self.context.runs.get(model).observation
-        shared = {each.id for each in ours.originals} & {each.id for each in theirs.originals}
-        if shared and bool(ours.turnings) != bool(theirs.turnings):
+        if bool(ours.turnings) != bool(theirs.turnings):
             how = "with" if theirs.turnings else "without"
             raise BadInputError(
                 f"Run {model} was made {how} --parang, so its Q and U are in another frame than "
-                f"these: give it only to an invert {how} --parang."
+                f"these: give it only to an invert {how} --parang, or export its model and give "
+                "that file if you know that the frames agree."
             )
 
     def stored_image(self, id: str) -> StoredImage:
