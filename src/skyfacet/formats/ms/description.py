@@ -72,8 +72,10 @@ def read_field(main: Table, number: int) -> Field:
     aims = tuple(each for each in given if separation(each[0], direction) > SAME_POINTING)[:1]
     aims = aims or recorded_aims(main, number, to_j2000(direction, frame).direction)
     antennas = antenna_names(main), _dish_diameters(main)
-    telescope, offset = _telescope(main, number), beam_offset(main, number)
-    if offset and "askap" in telescope.lower():
+    telescope = _telescope(main, number)
+    is_askap = "askap" in telescope.lower()
+    offset = beam_offset(main, number, is_phased=is_askap)
+    if offset and is_askap:
         direction, aims = askap_centre(main, direction, offset), ()
     elif offset:  # which others give in the frame of the mount, and do not phase to
         aims = UNKNOWN_AIMS

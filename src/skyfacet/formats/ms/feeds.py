@@ -5,9 +5,9 @@ import re
 
 import numpy as np
 
-from skyfacet.data.contents import shared_feed_angle
+from skyfacet.data.contents import is_on_earth, shared_feed_angle
 from skyfacet.data.directions import direction_at, uvw_axes
-from skyfacet.data.sky import SAME_POINTING, Direction
+from skyfacet.data.sky import SAME_POINTING, Direction, Site
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms.pointings import antenna_positions
 from skyfacet.formats.ms.tables import Table, filled, open_subtable, read_column, segments, select
@@ -17,6 +17,7 @@ Offset = tuple[float, float]
 _ONE_BEAM = 1e-4  # radians, by which the antennas' own measured offsets may differ
 _TRIED_ROWS = 128
 _SAME_UVW = 0.02  # of its length, which allows for axes of another epoch
+_SAME_SKY = 150e3  # metres from the middle, over which the zenith moves by 1.35 degrees
 _NOT_STEERED = re.compile(
     r"MWA|LWA|OVRO_MMA|LOFAR|AARTFAAC|NENUFAR|HERA|PAPER|CHIME|SKA.*LOW|AAVS|\bEDA|OSKAR", re.I
 )
@@ -29,13 +30,20 @@ def feed_angle(main: Table, telescope: str, windows: list[int]) -> float | None:
         with open_subtable(main, "ANTENNA") as antennas, open_subtable(main, "FEED") as feeds:
             if _NOT_STEERED.search(telescope) or not (antennas.nrows() and feeds.nrows()):
                 return None
-            if {each.strip().lower() for each in antennas.getcol("MOUNT")} != {"alt-az"}:
+            if {str(each).strip().lower() for each in antennas.getcol("MOUNT")} != {"alt-az"}:
                 return None
             rows = np.flatnonzero(np.isin(feeds.getcol("SPECTRAL_WINDOW_ID"), [-1, *windows]))
             cells = [feeds.getcell("RECEPTOR_ANGLE", row) for row in rows.tolist()]
-    except (RuntimeError, UnicodeDecodeError):  # some writers leave a table or its cells out
+            angles = [float(each[0]) if len(each) else None for each in map(np.ravel, cells)]
+    except (RuntimeError, ValueError):  # some writers leave a table out, or fill it wrongly
         return None
-    return shared_feed_angle([float(each[0]) if len(each) else None for each in cells])
+    return shared_feed_angle(angles)
+
+
+def antennas_share_sky(main: Table, site: Site) -> bool:
+    """Return whether every antenna on the Earth is near enough to take the site's angles."""
+    placed = filter(is_on_earth, antenna_positions(main))
+    return all(math.dist(each, site) < _SAME_SKY for each in placed)
 
 
 def geometry_gives_uvw(main: Table, field: int, centre: Direction) -> bool:
@@ -58,19 +66,23 @@ def geometry_gives_uvw(main: Table, field: int, centre: Direction) -> bool:
         return any(2 * sum(each < _SAME_UVW * lengths) > sum(lengths > 0) for each in misses)
 
 
-def beam_offset(main: Table, field: int) -> Offset | None:
+def beam_offset(main: Table, field: int, is_phased: bool) -> Offset | None:
     """Return the BEAM_OFFSET in radians of the feeds that observed a field, if they have one.
 
-    A squint between a feed's two receptors is averaged out.
+    A squint between a feed's two receptors is averaged out. Antennas may differ from each other,
+    unless the offset `is_phased` to.
     """
     try:
         with open_subtable(main, "FEED") as table:
             rows = np.flatnonzero(filled(table, "BEAM_OFFSET")).tolist() if table.nrows() else []
-            offsets = np.array([table.getcell("BEAM_OFFSET", row).mean(axis=0) for row in rows])
+            cells = (np.asarray(table.getcell("BEAM_OFFSET", row), float) for row in rows)
+            offsets = np.array([each.reshape(-1, 2).mean(axis=0) for each in cells])
+            offsets[~np.isfinite(offsets)] = 0
             if not (np.abs(offsets) > SAME_POINTING).any():
                 return None
+            groups = np.zeros(len(rows)) if is_phased else table.getcol("ANTENNA_ID")[rows]
             feeds, times, lengths = (table.getcol(n)[rows] for n in ("FEED_ID", "TIME", "INTERVAL"))
-    except RuntimeError:  # some writers leave the table out
+    except (RuntimeError, ValueError):  # some writers leave the table out, or fill it wrongly
         return None
     used = np.zeros(len(rows), bool)
     for feed, dumps in _dumps_by_feed(main, field).items():
@@ -79,7 +91,8 @@ def beam_offset(main: Table, field: int) -> Offset | None:
         used |= own & holds if (own & holds).any() else own
     if not used.any():
         return None
-    if np.ptp(offsets[used], axis=0).max() > _ONE_BEAM:
+    alike = (offsets[used & (groups == each)] for each in np.unique(groups[used]))
+    if any(np.ptp(each, axis=0).max() > _ONE_BEAM for each in alike):
         raise BadInputError(
             f"Field {field} of {main.name()} was observed by feeds with different offsets: "
             "split it into one set for each beam."

@@ -5,6 +5,7 @@ Some programs that shift a phase centre overwrite every direction of the field.
 
 import math
 import re
+from contextlib import suppress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -69,10 +70,10 @@ def _dumps(main: Table, field: int) -> tuple[NDArray[np.float64], float]:
 
 
 def antenna_positions(main: Table) -> NDArray[np.float64]:
-    if "ANTENNA" in main.keywordnames():
-        with open_subtable(main, "ANTENNA") as antennas:
-            if antennas.nrows() and "POSITION" in antennas.colnames():
-                return antennas.getcol("POSITION")
+    """Return [antenna, 3] in metres, or just the Earth's centre if they cannot be read."""
+    with suppress(RuntimeError, ValueError), open_subtable(main, "ANTENNA") as antennas:
+        if count := antennas.nrows():
+            return np.asarray(antennas.getcol("POSITION"), float).reshape(count, 3)
     return np.zeros((1, 3))
 
 

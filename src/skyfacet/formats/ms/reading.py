@@ -20,7 +20,7 @@ from skyfacet.formats.archive import (
 )
 from skyfacet.formats.correlations import Samples
 from skyfacet.formats.ms.description import field_names, identity, read_field, read_setup, uvw_frame
-from skyfacet.formats.ms.feeds import feed_angle, geometry_gives_uvw
+from skyfacet.formats.ms.feeds import antennas_share_sky, feed_angle, geometry_gives_uvw
 from skyfacet.formats.ms.restoring import require_restored
 from skyfacet.formats.ms.stokes import CellReader, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
@@ -127,6 +127,7 @@ class MainTable(VisibilityReader):
                 return field
             centre = frames.to_j2000(field.direction, field.frame).direction
             is_sound = geometry_gives_uvw(main, self._field, centre)
+            is_sound &= antennas_share_sky(main, field.site)
             return field._replace(feed_angle=angle) if is_sound else field
 
     def segments(self, setup: int) -> list[range]:

@@ -1,0 +1,63 @@
+"""A set is ingested whatever it says of its feeds, mounts and positions."""
+
+import numpy as np
+import pytest
+from casacore.tables import makearrcoldesc, makescacoldesc
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats.ms import MeasurementSet
+from tests.support.measurement_sets import edit
+from tests.support.polarised_skies import PolarisedSky
+
+SKY = PolarisedSky(1, antennas=8, dumps=2, channels=2)
+
+
+@pytest.fixture
+def path(tmp_path):
+    return SKY.write(tmp_path / "odd.ms")
+
+
+@pytest.mark.parametrize(
+    ("table", "column", "cell", "angle"),
+    [
+        ("ANTENNA", "POSITION", None, None),
+        ("ANTENNA", "POSITION", 0.0, None),
+        ("ANTENNA", "POSITION", np.zeros((2, 2)), None),
+        ("ANTENNA", "MOUNT", 0, None),
+        ("FEED", "RECEPTOR_ANGLE", None, None),
+        ("FEED", "RECEPTOR_ANGLE", "none", None),
+        ("FEED", "RECEPTOR_ANGLE", 0.5, 0.5),
+        ("FEED", "RECEPTOR_ANGLE", np.array([[0.5, 2.0]]), 0.5),
+        ("FEED", "BEAM_OFFSET", 0.0, SKY.feed_angle),
+        ("FEED", "BEAM_OFFSET", np.full((2, 2), np.inf), SKY.feed_angle),
+    ],
+)
+def test_cells_may_be_empty_or_of_the_wrong_kind(path, table, column, cell, angle):
+    sound = MeasurementSet(path)
+    with edit(path, table) as own:
+        own.removecols(column)
+        is_scalar = np.isscalar(cell)
+        own.addcols(makescacoldesc(column, cell) if is_scalar else makearrcoldesc(column, 0.0))
+        for row in range(0 if cell is None else own.nrows()):
+            own.putcell(column, row, cell)
+    odd = MeasurementSet(path)
+    assert (odd.contents.feed_angle, odd.pointing) == (angle, sound.pointing)
+
+
+@pytest.mark.parametrize(("factors", "angle"), [((1, -1, 1), None), ((0, 0, 0), SKY.feed_angle)])
+def test_one_distant_antenna_leaves_no_common_angle_but_one_with_no_place_does(
+    path, factors, angle
+):
+    with edit(path, "ANTENNA") as antennas:
+        antennas.putcell("POSITION", 7, antennas.getcell("POSITION", 7) * factors)
+    assert MeasurementSet(path).contents.feed_angle == angle
+
+
+def test_each_antenna_may_have_its_own_offset_unless_that_is_the_phase_centre(path):
+    with edit(path, "FEED") as feeds:
+        feeds.putcol("BEAM_OFFSET", np.full((8, 2, 2), 1e-3).cumsum(axis=0))
+    assert MeasurementSet(path).pointing.mixed_pointings
+    with edit(path, "OBSERVATION") as observations:
+        observations.putcell("TELESCOPE_NAME", 0, "ASKAP")
+    with pytest.raises(BadInputError, match="different offsets"):
+        MeasurementSet(path)
