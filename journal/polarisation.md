@@ -29,6 +29,14 @@ Three of the four real sets would have misled a reader that trusted them:
 - ALMA's has its positions mirrored, to 68 degrees east. A first guard, that the field be above the horizon, would miss that for a site nearer to Greenwich. So ingest now works out some rows' UVW from the positions and times. That set fails, and passes once its positions are put right.
 - The VLBA's has no one angle. Calibration may also have absorbed the differences between its antennas, which no file records.
 
+## An independent review
+
+Dirty images matched a direct sum to 2e-7 for two observations with different feeds, for two files, with half the baselines reversed, and with a time for each row. The review found three faults:
+
+- A model's frame was checked only on the observation that it came from. But a file that is named with and without `--parang` makes two observations, as does regrouping. Any run's model is now checked. Comparing the files was not tried, since a model outlives its observation.
+- Only the median antenna had to be near the site, so an array with one dish on another continent was turned by one angle. All must now be within 150 km.
+- Of 174 sets with odd tables, 24 that 111f88ec reads gave an error or a NumPy warning, from `POSITION`, `MOUNT`, `RECEPTOR_ANGLE` or `BEAM_OFFSET`. What cannot be read there now counts as unknown.
+
 ## Gains for each feed: not built
 
 With gains g exp(±d) for the two feeds, the difference of the parallel hands gains (d_p + d_q*) I, which is linear in d. The sources' own polarisation is in that difference too.
