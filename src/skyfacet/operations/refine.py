@@ -176,7 +176,7 @@ class ChainRefinement:
         self.imaging, self.scale, self._finds_scale = imaging, scale or 1.0, bool(scale)
         self.only_measures, self.lines = only_measures, surveyed.lines if surveyed else []
         self.flares = surveyed.loud_flares if surveyed else []
-        self.faint_flares = [e for e in surveyed.transients if not e.is_loud] if surveyed else []
+        self.faint_flares = surveyed.faint_flares if surveyed else []
         self._had_amplitudes = bool(old and old.amplitudes_applied)
         self._was_absolute = bool(old and _is_absolute(old))
         self._old_amplitude = old.summary.mean_amplitude if old and self._was_absolute else 1.0

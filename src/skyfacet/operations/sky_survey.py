@@ -36,6 +36,7 @@ from skyfacet.science.calibration.gain_table import SOLUTION, chain_dtype
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples, averaged
 from skyfacet.science.calibration.sky_survey import survey
+from skyfacet.science.calibration.sparse_flares import with_sparse_flares
 from skyfacet.science.calibration.subtraction import Block, Subtraction
 from skyfacet.science.calibration.sweep import Swept
 from skyfacet.state.artifacts import StoredGains
@@ -92,7 +93,9 @@ class SkySurvey(Reduce):
             sky = Pursuit(samples, job.layout.image, band, coarse_image)
             if not (self.model or self.survey):
                 earlier = surveyed_sky(self.uncorrected, store).outside if self.uncorrected else ()
-                return survey(sky, bool(self.gains), None if self.judges_edge else earlier)
+                return with_sparse_flares(
+                    sky, survey(sky, bool(self.gains), None if self.judges_edge else earlier)
+                )
             found = [transients.refit(sky, e) if e.is_loud else e for e in known.transients]
             if self.model:
                 del sky  # a plan has memory for one

@@ -133,6 +133,7 @@ class Transient:
     fluxes: tuple[float, ...]  # [bin], Jy
     strip: Strip | None = None  # through (l, m), if the data do not tell its place
     is_loud: bool = False  # it stood out in the data themselves, before any model took its mean
+    is_settled: bool = False  # the survey fitted it with the gains, better than a residual could
     has_host: bool = False  # it is a direction's flare, which the solves measure
     ridge: float | None = None
     """For a faint flare on parallel baselines, the mean Jy by which its last measurement changed
@@ -177,6 +178,11 @@ class SurveyedSky:
     def lines(self) -> list[Span]:
         """The frequencies that hold a spectral line, in Hz."""
         return [(e.edges[0], e.edges[-1]) for e in self.transients if e.axis == "frequency"]
+
+    @property
+    def faint_flares(self) -> list[Transient]:
+        """Those that every solve measures again."""
+        return [each for each in self.transients if not (each.is_loud or each.is_settled)]
 
     @property
     def loud_flares(self) -> list[Transient]:

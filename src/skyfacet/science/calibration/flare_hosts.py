@@ -52,9 +52,9 @@ class FlareHosts:
         self._ends = times @ np.array([[0.99, 0.01], [0.01, 0.99]])  # just within each interval
         self._flares = {  # by the direction's number: its name may once have been another's
             number: flare
-            for flare in self._known.transients
+            for flare in self._known.faint_flares
             for number, each in enumerate(self._directions)
-            if not (flare.is_loud or flare.strip) and self._is_host(each, flare)
+            if not flare.strip and self._is_host(each, flare)
         }
 
     def subtracted(self, block: range) -> tuple[Floats, NDArray[np.bool_]]:

@@ -1,0 +1,240 @@
+"""Faint flares on arrays whose dumps hardly overlap in the uv plane.
+
+Cleaning can fit nearly anything that such an array sees, and takes a flare into the model before
+any residual shows it. But a sky of few sources cannot. So the survey fits one to the data
+themselves, with the gains. See journal/flares-on-few-antennas.md.
+"""
+
+import math
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import scipy
+
+from skyfacet.data import linear
+from skyfacet.science.calibration import ridges, transients
+from skyfacet.science.calibration.chain import SPECTRUM_TERMS, Floats
+from skyfacet.science.calibration.directions import PointSource, SurveyedSky, Transient
+from skyfacet.science.calibration.faint_flares import CLEAR, FEWEST_BINS, LIT
+from skyfacet.science.calibration.joint_fit import JointFit, Source
+from skyfacet.science.calibration.outside import is_outside
+from skyfacet.science.calibration.pursuit import Peak, Pursuit
+from skyfacet.science.calibration.samples import NEAR
+
+_FEWEST_ANTENNAS = 6  # with fewer, some point fits whatever the gains leave of a dump
+_MOST_ANTENNAS = {False: 20, True: 40}  # by whether they lie on a line: more need no such fit
+_SEARCHED, _MOST_BINS = 2**13, 64  # samples, and bins of time
+_MEASURED_IN_BIN = 2**12  # samples
+_LEAST_FOR_ANTENNA = 3  # samples in a bin
+_MOST_ROUNDS, _MOST_SOURCES = 12, 32
+_LEARNING_ROUNDS = 3
+_PEAKS = 16  # of an image, that are tried
+_LIKELY = 5.0  # sigmas, that a source needs to be fitted
+_CLEAR_GAIN = 0.1  # of the misfit: no sidelobe that a round's other sources leave removes as much
+_LEAST_GAIN = 0.005  # of the misfit: a sky whose best source removes less is not one of few
+_ELSEWHERE = 14.0  # the chi squared that a free place gains by chance, once in a thousand times
+_MOST_UNEXPLAINED = 0.1  # of the power that a flare adds to its bins
+
+
+def with_sparse_flares(sky: Pursuit, found: SurveyedSky) -> SurveyedSky:
+    """Add any faint flares to what a survey has `found`, unless it has a loud line or flare."""
+    flares, points = ([], []) if found.transients else find_sparse_flares(sky)
+    if not flares:
+        return found
+
+    def is_inside(point: PointSource) -> bool:
+        distances = (math.dist((e.l, e.m), (point.l, point.m)) for e in found.outside)
+        is_known = min(distances, default=math.inf) < 2 * sky.image.pixel
+        return not (is_known or is_outside(sky.image, point.l, point.m))
+
+    return replace(found, inside=tuple(filter(is_inside, points)), transients=tuple(flares))
+
+
+def find_sparse_flares(sky: Pursuit) -> tuple[list[Transient], list[PointSource]]:
+    """Return the flares in a sample of the data and, if there are any, the steady sources."""
+    if not len(edges := _time_edges(sky)):
+        return [], []
+    fit = JointFit(_thinned(sky, edges, _SEARCHED // (len(edges) - 1)), edges)
+    _grow(fit)
+    steady = [each for each in fit.sources if not each.bins]
+    sees_more = len(sky.left) > 2 * len(fit.sky.left) and len(steady) <= _MOST_SOURCES
+    if not (steady and (sees_more or len(steady) < len(fit.sources))):
+        return [], []
+    fit = JointFit(_thinned(sky, edges, _MEASURED_IN_BIN), edges, steady)
+    fit.improve(20, 1e-2)
+    _grow(fit)  # which finds any flare afresh, beside all the steady sky
+    if not any(each.bins for each in fit.sources):
+        return [], []
+    fit.sources = [_with_lit_bins(fit, each) if each.bins else each for each in fit.sources]
+    for _ in range(_LEARNING_ROUNDS):
+        fit.learn_gain_sizes()
+        fit.improve(3, 1e-4)
+    for number in [n for n, each in enumerate(fit.sources) if each.bins]:
+        _try_on_host(fit, number)
+    return _flares_of(fit), [_as_point(fit, e) for e in fit.sources if not e.bins]
+
+
+def _time_edges(sky: Pursuit) -> Floats:
+    """Return those of the bins, or none if the array or the sample does not suit the fit."""
+    samples = sky.samples
+    antennas, times = (np.unique(samples[each]) for each in ("antennas", "time"))
+    count = min(len(samples), _SEARCHED) // (_LEAST_FOR_ANTENNA * len(antennas))
+    if (count := min(count, len(times), _MOST_BINS)) < FEWEST_BINS:
+        return np.zeros(0)
+    edges = transients.edges_of(times, count)
+    on_a_line = ridges.are_parallel(samples[edges.searchsorted(samples["time"]) == count // 2])
+    return edges if _FEWEST_ANTENNAS <= len(antennas) <= _MOST_ANTENNAS[on_a_line] else np.zeros(0)
+
+
+def _thinned(sky: Pursuit, edges: Floats, most: int) -> Pursuit:
+    """Keep at most so many samples of each bin."""
+    order = np.argsort(sky.samples["rank"])
+    bins = scipy.ndimage.value_indices(edges.searchsorted(sky.samples["time"][order]))
+    kept = np.concatenate([order[own[:most]] for [own] in bins.values()])
+    return Pursuit(sky.samples.take(kept), sky.image, sky.band, sky.invert)
+
+
+def _grow(fit: JointFit) -> None:
+    """Add the source that explains most, while there is one, and drop those that others replace."""
+    for _ in range(_MOST_ROUNDS):
+        if not (sources := _next_sources(fit)) or len(fit.sources) > _MOST_SOURCES:
+            break
+        fit.sources += sources
+        fit.improve(5, 0.1)
+    while any(each.bins for each in fit.sources):
+        fit.improve(10, 1e-3)
+        pairs = zip(fit.sources, fit.errors(), strict=True)
+        sigmas = [np.abs(each.fluxes / error.fluxes).max() for each, error in pairs]
+        if min(sigmas) > LIT:
+            break
+        del fit.sources[np.argmin(sigmas)]
+
+
+def _next_sources(fit: JointFit) -> list[Source]:
+    """Return the flare that would remove most of the misfit, unless steady points remove more."""
+    worst, sky = int(fit.misfits.argmax()), fit.sky
+    if not (peaks := sky.peaks(NEAR, 0)[:_PEAKS]):
+        return []
+    gained, steady = _steady_among(fit, _places_of(fit, peaks))
+    excess = 2 * len(sky.left) / len(fit.misfits) * (fit.misfits[worst] / fit.variance - 1)
+    if steady and (excess < gained or _stands_out(fit.misfits)[worst] < LIT):
+        return steady
+    for first, stop in (worst, worst + 1), (max(worst - 1, 0), min(worst + 2, len(fit.misfits))):
+        if part := transients.part_of(sky, "time", tuple(fit.edges[[first, stop]])):
+            peaks += part.peaks(1, 0)[:_PEAKS]
+    places = np.vstack([_places_of(fit, peaks), *(each.place for each in fit.sources)])
+    fluxes, sigmas = _light_curves(fit, places)
+    powers = scipy.ndimage.convolve1d(sigmas.clip(0) ** 2, np.ones(3), mode="constant").max(axis=1)
+    peak = int((clear := _stands_out(sigmas[best := powers.argmax()])).argmax())
+    is_taken = any(peak in each.bins for each in fit.sources if each.bins)
+    if is_taken or powers[best] < gained or min(sigmas[best, peak], clear[peak]) < _LIKELY:
+        return steady
+    bins = _lit_about(peak, clear)
+    return [Source.at(places[best], bins, fluxes[best, bins])]
+
+
+def _steady_among(fit: JointFit, places: Floats) -> tuple[float, list[Source]]:
+    """Return the chi squared that the best place removes, and those that clearly hold a source."""
+    whole, chosen, gains = fit.products(places).sum(axis=0), list[int](), [0.0]
+    left, floors = whole.copy(), 1e-3 * whole.diagonal()[:-1] + 1e-100
+    least = max(_LIKELY**2, _LEAST_GAIN * whole[-1, -1])
+    while (powers := left[-1, :-1].clip(0) ** 2 / left.diagonal()[:-1].clip(floors)).max() > least:
+        chosen.append(best := int(powers.argmax()))
+        gains.append(powers[best])
+        left -= np.outer(left[best], left[best]) / max(left[best, best], floors[best])
+        least = max(_LIKELY**2, min(gains[1] / 2, _CLEAR_GAIN * left[-1, -1]))
+    fluxes = linear.lstsq(whole[np.ix_(chosen, chosen)], whole[-1, chosen])
+    return max(gains), [Source.at(places[n], flux=e) for n, e in zip(chosen, fluxes, strict=True)]
+
+
+def _places_of(fit: JointFit, peaks: list[Peak]) -> Floats:
+    return np.array([each[:2] for each in peaks]) / fit.sky.image.pixel
+
+
+def _light_curves(fit: JointFit, places: Floats) -> tuple[Floats, Floats]:
+    """Return what is left at some places, in Jy and in sigmas, as [place, bin]."""
+    products = fit.products(places)
+    powers, pulls = products.diagonal(0, 1, 2).T[:-1].clip(1e-100), products[:, -1, :-1].T
+    return pulls / powers, pulls / np.sqrt(powers)
+
+
+def _stands_out(values: Floats) -> Floats:
+    """Return by how many sigmas of their own scatter some values exceed their median."""
+    spread = scipy.stats.median_abs_deviation(values, scale="normal")
+    return np.asarray((values - np.median(values)) / (spread or np.inf))
+
+
+def _lit_about(peak: int, sigmas: Floats) -> range:
+    """Return the run of lit bins that has this one, with one more on each side."""
+    runs = scipy.ndimage.label((sigmas > LIT) | (np.arange(len(sigmas)) == peak))[0]
+    own = np.flatnonzero(runs == runs[peak])
+    return range(max(own[0] - 1, 0), min(own[-1] + 2, len(sigmas)))
+
+
+def _curve_of(fit: JointFit, flare: Source) -> tuple[Floats, Floats, Floats]:
+    """Return a fitted flare's Jy in every bin, in sigmas of the noise, and in those of its scatter."""
+    assert flare.bins
+    (precisions, pulls), _ = fit.products(flare.place[None]).T
+    fluxes = pulls / precisions.clip(1e-100)
+    fluxes[flare.bins] += flare.fluxes
+    sigmas = fluxes * np.sqrt(precisions.clip(0))
+    others = np.delete(sigmas, flare.bins)
+    scatter = np.sqrt(np.mean(others**2)) if len(others) >= len(flare.bins) else np.inf
+    return fluxes, sigmas, sigmas / max(scatter, 1)
+
+
+def _with_lit_bins(fit: JointFit, flare: Source) -> Source:
+    fluxes, _, sigmas = _curve_of(fit, flare)
+    bins = _lit_about(int(sigmas.argmax()), sigmas)
+    return Source.at(flare.place, bins, fluxes[bins])
+
+
+def _try_on_host(fit: JointFit, number: int) -> None:
+    """Put a flare on the nearest steady source, unless the data refuse that."""
+    sources, flare, before = fit.sources.copy(), fit.sources[number], fit.cost()
+    places = (each.place for each in sources if not each.bins)
+    place = min(places, key=partial(math.dist, flare.place), default=flare.place)
+    fit.sources[number] = Source.at(place, flare.bins, flare.fluxes)._replace(is_pinned=True)
+    fit.improve(4, 1e-4)
+    if fit.cost() > before + _ELSEWHERE * fit.variance:
+        fit.sources = sources
+        fit.improve(6, 1e-4)
+
+
+def _flares_of(fit: JointFit) -> list[Transient]:
+    """Return the fitted flares that are clear, and explain their bins."""
+    found, counts = [], np.histogram(fit.sky.samples["time"], fit.edges)[0]
+    excess = 2 * counts * (fit.misfits / fit.variance - 1)
+    for each in fit.sources:
+        if not (bins := each.bins):
+            continue
+        _, formal, sigmas = _curve_of(fit, each)
+        peak = bins[sigmas[bins].argmax()]
+        is_usual = _stands_out(fit.misfits)[peak] < LIT
+        is_explained = is_usual or excess[peak] < _MOST_UNEXPLAINED * formal[peak] ** 2
+        edges = tuple(fit.edges[bins.start : bins.stop + 1].tolist())
+        flare = Transient(*_cosines(fit, each), "time", edges, tuple(each.fluxes.tolist()))
+        if sigmas[peak] > CLEAR and is_explained:
+            found += _unless_a_jet(fit.sky, replace(flare, is_settled=True), each.is_pinned)
+    return found
+
+
+def _unless_a_jet(sky: Pursuit, flare: Transient, has_host: bool) -> list[Transient]:
+    """On parallel baselines, refuse what may be steady, and give any other its strip."""
+    if not ridges.are_parallel(ridges.at_peak(sky, flare)):
+        return [flare]
+    transients.subtract(sky, flare, -1)
+    is_flare = ridges.must_be_a_flare(sky, flare)
+    transients.subtract(sky, flare)
+    return [flare if has_host else ridges.with_strip(sky, flare)] * is_flare
+
+
+def _as_point(fit: JointFit, source: Source) -> PointSource:
+    spectrum = np.pad(source.fluxes, (0, SPECTRUM_TERMS - len(source.fluxes)))
+    return PointSource(*_cosines(fit, source), tuple(spectrum.tolist()))
+
+
+def _cosines(fit: JointFit, source: Source) -> tuple[float, float]:
+    l, m = (source.place * fit.sky.image.pixel).tolist()
+    return l, m
