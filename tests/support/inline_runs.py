@@ -15,6 +15,7 @@ from skyfacet.data.sky import Beam, Pointing
 from skyfacet.operations import Residual
 from skyfacet.planning import Plan, PlanOptions, WorkerResources
 from skyfacet.planning.parts import plan_with_parts
+from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.service.workflows import build_workflow
@@ -69,6 +70,8 @@ class InlineService(InlineWorkers):
                 return lambda chunk: found.append(deepcopy(chunk)) or chunk
 
         settings = {each.name: getattr(last.operation, each.name) for each in fields(Residual)}
+        for each in run.history.kept_finished_steps:
+            settings |= {"model": each.result} if each.series == CONTINUUM else {}
         self.run(Kept(**settings | {"survey": None, "outliers": 0.0}))
         return found
 

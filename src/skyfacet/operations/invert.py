@@ -39,6 +39,8 @@ from skyfacet.operations.surveyed import surveyed_sky
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.amplitudes import amplitudes_of, image_error, with_own_error
+from skyfacet.science.calibration import Span
+from skyfacet.science.calibration.antenna_sums import weights_beside
 from skyfacet.science.calibration.directions import SubtractedTransient
 from skyfacet.science.calibration.sky_survey import visibilities_of, weighted_fluxes
 from skyfacet.science.calibration.subtraction import Subtraction
@@ -95,6 +97,7 @@ class Invert(Reduce):
     outliers: float = 0.0  # their threshold, in medians of a row; 0 keeps every sample
     survey: Input | None = None  # whose lines and flares are subtracted, as a part of the model
     spared: Input | None = None  # a `MeasureOutliers`, whose sky is not rejected
+    lines: tuple[Span, ...] = ()  # Hz, which have no weight
     psf: Input | None = None  # whose beam the image is given
     may_be_empty: bool = False  # if so, data that are all flagged give zeros and not an error
     precision: Precision | None = None  # if given, it reports the `accuracy` that it has reached
@@ -153,6 +156,9 @@ class Invert(Reduce):
             tally = chunk.tally
             if weights_of:
                 chunk = replace(chunk, weights=weights_of(chunk))
+            if self.lines:
+                weights = weights_beside(self.lines, chunk.weights, chunk.sampling)
+                chunk = replace(chunk, weights=weights)
             if not self.band_edges:
                 sums = band_sums_of(chunk, edges, job.layout.image.pixel)
                 tally = replace(tally, band_sums=tuple(sums.ravel().tolist()))

@@ -50,6 +50,7 @@ from skyfacet.science.calibration.antenna_sums import (
 from skyfacet.science.calibration.chain import BandpassBins, Floats, flux_of
 from skyfacet.science.calibration.directions import Chain, Direction, SurveyedSky, Transient
 from skyfacet.science.calibration.faint_flares import may_hold_a_flare, measured_again
+from skyfacet.science.calibration.faint_lines import as_figures, find_faint_lines
 from skyfacet.science.calibration.flare_hosts import FlareHosts, Sightings
 from skyfacet.science.calibration.gain_sums import find_spans, weights_for_solving
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
@@ -130,6 +131,7 @@ class _RefinedShard(NamedTuple):
     bandpass_change: Floats = np.zeros(0)  # [bin], of the antennas' mean log amplitude
     levels: Floats = np.zeros(0)  # as in `SlowSums`
     may_flare: bool = False  # by the sample of a solve that searches
+    lines: list[Span] | None = None  # likewise
     slow: Floats = np.zeros(0)  # its share of the slow sums, for the last facet
     pools: Sequence[tuple[int, Floats]] = ()  # see `pooled_track`
     flares: Sequence[Floats] = ()  # of each of its blocks: see `without_flares`
@@ -279,6 +281,7 @@ class ChainRefinement:
             "new_directions": len(directions) - chain.solved,
             "outside_sources": sum(not each.inside for each in directions),
             **({"may_flare": 1.0} if last.may_flare else {}),
+            **({} if last.lines is None else as_figures(last.lines)),
         }
 
     def varying_sky(self, shards: list[Any]) -> SurveyedSky | None:
@@ -399,7 +402,9 @@ def sample_of(
 ) -> Samples:
     """Draw a block's share of the sample, from what a solve would use."""
     sampling, model, gains = block.sampling, block.rows.model, block.rows.gains
-    weights = weights_for_solving(solving, weights_beside(lines, block), sampling)
+    weights = weights_for_solving(
+        solving, weights_beside(lines, block.rows.weights, sampling), sampling
+    )
 
     def look_up(rows: Indices, channels: Indices) -> tuple[Visibilities, Singles]:
         assert gains
@@ -468,7 +473,7 @@ class _FacetSums:
         slow = self._whole_slow_sums()
         with self._turn_to_fit():
             bandpasses, sources = self._bandpasses(slow), self._outside_sources(slow)
-            shard = self._with_flares(shard)
+            shard = self._with_lines(self._with_flares(shard))
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         changes = (bandpasses[-1] - bandpasses[0]).real
         change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
@@ -485,6 +490,11 @@ class _FacetSums:
             shard = shard._replace(measured={each: measured_again(sky, each) for each in flares})
         may_flare = not refinement.faint_flares and may_hold_a_flare(sample, image)
         return shard._replace(may_flare=may_flare, sightings=refinement.hosts.sightings(sample))
+
+    def _with_lines(self, shard: _RefinedShard) -> _RefinedShard:
+        if not len(sample := self._reservoir.kept()):
+            return shard
+        return shard._replace(lines=find_faint_lines(sample, self._facet.job.layout.image))
 
     def _whole_slow_sums(self) -> SlowSums:
         """Join the other facets' shares to our own. A result may have an image's part first."""

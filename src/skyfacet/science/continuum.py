@@ -44,7 +44,7 @@ def fit_continuum(bins: NDArray[np.floating], basis: Floats, counts: Floats) -> 
     lines, clear = np.zeros((2, *pixels.shape), bool)
     if len(basis) >= 2 * basis.shape[1] + 2:  # enough to tell a line from the rest
         for own in batches:
-            lines[own], clear[own] = _find_lines(roots * pixels[own], basis)
+            lines[own], clear[own] = find_lines(roots * pixels[own], basis)
     if bins.ndim == 3:
         image = clear.reshape(*bins.shape[1:], -1)
         scipy.ndimage.maximum_filter(image, 2 * REACH + 1, output=image, axes=(0, 1))
@@ -55,7 +55,7 @@ def fit_continuum(bins: NDArray[np.floating], basis: Floats, counts: Floats) -> 
     return out.T.reshape(-1, *bins.shape[1:])
 
 
-def _find_lines(spectra: Floats, basis: Floats) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+def find_lines(spectra: Floats, basis: Floats) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
     """Return which [pixel, bin] values may hold a line, and which clearly do."""
     _, misses = _fit(spectra, basis, np.ones_like(spectra))
     for _ in range(_ABSOLUTE_ROUNDS):

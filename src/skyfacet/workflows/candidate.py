@@ -18,6 +18,7 @@ class Candidate:
     """
 
     steps: tuple[StepOutcome, ...] = ()
+    beside: tuple[StepOutcome, ...] = ()  # that are kept too, though the image does not need them
     model: Input | None = None
     gains: Input | None = None
     outliers: float = 0.0  # their threshold, as for `Invert`

@@ -5,6 +5,7 @@ from typing import Any, Generic, TypeVar
 
 from skyfacet.operations import Density, Invert, MinorCycle, Psf, Residual, Restore
 from skyfacet.operations.base import Dataset, Input, Operation
+from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.science.deconvolution import MAX_ITERATIONS, Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor, chance_peak
 from skyfacet.science.weighting import NATURAL, Weighting
@@ -57,7 +58,7 @@ class Clean(Workflow):
             self.forecast(Forecaster(history, self.band_edges, candidate.gains), candidate)
         history.warnings += candidate.warnings
         for each in history.outcomes:
-            each.discarded = each.finished and each not in candidate.steps
+            each.discarded = each.finished and each not in candidate.steps + candidate.beside
 
     def recipe(self, history: StepHistory) -> Candidate:
         """Take the run's steps in turn, and return the candidate whose image it gives."""
@@ -82,7 +83,7 @@ class Clean(Workflow):
         roles = {"model": "model", "image": "residual"}
         aliases = {"alpha": f"image:{len(self.band_edges)}"} if self.band_edges else {}
         return aliases | {
-            roles[each.kind]: each.name
+            CONTINUUM if each.series == CONTINUUM else roles[each.kind]: each.name
             for each in history.kept_finished_steps
             if each.kind in roles
         }

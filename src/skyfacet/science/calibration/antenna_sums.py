@@ -198,9 +198,9 @@ def _channels(band: Span, bandpass: BandpassBins, packed_frequencies: bytes) -> 
     return _Channels(edges, bins[edges[:-1]], delay_edges, delays[delay_edges[:-1]], powers)
 
 
-def weights_beside(lines: Sequence[Span], block: Block) -> Singles:
-    """Return a block's [row, channel] weights, but with 0 at the frequencies of these lines."""
-    weights, frequencies = block.rows.weights, block.sampling.frequencies
+def weights_beside(lines: Sequence[Span], weights: Singles, sampling: Sampling) -> Singles:
+    """Return some [row, channel] weights, but with 0 at the frequencies of these lines."""
+    frequencies = sampling.frequencies
     for low, high in lines:
         weights = weights * (frequencies.clip(low, high) != frequencies)
     return weights
@@ -255,7 +255,7 @@ class UnitAntennaSums:
         """
         number, sampling, rows, limits, medians = block
         assert rows.gains
-        heard = weights_beside(lines, block)
+        heard = weights_beside(lines, block.rows.weights, block.sampling)
         if medians is None or scale != 1 or lines:
             left = rows.glimpse.residuals + (1 - scale) * rows.glimpse.model
             medians = loudness.median_sizes(left, heard[:, :: loudness.median_step(heard.shape[1])])

@@ -20,12 +20,11 @@ from skyfacet.science.calibration.chain import Floats, Visibilities
 from skyfacet.science.calibration.directions import PointSource, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.refinement.newton import MIN_SCALE
-from skyfacet.science.calibration.samples import Samples
+from skyfacet.science.calibration.samples import Samples, rough_images
 
 FEWEST_BINS = 8  # from which a light curve has a level and a scatter
 CLEAR, LIT = 8.0, 3.0  # sigmas: of a flare's peak, and of the other bins that it has
 _KEPT = CLEAR - LIT  # sigmas, that a flare which was once clear must still have as a ridge
-_MOST_CELLS = 512  # along a snapshot's side
 _MOST_FLARES = 3
 _LEAST_DISTINCT = 0.01  # of a point's power: a model that differs less from it is that very point
 
@@ -131,24 +130,20 @@ def _time_edges(samples: Samples) -> Floats:
 def _peaked_bins(samples: Samples, image: ImageGeometry, edges: Floats) -> list[int]:
     """List the bins whose images have a clear peak, the clearest first, unless most have one.
 
-    Each sample goes to its nearest cell, and w is left out, which in a snapshot only moves a peak.
     Parallel baselines show a ridge, which rules its image's rms. So it is held against the other
     bins' peaks, which are themselves some `LIT` sigmas high.
     """
     if not len(edges):
         return []
-    side = min(2 * image.size, _MOST_CELLS)
-    cells = np.rint(samples["uvw"][:, :2] * (2 * image.size * image.pixel)).astype(np.int64)
-    bins = np.where(np.abs(cells).max(axis=1) < side // 2, edges.searchsorted(samples["time"]), 0)
-    terms = samples["weight"] * _beside_model(samples, samples["value"], edges)
+    bins, values = (
+        edges.searchsorted(samples["time"]) - 1,
+        _beside_model(samples, samples["value"], edges),
+    )
     heights, contrasts, parallel = np.zeros((3, len(edges) - 1))
-    for number, own in scipy.ndimage.value_indices(bins, ignore_value=0).items():
-        grid = np.zeros((side, side), complex)
-        np.add.at(grid, tuple(cells[own].T), terms[own])
-        pixels = np.abs(scipy.fft.fft2(grid).real) / np.sqrt(samples["weight"][own].sum())
-        heights[number - 1] = peak = pixels.max()
-        contrasts[number - 1] = peak / (np.sqrt(np.mean(pixels**2)) or np.inf)
-        parallel[number - 1] = ridges.are_parallel(samples[own])
+    for number, pixels, own in rough_images(samples, values, image, bins):
+        heights[number] = peak = np.abs(pixels).max()
+        contrasts[number] = peak / (np.sqrt(np.mean(pixels**2)) or np.inf)
+        parallel[number] = ridges.are_parallel(own)
     contrasts *= 2 * np.count_nonzero(contrasts > CLEAR) < len(contrasts)
     if parallel.any():
         rises = heights - np.median(heights[heights > 0])

@@ -4,7 +4,7 @@ Sources that no model image can hold are looked for in it: see `pursuit`.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import scipy
@@ -39,6 +39,7 @@ SHORT = 0.3
 _WIDEST = 1.0  # radians, beyond which the corners come too near the horizon
 _RUN_CELLS = 0.5  # of the uv plane, along a run: it takes up to 10% from a source on the edge
 _AVERAGED_AT_ONCE = 2**14
+_MOST_CELLS = 512  # along a rough image's side
 
 Samples = NDArray[np.void]
 Indices = NDArray[np.int64]
@@ -159,6 +160,22 @@ class Reservoir:
 
     def saved(self) -> Floats:
         return self.kept().view(np.float64)
+
+
+def rough_images(
+    samples: Samples, values: Visibilities, image: ImageGeometry, bins: NDArray[np.intp]
+) -> Iterator[tuple[int, Floats, Samples]]:
+    """Yield each bin's number, its image in proportion to its noise, and the samples in that.
+
+    Each sample goes to its nearest cell, and w is left out, which in a snapshot only moves a peak.
+    """
+    side = min(2 * image.size, _MOST_CELLS)
+    cells = np.rint(samples["uvw"][:, :2] * (2 * image.size * image.pixel)).astype(np.int64)
+    bins = np.where(np.abs(cells).max(axis=1) < side // 2, bins, -1)
+    for number, own in scipy.ndimage.value_indices(bins, ignore_value=-1).items():
+        grid, weights = np.zeros((side, side), complex), samples["weight"][own]
+        np.add.at(grid, tuple(cells[own].T), weights * values[own])
+        yield int(number), scipy.fft.fft2(grid).real / np.sqrt(weights.sum()), samples[own]
 
 
 def lengths_of(samples: Samples) -> Floats:

@@ -28,6 +28,9 @@ UNCALIBRATED = "uncalibrated"
 FLAGGED = "flagged"
 """The series that cleans without the outliers, in a run that keeps no gains."""
 
+CONTINUUM = "continuum"
+"""The series that cleans without the channels of faint lines, and the name of its model."""
+
 WANTED_SNR = 5.0
 """The wanted signal to noise of a gain. Below it many are flagged, and the rest are 10 degrees
 off."""

@@ -22,6 +22,7 @@ from skyfacet.workflows.base import Workflow
 def build_workflow(
     builder: WorkflowBuilder, new: NewDynspec | NewInvert | NewPredict | NewSolve | NewSelfcal
 ) -> Workflow:
+    builder.subtracted = getattr(new, "subtract", None)
     if isinstance(new, NewPredict):
         return predict_workflow(builder, new)
     if isinstance(new, NewDynspec):

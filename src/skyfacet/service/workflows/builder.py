@@ -41,6 +41,7 @@ from skyfacet.science.calibration import (
 from skyfacet.science.calibration.directions import Chain
 from skyfacet.science.calibration.gain_sums import weight_scale_for
 from skyfacet.science.calibration.gain_table import solution_dtype
+from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.science.weighting import NATURAL
 from skyfacet.service.cancelling import kernel_for
 from skyfacet.service.context import Context
@@ -108,6 +109,9 @@ class WorkflowBuilder:
 
     observation: Observation
     """The observation, or the view of several, that the run reads. It is set by `build`."""
+
+    subtracted: str | None = None
+    """Likewise, the model that it subtracts. Of a run that has one, that is its continuum."""
 
     def __init__(self, context: Context, run: str, planner: Planner, longer: float = 1.0) -> None:
         """`longer` is only for forecasts: it leaves room for so many times the dumps."""
@@ -259,7 +263,10 @@ class WorkflowBuilder:
                         f"Run {id} has a model for each of its planes: export the one that you "
                         "want, or name a run that made one image."
                     )
-                model = runs.manifest(run, "model" if cleans else "image").image
+                product = "model" if cleans else "image"
+                if id == self.subtracted and CONTINUUM in run.agenda.aliases:
+                    product = CONTINUUM
+                model = runs.manifest(run, product).image
         if model is None:
             raise NotFoundError(
                 f"There is no model {id}: name a FITS file or a complete invert run."

@@ -10,6 +10,7 @@
 | `cycles`     | one cycle's major cycles, and when they end                   |
 | `solving`    | what each solve solves for, and whether its gains are applied |
 | `comparison` | cleaning alone, and the evidence for `calibration.judge`      |
+| `continuum`  | a second model, without the channels of faint lines           |
 | `imaging`    | PSFs and weights that follow the gains, and the count of reads|
 | `storage`    | which images are deleted, and the quota                       |
 | `forecast`   | the likely rest of the run, for its progress                  |
@@ -24,6 +25,7 @@ from skyfacet.workflows.candidate import Candidate, gains_of
 from skyfacet.workflows.forecast import Forecaster
 from skyfacet.workflows.selfcal import comparison, cycles, surveying
 from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, Verdict
+from skyfacet.workflows.selfcal.continuum import with_continuum
 from skyfacet.workflows.selfcal.forecast import forecast_selfcal
 from skyfacet.workflows.selfcal.imaging import Imager
 from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
@@ -66,7 +68,7 @@ class SelfCalibrate(SelfcalSettings):
             attempt = imager.restore(attempt)
         expire_old_images(attempt, imager.series_begun)
         attempt = surveying.with_transients_told(imager, attempt)
-        return imager.with_a_model(_with_thermal_warning(imager, attempt))
+        return with_continuum(imager, imager.with_a_model(_with_thermal_warning(imager, attempt)))
 
     def forecast(self, ahead: Forecaster, candidate: Candidate) -> None:
         assert isinstance(candidate, Attempt)

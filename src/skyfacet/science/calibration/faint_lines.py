@@ -1,0 +1,58 @@
+"""The frequencies at which a sample of residuals shows a spectral line, in any place or shape.
+
+See journal/line-science.md.
+"""
+
+import numpy as np
+import scipy
+
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.science.calibration import Span
+from skyfacet.science.calibration.faint_flares import CLEAR, FEWEST_BINS
+from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES
+from skyfacet.science.calibration.safeguards import Figures
+from skyfacet.science.calibration.samples import Samples, rough_images
+from skyfacet.science.calibration.transients import edges_of
+from skyfacet.science.continuum import MAX_BINS, find_lines, polynomials
+
+_MOST_LINED = 2 / 3  # of the bins: the faintest lines beyond that stay in the continuum
+
+
+def find_faint_lines(residuals: Samples, image: ImageGeometry) -> list[Span]:
+    """Return the runs of bins in which a clear peak departs from its pixel's smooth spectrum."""
+    distinct = np.unique(residuals["frequency"])
+    if (count := min(len(distinct), MAX_BINS, len(residuals) // FEWEST_SAMPLES)) < FEWEST_BINS:
+        return []
+    edges = edges_of(distinct, count)
+    bins = edges.searchsorted(residuals["frequency"]) - 1
+    made = rough_images(residuals, residuals["value"], image, bins)
+    images = [(n, each.astype(np.float32).ravel(), own["weight"].sum()) for n, each, own in made]
+    if len(images) < FEWEST_BINS:
+        return []
+    numbers, pixels, weights = map(np.array, zip(*images, strict=True))
+    del images
+    roots = np.sqrt(weights, dtype=np.float32)[:, None]
+    basis = roots * polynomials(edges[numbers], 1)
+    smooth = np.linalg.qr(basis)[0].astype(np.float32)
+    pixels -= smooth @ (smooth.T @ pixels)  # which is what cleaning has yet to take
+    places = np.array([np.abs(each).argmax() for each in pixels])
+    sigmas = np.array([np.abs(each).max() / (each.std() or np.inf) for each in pixels])
+    clearest = places[np.argsort(-sigmas)[: np.count_nonzero(sigmas > CLEAR)]]
+    lined = np.zeros(count, bool)
+    for lit, clear in zip(*find_lines(pixels.T[clearest].astype(float), basis), strict=True):
+        more = lined[numbers] | scipy.ndimage.binary_propagation(clear, mask=lit)
+        if more.mean() <= _MOST_LINED:
+            lined[numbers] = more
+    ends = edges[np.flatnonzero(np.diff(np.pad(lined, 1)))].tolist()
+    return list(zip(ends[::2], ends[1::2], strict=True))
+
+
+def as_figures(lines: list[Span]) -> dict[str, float]:
+    """Return the statistics of a solve that has searched, and found these lines."""
+    ends = {f"line_edge_{n}": each for n, each in enumerate(np.ravel(lines).tolist())}
+    return {"lines": len(lines), **ends}
+
+
+def lines_in(solve: Figures) -> tuple[Span, ...]:
+    ends = [solve[f"line_edge_{n}"] for n in range(2 * int(solve.get("lines", 0)))]
+    return tuple(zip(ends[::2], ends[1::2], strict=True))
