@@ -20,13 +20,13 @@ from skyfacet.science.calibration.faint_flares import CLEAR, FEWEST_BINS, LIT
 from skyfacet.science.calibration.joint_fit import JointFit, Source
 from skyfacet.science.calibration.outside import is_outside
 from skyfacet.science.calibration.pursuit import Peak, Pursuit
-from skyfacet.science.calibration.samples import NEAR
+from skyfacet.science.calibration.samples import NEAR, Samples
 
 _FEWEST_ANTENNAS = 6  # with fewer, some point fits whatever the gains leave of a dump
 _MOST_ANTENNAS = {False: 20, True: 40}  # by whether they lie on a line: more need no such fit
-_SEARCHED, _MOST_BINS = 2**13, 64  # samples, and bins of time
-_MEASURED_IN_BIN = 2**12  # samples
-_LEAST_FOR_ANTENNA = 3  # samples in a bin
+_FIRST_SAMPLES, _FIRST_DUMPS = 2**13, 32  # in which the steady sources are first looked for
+_MOST_SAMPLES, _MOST_IN_BIN = 2**17, 2**12
+_LEAST_FOR_ANTENNA = 3  # samples in a dump
 _MOST_ROUNDS, _MOST_SOURCES = 12, 32
 _LEARNING_ROUNDS = 3
 _PEAKS = 16  # of an image, that are tried
@@ -53,15 +53,17 @@ def with_sparse_flares(sky: Pursuit, found: SurveyedSky) -> SurveyedSky:
 
 def find_sparse_flares(sky: Pursuit) -> tuple[list[Transient], list[PointSource]]:
     """Return the flares in a sample of the data and, if there are any, the steady sources."""
-    if not len(edges := _time_edges(sky)):
+    if not _is_sparse(sky.samples):
         return [], []
-    fit = JointFit(_thinned(sky, edges, _SEARCHED // (len(edges) - 1)), edges)
+    times = np.unique(sky.samples["time"])
+    some = np.isin(sky.samples["time"], times[:: math.ceil(len(times) / _FIRST_DUMPS)])
+    fit = _fit_to(sky, sky.samples.compress(some), _FIRST_SAMPLES, [])
     _grow(fit)
     steady = [each for each in fit.sources if not each.bins]
-    sees_more = len(sky.left) > 2 * len(fit.sky.left) and len(steady) <= _MOST_SOURCES
-    if not (steady and (sees_more or len(steady) < len(fit.sources))):
+    sees_more = len(sky.left) > 2 * len(fit.sky.left) or len(times) > len(fit.misfits)
+    if not (0 < len(steady) <= _MOST_SOURCES and (sees_more or len(steady) < len(fit.sources))):
         return [], []
-    fit = JointFit(_thinned(sky, edges, _MEASURED_IN_BIN), edges, steady)
+    fit = _fit_to(sky, sky.samples, _MOST_SAMPLES, steady)
     fit.improve(20, 1e-2)
     _grow(fit)  # which finds any flare afresh, beside all the steady sky
     if not any(each.bins for each in fit.sources):
@@ -75,24 +77,23 @@ def find_sparse_flares(sky: Pursuit) -> tuple[list[Transient], list[PointSource]
     return _flares_of(fit), [_as_point(fit, e) for e in fit.sources if not e.bins]
 
 
-def _time_edges(sky: Pursuit) -> Floats:
-    """Return those of the bins, or none if the array or the sample does not suit the fit."""
-    samples = sky.samples
+def _is_sparse(samples: Samples) -> bool:
+    """Return whether the array needs the fit, and the sample has enough of each dump for it."""
     antennas, times = (np.unique(samples[each]) for each in ("antennas", "time"))
-    count = min(len(samples), _SEARCHED) // (_LEAST_FOR_ANTENNA * len(antennas))
-    if (count := min(count, len(times), _MOST_BINS)) < FEWEST_BINS:
-        return np.zeros(0)
-    edges = transients.edges_of(times, count)
-    on_a_line = ridges.are_parallel(samples[edges.searchsorted(samples["time"]) == count // 2])
-    return edges if _FEWEST_ANTENNAS <= len(antennas) <= _MOST_ANTENNAS[on_a_line] else np.zeros(0)
+    if not FEWEST_BINS <= len(times) <= len(samples) / (_LEAST_FOR_ANTENNA * len(antennas)):
+        return False
+    on_a_line = ridges.are_parallel(samples[samples["time"] == times[len(times) // 2]])
+    return _FEWEST_ANTENNAS <= len(antennas) <= _MOST_ANTENNAS[on_a_line]
 
 
-def _thinned(sky: Pursuit, edges: Floats, most: int) -> Pursuit:
-    """Keep at most so many samples of each bin."""
-    order = np.argsort(sky.samples["rank"])
-    bins = scipy.ndimage.value_indices(edges.searchsorted(sky.samples["time"][order]))
-    kept = np.concatenate([order[own[:most]] for [own] in bins.values()])
-    return Pursuit(sky.samples.take(kept), sky.image, sky.band, sky.invert)
+def _fit_to(sky: Pursuit, samples: Samples, most: int, sources: list[Source]) -> JointFit:
+    """Begin a fit to at most so many of these samples, which its bins of time share evenly."""
+    times, order = np.unique(samples["time"]), np.argsort(samples["rank"])
+    edges = transients.edges_of(times, count := min(len(times), transients.MAX_BINS))
+    bins = scipy.ndimage.value_indices(edges.searchsorted(samples["time"][order]))
+    kept = [order[own[: min(most // count, _MOST_IN_BIN)]] for [own] in bins.values()]
+    part = Pursuit(samples.take(np.concatenate(kept)), sky.image, sky.band, sky.invert)
+    return JointFit(part, edges, sources)
 
 
 def _grow(fit: JointFit) -> None:
