@@ -5,9 +5,6 @@
 The arguments are the first seed and the one after the last. Each line gives how far the noisiest
 plane is above the thermal noise, and the error of each flux. A star marks a miss of the aims in
 docs/cubes.md, and it exits with 1 if there is any.
-
-Lines that are neither named nor fitted leave their least-squares continuum in the model. That share
-is computed from the true lines and added back, so a run misses if it takes more, or less.
 """
 
 import argparse
@@ -35,12 +32,9 @@ def trial(
     if all(each.name != sky.name for each in client.observations()):
         sky.ingest(client)
     lines = Selection(line_channels=sky.line_channels if named else None)
-    run, terms = None, 0
+    run = None
     if not sky.perfect:
         run = client.wait(client.selfcal(sky.name, sky.image, selection=lines).id).id
-    if run and not (named or sky.flare):
-        spectrum = client.manifest(run, "model").image.terms
-        terms = spectrum.count if spectrum else 1
     common = {"intervals_out" if sky.flare else "channels_out": sky.planes}
     commands = {"dirty": {}}
     if not sky.flare:
@@ -54,14 +48,13 @@ def trial(
         names = client.wait(cube.id).planes
         products = [names.name(PlaneProduct(each, "image")) for each in range(sky.planes)]
         planes = np.array([client.image(cube.id, each) for each in products], float)
-        taken = 0 if "fit_order" in own else terms
         if "cleaning" in own:
             beams = [client.manifest(cube.id, each).image.beam for each in products]
-            yield name, sky.errors_of_restored(planes, beams, taken)
+            yield name, sky.errors_of_restored(planes, beams)
         else:
-            yield name, sky.errors_of_dirty(planes, taken)
+            yield name, sky.errors_of_dirty(planes)
     spectra = client.wait(client.dynspec(sky.name, sky.places, gains=run, subtract=run).id)
-    yield "dynspec", sky.errors_of_spectra(client.dynamic_spectra(spectra.id), terms)
+    yield "dynspec", sky.errors_of_spectra(client.dynamic_spectra(spectra.id))
 
 
 def misses(errors: dict[str, float]) -> list[str]:

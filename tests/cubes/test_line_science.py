@@ -25,15 +25,18 @@ def test_planes_reach_the_noise_and_keep_their_fluxes(client, sky):
     assert not any(map(misses, found.values())), found
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/unnamed-lines-lose-their-mean.md"
-)
 def test_a_line_that_is_neither_named_nor_fitted_keeps_its_flux():
     sky = LineSky(11, antennas=20, dumps=12, channels=24)
 
     residuals = sky.service.residuals(sky.service.selfcal(image=sky.image))
 
     assert abs(sky.error_of("galaxy", residuals)) < LIMITS["galaxy"]
+
+
+def test_cubes_and_spectra_subtract_a_continuum_that_lacks_unnamed_lines(client):
+    found = dict(trial(client, LineSky(11, dumps=12, channels=40), named=False, cleaning=None))
+
+    assert not any(map(misses, found.values())), found
 
 
 class TwoFlares(LineSky):

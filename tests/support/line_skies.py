@@ -175,13 +175,11 @@ class LineSky:
         )
         return new, [whole.take(r, b) for r in group_rows(uvw, band) for b in channel_blocks(band)]
 
-    def errors_of_dirty(self, planes: np.ndarray, terms: int = 0) -> dict[str, float]:
+    def errors_of_dirty(self, planes: np.ndarray) -> dict[str, float]:
         """Fit each target's true dirty cube to [plane, y, x], with a shift of each.
 
-        Self-calibration cannot know the sky's position, so that is not held against it. Nor, here
-        and below, is the part of each line that a continuum of so many `terms` must fit.
+        Self-calibration cannot know the sky's position, so that is not held against it.
         """
-        planes = planes + self._as_continuum(sum(self._dirty_targets), terms)
         shapes = [[each, *np.gradient(each, axis=(1, 2))] for each in self._dirty_targets]
         design = np.reshape(shapes, (-1, planes.size)).T
         fitted = np.linalg.lstsq(design, (planes - self._dirty_noise).ravel())[0]
@@ -189,19 +187,18 @@ class LineSky:
         return self._excess(left) | dict(zip(self.targets, fitted[::3] - 1, strict=True))
 
     def errors_of_restored(
-        self, planes: np.ndarray, beams: list[Beam], terms: int = 0
+        self, planes: np.ndarray, beams: list[Beam]
     ) -> dict[str, float]:
         """Sum the pixels about each target. The noise is that of all the other pixels."""
         errors, empty = {}, np.ones(planes.shape, bool)
         truths = [np.array(list(self._restored(blob, beams))) for blob in self.targets.values()]
-        planes = planes + self._as_continuum(sum(truths), terms)
         for name, truth in zip(self.targets, truths, strict=True):
             near = np.abs(truth) > 0.01 * np.abs(truth).max()
             errors[name] = (planes - self._dirty_noise)[near].sum() / truth[near].sum() - 1
             empty &= ~near
         return self._excess(planes, empty) | errors
 
-    def errors_of_spectra(self, spectra: np.ndarray, terms: int = 0) -> dict[str, float]:
+    def errors_of_spectra(self, spectra: np.ndarray) -> dict[str, float]:
         """Fit the truth to the [place, dump, channel] spectra at `places`."""
         points = {name: each for name, each in self.targets.items() if not each.width}
         errors = {}
@@ -209,7 +206,7 @@ class LineSky:
             truth = np.broadcast_to(blob.flux, own.shape)
             fringes = self._visibilities(blob._replace(flux=np.ones(1)))
             noise = (self._noise * fringes.conj()).real.mean(axis=1)
-            seen = own - noise + self._as_continuum(blob.flux, terms)
+            seen = own - noise
             errors[name] = np.sum(seen * truth) / np.sum(truth**2) - 1
         return errors
 
@@ -240,11 +237,6 @@ class LineSky:
             changes = np.concatenate([first + second, 1j * (first - second)]) * whole[dump]
             free[dump] = truth[dump] - np.tensordot(_factors(changes, truth[dump]), changes, 1)
         return _factors([free], self._noise)[0] - _factors([truth], self._noise)[0]
-
-    def _as_continuum(self, spectra: np.ndarray, terms: int) -> np.ndarray | float:
-        """Return the polynomials that fit [channel, ...] by least squares."""
-        powers = np.vander(np.linspace(-1, 1, self.channels), terms)
-        return np.tensordot(powers @ np.linalg.pinv(powers), spectra, 1) if terms else 0.0
 
     def _excess(self, planes: np.ndarray, where: np.ndarray | bool = True) -> dict[str, float]:
         own, least = (np.sum(x**2, axis=(1, 2), where=where) for x in (planes, self._dirty_noise))
