@@ -5,7 +5,7 @@ from functools import cached_property
 import numpy as np
 import pytest
 
-from skyfacet.science.calibration import antenna_sums, samples
+from skyfacet.science.calibration import antenna_sums, samples, sparse_flares
 from skyfacet.science.calibration.directions import Transient
 from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.science.calibration.transients import fluxes_of
@@ -13,6 +13,12 @@ from tests.support.line_skies import LIMITS, LineSky
 from tests.support.random_skies import PIXEL
 
 still_open = pytest.mark.xfail(strict=True, reason="journal/bugs/unfound-flares-lose-flux.md")
+
+
+@pytest.fixture
+def crowded(monkeypatch):
+    """Leave flares to the solves, as a sky with too many sources for the survey's fit does."""
+    monkeypatch.setattr(sparse_flares, "_MOST_SOURCES", 0)
 
 
 def flares_of(sky: LineSky, **request) -> list[Transient]:
@@ -58,7 +64,7 @@ def test_a_flare_is_found_on_a_brighter_source_that_has_no_gains_of_its_own():
     assert_is_true(flare, sky)
 
 
-def test_an_east_west_array_gives_a_flare_to_the_right_source():
+def test_an_east_west_array_gives_a_flare_to_the_right_source(crowded):
     sky = LineSky(895220, flare=True, channels=8, host=2, east_west=True)
 
     [flare], truth = flares_of(sky), sky.targets["flare"]
@@ -72,11 +78,11 @@ def test_the_common_gains_give_back_a_flare_of_the_brightest_source():
     assert error_of_flux(sky, strategy=Strategy(directions=0)) < 0.04
 
 
-def test_a_flare_is_measured_again_as_few_gains_give_it_back():
+def test_a_flare_is_measured_again_as_few_gains_give_it_back(crowded):
     assert error_of_flux(LineSky(11, flare=True, antennas=14, channels=8)) < LIMITS["flare"]
 
 
-def test_a_flare_gains_the_faint_dumps_that_its_first_measure_lacked():
+def test_a_flare_gains_the_faint_dumps_that_its_first_measure_lacked(crowded):
     assert error_of_flux(LineSky(902007, flare=True, antennas=14, channels=8)) < 0.04
 
 
@@ -86,7 +92,6 @@ def test_a_small_sample_shows_a_flare_by_the_channels_beside_its_own(monkeypatch
     assert error_of_flux(LineSky(1, flare=True, channels=64)) < 0.04
 
 
-@still_open
 @pytest.mark.parametrize(
     ("seed", "host", "antennas"),
     [(902451, None, 8), (902373, 1, 14)],

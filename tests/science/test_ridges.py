@@ -5,13 +5,10 @@ import math
 import numpy as np
 import pytest
 
+from skyfacet.science.calibration import sparse_flares
 from skyfacet.workflows.selfcal.surveying import HAS_STRIP, HAS_TRANSIENTS
 from tests.support.line_skies import LIMITS, LineSky
 from tests.support.random_skies import PIXEL, Case, Source
-
-STILL_LOST = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/unfound-flares-lose-flux.md"
-)
 
 
 def east_west(seed: int, **shape) -> LineSky:
@@ -28,22 +25,27 @@ def with_jet(seed: int) -> Case:
 
 
 @pytest.mark.parametrize(
-    ("sky", "facets"),
+    ("sky", "facets", "fits_jointly"),
     [
-        pytest.param(east_west(901004), 4, id="found once the model has half of it"),
-        pytest.param(east_west(901501), 1, id="across a bright source"),
-        pytest.param(east_west(901025, host=1), 1, id="on a bright source"),
-        pytest.param(east_west(901516, host=1), 1, id="taken by early gains", marks=STILL_LOST),
-        pytest.param(east_west(901028, dumps=8), 1, id="an hour between dumps", marks=STILL_LOST),
+        pytest.param(east_west(901004), 4, False, id="found once the model has half of it"),
+        pytest.param(east_west(901501), 1, False, id="across a bright source"),
+        pytest.param(east_west(901025, host=1), 1, False, id="on a bright source"),
+        pytest.param(east_west(901516, host=1), 1, True, id="taken by early gains"),
+        pytest.param(east_west(901028, dumps=8), 1, True, id="an hour between dumps"),
+        pytest.param(east_west(905100, antennas=6, host=0), 1, True, id="on six antennas"),
     ],
 )
-def test_subtracting_the_model_leaves_a_flare_whole(sky, facets):
+def test_subtracting_the_model_leaves_a_flare_whole(sky, facets, fits_jointly, monkeypatch):
+    if not fits_jointly:  # as in a sky with too many sources for it
+        monkeypatch.setattr(sparse_flares, "_MOST_SOURCES", 0)
+
     run = sky.service.selfcal(image=sky.image, options={"facets": facets})
 
     assert abs(sky.error_of("flare", sky.service.residuals(run))) < LIMITS["flare"]
     [found] = run.history.outcomes[-1].result.read(sky.service.store).transients
     flare, truth = found.source, sky.targets["flare"]
-    assert math.dist((-flare.l / PIXEL, flare.m / PIXEL), truth[:2]) < flare.strip.ends[1] / PIXEL
+    reach = flare.strip.ends[1] / PIXEL if flare.strip else 0.5
+    assert math.dist((-flare.l / PIXEL, flare.m / PIXEL), truth[:2]) < reach
 
 
 @STILL_LOST
@@ -57,8 +59,8 @@ def test_one_flare_is_not_found_twice():
 
 @pytest.mark.parametrize(
     "case",
-    [with_jet(901104), Case.random(901104), Case.random(901228)],
-    ids=["jet", "errors that later gains mend", "errors of five antennas"],
+    [with_jet(901104), with_jet(905217), Case.random(901104), Case.random(901228)],
+    ids=["jet", "faint jet", "errors that later gains mend", "errors of five antennas"],
 )
 def test_steady_sky_is_not_left_as_a_flare(case):
     run = case.service.selfcal(**case.request)

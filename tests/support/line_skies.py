@@ -186,9 +186,7 @@ class LineSky:
         left = planes - (design @ fitted).reshape(planes.shape)
         return self._excess(left) | dict(zip(self.targets, fitted[::3] - 1, strict=True))
 
-    def errors_of_restored(
-        self, planes: np.ndarray, beams: list[Beam]
-    ) -> dict[str, float]:
+    def errors_of_restored(self, planes: np.ndarray, beams: list[Beam]) -> dict[str, float]:
         """Sum the pixels about each target. The noise is that of all the other pixels."""
         errors, empty = {}, np.ones(planes.shape, bool)
         truths = [np.array(list(self._restored(blob, beams))) for blob in self.targets.values()]

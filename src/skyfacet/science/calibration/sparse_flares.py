@@ -6,6 +6,7 @@ themselves, with the gains. See journal/flares-on-few-antennas.md.
 """
 
 import math
+from copy import copy
 from dataclasses import replace
 from functools import partial
 
@@ -38,8 +39,13 @@ _MOST_UNEXPLAINED = 0.1  # of the power that a flare adds to its bins
 
 
 def with_sparse_flares(sky: Pursuit, found: SurveyedSky) -> SurveyedSky:
-    """Add any faint flares to what a survey has `found`, unless it has a loud line or flare."""
-    flares, points = ([], []) if found.transients else find_sparse_flares(sky)
+    """Add any faint flares to what a survey has `found`, in place of its own at those times.
+
+    It is not done beside a line, or a flare that outshines the sky, which no model could take.
+    """
+    brightest = max(map(sky.flux_of, found.inside), default=0)
+    is_faint = all(e.axis == "time" and max(e.fluxes) < brightest for e in found.transients)
+    flares, points = find_sparse_flares(sky) if is_faint else ([], [])
     if not flares:
         return found
 
@@ -48,7 +54,11 @@ def with_sparse_flares(sky: Pursuit, found: SurveyedSky) -> SurveyedSky:
         is_known = min(distances, default=math.inf) < 2 * sky.image.pixel
         return not (is_known or is_outside(sky.image, point.l, point.m))
 
-    return replace(found, inside=tuple(filter(is_inside, points)), transients=tuple(flares))
+    def is_apart(loud: Transient) -> bool:
+        return all(e.edges[-1] <= loud.edges[0] or loud.edges[-1] <= e.edges[0] for e in flares)
+
+    varying = *filter(is_apart, found.transients), *flares
+    return replace(found, inside=tuple(filter(is_inside, points)), transients=varying)
 
 
 def find_sparse_flares(sky: Pursuit) -> tuple[list[Transient], list[PointSource]]:
@@ -180,8 +190,8 @@ def _curve_of(fit: JointFit, flare: Source) -> tuple[Floats, Floats, Floats]:
     fluxes = pulls / precisions.clip(1e-100)
     fluxes[flare.bins] += flare.fluxes
     sigmas = fluxes * np.sqrt(precisions.clip(0))
-    others = np.delete(sigmas, flare.bins)
-    scatter = np.sqrt(np.mean(others**2)) if len(others) >= len(flare.bins) else np.inf
+    others = np.delete(sigmas, [each for each in flare.bins if sigmas[each] > LIT])
+    scatter = np.sqrt(np.mean(others**2)) if 2 * len(others) >= len(sigmas) else np.inf
     return fluxes, sigmas, sigmas / max(scatter, 1)
 
 
@@ -216,19 +226,32 @@ def _flares_of(fit: JointFit) -> list[Transient]:
         is_explained = is_usual or excess[peak] < _MOST_UNEXPLAINED * formal[peak] ** 2
         edges = tuple(fit.edges[bins.start : bins.stop + 1].tolist())
         flare = Transient(*_cosines(fit, each), "time", edges, tuple(each.fluxes.tolist()))
-        if sigmas[peak] > CLEAR and is_explained:
-            found += _unless_a_jet(fit.sky, replace(flare, is_settled=True), each.is_pinned)
-    return found
+        if not (sigmas[peak] > CLEAR and is_explained):
+            continue
+        if not ridges.are_parallel(ridges.at_peak(fit.sky, flare)):
+            found.append(flare)
+        elif _is_no_jet(fit.sky, flare, sigmas[bins]):
+            found.append(flare if each.is_pinned else ridges.with_strip(fit.sky, flare))
+    return [replace(each, is_settled=True) for each in found]
 
 
-def _unless_a_jet(sky: Pursuit, flare: Transient, has_host: bool) -> list[Transient]:
-    """On parallel baselines, refuse what may be steady, and give any other its strip."""
-    if not ridges.are_parallel(ridges.at_peak(sky, flare)):
-        return [flare]
+def _is_no_jet(sky: Pursuit, flare: Transient, sigmas: Floats) -> bool:
+    """Return whether a subtracted flare on parallel baselines can be no steady sky.
+
+    As they turn away from a jet, the long ones lose it first. A flare fades on all of them alike.
+    """
+    sky = copy(sky)
+    sky.left = sky.left.copy()
     transients.subtract(sky, flare, -1)
-    is_flare = ridges.must_be_a_flare(sky, flare)
-    transients.subtract(sky, flare)
-    return [flare if has_host else ridges.with_strip(sky, flare)] * is_flare
+
+    def is_compact(number: int) -> bool:
+        part = transients.part_of(sky, "time", flare.edges[number : number + 2])
+        spectrum = flare.fluxes[number] * np.eye(SPECTRUM_TERMS)[0]
+        return bool(part and part.is_compact(PointSource(flare.l, flare.m, tuple(spectrum))))
+
+    lit = np.flatnonzero(sigmas > _LIKELY).tolist()
+    fades = any(2 * flare.fluxes[each] < max(flare.fluxes) for each in lit)
+    return ridges.must_be_a_flare(sky, flare) or (fades and all(map(is_compact, lit)))
 
 
 def _as_point(fit: JointFit, source: Source) -> PointSource:
