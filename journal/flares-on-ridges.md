@@ -32,9 +32,9 @@ The solves' samples showed when the flux goes. The first still had about 95% of 
 | on one of the four brightest sources | 7 of 12 | -7.3, -7.6, -12, -14 and -91% |
 | in empty sky, with 14 antennas | 4 of 6 | -8.2 and -11% |
 
-The worst, 901618, was never found: the first search could not tell it from its uncleaned source, and by the second, the model and the gains had it all. With eight dumps in eight hours, seed 901028 cannot be shown to be no jet, and loses 95%. [Both kinds are open](bugs/unfound-flares-lose-flux.md).
+The worst, 901618, was never found: the first search could not tell it from its uncleaned source, and by the second, the model and the gains had it all. With eight dumps in eight hours, seed 901028 cannot be shown to be no jet, and loses 95%. [A joint fit](flares-on-few-antennas.md) has since mended both, in skies of few sources.
 
-Seed 902441, with its flare on the third source, also gets a false second flare 31 pixels away. That is open too.
+Seed 902441, with its flare on the third source, also gets a false second flare 31 pixels away. That fit mended it too.
 
 Twelve new jets and the 38 unthinned east-west skies with errors of gain from 901700 to 901999 came to no harm, and none had a false ridge.
 

@@ -29,13 +29,26 @@ Is the third row the run's own fault? The model has a polynomial spectrum, so le
 | seed 3, cleaned | 76% | -7.1% | -22.2% | -4.8% |
 | with that share added back | 2.6% | +2.7% | -0.6% | -0.2% |
 
-So that share is the whole miss, and what is left is as small as with a fit. The benchmark now holds this case to that prediction, within the same limits on both sides.
+So that share is the whole miss, and what is left is as small as with a fit. The benchmark then held this case to that prediction, within the same limits on both sides.
 New seeds 103 and 104 met it: up to 24% of excess noise and 25% of flux became 3.5% and 2.0%. But with `--fit-order 1`, seed 104's cleaned galaxy lacked 5.2%, which missed the aim of 4%.
 
 That was not the noise. With true gains and continuum (`--perfect`) it lacked 3.8%, and in dirty planes 3.6%, of which a fit that is told the lines left only 0.9%. Seven other seeds lacked 0.8 to 2.2%.
 The galaxy's outskirts and sidelobes are under three sigmas in each bin, so the fit took their mean. It now also leaves out the bins in which a pixel nearby has a clear line.
 That took the cleaned galaxy from -5.2 to -3.5%. Dirty planes gained only about half a point, since their sidelobes reach farther. Leaving a line's bins out of the whole image was not tried.
 On new seeds 902600 and 902601 every fitted cube met the aims, with -3.6% at worst. Without the fit, the first one's cleaned point kept 4.8% more than least squares predicts. The benchmark counts that as a miss, and it was not traced.
+
+## Finding their channels
+
+The solves that keep a sample make a rough image of each of up to 64 bins of channels, and take a straight line out of every pixel's spectrum. Where a peak of 8 sigmas is left, the robust fit of `--fit-order` tells which bins that pixel's line fills.
+
+| way to keep them from the subtracted model | verdict, by reasoning: only the last was built |
+|---|---|
+| subtract each as a point, as for bright lines | a turning galaxy needs dozens of points, each by direct sum in every pass |
+| give the channels no weight from then on | the judge would compare images of different data, and a maser would vanish from the image |
+| clean on without them at the end, and keep that as a second model | the image, the gains and the verdict cannot change. It costs a PSF and two reads, only where there are lines |
+
+On seeds 1 to 6, the galaxy lacked 0.2 to 1.7% in the residual visibilities, and the absorption was within 3.2%. The benchmark no longer adds any share back.
+With 20 antennas and 24 channels, seed 16's absorption seemed 17% too shallow and its point 5.6% too faint. Its channels were found. But that run's model is flat, and the absorbed source's slope was left in every channel, at up to half the line's depth. Only `--fit-order` removes that.
 
 ## The flare
 
@@ -71,7 +84,6 @@ Two of them still end above the thermal noise, by 1.3 and 2.7 times, and say so.
 
 The sample has a fixed size. In large data it therefore shows only flares far above a snapshot's noise, and fainter ones still lose their share. That was not measured, and nor was the time of the snapshots.
 A run that knows of one line or flare looks for another flare only between cycles, and at other times. A flare that a snapshot cannot place, as on an east-west array, is not taken. Those of steady sources have [their own entry](flaring-sources.md).
-Faint or resolved lines are not searched for.
 
 ## Real data
 

@@ -409,7 +409,7 @@ Of 376 bugs, 342 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [A cube failed when the store spoilt some writes](spoilt-scratch-fails-a-cube.md) | fixed |
 | [Interference alone can pass for a line or a flare, and is then kept](interference-passes-for-sky.md) | a stated limit remains |
 | [A flare that no search finds loses flux](unfound-flares-lose-flux.md) | partly fixed |
-| [Lines that are not named lose their mean](unnamed-lines-lose-their-mean.md) | open |
+| [Lines that are not named lose their mean](unnamed-lines-lose-their-mean.md) | partly fixed |
 | [A line in thinned data made an image noisier](line-in-thinned-data-adds-noise.md) | no bug |
 | [Beside a flare on few antennas, gains made fluxes worse](flare-on-few-antennas-spoils-fluxes.md) | partly fixed |
 | [Gains make up for a bright point just past the last pixel](gains-make-up-for-a-point-past-the-edge.md) | fixed |

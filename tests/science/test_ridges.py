@@ -48,7 +48,6 @@ def test_subtracting_the_model_leaves_a_flare_whole(sky, facets, fits_jointly, m
     assert math.dist((-flare.l / PIXEL, flare.m / PIXEL), truth[:2]) < reach
 
 
-@STILL_LOST
 def test_one_flare_is_not_found_twice():
     sky = east_west(902441, host=2)
 

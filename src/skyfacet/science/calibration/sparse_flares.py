@@ -184,7 +184,7 @@ def _lit_about(peak: int, sigmas: Floats) -> range:
 
 
 def _curve_of(fit: JointFit, flare: Source) -> tuple[Floats, Floats, Floats]:
-    """Return a fitted flare's Jy in every bin, in sigmas of the noise, and in those of its scatter."""
+    """Return a fitted flare's Jy in every bin, and in sigmas of the noise and of its scatter."""
     assert flare.bins
     (precisions, pulls), _ = fit.products(flare.place[None]).T
     fluxes = pulls / precisions.clip(1e-100)
