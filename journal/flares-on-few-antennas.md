@@ -23,9 +23,15 @@ The first survey fits few sources to its sample of the data themselves (`joint_f
 | putting a flare on a steady source unless the data refuse | 902443, east-west: 3.5 pixels off, and then 0.03. Its flux did not improve |
 | telling a jet by its long baselines, which lose it first | east-west with 6 antennas: 0, and then 6 of 6 found. Seed 901028, with an hour between dumps, too |
 | preferring the fit to the survey's own measure of a loud flare that is fainter than the brightest source | 901516 had been put 94 pixels off, with 21% too much |
+| fitting a steady bandpass too | with errors of 3% and 3 degrees in each channel: 2, and then 6 of 6 within 7% |
 | adding several sources in a round | a fit with 8 antennas went from about 3.3 to 2.4 s, on a busy machine |
 
 At first the test for jets took one of 40 for a flare. It now needs a dump in which the flare has faded to under half.
+
+## What stays open
+
+The fit has no directions. Beside two bright sources with errors of their own, of 5% and 5 degrees, it found none of six flares with 8 antennas. Three sets of gains then have 45 of a dump's 56 numbers, but we have not shown that the rest cannot decide it.
+It also gives up beyond 32 sources, and with fewer than six antennas. It takes a flare's spectrum to be flat.
 
 ## Cost
 

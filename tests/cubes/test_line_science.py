@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks.line_science import misses, trial
+from skyfacet.science.calibration import samples
 from tests.support.line_skies import LIMITS, LineSky
 
 
@@ -25,7 +26,14 @@ def test_planes_reach_the_noise_and_keep_their_fluxes(client, sky):
     assert not any(map(misses, found.values())), found
 
 
-def test_a_line_that_is_neither_named_nor_fitted_keeps_its_flux():
+STILL_LOST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/unnamed-lines-lose-their-mean.md"
+)
+
+
+@pytest.mark.parametrize("sample", [samples.SAMPLES, pytest.param(64, marks=STILL_LOST)])
+def test_a_line_that_is_neither_named_nor_fitted_keeps_its_flux(sample, monkeypatch):
+    monkeypatch.setattr(samples, "SAMPLES", sample)  # a small one imitates large data
     sky = LineSky(11, antennas=20, dumps=12, channels=24)
 
     residuals = sky.service.residuals(sky.service.selfcal(image=sky.image))

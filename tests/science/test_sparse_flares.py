@@ -37,6 +37,29 @@ def test_six_antennas_measure_a_flare_of_a_fortieth_of_its_source_through_wrong_
     assert fluxes_of(flare, sky.times) == pytest.approx(truth, abs=0.15 * truth.max())
 
 
+def test_a_flare_is_measured_through_a_wrong_bandpass():
+    sky = LineSky(902450, flare=True, antennas=8, channels=8, host=3)
+    sample, truth = sample_of(sky), sky.targets["flare"].flux[:, 0]
+    bandpass = np.exp(np.random.default_rng(1).normal(size=(8, 8, 2)) @ [0.03, 0.05j])
+    first, second = bandpass[
+        sample["antennas"].T, sky.frequencies.searchsorted(sample["frequency"])
+    ]
+    sample["value"] *= first * second.conj()
+
+    [flare] = flares_in(sample, sky)
+
+    assert fluxes_of(flare, sky.times) == pytest.approx(truth, abs=0.1 * truth.max())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/unfound-flares-lose-flux.md"
+)
+def test_few_antennas_find_a_flare_beside_sources_with_errors_of_their_own():
+    sky = LineSky(902451, flare=True, directions=True, antennas=8, channels=8)
+
+    assert flares_in(sample_of(sky), sky)
+
+
 @pytest.mark.parametrize("trouble", ["fading", "all-gains", "one-antenna", "interference"])
 def test_a_dump_in_other_trouble_has_no_flare(trouble):
     class Steady(LineSky):

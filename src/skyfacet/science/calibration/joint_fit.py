@@ -13,13 +13,14 @@ from numpy.typing import NDArray
 
 from skyfacet.science.calibration.chain import Floats, band_position, towards
 from skyfacet.science.calibration.pursuit import Pursuit
-from skyfacet.science.calibration.samples import phasors
+from skyfacet.science.calibration.samples import Samples, phasors
 
 _GAIN_SIZES = 0.1, 0.03, 0.5, 0.15
 """Those expected of a log amplitude, its slope over the band, a phase and its slope. They decide
 only what the data leave open, such as the flux scale and the place of the whole sky."""
 
-_LEAST_SIZE = 1e-4
+_LEAST_SIZE, _BANDPASS_SIZE = 1e-4, 0.03
+_MOST_BANDS, _FOR_BAND = 64, 32  # of the bandpass, and the samples that an antenna needs for each
 _LOUD = 3.5  # medians of a bin's residuals: a larger one is weighted down, as interference may be
 _DAMPINGS = 1e-9, 1e-4, 1e-2, 1.0  # of a step, which are tried in turn
 _SHAPE, _TERMS = 3, 3  # a source's first parameters, and those of a steady one's spectrum
@@ -61,6 +62,7 @@ class _Bin:
         self._powers = np.vander(across, _TERMS, True).T
         u, v = math.tau * self._pixel * self._uvw[:, :2].T
         self._slopes = np.array([1j * u, 1j * v, -(u * u + v * v) / 2])
+        self.bandpass = np.zeros(len(own), complex)  # its logarithm, for each sample
         self.prior = np.repeat(_GAIN_SIZES, len(antennas)) ** -2.0
 
     def waves(self, places: Floats) -> Complex:
@@ -85,7 +87,7 @@ class _Bin:
     def gains(self, terms: Floats) -> Complex:
         amplitudes, phases = terms.reshape(2, 2, -1)
         first, second = ((amplitudes + 1j * phases)[:, each] for each in self._pairs)
-        return np.exp(((first + second.conj()) * self._powers[:2]).sum(axis=0))
+        return np.exp(self.bandpass + ((first + second.conj()) * self._powers[:2]).sum(axis=0))
 
     def reduced(
         self, model: Complex, terms: Floats, variance: float, changes: Complex
@@ -116,6 +118,35 @@ class _Bin:
         self.roots = self._given_roots / (sizes / (_LOUD * np.median(sizes) or np.inf)).clip(1)
 
 
+class _Bandpass:
+    """Each antenna's steady log gain in some bins of channels, less its mean and its slope."""
+
+    def __init__(self, samples: Samples) -> None:
+        antennas, pairs = np.unique(samples["antennas"], return_inverse=True)
+        distinct, channels = np.unique(samples["frequency"], return_inverse=True)
+        count = min(len(distinct), _MOST_BANDS, len(samples) // (_FOR_BAND * len(antennas)) + 1)
+        self._bands, self._pairs = channels * count // len(distinct), pairs.reshape(-1, 2).T
+        self._terms = np.zeros((2, count, len(antennas)))
+        self._smooth = np.linalg.qr(np.vander(np.arange(count), 2))[0]
+
+    def refined(self, powers: Floats, pulls: Complex) -> Complex:
+        """Take a step, by each sample's model times itself and its residual. Return their gains."""
+        first, second = ((self._bands, each) for each in self._pairs)
+        parts, identity = [], np.eye(self._terms.shape[2])
+        shared = np.zeros((*self._terms.shape[1:], len(identity)))
+        np.add.at(shared, (self._bands, *self._pairs), powers)
+        shared += shared.transpose(0, 2, 1)
+        own = identity * (shared.sum(axis=2, keepdims=True) + _BANDPASS_SIZE**-2)
+        for terms, part, sign in zip(self._terms, (pulls.real, pulls.imag), (1, -1), strict=True):
+            sums = -terms / _BANDPASS_SIZE**2
+            np.add.at(sums, first, part)
+            np.add.at(sums, second, sign * part)
+            terms += np.linalg.solve(own + sign * shared, sums[..., None])[..., 0].clip(-0.3, 0.3)
+            terms -= self._smooth @ (self._smooth.T @ terms)
+            parts.append(terms[first] + sign * terms[second])
+        return np.asarray(parts[0] + 1j * parts[1])
+
+
 class JointFit:
     """Some sources and gains, and what they leave of a sample. No bin may be empty.
 
@@ -130,6 +161,7 @@ class JointFit:
         self.sky, self.edges, self.sources = sky, edges, list(sources)
         self._bins = [_Bin(sky, n, np.flatnonzero(numbers == n)) for n in range(len(edges) - 1)]
         self._terms = [np.zeros(len(each.prior)) for each in self._bins]
+        self._bandpass = _Bandpass(sky.samples)
         powers = sky.samples["weight"] * np.abs(sky.samples["value"]) ** 2
         self._rounding = 1e-9 * float(powers.mean()) + 1e-100
         self._measure()
@@ -146,6 +178,7 @@ class JointFit:
         """Take Gauss-Newton steps, until one removes less than a share of the misfit."""
         for _ in range(steps):
             gained = self._step()
+            self._refine_bandpass()
             self._measure()
             if gained < enough:
                 break
@@ -182,6 +215,17 @@ class JointFit:
                 self.sources, self._terms = sources, terms
                 return 1 - after / before
         return 0.0
+
+    def _refine_bandpass(self) -> None:
+        """Take a step of its own for the bandpass, which hardly couples to the rest."""
+        powers, pulls = np.zeros(len(self.sky.left)), np.zeros(len(self.sky.left), complex)
+        for each, terms in zip(self._bins, self._terms, strict=True):
+            seen = each.roots * each.gains(terms) * each.sky(self.sources)[0]
+            powers[each.own] = np.abs(seen) ** 2
+            pulls[each.own] = (each.roots * each.values - seen) * seen.conj()
+        logarithms = self._bandpass.refined(powers / self.variance, pulls / self.variance)
+        for each in self._bins:
+            each.bandpass = logarithms[each.own]
 
     def _equations(self) -> tuple[Floats, Floats, Floats, list[Floats]]:
         """Return the sources' scaled normal equations, those scales, and how the gains follow."""
