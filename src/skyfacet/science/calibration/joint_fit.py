@@ -221,9 +221,9 @@ class JointFit:
         powers, pulls = np.zeros(len(self.sky.left)), np.zeros(len(self.sky.left), complex)
         for each, terms in zip(self._bins, self._terms, strict=True):
             seen = each.roots * each.gains(terms) * each.sky(self.sources)[0]
-            powers[each.own] = np.abs(seen) ** 2
-            pulls[each.own] = (each.roots * each.values - seen) * seen.conj()
-        logarithms = self._bandpass.refined(powers / self.variance, pulls / self.variance)
+            powers[each.own] = np.abs(seen) ** 2 / self.variance
+            pulls[each.own] = (each.roots * each.values - seen) * seen.conj() / self.variance
+        logarithms = self._bandpass.refined(powers, pulls)
         for each in self._bins:
             each.bandpass = logarithms[each.own]
 
