@@ -20,5 +20,5 @@ and what we guessed wrong.
 | **Words** | [docstrings and names that a stranger can read](plain-words.md), [the earlier changelog](changes-before-format-4.md) |
 | **Storage** | [catalogs](catalog-backends.md), [restarting and restoring etcd](etcd-restarts.md), [chunks](chunk-storage.md), [the stored form](stored-form.md), [regrouping](regrouping.md), [SeaweedFS](seaweedfs.md), [Ceph](ceph.md), [the nodes' caches, and small receipts](chunk-cache.md), [racks](racks.md), [five voters](five-voters.md), [releases of etcd and Ceph](server-releases.md), [whole writes](whole-writes.md), [generations of restores](generations.md), [format 4](format-4.md), [room and intents](room-and-intents.md), [one commit for an upload](one-commit-an-upload.md), [compact weights](compact-weights.md) |
 | **Data in and out** | [reading Measurement Sets](measurement-set-blocks.md), [gathering rows](gathering-rows.md), [many senders](many-senders.md), [ingest requests](ingest-requests.md), [ingest on many cores](ingest-on-many-cores.md), [times, antennas and MSv4](rows-times-and-antennas.md), [selections and sub-bands](selection.md), [writing MODEL_DATA](model-column-swap.md), [corrected data, weights and flags](corrected-data.md), [killing exports](export-trial.md), [H5parms, source lists and UVFITS](other-programs.md), [shifting the phase centre, and rectangles](phase-shift.md), [the simulator](simulator-speed.md), [input in time order](time-order.md), [`karoo`'s chunks before that](karoo-chunks.md), [exports of one column](one-column-exports.md), [cut-outs and the catalogue's errors](delivery.md), [overlapping data](overlapping-data.md), [ordinary files](ordinary-files.md), [dumps](dumps.md), [full links](full-links.md), [following an ingest](following.md) |
-| **At scale** | [the large runs on true input](large-runs.md), [from 4 to 64 machines](four-to-sixty-four-machines.md), [why a predict on five machines was slow](writing-to-a-busy-store.md), [those before it](scaling-before-time-order.md), [65,536 pixels, 64 nodes and 500](scaling.md), [reading from S3](reading-from-s3.md), [slow checkpoints](slow-checkpoints.md), [the coordinator's load](coordinator-load.md), [completing runs on 500 machines](five-hundred-machines.md), [the tail of their passes](tail-on-500-machines.md), [memory after facets move](memory-after-moves.md), [accepting the true run](accepting-the-true-run.md), [units of one sub-band](units-of-one-sub-band.md), [planning on workers](planning-on-workers.md), [pacing the coordinator](pacing.md), [the rehearsal](rehearsal.md), [shards](shards.md), [faults in the true run, and upgrades](uptime.md), [a self-calibration on 32 machines](selfcal-on-32-machines.md), [a thousand nodes](a-thousand-nodes.md) |
+| **At scale** | [the large runs on true input](large-runs.md), [from 4 to 64 machines](four-to-sixty-four-machines.md), [why a predict on five machines was slow](writing-to-a-busy-store.md), [those before it](scaling-before-time-order.md), [65,536 pixels, 64 nodes and 500](scaling.md), [reading from S3](reading-from-s3.md), [slow checkpoints](slow-checkpoints.md), [the coordinator's load](coordinator-load.md), [completing runs on 500 machines](five-hundred-machines.md), [the tail of their passes](tail-on-500-machines.md), [memory after facets move](memory-after-moves.md), [accepting the true run](accepting-the-true-run.md), [units of one sub-band](units-of-one-sub-band.md), [planning on workers](planning-on-workers.md), [pacing the coordinator](pacing.md), [the rehearsal](rehearsal.md), [shards](shards.md), [faults in the true run, and upgrades](uptime.md), [a self-calibration on 32 machines](selfcal-on-32-machines.md), [what it keeps, and its progress](what-a-run-keeps.md), [a thousand nodes](a-thousand-nodes.md) |
 | **Faults** | [campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [what faults cost](recovery-and-overload.md), [the audit](audit.md), [the promises, checked again](promises-audit.md), [earlier audits](earlier-audits.md), [one driver for real faults](one-fault-driver.md), [campaigns in the simulation](simulation-campaigns.md), [a review of the fault tests](review-of-the-fault-tests.md), [tests that were replaced](replaced-tests.md), [loose ends](loose-ends.md), [bad records and wrong stores](bad-records-and-wrong-stores.md), [what may be deleted](what-may-be-deleted.md) |

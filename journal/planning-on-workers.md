@@ -108,3 +108,23 @@ A safe bound there needs the broadest chunks to be noted at the seal, and groups
 
 With both tries, the run at 1,252 MiB was planned in 142 s. At the advised 1,203 the second try still needed 1,211. So a sample's refusal now advises 25% more than its plan needs, and not 5%.
 That gave 1,432 MiB, with which the whole was planned in 54 s. The margin was chosen on this one case.
+
+## A bound for what the sample misses
+
+That second try has gone. Any chunk can be cut, but only down to its neighbourhoods, whose limits depend on the image alone. So admission also plans for 236 made-up chunks:
+the broadest, longest and deepest neighbourhoods at 26 places in w, and two samples in the grid's corners. If the sample fits and they do not, the request plans the whole.
+The limits on that plan's units are an *envelope*. A table that does not fit is cut and grouped again to lie within the largest envelope that does, and may then always take its layout.
+
+| self-calibration of `karoo` | accepted by a sample, from gridders of | the whole at that size |
+|---|---|---|
+| 16,384 pixels and 430,000 chunks, with a new seed | 1,600 MiB, and not 1,550 | did not fit at first, and was planned in 47 s, with 18,301 parts |
+| the true run | 3,816 MiB, on nodes of 58 GiB, and not 3,611 | was planned within the envelope in 375 s and 4 GB. We skipped its first try, which at 3,611 takes 230 s to fail |
+
+The true run on 64 GiB is accepted in 1.3 s, where it took 1.1. These are single runs. A plan within an envelope has more units: 342,000, against 121,000 on 64 GiB.
+
+- **Our first envelopes were those of ever narrower real groups.** They failed at 1,203 MiB, probably since the neighbourhoods left out cannot be cut. Each try took a minute.
+- **Groups were halved until their samples fitted the envelope.** That tripled the true table, to over 9 GB, although a gridder holds only one chunk's. The plan is now told the bound on a chunk.
+- **The whole's w-planes began at another slab than the envelope's**, which made a group 1.8 times too large. Only the true table showed it. They now stay in place, and the made-up chunks lie at many depths, which raised the edge from 56 GiB to 58.
+
+This is an argument with tests, and no formal proof: nine shapes stand for all neighbourhoods, and a chunk's channels are taken from the sample. Planning still has an hour and 16 GiB.
+A cube's planes are still judged by the sample's rows. With gridders below the bound, some runs that the old second try planned may now get a flat spectrum or be refused.

@@ -26,6 +26,8 @@ A true unit takes up to minutes, so only a stretch of each is run. Its transform
 | hits in the caches | 92% | [64 machines](four-to-sixty-four-machines.md) had 82 to 98% |
 | a cached read, latencies, and the spread of speeds | 0.3 s a GB; 3 ms for etcd and 10 for Ceph; 10% among machines and 15% among units | assumed |
 
+The costs of calls [have since been raised](selfcal-on-32-machines.md#why-the-rehearsal-was-too-hopeful), and the estimates below are from before that.
+
 ## Against real runs
 
 Each is one run on two cores of a crowded machine, with a folder for the store. Nothing was fitted to them. All their units were rehearsed, so they do not test the extrapolation,

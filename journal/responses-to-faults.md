@@ -15,7 +15,7 @@ and a newcomer could no longer see the few rules behind them. It now gives those
 | a facet worker dies, or is silent for 8 s | its facets load their checkpoints wherever there is room, and are sent only what they lack, from the gridders' [logs](#the-gridders-logs) | gridding again the units that are in no log |
 | a facet worker is killed for passing its memory cap | the same; its runs then take turns alone, and one that does it three times alone, saving nothing in between, fails with the reason | that run |
 | a run's facet workers die three times, and it gets no further in between | it is tried alone, on other nodes, with ever longer rests; if they die in four trials on [enough nodes](#sick-nodes) and no worker dies otherwise, it fails with the reason | that run |
-| a facet worker is 4 times slower than the rest at a small probe, or 3 times at its work while gridders idle, or half the gridders cannot reach it, or 8 more nodes than cannot reach most | if others have room, its facets move, by a fresh checkpoint if one comes sooner than a replay would | the move |
+| a facet worker is 4 times slower than the rest at a small probe, or 3 times at its work while gridders idle, or half the gridders cannot reach it, or 8 more nodes than cannot reach most | if others have room, its facets move, by a fresh checkpoint if one comes sooner than a replay would. After a probe alone, they otherwise stay | the move |
 | a node's link is slow: its peers' small probes are late, and then all of four exchanges of 2 MiB take over 0.15 s, and five times as long as with other nodes, while it carries under 40 MB/s | its workers are retired, and their replacements get no units, and facets only if nothing else has room, until it is quick again. After a false alarm the rule rests for ten minutes | as for each of them |
 | one gridder cannot reach one facet worker | the gridder sits out for 10 s, longer if it recurs | its share |
 | the coordinator, Ray's head or the leading node is lost | the next coordinator [adopts](#a-new-coordinator) the workers, with their facets and units in progress, except any that had only just started | the election |
