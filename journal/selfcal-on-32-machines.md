@@ -110,4 +110,5 @@ These are single rehearsals, with units timed on a crowded machine. That of 1,00
 | in all | **5.8** | 2.8 | **4.5** | 0.8 |
 
 The estimate for 500 nodes had been 2.8 hours. The third read adds 1.0, the export 0.35, and the dearer calls and slower hosts together 1.6.
+**The cost of a call matters most, and is the least certain.** The same rehearsal with 2.5 ms gave 4.5 hours in place of 5.8. An invert is still 0.56 hours. A predict went from 0.43 to 1.25, but its earlier figure is from older code too.
 Nearly every pass now waits for its busiest facet worker, which makes a call for each unit. So four times the cores gain little, and summing a node's subgrids before they are sent is what we would try next.

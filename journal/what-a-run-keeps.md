@@ -15,7 +15,7 @@ Nothing had expired. A run kept one major cycle for each of its cycles, and two 
 | at the end | 116 | 96 |
 
 A pass's checkpoints take 30 more. So the most that it needs has fallen from 146 to 121 GB, and **it would still have filled that store**, which also held 13 GB of chunks.
-`plan --selfcal` now says 134 GB. The quota that it reserves is still 486, which only an admin may exceed the free room by.
+`plan --selfcal` now says 134 GB. The quota that it reserves is still 486 GB. The run was an admin's, and so was not refused for that.
 
 | option | verdict |
 |---|---|
@@ -24,7 +24,7 @@ A pass's checkpoints take 30 more. So the most that it needs has fallen from 146
 | models stored as lists of pixels | They are nearly all zeros, and take about 20 GB. Every reader takes tiles as plain arrays. Not built. |
 
 Expiring at once made a random test fail, because a step applied the gains of one whose image had gone. We first kept that image too. Gains never expire, so the test was corrected instead.
-In 412 random runs of the first version, no step read an expired image, and none chose other steps than if everything had been kept.
+In 428 random runs with new seeds, no step read an expired image, and none chose other steps than if everything had been kept.
 
 ## Progress
 
@@ -37,4 +37,4 @@ A finished step now takes what the run has come to be owed, in the commit that e
 | the last round of minor cycles | 59% | 88% |
 | restoring | 59% | over 99% |
 
-Only the first change affects the last row, and the second does most in the first.
+We did not count the two changes apart.
