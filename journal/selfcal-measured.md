@@ -3,6 +3,24 @@
 [The trial](no-harm-trial.md) has the random skies. These are runs of `benchmarks.selfcal`'s skies with default settings. The error is the rms against the true sky,
 over the thermal noise. The worst artefact is in sigmas, and the position in beams. The other columns are errors of flux.
 
+## With the continued PSF
+
+Each row is one run in one process, after [that change](cut-psf-and-edges.md). Seeds 402, 403 and 408 ran before its lopsided kernels.
+
+| sky | seed | reads | error | artefact | bright | faint | diffuse | position |
+|---|---|---|---|---|---|---|---|---|
+| `dishes` | 404 | 13 | 1.01 | 5 | 1.3% | -0.3% | 0.2% | 0.03 |
+| `stations` | 401 | 12 | 1.01 | 5 | 1.3% | 0.6% | 1.5% | 0.02 |
+| `stations` | 408 | 13 | 1.01 | 15 | -1.7% | -1.7% | -2.1% | 0.05 |
+| `galaxy` | 402 | 12 | 1.04 | 18 | 0.6% | 7.7% | 0.5% | 0.01 |
+| `faint` | 403 | 7 | 1.00 | 5 | | -0.3% | -1.1% | |
+| `dishes` with 2,048 channels | 405 | 9.64 | 0.98 | 13 | 0.6% | 3.5% | -6.0% | 0.02 |
+
+Five of them read once or twice more than in the next table. Seeds 404 and 401 did so just before that change too. Neither this nor the faint fluxes of `galaxy` was traced.
+
+By `benchmarks.real_selfcal`, the residual over that of plain cleaning is 1.000 for `lwa`, 0.878 for `uvceti` and 0.956 for `m87`.
+For `hd142b9` it had risen from the release's 0.864 to 1.000, which the test of harm allows. Its outliers add up to 8.6 mJy, and were held against the noise of Stokes V, 1.8, though the data scatter by 4.7. So they passed for a flare, and the gains were given up. They are now held against that scatter, and it has 0.863. The other three ran before that fix.
+
 ## With the survey
 
 Each row is one run in one process, with the self-calibration of `661dfef7`. Where the code before [the survey](sky-survey.md) gave another error or artefact, that is in brackets.

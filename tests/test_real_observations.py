@@ -136,3 +136,8 @@ def test_self_calibration_removes_phase_errors(client, ingest, observation, degr
     residual, flux = self_calibrated(client, name, observation)
     assert residual <= 1.1 * plain_residual
     assert flux >= 0.95 * plain_flux
+
+
+def test_errors_of_single_baselines_are_not_taken_for_a_flare(client, ingest):
+    name, _ = ingest(HD142B9)
+    assert self_calibrated(client, name, HD142B9)[0] < 0.92 * cleaned(client, name, HD142B9)[0]

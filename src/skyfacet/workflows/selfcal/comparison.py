@@ -269,14 +269,20 @@ def _reached_the_noise(imager: Imager, attempt: Attempt) -> bool:
     """Return whether the cycles did so, without their outliers. A branch with none counts.
 
     With few channels, a line raises the estimate of the thermal noise. The true noise is no
-    more than what cleaning alone has left, so that is a second limit. Real data also scatter by
-    more than the noise of Stokes V, as with errors of single baselines, which no cycle can remove.
+    more than what cleaning alone has left, so that is a second limit.
     """
     own = [each for each in attempt.rounds if each.series not in (FINAL, UNCALIBRATED)]
     alone = imager.round_after_cleaning_alone
-    floor = max(imager.thermal_noise(attempt) or 0, attempt.residual.statistics.get("scatter", 0))
-    limits = floor, alone.statistics["rms"] if alone else None
+    limits = _least_noise(imager, attempt), alone.statistics["rms"] if alone else None
     return not own or all(is_at_the_noise(own[-1].statistics, each) for each in limits)
+
+
+def _least_noise(imager: Imager, attempt: Attempt) -> float:
+    """Return the noise that gains could reach, or 0 if that is not known.
+
+    Real data scatter by more than the noise of Stokes V, as with errors of single baselines.
+    """
+    return max(imager.thermal_noise(attempt) or 0, attempt.residual.statistics.get("scatter", 0))
 
 
 def _alone_had_stalled(imager: Imager, attempt: Attempt) -> bool:
@@ -303,7 +309,7 @@ def _sparing_sky(imager: Imager, attempt: Attempt) -> Attempt:
         return attempt
     data = imager.settings.thinned or attempt.residual.data
     attempt = _measured(imager, attempt, data, imager.latest_series)
-    found, floor = attempt.last.statistics, min(noise, imager.thermal_noise(attempt) or noise)
+    found, floor = attempt.last.statistics, min(noise, _least_noise(imager, attempt) or noise)
     if not (attempt.survey or safeguards.outliers_hold_sky(found, floor)):
         return attempt
     attempt = attempt if attempt.survey else attempt.warn(SKY_AMONG_OUTLIERS)
