@@ -28,6 +28,16 @@ The first survey fits few sources to its sample of the data themselves (`joint_f
 
 At first the test for jets took one of 40 for a flare. It now needs a dump in which the flare has faded to under half.
 
+## New seeds
+
+| `benchmarks.flare_fluxes` | within 7% | worst |
+|---|---|---|
+| `905300 905312 --antennas 8` | 12 of 12 | +6.6% |
+| `905340 905345 --antennas 14` | 5 of 5 | +6.2% |
+| `905320 905332 --east-west --hosts 0 1 2 none` | 12 of 12 | +3.0% |
+
+Seeds 905000 to 905099 of `benchmarks.no_harm` came to no harm. The first half ran before the bandpass, the test for jets and the preference over loud flares were added.
+
 ## What stays open
 
 The fit has no directions. Beside two bright sources with errors of their own, of 5% and 5 degrees, it found none of six flares with 8 antennas. Three sets of gains then have 45 of a dump's 56 numbers, but we have not shown that the rest cannot decide it.

@@ -48,6 +48,8 @@ The solves that keep a sample make a rough image of each of up to 64 bins of cha
 | clean on without them at the end, and keep that as a second model | the image, the gains and the verdict cannot change. It costs a PSF and two reads, only where there are lines |
 
 On seeds 1 to 6, the galaxy lacked 0.2 to 1.7% in the residual visibilities, and the absorption was within 3.2%. The benchmark no longer adds any share back.
+On new seeds 905400 and 905401, all six commands without a fit met the aims, with 5.1% of excess noise and -4.3% at worst. Subtracting the first model, the second seed had 149% and -27%.
+Its cleaned cube with `--fit-order 1` lacks 7% of the absorption with either model. That misses the aim of 5%, and was not traced.
 With 20 antennas and 24 channels, seed 16's absorption seemed 17% too shallow and its point 5.6% too faint. Its channels were found. But that run's model is flat, and the absorbed source's slope was left in every channel, at up to half the line's depth. Only `--fit-order` removes that.
 
 ## The flare
