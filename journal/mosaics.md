@@ -33,13 +33,14 @@ This is how much of a Gaussian's peak is lost, midway between four pixels. The q
 Two tilings differed by 4e-4 of the peak, which was about the noise. With a kernel that is tapered in the image, a test holds them to 1e-5.
 
 **The weights promised too little noise.** The mosaic's noise was the least possible, but 20% above 1/sqrt(W). A clean to 1 sigma within a mask takes noise into its model, and the residuals had 0.87 to 0.93 of the thermal noise.
-Each cell now leaves out the pixels to which most was restored. On the four skies of the guide, the noise is then -0.3% to +2.1% from what W says.
+Each cell now leaves out the pixels to which most was restored. On four new skies, the noise is then -0.3% to +2.1% from what W says.
 That cannot mend a clean that has run away. On one sky three of the seven had components in over a quarter of their pixels, and residuals of 0.4 to 0.5 of the thermal noise. The mosaic was 20% noisier than the best.
 
 **Fluxes at the rim were 2 to 4% too high.** The first guess was noise, but every error was positive. A source is blurred before it is divided by the primary beam, so its outer side is raised by more than its inner side is lowered.
 Those skies had restoring beams of a twentieth of the primary beam, which is far coarser than a large array's. With baselines 1.6 times as long, the worst errors in a narrow band were 1.3 and 1.9%. Nothing in the product changed, and `-pb.fits` divides in the same way.
 
 **One source missed 3%.** In a band of 50%, at 12% of the beam, the fitted peak was 2.5% too high and the summed flux 7.8%. An independent review traced such errors to [the correction of faint pixels](bugs/faint-sources-at-the-rim.md), which is mended.
+That took one sky's worst error at the rim from 4.8% to 2.0%. Two new skies of seven pointings, with seeds 666 and 667, then had 2.1% and 5.4%. So the aim of 3% is still missed, by two sources whose peaks are as wrong as their sums. That was not traced.
 
 The simulated pointings see nothing beyond the main lobe, so these figures leave out the sidelobes of sources that no image holds.
 

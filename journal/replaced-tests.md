@@ -304,3 +304,18 @@ An independent review read these changes. All others only add tests or cases, an
 | `FollowJudge` replaces `CubeJudge` (39e07023) | Stricter. It inherits every case, and adds those of following. |
 | `test_gains_do_not_make_up_for_a_point_just_beyond_the_last_pixel` is an expected failure (a308e155) | **Looser, and disclosed.** Its fix was undone, so [the bug](bugs/gains-make-up-for-a-point-past-the-edge.md) is open again. The seed and the limit stay, and the mark is strict, but an error worse than today's would go unnoticed. |
 | `test_a_line_that_was_found_in_thinned_data_brings_no_noise_from_them` came and went (e71e6775, c113ff42) | It went with the change that it tested, which had helped only its one draw of the noise. |
+
+## From 8e7e7c1b to 32d87d02
+
+An independent review read these changes. The others add tests, remove expected failures or follow a renaming. No fault test's limits, timing or seed changed.
+
+| Change | Verdict |
+|---|---|
+| `is_cleaning_alone`, in `tests/workflows/test_comparison.py`, accepts a clean that goes on from the cycles' model under a tight limit on reads | **Looser.** A run that keeps no gains may then hold a model that was made with them. A new test says when. |
+| `benchmarks.line_science` added the predicted loss of unnamed lines back | **Looser while it lasted**, since a loss of 25% passed. It has been undone. |
+| A step's gains may be those of a step that has expired (ed08ff91) | Narrower, and right. Only its image is deleted, and the audit reads every table. |
+| Six tests of flares turn the joint fit off | As strict for the code that they test, but they no longer run the defaults. All six also passed with the defaults. |
+| The test of levels runs with `outside=False` | As strict. It still sees both outcomes. |
+| The test of a long table that is cut finer is deleted | It went with its mechanism, and `tests/planning/test_envelopes.py` is stricter. |
+| Two tests of an unplaced flare, and the audit's judge, follow the strips | As strict for the new behaviour. No sky of the audit is known to have a flare that a solve measures. |
+| The audit downloads a cancelled cube's finished planes (c2ce3b1b) | Stricter. The judge had failed for tiles that nobody had asked for, and it is unchanged. |

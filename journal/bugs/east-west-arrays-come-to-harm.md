@@ -13,5 +13,6 @@ State: fixed. Found by: `python -m benchmarks.no_harm 871000 871300`, and a tria
 
 **Seed 871089 has no fault of self-calibration.** It keeps no gains, and cleans as `invert --niter` does. But its plan has other kernels, so the two dirty images differ by 8e-8 of their peak, and [cleaning magnifies that](../repeatable-cleaning.md).
 Given the self-calibration's plan, a plain clean gives the same image to 1e-6 Jy/beam. With four or nine facets both have 1.689 sigmas, which is more than either had with one. In eight other draws of the noise, self-calibration's error was from 2.4% below a plain clean's to 1.2% above it.
+An independent review agreed: changing the sources' fluxes by under 2e-6 gave a plain clean, on its own plan, from 1.58 to 1.68 sigmas.
 
 **Tests.** `test_seven_antennas_in_a_line_come_to_no_harm`, `test_a_run_without_gains_gives_the_image_of_cleaning_alone_by_the_same_plan`, and `tests/science/test_turning.py`.

@@ -936,6 +936,12 @@ def test_a_gain_that_would_overflow_is_flagged():
     assert statistics.good == 0
 
 
+@open_bug("good-gains-thrown-away")
+def test_eight_antennas_in_a_line_come_near_the_true_gains():
+    case = Case.random(820145)
+    assert case.errors(case.service.selfcal(**case.request)).image < 2.1  # they give 1.4
+
+
 @open_bug("four-baselines-get-no-gains")
 def test_four_baselines_get_gains():
     case = Case.random(870022)
