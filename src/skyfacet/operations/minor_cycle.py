@@ -31,12 +31,13 @@ from skyfacet.science.deconvolution import (
 )
 from skyfacet.science.deconvolution.clark import JoinedPsf
 from skyfacet.science.deconvolution.finishing import NoiseFloor
-from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
+from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import (
     BoxImages,
     Pixels,
     drop_last_digits,
     far_sidelobe,
+    has_pedestal,
     highest_sidelobe,
     psf_spike_height,
     widest_box,
@@ -137,13 +138,15 @@ class MinorCycle(ResidualOperation):
         clean = partial(self._clean_box, facet, psf, orders)
         if self.forgets:
             clean = partial(BoxImages.forget_below, least=self.cleaning.threshold)
-        elif spectra and joined:
+        elif joined or has_pedestal(psf):  # which radler would cut off
+            bands = spectra if spectra and joined else BandModel.flat()
+            psf = psf if joined else np.broadcast_to(psf, (2, side, side))
             multiscale = bool(self.cleaning.multiscale)
-            prepared = spectra.prepare(psf, state.widest_box, state.beam, multiscale)
+            prepared = bands.prepare(psf, state.widest_box, state.beam, multiscale)
             clean = partial(self._clean_joined_box, facet, psf, prepared, orders)
         results = state.map_boxes(lambda scene: facet.saved(_name_of(scene), partial(clean, scene)))
         for place, (components, iterations, ending) in results:
-            (terms if joined else terms[0])[..., *place] += components
+            (terms if joined else terms[:1])[..., *place] += components
             total, worst = total + iterations, max(worst, ending)
         planes = (
             [mix(spectra.in_whole_band, terms), *terms] if spectra and terms[1:].size else terms
@@ -208,7 +211,6 @@ class MinorCycle(ResidualOperation):
         orders: MinorCycleLimits,
         scene: BoxImages,
     ) -> tuple[Pixels, int, Ending]:
-        assert isinstance(scene, JoinedBoxImages)
         deadline = time.monotonic() + MAX_BOX_SECONDS
 
         def check() -> None:
@@ -217,7 +219,7 @@ class MinorCycle(ResidualOperation):
             if time.monotonic() > deadline:
                 raise _too_slow()
 
-        return scene.clean_joined(psf, prepared, self.cleaning, orders, check)
+        return JoinedBoxImages.of(scene).clean_joined(psf, prepared, self.cleaning, orders, check)
 
 
 def in_child(facet: Facet, work: Callable[[], T], seconds: float) -> T:

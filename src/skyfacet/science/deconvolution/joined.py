@@ -41,6 +41,11 @@ class BandModel:
     bands: Sequence[ImagedBand]
     wanted: int
 
+    @classmethod
+    def flat(cls) -> "BandModel":
+        """Return that of one term in one band, whose frequency then does not matter."""
+        return cls(TaylorTerms(1.0, 1), [ImagedBand.even(1.0, 0.0)], 1)
+
     @cached_property
     def shares(self) -> NDArray[np.float64]:
         return weight_shares(self.bands)
@@ -108,6 +113,14 @@ class JoinedBoxImages(BoxImages):
     residuals: Pixels  # [band, y, x]
     terms: Pixels  # [term, y, x]
     spectra: BandModel
+
+    @classmethod
+    def of(cls, scene: BoxImages) -> "JoinedBoxImages":
+        """Return any box's images in this form, with the whole band as its one if it has none."""
+        if isinstance(scene, JoinedBoxImages):
+            return scene
+        flat = scene.box, scene.residual, scene.model, scene.mask, scene.beam
+        return cls(*flat, scene.residual[None], scene.model[None], BandModel.flat())
 
     @property
     def components(self) -> Pixels:

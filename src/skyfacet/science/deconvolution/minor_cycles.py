@@ -33,6 +33,7 @@ _DAMPING_PER_RADIAN = 0.25  # of the field's width
 _PADDING = 2.0  # with radler's 1.1, the wings of a smoothed PSF wrap round, and cleaning diverges
 _FEWEST_PIXELS = 2**14  # whose noise is known to about 2%, though neighbours share it
 _SIGMAS_PER_DEVIATION = 1.4826
+_PEDESTAL = 0.75  # of the rms sidelobe on the PSF's rim: harm began at a mean there of 0.95
 _SPARSE = 0.06  # a far sidelobe: with more, the wide masks of points between pixels can diverge
 
 
@@ -87,6 +88,16 @@ def highest_sidelobe(psf: Pixels) -> float:
     maxima = psf == scipy.ndimage.maximum_filter(psf, 3)
     maxima[len(psf) // 2, len(psf) // 2] = False
     return float(psf.max(initial=0, where=maxima))
+
+
+def has_pedestal(psf: Pixels) -> bool:
+    """Return whether the PSF stands on a level that goes on beyond its edge.
+
+    A baseline too short to resolve the image adds its share of the weight everywhere. If that is
+    cut off, cleaning takes it away again in each part of the image, and major cycles diverge.
+    """
+    rim = np.concatenate([psf[-1], psf[:, -1]])  # which the other two edges mirror
+    return bool(rim.mean() > _PEDESTAL * rim.std())
 
 
 def psf_spike_height(image: ImageGeometry) -> float:
