@@ -9,6 +9,7 @@ more harm than the true gains do.
 """
 
 import argparse
+import os
 import sys
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
@@ -53,6 +54,10 @@ def rates(trials: Sequence[Trial]) -> str:
     )
 
 
+def hide_radlers_progress() -> None:
+    os.dup2(os.open(os.devnull, os.O_WRONLY), 1)
+
+
 def main(arguments: argparse.Namespace) -> int:
     seeds, trials = range(arguments.first, arguments.stop), []
     cases = [
@@ -61,7 +66,7 @@ def main(arguments: argparse.Namespace) -> int:
         for draw in range(arguments.draws)
         if not arguments.only or set(arguments.only) & set(case.extras)
     ]
-    with ProcessPoolExecutor(arguments.jobs) as pool:
+    with ProcessPoolExecutor(arguments.jobs, initializer=hide_radlers_progress) as pool:
         for text, trial in pool.map(partial(run_case, steps=arguments.steps), cases):
             print(text, flush=True)
             trials.append(trial)
