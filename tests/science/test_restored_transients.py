@@ -71,14 +71,7 @@ def test_the_errors_of_a_loud_dump_beside_a_flare_do_not_place_it():
     assert HAS_STRIP in case.service.selfcal(**case.request).history.warnings
 
 
-MISPLACED = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/flare-on-few-antennas-spoils-fluxes.md",
-)
-
-
-@pytest.mark.parametrize("draw", [1, pytest.param(5, marks=MISPLACED)])
+@pytest.mark.parametrize("draw", [1, 5])
 def test_a_flare_among_interference_on_six_antennas_does_no_harm(draw):
     case = replace(Case.random(903520), draw=draw)
     assert not case.trial(case.service.selfcal(**case.request)).own_harms

@@ -61,12 +61,13 @@ DELAY_BINS = 16
 """The equal parts of the band in which W V conj(M) is summed, to look for large delays."""
 
 # The columns that follow those of all the parts, in which no misfit weighs a row down: the real and
-# imaginary parts of those sums, and then sums over rows of W |M|^2, 1, u, v, W and log |M|^2.
-# A row of nothing but outliers counts in that of W alone. The `LEVEL_SUMS` come before them.
-SHARED_COLUMNS = LEVEL_SUMS + 2 * DELAY_BINS + 6
+# imaginary parts of those sums, and then sums over rows of W |M|^2, 1, (1, u, v), W and log |M|^2.
+# A row of nothing but outliers counts in that of W alone, and one beyond the uv limits in those of
+# (1, u, v) alone, which place its antennas. The `LEVEL_SUMS` come before them.
+SHARED_COLUMNS = LEVEL_SUMS + 2 * DELAY_BINS + 7
 LEVELS = slice(-SHARED_COLUMNS, LEVEL_SUMS - SHARED_COLUMNS)
-BINNED_REAL, BINNED_IMAGINARY = slice(LEVELS.stop, -DELAY_BINS - 6), slice(-DELAY_BINS - 6, -6)
-BINNED_POWER, ROWS, PLACE, WEIGHT, LOG_POWER = -6, -5, slice(-4, -2), -2, -1
+BINNED_REAL, BINNED_IMAGINARY = slice(LEVELS.stop, -DELAY_BINS - 7), slice(-DELAY_BINS - 7, -7)
+BINNED_POWER, ROWS, PLACED, PLACE, WEIGHT, LOG_POWER = -7, -6, -5, slice(-4, -2), -2, -1
 
 _MAX_MISFIT = 12.0  # in medians: Gaussian noise passes this in one row of 4,000
 _MIN_ROWS_FOR_MEDIAN = 16
@@ -328,7 +329,7 @@ class UnitAntennaSums:
 
     def _close_rows(self, each: _OpenRows) -> None:
         """Add the sums along some rows to both of their antennas."""
-        sampling, (weight, power, _) = each.sampling, each.shared.T
+        sampling, (weight, power, within) = each.sampling, each.shared.T
         assert sampling.antennas is not None
         times = self._locator.times(sampling)
         heard = (times >= 0) & (weight + each.heard > 0) & np.not_equal(*sampling.antennas.T)
@@ -345,10 +346,12 @@ class UnitAntennaSums:
         parts[..., POWER_SQUARES] = parts[..., POWER.start] ** 2
         sums[:, BINNED_REAL], sums[:, BINNED_IMAGINARY] = each.binned.swapaxes(0, 1)
         sums[:, BINNED_POWER] = each.parts[-1, :, POWER.start]
-        sums[:, ROWS], sums[:, PLACE], sums[:, WEIGHT] = 1, sampling.uvw[:, :2], weight
+        sums[:, ROWS], sums[:, WEIGHT] = 1, weight
         np.log(power / np.where(wanted, weight, 1), out=sums[:, LOG_POWER], where=power > 0)
         sums[~wanted] = 0
         sums[~wanted, WEIGHT] = each.heard[~wanted]
+        placed = wanted | (within == 0)
+        sums[placed, PLACED], sums[placed, PLACE] = 1, sampling.uvw[placed, :2]
         sums[:, LEVELS] = each.levels
         for side, antennas in enumerate(sampling.antennas.T):
             # A flagged antenna learns from the others, but they do not learn from it.

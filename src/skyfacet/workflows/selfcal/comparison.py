@@ -190,11 +190,14 @@ def _model_is_unharmed(attempt: Attempt, evidence: judge.Evidence) -> bool:
 
 
 def _with_fair_rival(imager: Imager, attempt: Attempt) -> Attempt:
-    """Leave interference out of cleaning alone, if the gains may have absorbed a line or a flare.
+    """Leave interference out of cleaning alone, if the gains are slight or the sky may vary.
 
-    They must then halve the residual, and rejecting interference would do that for any gains.
+    Only a lower residual then speaks for them, and rejecting interference gives that to any gains.
+    Under a limit on reads, slight gains go without that.
     """
-    if not attempt.alone or attempt.survey or not _sky_may_vary(imager, attempt):
+    solve = figures_of_gains(imager, attempt)
+    is_slight = solve and not (safeguards.errors_are_large(solve) or imager.settings.max_reads)
+    if not attempt.alone or attempt.survey or not (is_slight or _sky_may_vary(imager, attempt)):
         return attempt
     alone = without_interference(imager, attempt.alone)
     if alone.residual is not attempt.alone.residual:

@@ -32,7 +32,7 @@ _UNWRAPPED_PHASE = 0.7  # rms radians, of which half a turn is 4.5 times
 
 def antenna_places(sums: Floats) -> Floats:
     """Return the antennas' places in metres, as [(u, v), interval, antenna]."""
-    return np.moveaxis(sums[..., columns.PLACE] / sums[..., columns.ROWS, None].clip(1), -1, 0)
+    return np.moveaxis(sums[..., columns.PLACE] / sums[..., columns.PLACED, None].clip(1), -1, 0)
 
 
 def shift_patterns(sums: Floats, band: Span) -> Floats:
@@ -119,6 +119,7 @@ def turning_offset(
     if centred and size > _HARMLESS_SHIFT and sigmas <= _TURNING_SIGMAS:
         here, there = (_sigmas_of_delays(e, precisions, patterns) for e in (phases, phases - shift))
         return offset * (is_near and math.hypot(sigmas, here) > there)
+    is_near |= centred and size < FARTHEST  # the earlier move may itself have made it large
     return offset * (is_near and sigmas > _TURNING_SIGMAS)
 
 
