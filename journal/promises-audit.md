@@ -113,3 +113,34 @@ The reader would import any module of NumPy, and now takes two. It should still 
 ## False alarms
 
 Three were mistakes in the new trials, and none in the product. Two trials used one name, a trial's namespace had no loopback, and a check asked for the contents of an unsealed observation, which rightly got 409.
+
+## Mosaics, planes that resume, and early expiry
+
+A later review, by someone who wrote none of these features, added a user who makes mosaics (`--mosaickers`) and a judge of them. Each seed of `python -m tests.faults campaign` ran once, on five shared cores. None lost data or gave a wrong answer.
+The first four had that user added to their commits, and seeds 6613 and 6614 also had the review's own repair of the primary beam's correction.
+
+| seed | commit | store and load | faults | requests | worst error | outcome |
+|---|---|---|---|---|---|---|
+| 6611 | 4277ca2d | a folder; every kind of user | 32 | 95,421 | 1.7e-7 | **failed**: two runs ended 317 s after the faults, of 300 allowed |
+| 6612 | 5c00ef65 | Ceph; no calibrators or operators | 26 | 58,529 | 1.9e-7 | no breach; the last run ended after 226 s |
+| 6613 | f6fc2079 | a folder; mosaics, cubes in strips, and one calibrator | 22 | 26,194 | 1.5e-7 | no breach |
+| 6614 | f6fc2079 | a folder; only mosaics, with `--aim j` | 20 | 20,230 | 1.5e-7 | no breach |
+| 6615 | 32d87d02 | a folder; the load of seed 6611 without mosaics | 32 | 77,140 | 5.7e-7 | no breach; the last run ended after 191 s |
+
+**Seed 6611.** The two late runs were branches of self-calibrations, of 60 and 67 steps. Once begun they advanced steadily, and they completed, but too late for their results to be read and judged.
+Two users had been added to the usual load, and other trials shared the cores. That is the likely cause, and the seed was not run again.
+
+**A stall in seed 6612.** One survey took 173 s to finish, and solves of other users took up to 88 s meanwhile. A facet worker makes one fit at a time, so they probably waited for it. Why it took so long was not traced.
+Nor was the 5.7e-7 of seed 6615, in a residual with a chain of gains, where the other campaigns had about 1e-7.
+
+| new promise | verdict | evidence |
+|---|---|---|
+| A mosaic is the documented mean of its runs, its weights are its noise, and it is blank beyond the beams | kept | Forty mosaics were within 0.005 sigmas of the judge's own, and their noise within 0.4%. All were of two dirty images. Trials without faults found [a wrong answer in wide bands](bugs/faint-sources-at-the-rim.md), which is mended. |
+| Faults change no pixel of it, and it is whole or absent | kept | Pairs with one request had the same checksums. Only one fault met a mosaic in the first three campaigns, so seed 6614 aimed at them, and had 36 such meetings. |
+| Its runs cannot be deleted until it ends. It needs no observation, and outlives its runs | kept | Each user tried those deletions, and read a mosaic again at the end. |
+| A plane goes on from its saved steps | kept, on little evidence | Two planes resumed, and their cubes were right. No saved step was lost, and the time that a crash cost was not measured. |
+| A thinned run's spare images expire, but never a cycle's end or its gains | kept | 308 images expired. None came back or took space, and every listed product could be read. How soon they expire was not judged. |
+| A facet that cannot be saved stays with its slow worker | **not shown** | Facets moved and results were right, but no statistic tells a client of a move that was called off. |
+
+**Nodes that start together share a mark.** This was read and tried on mocks, and is sound if every node is stopped for a restore, as the runbook says.
+A node that is between two attempts to start as the catalog is restored no longer looks for that restore. Revived tokens then last until another node starts.
