@@ -311,7 +311,7 @@ An independent review read these changes. The others add tests, remove expected 
 
 | Change | Verdict |
 |---|---|
-| `is_cleaning_alone`, in `tests/workflows/test_comparison.py`, accepts a clean that goes on from the cycles' model under a tight limit on reads | **Looser.** A run that keeps no gains may then hold a model that was made with them. A new test says when. |
+| `is_cleaning_alone`, in `tests/workflows/test_comparison.py`, accepts a clean that goes on from the cycles' model under a tight limit on reads | **Looser.** A run that keeps no gains may then hold a model that was made with them. That change was undone, and the test is as before. |
 | `benchmarks.line_science` added the predicted loss of unnamed lines back | **Looser while it lasted**, since a loss of 25% passed. It has been undone. |
 | A step's gains may be those of a step that has expired (ed08ff91) | Narrower, and right. Only its image is deleted, and the audit reads every table. |
 | Six tests of flares turn the joint fit off | As strict for the code that they test, but they no longer run the defaults. All six also passed with the defaults. |

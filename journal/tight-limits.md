@@ -20,6 +20,9 @@ Seeds 906101 and 906102, with 5 and 25 degrees, give +2.9% at 1.04 and -1.3% at 
 
 ## A comparison in two passes
 
+**This was built in 09ca3e0c, and taken out again.** It saved only time, and broke the promise that a run which keeps no gains gives the image of cleaning alone.
+It also took the worst artefact of seed 904102 from 21 sigmas to 63. In this section, "now" means that commit.
+
 Cleaning alone took five passes over the sample, which cost a whole read or broke the limit. Ending it once the verdict is certain would have saved only one.
 Where there is no room for it, the rival now begins from the cycles' model, and has one round without gains. The cycles leave it those two passes. On seed 904501 its residual is 3.48 mJy, where cleaning alone reached 3.50. On seed 904102 it was up to a quarter higher, but still over twice that with gains.
 

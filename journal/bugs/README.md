@@ -414,7 +414,7 @@ Of 376 bugs, 342 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [Beside a flare on few antennas, gains made fluxes worse](flare-on-few-antennas-spoils-fluxes.md) | fixed |
 | [Gains make up for a bright point just past the last pixel](gains-make-up-for-a-point-past-the-edge.md) | fixed |
 | [On few antennas, a very bright point between pixels is cleaned badly](bright-point-near-the-edge.md) | partly fixed |
-| [A comparison takes a small array past its limit on reads](comparison-overruns-the-limit-on-reads.md) | partly fixed |
+| [A comparison takes a small array past its limit on reads](comparison-overruns-the-limit-on-reads.md) | open |
 | [A tight limit on reads can still cost a small array its diffuse flux](tight-limit-loses-diffuse-flux.md) | partly fixed |
 | [East-west arrays came to harm](east-west-arrays-come-to-harm.md) | fixed |
 | [Four baselines get no gains](four-baselines-get-no-gains.md) | open |

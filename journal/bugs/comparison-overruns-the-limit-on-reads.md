@@ -1,12 +1,12 @@
 # A comparison with cleaning alone takes a small array past its limit on reads
 
-State: partly fixed. Found by: reading the code.
+State: open. Found by: reading the code.
 
-**How it showed.** With 40 antennas, 128 channels and `--max-reads 3`, a run with no errors or with 5 degrees read the data 3.75 times.
+**How it shows.** With 40 antennas, 128 channels and `--max-reads 3`, a run with no errors or with 5 degrees reads the data 3.75 times.
+Beside a line, a flare, a surveyed source or interference, runs have read 4.5 and 6.25 times under a limit of 3, and 8.25 times under one of 4.3.
 
-**Fix.** Slight gains are now held against [one more round from their own model](../tight-limits.md), and both runs read 3 times, with the same errors.
+**Cause.** The sample can be no thinner than a quarter, and cleaning alone is never cut short. A shallower rival would let false gains pass, so the run spends time to keep its answer right.
 
-**What is open.** Beside a line, a flare or a surveyed source, or if the gains may have moved or dimmed the sky, cleaning alone still begins from nothing and is never cut short. So does the clean that leaves out interference.
-Such runs have read 4.5 and 6.25 times under a limit of 3, and 8.25 times under one of 4.3. The short comparison took one of their images from 5.5 to 8.7 sigmas, so they spend time to keep their answers.
+**Tried.** [One more round from the gains' own model](../tight-limits.md#a-comparison-in-two-passes) kept the first two runs within their limit, but let rejected gains shape the image.
 
-The expected failure is `test_a_comparison_beside_a_line_keeps_within_the_limit_on_reads`.
+The expected failures are `test_a_comparison_keeps_within_the_least_limit_on_reads` and `test_a_comparison_beside_a_line_keeps_within_the_limit_on_reads`.

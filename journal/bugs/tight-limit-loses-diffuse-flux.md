@@ -6,7 +6,7 @@ State: partly fixed. Found by: `benchmarks/limited_reads.py`.
 
 **Cause and fix.** The last solves moved the sky, and no rounds were left for the model to follow. [They no longer do](../tight-limits.md).
 
-**What is open.** If that sky's sample can only be a fifth, it loses 12%, at 1.3 times the noise. With an eighth its flux is right, but it has an artefact of 63 sigmas, where it had 21.
+**What is open.** If that sky's sample can only be a fifth, it loses 12%, at 1.3 times the noise. With an eighth its flux is right, but it has 1.4 times the noise, and an artefact of 21 sigmas.
 Seed 930 loses 7.8%. With the true gains it loses 4.2% when cleaned to the end, and it lost 7.3% after four whole reads. All these runs warn that their limit ended them.
 
 The expected failure is `test_slight_errors_meet_every_aim_if_the_sample_can_only_be_a_fifth`.

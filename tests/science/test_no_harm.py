@@ -691,6 +691,7 @@ def test_a_tight_limit_on_reads_leaves_rounds_for_gains_that_must_be_compared():
     assert run.history.has("uncalibrated-image") and not misses and run.reads <= 4.3
 
 
+@open_bug("comparison-overruns-the-limit-on-reads")
 def test_a_comparison_keeps_within_the_least_limit_on_reads():
     case = Case(904501, BRIGHT, **THINNED, degrees=5)
     run = case.service.selfcal(**case.request, strategy=Strategy(max_reads=3))

@@ -42,35 +42,11 @@ def finished(kind: str | Stepped, alone: dict[str, float], **found: float) -> St
     return state
 
 
-def compared_briefly(state: Stepped) -> bool:
-    """Whether a run with a limit on reads kept a clean that went on from the cycles' model."""
-    kept, name = state.history.kept_finished_steps, f"residual-{UNCALIBRATED}-0"
-    return state.workflow.judges_sample and any(e.name == name and e.operation.model for e in kept)
-
-
 def is_cleaning_alone(state: Stepped) -> bool:
-    kept = [each for each in state.history.kept_finished_steps if each.series]
-    if compared_briefly(state):
-        kept = kept[[each.series for each in kept].index(UNCALIBRATED) :]
+    kept = (each for each in state.history.kept_finished_steps if each.series)
     passes = [each.operation for each in kept if each.kind == "image"]
     untouched = not any(each.gains or each.outliers for each in passes)
     return bool(passes) and untouched and "gains" not in state.run.agenda.aliases
-
-
-@pytest.mark.parametrize(
-    ("limit", "found", "brief"),
-    [
-        (4.3, {}, True),
-        (9, {}, False),
-        (4.3, {"shift": 0.3}, False),
-        (4.3, {"flux_lost": 0.2}, False),
-        (4.3, LINE, False),
-    ],
-    ids=["slight", "room", "moved", "dimmed", "line"],
-)
-def test_only_a_tight_limit_lets_cleaning_alone_go_on_from_a_harmless_model(limit, found, brief):
-    state = finished(begun("firm limit", max_reads=limit), {"rms": 1}, phase_rms=3, **found)
-    assert is_cleaning_alone(state) and compared_briefly(state) == brief
 
 
 def test_a_run_ends_without_gains_if_the_first_major_cycle_of_cleaning_alone_diverges():

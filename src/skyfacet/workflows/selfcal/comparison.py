@@ -128,9 +128,7 @@ def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
     evidence = _evidence(imager, attempt)
     if not attempt.alone and not judge.needs_no_comparison(evidence):
         imager.history.rename(attempt.last, _FIRST_IMAGE)
-        is_brief = imager.compares_briefly(attempt) and _model_is_unharmed(attempt, evidence)
-        clean = _clean_once_more if is_brief else _clean_alone
-        alone = clean(imager, replace(attempt, warnings=()), attempt.residual.data)
+        alone = _clean_alone(imager, replace(attempt, warnings=()), attempt.residual.data)
         alone = imager.restore(alone, "uncalibrated-image")  # which measures its residual
         return judged(imager, replace(attempt, alone=replace(alone, steps=alone.steps[:-1])), name)
     objection = attempt.alone and judge.objection(evidence)
@@ -172,21 +170,6 @@ def _clean_alone(imager: Imager, attempt: Attempt, data: Dataset) -> Attempt:
     if imager.settings.outliers or alone.has_surveyed_sky or alone.residual.data.thin != data.thin:
         alone = imager.make_residual(alone, f"residual-{UNCALIBRATED}-0", data, UNCALIBRATED)
     return imager.major_cycles(alone, UNCALIBRATED, data)
-
-
-def _clean_once_more(imager: Imager, restored: Attempt, data: Dataset) -> Attempt:
-    """Give the cycles' model one round without gains, which goes as deep as cleaning alone."""
-    alone = replace(restored, steps=restored.steps[:-1], gains=None, outliers=0.0)
-    alone = imager.make_residual(alone, f"residual-{UNCALIBRATED}-0", data, UNCALIBRATED)
-    alone = imager.minor_cycle(alone, f"{UNCALIBRATED}-1", imager.settings.cleaning, UNCALIBRATED)
-    return imager.make_residual(alone, f"residual-{UNCALIBRATED}-1", data, UNCALIBRATED)
-
-
-def _model_is_unharmed(attempt: Attempt, evidence: judge.Evidence) -> bool:
-    """Return whether it has the first model's sources in their places, and lacks no line."""
-    has_moved = evidence.solve and evidence.doubt_of_positions
-    is_whole = evidence.lost < judge.MAX_FLUX_LOST and SKY_AMONG_OUTLIERS not in attempt.warnings
-    return is_whole and not has_moved
 
 
 def _with_fair_rival(imager: Imager, attempt: Attempt) -> Attempt:

@@ -14,7 +14,7 @@ from skyfacet.workflows.candidate import cleaning_of, gains_of, is_empty
 from skyfacet.workflows.selfcal import solving
 from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, MajorCycle, Verdict
 from skyfacet.workflows.selfcal.imaging import Imager
-from skyfacet.workflows.selfcal.settings import BRIEF_RIVAL, FULL_READS, SelfcalStage
+from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalStage
 
 NOISIER = 3.0
 """New gains may rightly raise the peak, so a cycle is judged by the noise instead: it has diverged
@@ -105,12 +105,11 @@ def _has_passes(imager: Imager, attempt: Attempt, stage: SelfcalStage, count: in
 
 
 def _reads_after_thinned_cycle(imager: Imager, attempt: Attempt, sample: Dataset) -> float:
-    """Return the reads for later thinned cycles, the outliers, a brief rival and all the data."""
+    """Return the reads for later thinned cycles, the image of the outliers, and all the data."""
     share = imager.settings.share
     later = sum(share(imager.data_for(attempt, e)) for e in attempt.stages if e.cycle.thin)
     screening = share(sample) * bool(attempt.outliers and not attempt.screened)
-    rival = share(sample) * BRIEF_RIVAL * imager.compares_briefly(attempt)
-    return later + screening + rival + FULL_READS - _sample_needs_a_read(imager, attempt, sample)
+    return later + screening + FULL_READS - _sample_needs_a_read(imager, attempt, sample)
 
 
 def _sample_needs_a_read(imager: Imager, attempt: Attempt, sample: Dataset) -> bool:

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from skyfacet.operations import Density, InvertAndSurvey, MinorCycle
 from skyfacet.operations.base import Dataset, Input, Operation
-from skyfacet.science.calibration.safeguards import AT_THE_NOISE, STILL_CHANGING, errors_are_clear
+from skyfacet.science.calibration.safeguards import AT_THE_NOISE, STILL_CHANGING
 from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, LARGE_ARRAY, UNCALIBRATED
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
@@ -14,7 +14,7 @@ from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of
 from skyfacet.workflows.clean import DIVERGED, NEARLY, Cleaner
 from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle, Verdict
-from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalSettings, SelfcalStage
+from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
 from skyfacet.workflows.selfcal.storage import expire_old_images
 
 UNREJECTED = "residual-unrejected"
@@ -74,19 +74,6 @@ class Imager(Cleaner[Attempt]):
 
     def may_go_on(self, candidate: Attempt, series: str) -> bool:
         return series in (UNCALIBRATED, FLAGGED) or candidate.residual.data.thin or self.may_read(1)
-
-    def compares_briefly(self, attempt: Attempt) -> bool:
-        """Return whether cleaning alone may go on from the cycles' model, to keep within the limit.
-
-        Phases that are slight, or are mostly noise, can have led no model far astray. Beside sky
-        that no pixel holds, a clean needs all its rounds.
-        """
-        settings, sample = self.settings, attempt.sample
-        if not (sample and settings.judges_sample and attempt.verdict is Verdict.PENDING):
-            return False
-        afresh = (settings.cleaning.nmiter + 1) * settings.share(sample)
-        is_slight = any(not errors_are_clear(each.statistics) for each in attempt.solves[-1:])
-        return is_slight and not (attempt.has_surveyed_sky or self.may_read(afresh + FULL_READS))
 
     # When cleaning ends
 

@@ -15,9 +15,6 @@ SURVEYED_SOURCES = "survey-sources"
 FULL_READS = 3
 """The reads of all the data that thinned cycles leave room for: two solve, and one applies."""
 
-BRIEF_RIVAL = 2
-"""The passes of a clean without gains that goes on from the cycles' model, for one round."""
-
 
 @dataclass(frozen=True)
 class SelfcalStage:
