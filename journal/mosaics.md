@@ -70,3 +70,8 @@ A mosaic of 12,244 by 11,934 pixels, which is 1.2 GB with its weights, took 68 s
 Killing every process of the leading node, a third of the way through the smaller one, raised 10.7 s to 19.8 s and changed no checksum.
 
 Each tile reads whole tiles of its inputs, up to five times over. With the 256 MB tiles of the largest images, reading will probably be the limit. That was not measured.
+
+## Two requests that are now refused
+
+An independent review found that two runs of one observation doubled the weight, and that bands whose middles were 5% apart gave fluxes 6% too low. Both were accepted in silence.
+Runs of the same observations, windows and times are now refused, and so are bands over 1% apart. Runs that share only some data are not noticed.

@@ -163,6 +163,17 @@ def test_a_dirty_image_needs_no_observation_and_comes_back_unchanged_from_no_bea
     assert "finer --scale" in client.wait(client.mosaic(run, pixel=3 * PIXEL).id).warnings[0]
 
 
+def test_wide_bands_whose_middles_differ_by_3_per_cent_are_refused(client):
+    options = {"antennas": 12, "dumps": 2, "channels": 16, "size": 64, "bandwidth": 0.5}
+    client.simulate("dishes", "wide", options=options, processes=1)
+    runs = [
+        client.invert("wide", SKY.fields[0].image, psf=True, selection=Selection(None, channels)).id
+        for channels in ((0, 15), (1, 16))
+    ]
+    with pytest.raises(BadInputError, match="different bands"):
+        client.mosaic([client.wait(each).id for each in runs])
+
+
 def test_bad_requests_are_refused_in_a_sentence(cluster, client, runs, tmp_path):
     def imaged(**request):
         return client.wait(client.invert(f"{SKY.name}-0", SKY.fields[0].image, **request).id).id
@@ -171,6 +182,7 @@ def test_bad_requests_are_refused_in_a_sentence(cluster, client, runs, tmp_path)
     cases = {
         "no restoring beam": ([runs[0], imaged()], {}),
         "different bands": ([runs[0], imaged(psf=True, selection=Selection(None, (0, 4)))], {}),
+        "same data": ([*runs[:2], imaged(psf=True)], {}),
         "one by one": ([imaged(channels_out=2)], {}),
         "several intervals": ([imaged(intervals_out=2)], {}),
         "is a mosaic": ([runs[0], mosaic], {}),

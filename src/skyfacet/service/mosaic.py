@@ -2,6 +2,8 @@
 
 import math
 from dataclasses import dataclass, replace
+from functools import cached_property
+from itertools import combinations
 
 import numpy as np
 
@@ -34,7 +36,7 @@ from skyfacet.workflows.mosaic import (
 )
 
 _FURTHEST = 30  # degrees from the mosaic's centre, where the sky is foreshortened by 13%
-_SAME_BAND = 0.1  # of its width
+_SAME_BAND, _SAME_FREQUENCY = 0.1, 0.01  # of its width, and of its middle
 _MOST_TILES, _MOST_ACROSS = 2**19, 128  # in all, and along a side
 _TILE, _VAST_TILE = 1024, 2048  # the latter reads each of the runs' own large tiles less often
 _MARGIN = 600  # pixels about a tile that are read for smoothing and for the cells of noise
@@ -57,6 +59,13 @@ class _Imaged:
         where = self.image.pointing
         return self.axes.bands or (AxisCell(0, where.frequency, where.bandwidth),)
 
+    @cached_property
+    def data(self) -> list[object]:
+        """What tells its samples from those of another run in the same band."""
+        selection = self.run.provenance.settings.get("selection") or {}
+        observations = {each.id for each in run_status(self.run).observations}
+        return [observations, *map(selection.get, ("windows", "dumps", "times"))]
+
 
 def mosaic_workflow(
     builder: WorkflowBuilder, new: NewMosaic, resources: WorkerResources
@@ -69,6 +78,12 @@ def mosaic_workflow(
     first, documents, grid = found[0], builder.documents, _grid(new, found)
     for other in found[1:]:
         _require_alike(first, other, grid.geometry)
+    for one, other in combinations(found, 2):
+        if one.data == other.data:
+            raise BadInputError(
+                f"Runs {one.run.id} and {other.run.id} are of the same data, which would count "
+                "twice: name only one."
+            )
     if new.cube:
         if first.axes.count == 1:
             raise BadInputError("These runs made single images: leave out --cube.")
@@ -163,6 +178,7 @@ def _require_alike(one: _Imaged, other: _Imaged, geometry: ImageGeometry) -> Non
         raise BadInputError(f"{both} have different spectral frames: give one --spectral-frame.")
     if len(one.bands) != len(other.bands) or any(
         max(abs(x.middle - y.middle), abs(x.width - y.width) / 2) > _SAME_BAND * abs(x.width)
+        or abs(x.middle - y.middle) > _SAME_FREQUENCY * x.middle
         for x, y in zip(one.bands, other.bands, strict=True)
     ):
         raise BadInputError(
