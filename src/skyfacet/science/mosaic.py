@@ -15,9 +15,9 @@ from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
+import scipy
 from numpy.typing import ArrayLike, NDArray
 from scipy import fft
-from scipy.ndimage import map_coordinates
 
 from skyfacet.data.sky import SMALLEST_IMAGE, Beam, Direction, ImageGeometry
 from skyfacet.science.common_beam import smoothing_kernel, smoothing_width, transformed
@@ -122,7 +122,9 @@ class MosaicTile:
         region = _grown((rows, columns), _SPLINE_REACH, geometry)
         places -= [[region[0].start], [region[1].start]]
 
-        sample = partial(map_coordinates, coordinates=places, mode="mirror", output=float)
+        sample = partial(
+            scipy.ndimage.map_coordinates, coordinates=places, mode="mirror", output=float
+        )
         power = sample(_usual_power(pointing, region), order=1)
         noise = sample(_noise(pointing, region, beam), order=0)
         covered[covered] = usable = (power > 0) & (noise > 0)

@@ -13,10 +13,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+import scipy
 from numpy.typing import ArrayLike, NDArray
-from scipy.interpolate import RectBivariateSpline, RegularGridInterpolator
-from scipy.ndimage import distance_transform_edt, map_coordinates
-from scipy.special import j1
 
 from skyfacet.data.sky import SPEED_OF_LIGHT, Direction, ImageGeometry, Pointing, separation
 from skyfacet.data.spectra import ImagedBand, weight_shares, weighted_bands
@@ -62,7 +60,7 @@ class AiryBeam:
 
     def __call__(self, l: Floats, m: Floats, frequency: float) -> Floats:
         x = np.pi * self.diameter * frequency / SPEED_OF_LIGHT * np.hypot(l, m) + 1e-9
-        return (2 * j1(x) / x) ** 2
+        return (2 * scipy.special.j1(x) / x) ** 2
 
 
 class MeerkatBeam:
@@ -134,7 +132,9 @@ class SampledBeam:
         total, shares = np.zeros((2, *np.broadcast_shapes(l.shape, m.shape)))
         for plane in {int(np.floor(place)), int(np.ceil(place))}:
             scale = frequency / self.frequencies[plane]
-            at = RegularGridInterpolator((self.ms, self.ls), self.powers[plane], "linear", False)
+            at = scipy.interpolate.RegularGridInterpolator(
+                (self.ms, self.ls), self.powers[plane], "linear", False
+            )
             power = at((_onto(self.ms, m * scale), _onto(self.ls, l * scale)))
             share = (1 - abs(place - plane)) * np.isfinite(power)  # the other plane may reach
             total, shares = total + share * np.nan_to_num(power), shares + share
@@ -208,11 +208,17 @@ class BeamCorrection:
         unknown = ~np.isfinite(powers).all(axis=0)
         self._unknown, self._step = unknown.astype(np.float32), places[1]
         if unknown.any():  # a spline needs values everywhere, but what it makes of these is blank
-            nearest = distance_transform_edt(unknown, return_distances=False, return_indices=True)
+            nearest = scipy.ndimage.distance_transform_edt(
+                unknown, return_distances=False, return_indices=True
+            )
             powers = np.zeros_like(powers) if unknown.all() else powers[:, *nearest]
         weights = self._band_weights(np.array([USUAL_INDEX]))[:, 0]
-        self._bands = [RectBivariateSpline(places, places, each) for each in powers]
-        self._usual = RectBivariateSpline(places, places, np.tensordot(weights, powers, 1))
+        self._bands = [
+            scipy.interpolate.RectBivariateSpline(places, places, each) for each in powers
+        ]
+        self._usual = scipy.interpolate.RectBivariateSpline(
+            places, places, np.tensordot(weights, powers, 1)
+        )
 
     @classmethod
     def of_image(
@@ -293,7 +299,7 @@ class BeamCorrection:
     def _is_unknown(self, y: NDArray[np.number], x: NDArray[np.number]) -> NDArray[np.bool_]:
         """Return whether each place is next to a point at which the beam is not known."""
         places = y / self._step, x / self._step
-        return map_coordinates(self._unknown, places, order=1, mode="nearest") > 0
+        return scipy.ndimage.map_coordinates(self._unknown, places, order=1, mode="nearest") > 0
 
     def _band_weights(self, indices: Floats) -> Floats:
         """Return each frequency's share of the flux of sources, as [frequency, source]."""

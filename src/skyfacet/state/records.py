@@ -197,7 +197,7 @@ class Observation:
     digest: str = ""  # of every chunk that was sent to it; set by sealing
     is_metered: bool = False  # meters have counted all its chunks, as they have since format 4
     is_batch: bool = False  # it is only some of the chunks, with a table that its run keeps
-    turnings: dict[str, Turning] = field(default_factory=dict)  # of a view, by its members' names
+    turnings: dict[str, Turning] = field(default_factory=dict, hash=False)  # by a view's members
 
     @property
     def originals(self) -> tuple["Observation", ...]:
