@@ -184,3 +184,37 @@ halo that slow errors leave on such arrays in one case of eight. That halo held 
 
 An independent tester ran 60 new seeds from 200000 at `1e9caf1`, and one came to harm. Seed 200001 has 12 compact antennas and a source on the edge, and is thinned. Its error went from 32.8 to 35.5 sigmas, its fluxes from 19% to 43% off, and its position from 0.01 to 0.33 beams.
 Of 81 more seeds with a far source and 30 to 40 degrees of error, two came to harm at 30 degrees: 211704, whose fluxes are 49% off instead of 32%, and 210489, in position only. All three did the same at `107ac8a`. The last two have since been mended.
+
+## After the fixes for flares, edges and short baselines
+
+| seeds | commit | harm | beyond the true gains' | good gains given up | within 1.5 times the true gains' error |
+|---|---|---|---|---|---|
+| 907000 to 907299 | ebe9e3f0 | 2 | 1 | 1 of 53 | 285 |
+| 909000 to 909299 | 6a551bbd | 0 | 0 | 0 of 45 | 284 |
+
+In the first, 907026 went from 3.4 to 60 sigmas because [cleaning diverged](cut-psf-and-edges.md), and 907248 gave up its gains. Both led to fixes, so only the second trial is untuned.
+Seed 907108 came to less harm than its true gains do. Each earlier trial of this size found a few harms, so none in 300 does not show that none is left.
+
+These are the second trial's misses of the third aim, in sigmas.
+
+| seed | cleaning alone | self-calibration | the true gains |
+|---|---|---|---|
+| 909014 | 6.48 | 1.58 | 0.97 |
+| 909024 | 10.96 | 2.88 | 1.50 |
+| 909026 | 4.45 | 2.17 | 1.00 |
+| 909048 | 6.81 | 1.79 | 1.05 |
+| 909103 | 16.81 | 2.52 | 1.59 |
+| 909144 | 17.16 | 2.31 | 1.51 |
+| 909190 | 47.88 | 1.73 | 0.95 |
+| 909194 | 12.72 | 2.75 | 1.04 |
+| 909196 | 4.34 | 3.40 | 1.14 |
+| 909226 | 68.39 | 3.66 | 1.47 |
+| 909241 | 11.16 | 4.52 | 1.01 |
+| 909244 | 5.30 | 2.43 | 0.99 |
+| 909263 | 3.54 | 1.59 | 0.99 |
+| 909264 | 21.17 | 2.89 | 1.14 |
+| 909281 | 19.37 | 2.16 | 1.27 |
+| 909293 | 31.23 | 6.76 | 3.77 |
+
+**The cost.** Seeds 909300 to 909315 took 194 s of CPU time at 8e7e7c1b, and 274 s at 6a551bbd, with their plain cleans. That is one run of each, side by side on a busy machine.
+[The joint fit of flares](flares-on-few-antennas.md) is the likely cause, but the changes were not timed apart.

@@ -67,4 +67,30 @@ Workers exchange pickles, and nothing kept two versions apart. A version's numbe
 | only the leader's build works, and the build with most cores leads | Chosen. It reuses the draining of a leader. In the middle of an upgrade, half of the cores are idle. |
 
 Two builds never share a session of Ray, so its version should be free to change too, but we have not tried that. Nodes that differ only in native code count as one build.
-Files that are changed under a running node are not noticed. The test on three real nodes renames a class in every message; it does not use two real commits, or a site with Ceph.
+Files that are changed under a running node are not noticed. The test on three real nodes renames a class in every message.
+
+## An hour on a real site
+
+    python -m tests.faults.uptime CHECKOUT_OF_8e7e7c1b --seed 6602
+
+Nine storage machines with five voters, and four nodes of one core, ran in four racks of network namespaces. They began with 8e7e7c1b, and were upgraded to 4277ca2d after half an hour.
+The host was shared with other tests, at a load of 20 to 95 on 32 cores. This was the only run of that length; a trial of six faults, with seed 6601, passed before it.
+
+No operator was needed, and no promise was broken. The site acknowledged 9,560 chunks, and completed 736 inverts and 44 following runs, with a worst error of 8.9e-8.
+Two bare writers found all their 17,835 commits and 15,740 objects.
+
+An upload's wait runs from one acknowledgement to the next, and includes the sender's rest of 1 s. A small run's includes its download.
+
+| seconds | 3,018 uploads | 507 small runs of 40 users |
+|---|---|---|
+| median | 1.1 | 1.5 |
+| slowest 1%, with the power cut | 3.1 | 67 |
+| worst in four losses of a node | 2.6 | 3.7 |
+| worst in four losses of the leader | 11.9 | 5.1 |
+| worst in four losses of a storage machine | 6.2 | 10.1 |
+| worst while a rack was destroyed and rebuilt | 5.5 | 8.9 |
+| worst during the upgrade, which took 172 s | 7.8 | 26 |
+| worst in a power cut that left a voter away | 91 | 104 |
+
+So ingest met its aim of 15 s outside the power cut. But the load was light: small runs came every 7 s, so few met the moment of a failure, and the rack held little to rebuild.
+The two commits differ in the messages of solves and surveys, and not in those of the inverts that ran. Only the renamed class above tests that.

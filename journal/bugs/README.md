@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 376 bugs, 342 are fixed, 11 went with their feature, 14 leave a stated limit, 4 are only partly fixed, and 5 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 379 bugs, 346 are fixed, 11 went with their feature, 14 leave a stated limit, 6 are only partly fixed, and 2 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
