@@ -57,7 +57,7 @@ These are the worst errors of peak or summed flux, in new skies of two or three 
 | a band of 50% | 1.2% | 4.8% |
 | the same, with one band 5% higher, which is accepted with no warning | 6.3% | 4.6% |
 
-Two runs of one observation give the right image and twice the right weight, with no warning. The guide states that limit and the one on bands.
+Two runs of one observation gave the right image and twice the right weight. Both that and the higher band are [now refused](#two-requests-that-are-now-refused).
 
 `export --products noise` now leaves out restored pixels as a mosaic does. On 14 deep cleans it had read 0.91 to 1.00 of the thermal noise, and now reads 0.98 to 1.03.
 
@@ -74,4 +74,4 @@ Each tile reads whole tiles of its inputs, up to five times over. With the 256 M
 ## Two requests that are now refused
 
 An independent review found that two runs of one observation doubled the weight, and that bands whose middles were 5% apart gave fluxes 6% too low. Both were accepted in silence.
-Runs of the same observations, windows and times are now refused, and so are bands over 1% apart. Runs that share only some data are not noticed.
+Runs that share an observation are now refused, and so are bands over 1% apart. We first compared their selections too, but two different selections can hold the same samples.

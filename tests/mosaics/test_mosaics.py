@@ -182,7 +182,7 @@ def test_bad_requests_are_refused_in_a_sentence(cluster, client, runs, tmp_path)
     cases = {
         "no restoring beam": ([runs[0], imaged()], {}),
         "different bands": ([runs[0], imaged(psf=True, selection=Selection(None, (0, 4)))], {}),
-        "same data": ([*runs[:2], imaged(psf=True)], {}),
+        "same data": ([*runs[:2], imaged(psf=True, selection=Selection((0,)))], {}),
         "one by one": ([imaged(channels_out=2)], {}),
         "several intervals": ([imaged(intervals_out=2)], {}),
         "is a mosaic": ([runs[0], mosaic], {}),

@@ -2,8 +2,6 @@
 
 import math
 from dataclasses import dataclass, replace
-from functools import cached_property
-from itertools import combinations
 
 import numpy as np
 
@@ -59,13 +57,6 @@ class _Imaged:
         where = self.image.pointing
         return self.axes.bands or (AxisCell(0, where.frequency, where.bandwidth),)
 
-    @cached_property
-    def data(self) -> list[object]:
-        """What tells its samples from those of another run in the same band."""
-        selection = self.run.provenance.settings.get("selection") or {}
-        observations = {each.id for each in run_status(self.run).observations}
-        return [observations, *map(selection.get, ("windows", "dumps", "times"))]
-
 
 def mosaic_workflow(
     builder: WorkflowBuilder, new: NewMosaic, resources: WorkerResources
@@ -78,12 +69,7 @@ def mosaic_workflow(
     first, documents, grid = found[0], builder.documents, _grid(new, found)
     for other in found[1:]:
         _require_alike(first, other, grid.geometry)
-    for one, other in combinations(found, 2):
-        if one.data == other.data:
-            raise BadInputError(
-                f"Runs {one.run.id} and {other.run.id} are of the same data, which would count "
-                "twice: name only one."
-            )
+    _require_own_data(found)
     if new.cube:
         if first.axes.count == 1:
             raise BadInputError("These runs made single images: leave out --cube.")
@@ -185,6 +171,18 @@ def _require_alike(one: _Imaged, other: _Imaged, geometry: ImageGeometry) -> Non
             f"{both} have different bands or planes: image them with the same --freq-range and "
             "--channels-out."
         )
+
+
+def _require_own_data(found: list[_Imaged]) -> None:
+    """Refuse runs that share an observation, since the weights assume independent noise."""
+    users: dict[str, str] = {}
+    for run in (each.run for each in found):
+        for each in run.observation.originals:
+            if (first := users.setdefault(each.copy_of or each.id, run.id)) != run.id:
+                raise BadInputError(
+                    f"Runs {first} and {run.id} are both of {each.name}, so the same data could "
+                    "count twice: make one run of all that you want from it."
+                )
 
 
 def _joined(builder: WorkflowBuilder, found: _Imaged, beam: str, grid: SkyGrid) -> JoinedRun:
