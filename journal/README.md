@@ -7,7 +7,7 @@ and what we guessed wrong.
 |---|---|
 | **Bugs** | [one page each](bugs/README.md) |
 | **The transform** | [padding and window](padding-and-window.md), [precision](precision.md), [the error budget](accuracy-budget.md), [w-planes](w-planes.md) |
-| **Its speed** | [the baseline](baseline.md), [rows in single precision](rows.md), [towers](towers.md), [sparse towers and crowded tiles](sparse-towers.md), [the kernel's width](kernel-width.md), [condensing](condensing.md), [gridding along rays](rays.md), [the inner loops, and a ninth tap](inner-loops.md), [a lattice that is never stored](swept-lattice.md), [units](units.md), [units in polar terms](polar-units.md), [every run behind the figures of 111f88ec](figures-at-111f88ec.md), [whole runs against it](against-111f88ec.md), [removed benchmarks](removed-benchmarks.md) |
+| **Its speed** | [the baseline](baseline.md), [rows in single precision](rows.md), [towers](towers.md), [sparse towers and crowded tiles](sparse-towers.md), [the kernel's width](kernel-width.md), [condensing](condensing.md), [gridding along rays](rays.md), [the inner loops, and a ninth tap](inner-loops.md), [a lattice that is never stored](swept-lattice.md), [units](units.md), [units in polar terms](polar-units.md), [every run behind the figures of 111f88ec](figures-at-111f88ec.md), [whole runs against it](against-111f88ec.md), [beside the releases, ducc0 and WSClean](beside-the-releases.md), [removed benchmarks](removed-benchmarks.md) |
 | **A pass** | [a lean service](lean-service.md), [the fixed seconds of a short pass](short-passes.md), [superseded figures](superseded-figures.md), [pull against push](pull-against-push.md), [the exchange alone](exchange.md), [what a predict waits for](predict-waits.md), [packing its results](packed-predictions.md), [packing for a local disk](packing-for-a-disk.md), [the last profiles](last-profiles.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md), [forty users](sharing.md), [a hostile user](hostile-user.md), [keeping finished facets](finished-facets.md), [one table of failures](one-table-of-failures.md) |
 | **Imaging** | [cubes](cubes.md), [mosaics](mosaics.md), [polarisation](polarisation.md), [lines and flares in cubes](line-science.md), [flares of steady sources](flaring-sources.md), [nights in one frame](spectral-frames.md), [a pixel's spectrum](pixel-spectra.md), [runs of several steps](steps.md), [operations and workflows](operations-and-workflows.md), [weights, the beam and residuals](weighting.md), [cleaning](cleaning.md), [a sky with a spectrum](spectra.md), [joined minor cycles](joined-cleaning.md), [crowded fields](crowded-fields.md), [diffuse flux](diffuse-flux.md), [model and residual in the workers](resident-tiles.md), [cleaning that repeats](repeatable-cleaning.md), [direct sums](direct-sums.md) |
 | **Calibration** | [solving for gains](gains.md), [a chain of gains, outliers and directions](gain-chain.md), [the cycles of self-calibration](selfcal.md), [a recipe for real skies](recipe.md), [doing no harm to real data](do-no-harm.md), [a trial of random cases](no-harm-trial.md), [how much it reads](passes.md), [extended skies](balanced-solves.md), [centring the sky](centring.md), [steady errors and the sky's place](steady-errors.md), [points between pixels](between-pixels.md), [points on the edge](points-on-the-edge.md), [a readable self-calibration](readable-selfcal.md), [the survey of the sky](sky-survey.md), [its known misses](known-misses.md), [gradual outliers](gradual-outliers.md), [one sweep over a chunk](one-sweep.md), [sky among the outliers](sky-among-outliers.md), [the flux of lines and flares](flux-of-lines-and-flares.md), [restoring lines and flares](restored-transients.md), [flares on strips](flares-on-strips.md), [faint flares on east-west arrays](flares-on-ridges.md), [flares on few antennas](flares-on-few-antennas.md), [where the PSF and the box end](cut-psf-and-edges.md), [tight limits on reads](tight-limits.md), [the schedule of a large array](schedule.md), [the noise at ingest](noise-at-ingest.md) |

@@ -110,6 +110,7 @@ For those, `plan` gave 0.9 to 2.0 times the true time.
 The first times were taken by hand, on four cores of a Zen 5 whose others were busy, and repeats differ by 10 to 20%.
 The aim was twice WSClean's speed from a Measurement Set. With the ingest it is 1.5 times for single channels, 2.3 for the larger planes, 2.1 cleaned, and 0.9 for snapshots.
 [The standing benchmark](../docs/cubes.md#speed), on a Xeon and with less data, gave 1.2 dirty, 1.2 cleaned to the same depth, and 0.8 for snapshots. The two versions were not timed in turn.
+[At its full size on 32 cores](beside-the-releases.md#cubes-at-5c00ef65) it did worse.
 
 One dirty plane of 1,024 pixels and 242,000 samples, in seconds of one core by the profiler:
 
