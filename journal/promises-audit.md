@@ -144,3 +144,42 @@ Nor was the 5.7e-7 of seed 6615, in a residual with a chain of gains, where the 
 
 **Nodes that start together share a mark.** This was read and tried on mocks, and is sound if every node is stopped for a restore, as the runbook says.
 A node that is between two attempts to start as the catalog is restored no longer looks for that restore. Revived tokens then last until another node starts.
+
+## The last check
+
+A review by someone who wrote none of the product ran each of these seeds once, at cd3aa794. Seed 6628 ran at c232a557, after one more fix. Two failed, and both failures were traced to their tests.
+
+| seed | test | faults | outcome |
+|---|---|---|---|
+| 6621 | a campaign on a folder, with `--vast` and every kind of user | 24, and 6 drains | no breach in 79,690 requests; the worst error was 1.6e-7 |
+| 6622 | a campaign on Ceph, with no calibrators or operators | 20, and 6 drains | no breach in 37,685 requests; 2.1e-7 |
+| 6623 | seven racks, with a 4+2 code | 3 racks destroyed | nothing was lost, and writes went on after 6 to 9 s |
+| 6624 | the simulation, with shards and upgrades | 1,500 | no breach |
+| 6625 | `corners` | | all 8 checks passed |
+| 6626 | `commands` | | **failed** 6 of 70 checks |
+| 6627 | `disks` | 22 restarts | nothing was lost |
+| 6628 | like 6621, with more mosaics | 16, and 5 drains | **failed**: the judge found one table of gains 6% off |
+
+**Seed 6626.** The check that bad input changes nothing stored also counted the mark that the leader renews every 5 s. Nothing else had changed, and the same comparison failed 6 times in 30 on an idle cluster.
+A version that ignores only those marks passed all 70 checks, with the same seed.
+
+**Seed 6628.** A branch had rightly copied its parent's gains, which were solved with a taper and a uv limit. The judge solved them again with the branch's weighting, which had neither.
+Given the parent's, it finds no breach in the same record, and every table that it solves is within 1.6e-7. This review wrote both corrections, so it cannot vouch for them.
+
+**One wrong answer, without faults.** Two runs that selected the same samples in different words still doubled a mosaic's weight. Since 84fe958f, eight ways of sharing an observation are refused, and separate observations are accepted.
+
+**What these records do not test.**
+
+- Real processes met no wrong clock, lost node's disk, lost quorum of etcd under load, damaged input or checkpoint of a run, or lasting fault (P23, P24, P29, P31 to P33). No power was really cut (P78).
+- Nothing was restored from a backup, or upgraded from an earlier format, and builds changed only in the simulation (P83, P84, P107, P113 to P115). No command came late (P108).
+- The images were small, so nothing is shown of memory, skew, fairness or overload at scale (P11 to P14, P85, P87). Nor were TLS or other programs' files tried (P74, P93).
+- No user asked for polarisation, a spectral frame, a fitted continuum, or a mosaic of cubes or cleaned images. One plane resumed. The judge does not measure how good a self-calibration is.
+
+**Changed tests.**
+
+| commit | verdict |
+|---|---|
+| ae01fe6c | Stricter, since `MosaicJudge` inherits every case. It compares one pixel in nine, and none within 16 of an image's edge or near the beam's cut. |
+| 83b33f5c | Stricter. One expected failure now passes, and a new one is disclosed. |
+| 3b14ee41 | `tests/workflows/test_comparison.py` is again exactly as before 09ca3e0c. The test of the least limit on reads is **looser, and disclosed**: it is an expected failure again, at 3.75 reads for 3. That also hides its checks of the gains and the image, which held when made by hand. |
+| 6a551bbd, 84fe958f | Stricter. |
