@@ -1,6 +1,7 @@
 """The command line, on files of our own. Each finding is printed as it is made."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -21,6 +22,7 @@ from tests.audit.team_judge import SOLUTION
 SIZE, ARCSECONDS, ROWS = 1500, 70, 12_000
 PIXEL = np.radians(ARCSECONDS / 3600)
 GEOMETRY = "--size", SIZE, "--scale", f"{ARCSECONDS}asec"
+PERIODIC_MARK = r"/store/identity/[0-9a-f-]+\.\d+\.[0-9a-f]+$"
 
 
 class Stranger(Outsider):
@@ -132,7 +134,9 @@ class Stranger(Outsider):
             self._hold(plain and not change, case, (outcome.stderr.strip()[-300:], change or ""))
 
     def _stored(self) -> set[str]:
-        return {str(path) for path in (self.home / "store").rglob("*") if path.is_file()}
+        """Every file but the marks that the leader renews even in an idle cluster."""
+        paths = (str(path) for path in (self.home / "store").rglob("*") if path.is_file())
+        return {path for path in paths if not re.search(PERIODIC_MARK, path)}
 
     def _runs_outlive_the_cluster(self) -> str:
         """They are submitted to a roomy cluster, and ended by a smaller one and then by none."""
