@@ -308,8 +308,10 @@ class TeamJudge(Judge):
         if data.outliers:  # such a run's plain solves all begin from no gains
             outliers = data.find_outliers(samples, samples["value"] - values, values)
             samples["weight"] *= outliers.of_gains
-        mode = solving["calibration"]["mode"]
-        samples["weight"] *= nights.solving_factors(samples, data.weighting_of_solves, mode)
+        mode, weighting = solving["calibration"]["mode"], data.weighting_of_solves
+        if data.parent and "snr" not in step["statistics"]:  # a copy of what the parent solved
+            weighting = self._got("PUT", data.parent)[0]["sent"].get("weighting", {})
+        samples["weight"] *= nights.solving_factors(samples, weighting, mode)
         right = nights.gains(samples, values, solving)
         info = self._reads(f"{path}/gains", name)[0]["answer"]
         for figure, value in nights.significances(samples, values, solving, right).items():
