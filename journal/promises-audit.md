@@ -164,7 +164,7 @@ A review by someone who wrote none of the product ran each of these seeds once, 
 A version that ignores only those marks passed all 70 checks, with the same seed.
 
 **Seed 6628.** A branch had rightly copied its parent's gains, which were solved with a taper and a uv limit. The judge solved them again with the branch's weighting, which had neither.
-Given the parent's, it finds no breach in the same record, and every table that it solves is within 1.6e-7. This review wrote both corrections, so it cannot vouch for them.
+Given the parent's, it finds no breach in the same record, and every table that it solves is within 1.6e-7. Another review [read both corrections](replaced-tests.md#after-the-last-check).
 
 **One wrong answer, without faults.** Two runs that selected the same samples in different words still doubled a mosaic's weight. Since 84fe958f, eight ways of sharing an observation are refused, and separate observations are accepted.
 

@@ -319,3 +319,12 @@ An independent review read these changes. The others add tests, remove expected 
 | The test of a long table that is cut finer is deleted | It went with its mechanism, and `tests/planning/test_envelopes.py` is stricter. |
 | Two tests of an unplaced flare, and the audit's judge, follow the strips | As strict for the new behaviour. No sky of the audit is known to have a flare that a solve measures. |
 | The audit downloads a cancelled cube's finished planes (c2ce3b1b) | Stricter. The judge had failed for tiles that nobody had asked for, and it is unchanged. |
+
+## After the last check
+
+[The last check](promises-audit.md#the-last-check) found two tests wrong, and corrected them. Another review read the corrections, but did not run them. No limit, timing, workload or seed changed.
+
+| Change | Verdict |
+|---|---|
+| `commands` ignores the leader's periodic marks when it checks that bad input changes nothing stored | Sound. Only the addition or deletion of such a mark goes unseen. |
+| The audit's judge solves a branch's copied gains with its parent's weighting | Sound. It makes as many checks, with the same tolerance. |
