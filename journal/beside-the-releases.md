@@ -35,6 +35,22 @@ Beside WSClean, on all 32 cores and with one set of seed 730500, ingest took 7.2
 **The guide had said 5.4 to 5.9 times as fast, and this is 3.0 to 3.7.** That figure was from before 111f88ec, when writes were not read back: ingest took 2.9 to 3.3 s, and invert 1.9 to 2.2.
 111f88ec itself was not run in this way, so we do not know how much of the loss came after it. On 8 cores, below, the two commits are alike.
 
+## The main job against a0e91b4, at df98b573
+
+a0e91b4 is [the baseline](baseline.md). It has no `wedge`, so half of `cored` took its place, on 4 nodes of 8 cores. Each commit used its own simulator and benchmark, so a seed need not give both the same chunks.
+The seeds were 730631 to 730633. Waiting was 352, 166 and 7 s for a0e91b4, and 292, 29 and 8 s for df98b573, so the second round favours the later commit.
+
+| seconds | a0e91b4 | df98b573 | errors at a0e91b4 | at df98b573 |
+|---|---|---|---|---|
+| `standin`, generating and ingesting | 12.36, 12.38, 7.22 | 15.90, 8.30, 7.32 | | |
+| `standin`, invert | 17.21, 16.81, 11.11 | 5.23, 3.84, 3.28 | 0.8, 0.5, 0.4 | 0.3, 0.3, 0.3 |
+| `standin`, predict | 16.50, 11.32, 8.62 | 5.51, 4.11, 3.42 | 0.9, 0.8, 0.8 | 1.7, 1.6, 2.0 |
+| `cored`, generating and ingesting | 5.53, 5.56, 4.36 | 8.34, 6.22, 7.18 | | |
+| `cored`, invert | 4.71, 3.53, 2.90 | 2.15, 1.55, 1.62 | 1.0, 0.6, 1.1 | 0.5, 0.4, 0.4 |
+| `cored`, predict | 3.13, 3.75, 2.91 | 2.27, 2.14, 2.09 | 0.9, 0.9, 1.0 | 1.7, 1.3, 1.5 |
+
+Generating and ingesting `cored` was slower in every round. The two parts were not timed apart.
+
 ## Beside ducc0 and WSClean on 8 cores, at 32d87d02
 
 Four benchmarks ran at once, each on its own 8 processors: the two inverts, the two predicts one after the other, and the comparison with WSClean.
