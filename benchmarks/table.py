@@ -1,4 +1,4 @@
-"""The figures of docs/performance.md, a part at a time, on a machine of 32 processors and 125 GB.
+"""Many shapes of the main job, a part at a time, on a machine of 32 processors and 125 GB.
 
 A part runs up to four benchmarks at once, each on its own 8 processors and within its own time
 limit. Each benchmark's output goes to a file in `--logs`, and a summary is printed last.

@@ -68,6 +68,15 @@ def test_the_exported_noise_of_a_deep_clean_is_the_thermal_noise(client, runs, t
     assert abs(np.mean(ratios) - 1) < 0.025, ratios  # or 3 to 4% low
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_the_catalogues_noise_after_a_deep_clean_is_the_thermal_noise(client, runs):
+    ratios = []
+    for run, field in zip(runs, SKY.fields, strict=True):
+        thermal = field.noise / math.sqrt(len(field.uvw) * len(SKY.hertz))
+        ratios.append(np.median(client.sources(run)["noise"].value) / thermal)
+    assert abs(np.mean(ratios) - 1) < 0.025, ratios
+
+
 def test_faint_sources_at_the_rim_of_a_wide_band_are_not_brightened(client, tmp_path):
     sky = SurveySky(4, bandwidth=0.5)
     sky.fields, sky.spectra = sky.fields[:1], sky.spectra * 3 * sky.fields[0].noise
