@@ -42,6 +42,7 @@ from skyfacet.api.schemas import (
 from skyfacet.client.connection import BULK, LABORIOUS, QUICK, Connection, RetryPolicy, escape
 from skyfacet.client.users import Users
 from skyfacet.data.contents import Contents
+from skyfacet.data.merging import SourceFile
 from skyfacet.errors import NotFoundError
 from skyfacet.science.suggestion import ImagingLimits
 from skyfacet.store import Bytes
@@ -122,6 +123,11 @@ class Api:
         """Fetch the spectral windows, times and antennas of a sealed observation."""
         answer = self._request("GET", f"{_observation(name)}/contents{self._pin(name)}", LABORIOUS)
         return TypeAdapter(Contents).validate_json(answer.content)
+
+    def source_files(self, name: str) -> list[SourceFile]:
+        """Fetch the files that an observation came from, in the order of its chunks."""
+        answer = self._request("GET", f"{_observation(name)}/files{self._pin(name)}", _PATIENT)
+        return TypeAdapter(list[SourceFile]).validate_json(answer.content)
 
     def extent(self, name: str, flagged: bool = False, band: bool = False) -> ImagingLimits:
         query = f"?flagged={flagged:d}&band={band:d}" if flagged or band else ""

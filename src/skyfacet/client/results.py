@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import asdict
 from functools import partial
-from itertools import pairwise, product
+from itertools import accumulate, pairwise, product
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -323,12 +323,9 @@ def model_targets(
 
 def source_files(api: Api, name: str) -> dict[range, SourceFile]:
     """Return the files that an observation was ingested from, by the indices of their chunks."""
-    observation, files = api.observation(name), {}
-    for delivery in api.ingest_progress(observation).deliveries if observation.senders else ():
-        first = delivery.first_chunk
-        for file in delivery.files:
-            files[range(first, first := first + file.chunks)] = file
-    return files
+    files = api.source_files(name)
+    edges = pairwise(accumulate((file.chunks for file in files), initial=0))
+    return {range(*own): file for own, file in zip(edges, files, strict=True)}
 
 
 def all_predicted(api: Api, run: str, indices: Iterable[int]) -> Iterator[Chunk]:

@@ -43,6 +43,7 @@ import msgspec
 
 from skyfacet.catalog import Entry
 from skyfacet.data.chunks import Tally
+from skyfacet.data.merging import SourceFile
 from skyfacet.data.planes import PlaneNames
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Direction, Pointing
@@ -173,6 +174,14 @@ class Turning:
 
 
 @dataclass(frozen=True)
+class CopiedFiles:
+    """What a regrouped copy keeps of the files that its samples were ingested from."""
+
+    count: int = 0  # none if its chunks were pushed or simulated
+    only: SourceFile | None = None  # if there is just one, since a copy mixes the rows of several
+
+
+@dataclass(frozen=True)
 class Observation:
     """The catalog's record of an observation: its owner, state, pointing and accepted totals."""
 
@@ -194,6 +203,7 @@ class Observation:
     senders: int = 0  # that must each declare their files, if it comes from files: see `senders`
     made_by: str | None = None  # the run that writes its chunks, if it is a regrouped copy
     copy_of: str | None = None  # and the id of the observation that its samples first came in
+    copied_files: CopiedFiles | None = None  # and their files, unless format 4 made the copy
     digest: str = ""  # of every chunk that was sent to it; set by sealing
     is_metered: bool = False  # meters have counted all its chunks, as they have since format 4
     is_batch: bool = False  # it is only some of the chunks, with a table that its run keeps

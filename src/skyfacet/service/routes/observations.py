@@ -22,6 +22,7 @@ from skyfacet.api.schemas import (
     Seal,
 )
 from skyfacet.data.contents import Contents
+from skyfacet.data.merging import SourceFile
 from skyfacet.errors import BadInputError, ForbiddenError, NotFoundError, StoreFullError
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
@@ -120,6 +121,15 @@ def get_ingest_progress(context: Shared, name: str, id: ObservationId = None) ->
     received = [(run.start, run.stop) for run in observations.received_ranges(name)]
     deliveries = map(DeliveryInfo.model_validate, observations.deliveries(observation).each)
     return IngestProgress(deliveries=list(deliveries), received=received)
+
+
+@router.get("/{name}/files")
+def get_source_files(context: Shared, name: str, id: ObservationId = None) -> list[SourceFile]:
+    """Get the files that a sealed observation came from, in the order of its chunks.
+
+    A regrouped copy has its original's one file. If it cannot name one, the answer is 409.
+    """
+    return context.observations.source_files(context.observations.get(name, id))
 
 
 def _require_room_if_new(context: Context, caller: User, name: str, wanted: Usage) -> None:

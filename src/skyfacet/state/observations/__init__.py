@@ -49,6 +49,7 @@ class Observations:
         self.open = names.open
         self.declare = names.declare
         self.deliveries = names.deliveries
+        self.source_files = names.files.of
         self.origin = names.origin
         self.require_own_stokes_siblings = names.require_own_stokes_siblings
         self.reservation = names.reservation

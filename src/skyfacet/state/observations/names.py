@@ -16,6 +16,7 @@ from skyfacet.state.intents import intent_key
 from skyfacet.state.migration import encodings
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.observations.keys import deleted_key, record_key
+from skyfacet.state.observations.source_files import SourceFiles
 from skyfacet.state.records import (
     Observation,
     SimulationSpec,
@@ -64,6 +65,7 @@ class Names:
         self._catalog = catalog
         self._store = store
         self._senders = senders
+        self.files = SourceFiles(catalog, senders, self.all)
 
     def get(self, name: str, observation_id: str | None = None) -> Observation:
         """Return the observation of this name, which must have the id if one is given."""
@@ -196,6 +198,7 @@ class Names:
             return None
 
         wanted = replace(wanted, made_by=run, copy_of=source.copy_of or source.id)
+        wanted = replace(wanted, copied_files=self.files.for_copy_of(source))
         return self._creation(replace(wanted, chunk_bytes=copy_bytes(source)), contents)[1]
 
     def add_streamed(self, name: str, owner: str, recipe: SimulationSpec) -> Observation:
