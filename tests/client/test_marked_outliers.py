@@ -10,7 +10,9 @@ from skyfacet.api.last_pass import LastPass
 from skyfacet.client.corrected import with_outliers_marked
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.science.calibration.directions import Spared, Transient
+from skyfacet.service.description import describe
 from skyfacet.simulate import Simulation
+from skyfacet.state.records import Agenda, Observation, Provenance, Run, Step
 
 
 def marked_model(simulation, data, model, last, **settings):
@@ -20,7 +22,10 @@ def marked_model(simulation, data, model, last, **settings):
         observation=lambda _: simulation,
         chunk=lambda *_: data,
     )
-    run = SimpleNamespace(id="", provenance=SimpleNamespace(settings={"selection": {}, **settings}))
+    data_read = Observation("obs", "", "", simulation.pointing, "")
+    agenda, asked = Agenda((Step("gains", "solve", data_read, None, {}),)), Provenance("", settings)
+    record = Run("", "", "solve", data_read, 1.0, None, agenda, provenance=asked)
+    run = SimpleNamespace(id="", description=describe(record))
     target = SimpleNamespace(observation="", chunks=range(1))
     [chunk] = with_outliers_marked(api, run, target, [model], None)
     return chunk.visibilities

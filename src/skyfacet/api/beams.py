@@ -3,17 +3,11 @@
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from skyfacet.api.schemas import RunObservation, RunStatus
+from skyfacet.api.schemas import RunObservation
 from skyfacet.data import quantities
 from skyfacet.data.sky import SAME_POINTING, Direction, separation
 from skyfacet.errors import BadInputError
 from skyfacet.science.primary_beam import AiryBeam, MeerkatBeam, PrimaryBeam, has_stations
-
-
-def stated_aim(run: RunStatus) -> Direction | None:
-    """Return where a run's request said that the antennas pointed, if it did."""
-    stated = run.provenance.settings.get("pointing")
-    return (stated[0], stated[1]) if stated else None
 
 
 def beam_for(

@@ -55,13 +55,12 @@ def write_outputs(
     client: Client, run: str, image: Path, primary_beam: str = "auto", aim: Direction | None = None
 ) -> None:
     """Write a cleaned run's restored image, and its other images and source lists beside it."""
-    from skyfacet.api.beams import stated_aim
     from skyfacet.client.primary_beam import beam_named
     from skyfacet.client.results import spectral_products
     from skyfacet.formats.sources import write_catalogue
 
     status = client.status(run)
-    aim = aim or stated_aim(status)
+    aim = aim or status.description.aim
     beam = beam_named(client, status.observations, primary_beam, aim)
     outputs.write_image(client, run, image)
     for product in PRODUCTS:

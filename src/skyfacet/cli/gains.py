@@ -131,8 +131,7 @@ def report(client: Client, run: str) -> None:
 
 def say_which_regions_lack_gains(client: Client, run: str) -> None:
     status = client.status(run)
-    asking = [status.provenance.settings, *status.provenance.settings.get("refinements", ())]
-    lacking = {region["name"] for each in asking for region in each.get("regions", ())}
+    lacking = set(status.description.regions)
     if lacking and status.chief_gains and (chain := client.gains_info(run).chain):
         lacking -= {each.name for each in chain.directions}
     if lacking:

@@ -140,7 +140,7 @@ def planes_beside(status: RunStatus) -> list[str]:
     """List the kinds of image that -o writes for each plane of a cube."""
     if status.planes and (status.planes.called("model") or status.kind == "mosaic"):
         return list(status.planes.products)
-    return ["image", "psf"] if status.provenance.settings.get("cube") else ["image"]
+    return ["image", "psf"] if status.description.is_one_file else ["image"]
 
 
 def write_ms(client: Client, run: str, patterns: list[Path], column: str | None) -> None:

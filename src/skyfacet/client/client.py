@@ -368,7 +368,7 @@ class Client(Jobs):
 
     def plane_exporter(self, status: RunStatus) -> Callable[..., list[Path]]:
         """Return `export_cube` if a run was asked for as one file, and else `export_planes`."""
-        return self.export_cube if status.provenance.settings.get("cube") else self.export_planes
+        return self.export_cube if status.description.is_one_file else self.export_planes
 
     def export_cube(
         self,
@@ -410,11 +410,10 @@ class Client(Jobs):
     ) -> BeamCorrected | None:
         if text == "none":  # so that nothing slow is imported
             return None
-        from skyfacet.api.beams import stated_aim
         from skyfacet.client.primary_beam import BeamCorrected, beam_named
 
         status = self.status(run)
-        pointing = pointing or stated_aim(status)
+        pointing = pointing or status.description.aim
         found = beam_named(self, status.observations, text, pointing)
         return BeamCorrected(self, run, *found, pointing) if found else None
 
@@ -500,8 +499,8 @@ class Client(Jobs):
         if status.state != "complete":
             raise ConflictError(f"Run {run} is {status.state}: name one that is complete.")
         corrected.check_kind(status, residual, write_flags or bool(copy_to))
-        solved = corrected.gains_run_of(status)
-        calibrated = bool(solved) or status.kind == "selfcal"
+        made = status.description
+        solved, calibrated = made.gains, made.is_calibrated
         if not (calibrated or residual):
             raise BadInputError(
                 f"Run {run} has no gains to correct the data by: give -o IMAGE.fits for its "
@@ -511,12 +510,12 @@ class Client(Jobs):
             raise BadInputError(f"Run {run} has no gains named {product}: leave out --product.")
         table = self.gain_table(solved, product) if solved else None
         api, names = self.pinned(status.observations), [each.name for each in status.observations]
-        flag_outliers = flag_outliers and calibrated and api.last_pass(run, names[0]).outliers > 0
+        flag_outliers = flag_outliers and calibrated and made.outliers > 0
         model = corrected.model_of(status) if residual or flag_outliers else None
         reports: dict[Path, CorrectionReport] = {}
         for name in names if residual else ():
             api.require_stokes_i(name)
-        centre = status.provenance.settings.get("selection", {}).get("centre")
+        centre = made.selection.centre
         with ExitStack() as stack:
 
             @cache

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
-from pydantic import TypeAdapter
 
 from skyfacet.api.schemas import GainsInfo, RunStatus
 from skyfacet.client.api import Api
@@ -20,7 +19,6 @@ from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
-from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import (
@@ -127,11 +125,10 @@ def with_outliers_marked(
     name = destination.observation
     last = api.last_pass(run.id, name)
     rule = {name: getattr(last, name) for name in ("by_parts", "by_sizes", "by_cut", "levels_hold")}
-    min_uv = run.provenance.settings.get("calibration", {}).get("min_uv", 0.0)  # a solve's
+    made = run.description
+    min_uv, selection, weighting = made.outliers_min_uv, made.selection, made.weighting
     subtraction = Subtraction(last.image, table, last.outliers, last.spared, min_uv=min_uv, **rule)
     subtraction = replace(subtraction, only_outliers=True, least_lost=0.5 if last.by_cut else 1)
-    selection = TypeAdapter(Selection).validate_python(run.provenance.settings["selection"])
-    weighting = TypeAdapter(Weighting).validate_python(run.provenance.settings.get("weighting", {}))
     selector = ChunkSelector(selection, api.contents(name))
     own = api.observation(name).pointing.direction
     shift, parts = PhaseShift(own, selection.centre or own), defaultdict[int, list[ChunkPart]](list)
@@ -208,15 +205,9 @@ def check_kind(run: RunStatus, residual: bool, with_flags: bool) -> None:
         raise BadInputError(f"Run {run.id} is a predict: leave out --write-flags and --copy-to.")
 
 
-def gains_run_of(run: RunStatus) -> str | None:
-    """Return the run whose gains correct this run's data: itself, one that it named, or none."""
-    return run.id if run.chief_gains else run.provenance.settings.get("gains")
-
-
 def model_of(run: RunStatus) -> str:
     """Return the id of the model that a run made, or else of the one that it was given."""
-    settings = run.provenance.settings
-    if model := run.id if run.cycles else settings.get("model") or settings.get("subtract"):
+    if model := run.id if run.cycles else run.description.model.given:
         return model
     raise BadInputError(f"Run {run.id} has no model to subtract: name one that has cleaned.")
 

@@ -76,7 +76,8 @@ def image_of(
     api: Api, parent: Parent, size: int | None, pixel: float | None, height: int | None = None
 ) -> ImageGeometry:
     """Return a branched run's image geometry, taking a missing size or pixel from its parent."""
-    own = ImageGeometry(**api.status(parent.run).provenance.settings["image"])
+    if (own := api.status(parent.run).description.image) is None:
+        raise BadInputError(f"Run {parent.run} has no cycles: branch from a selfcal run.")
     if size is None:
         height, size = height or own.sides[0], own.sides[1]
     return ImageGeometry.rectangle(size, height or size, own.pixel if pixel is None else pixel)

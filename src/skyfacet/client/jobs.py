@@ -397,7 +397,7 @@ class Jobs(Api):
             rest_frequency: in Hz, for that file. Likewise.
         """
         runs = [runs] if isinstance(runs, str) else list(runs)
-        first = self.status(runs[0]).provenance.settings if runs else {}
+        first = self.status(runs[0]).description if runs else None
         new = NewMosaic(
             owner=self.owner,
             runs=runs,
@@ -406,8 +406,8 @@ class Jobs(Api):
             pixel=pixel,
             centre=centre,
             primary_beam=primary_beam,
-            cube=first.get("cube", False) if cube is None else cube,
-            rest_frequency=rest_frequency or first.get("rest_frequency"),
+            cube=bool(first and first.is_one_file) if cube is None else cube,
+            rest_frequency=rest_frequency or (first.rest_frequency if first else None),
             options=options or RunOptions(),
         )
         return self._queue(new)

@@ -29,7 +29,7 @@ def names_of(status: RunStatus) -> PlaneNames:
     if status.planes is None:
         raise BadInputError(
             f"Run {status.id} made its sub-bands one by one: invert again with --cube."
-            if status.provenance.settings.get("channels_out", 1) > 1
+            if status.description.sub_bands > 1
             else f"Run {status.id} made no cube: give --channels-out or --intervals-out."
         )
     return status.planes
@@ -108,7 +108,7 @@ def export_cube(
     from skyfacet.formats.fits_cube import FitsCube, PlaneWriter  # astropy is slow to load
 
     status = api.status(run)
-    rest_frequency = status.provenance.settings.get("rest_frequency")
+    rest_frequency = status.description.rest_frequency
     names, products = names_of(status), _products(status, kinds)
     (axes := api.planes(run).axes).require_one_file()
     if not names.called("psf") and status.kind != "mosaic":
@@ -163,7 +163,7 @@ def spectra_by_dump(api: Api, run: str) -> Iterator[NDArray[np.float32]]:
     status = api.status(run)
     if status.kind != "dynspec" or status.state != "complete":
         raise BadInputError(f"Run {run} has no dynamic spectra: name a complete run of `dynspec`.")
-    rows = len(status.provenance.settings["places"]) + 1
+    rows = status.description.places + 1
 
     def fetch(dump: int) -> NDArray[np.float32]:
         return np.frombuffer(api.spectra_of_dump(run, dump), "<f4").reshape(rows, -1)

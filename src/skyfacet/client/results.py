@@ -227,14 +227,14 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
     from skyfacet.formats.h5parm import regions_beside, write_h5parm, write_regions
 
     info, status = api.gains_info(run, product), api.status(run)
-    settings, pinned = status.provenance.settings, api.pinned(status.observations)
+    made, pinned = status.description, api.pinned(status.observations)
     table, channels = fetch_gain_table(api, run, info), list[NDArray[np.float64]]()
-    dumps, selection = list[float](), settings.get("selection", {})
+    dumps = list[float]()
     for observation in status.observations:
         try:
             contents = pinned.contents(observation.name)
         except NotFoundError:  # the gains outlive their observation
-            if selection.get("dumps") or selection.get("times"):
+            if made.selection.dumps or made.selection.times:
                 dumps += _times_beside(table.intervals.times, len(status.observations) > 1)
         else:
             channels += [np.array(own.frequencies) for own in contents.windows]
@@ -246,8 +246,8 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
     write_h5parm(path, table, info.direction, channels, run, dumps)
     if not regions:
         return [path]
-    image, farthest = settings.get("image"), max(max(abs(d.l), abs(d.m)) for d in table.directions)
-    reach = 0.51 * image["size"] * image["pixel"] if image else min(1.2 * farthest, 0.7)
+    image, farthest = made.image, max(max(abs(d.l), abs(d.m)) for d in table.directions)
+    reach = 0.51 * image.size * image.pixel if image else min(1.2 * farthest, 0.7)
     write_regions(regions, table, info.direction, reach, run, info.frame)
     return [path, regions]
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from skyfacet.api.beams import beam_for, stated_aim
+from skyfacet.api.beams import beam_for
 from skyfacet.api.schemas import NewMosaic
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
 from skyfacet.data.sky import SMALLEST_IMAGE, ImageGeometry, separation
@@ -14,6 +14,7 @@ from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.planning import WorkerResources, task_plan
 from skyfacet.planning.memory import MIB, PROCESS_BYTES, SLACK
 from skyfacet.science.mosaic import SkyGrid, enclosing, middle_of
+from skyfacet.service.description import describe
 from skyfacet.service.inputs import frames_differ_in
 from skyfacet.service.planes import Planes
 from skyfacet.service.views import run_status
@@ -112,16 +113,16 @@ def mosaic_workflow(
 
 def _imaged(runs: Runs, id: str) -> _Imaged:
     run = runs.complete(id)
-    names, settings = run.agenda.planes, run.provenance.settings
-    if run.kind not in ("invert", "selfcal"):
+    names, made = run.agenda.planes, describe(run)
+    if made.product not in ("image", "planes"):
         raise BadInputError(f"Run {id} is a {run.kind}: name runs of `invert` or `selfcal`.")
-    if settings.get("intervals_out", 1) > 1 or len(settings.get("stokes", ())) > 1:
+    if made.intervals > 1 or len(made.stokes) > 1:
         raise BadInputError(
             f"Run {id} has several intervals or Stokes parameters: give each a run of its own."
         )
     if names:
         result = [each.manifest for each in run.steps if each.kind == PLANES][-1]
-    elif settings.get("channels_out", 1) > 1:
+    elif made.sub_bands > 1:
         raise BadInputError(f"Run {id} made its sub-bands one by one: invert again with --cube.")
     else:
         result = run.result_of(run.resolve_product("image"))
@@ -188,7 +189,7 @@ def _require_own_data(found: list[_Imaged]) -> None:
 def _joined(builder: WorkflowBuilder, found: _Imaged, beam: str, grid: SkyGrid) -> JoinedRun:
     """Find a run's primary beam, and keep its images from deletion until the mosaic has ended."""
     run, runs, status = found.run, builder.context.runs, run_status(found.run)
-    aim = stated_aim(status)
+    aim = status.description.aim
     known = beam_for(status.observations, beam, aim)
     if known is None and beam.lower() != "none":
         raise BadInputError(

@@ -10,6 +10,7 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.data.chunks import Tally
 from skyfacet.service.cycles import cycle_infos
+from skyfacet.service.description import describe
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.records import LivePassProgress, Observation, QueueState, Run
 from skyfacet.state.runs import ACTIVE
@@ -80,6 +81,7 @@ def run_status(
         "place": place,
         "steps": step_infos(run),
         "cycles": cycle_infos(run),
+        "description": describe(run),
         "products": run.products,
         "planes": run.agenda.planes,
         "gain_tables": [step.name for step in run.finished_with("gains")],

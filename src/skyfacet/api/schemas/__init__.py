@@ -10,6 +10,7 @@ from skyfacet.api.schemas.bodies import (
     ResponseBody,
 )
 from skyfacet.api.schemas.cluster import DrainInfo, NodeInfo, NodeState
+from skyfacet.api.schemas.description import RunDescription, WholeModel
 from skyfacet.api.schemas.images import (
     LARGEST_TILE,
     ImageInfo,
@@ -129,6 +130,7 @@ __all__ = [
     "ProvenanceInfo",
     "RequestBody",
     "ResponseBody",
+    "RunDescription",
     "RunObservation",
     "RunOptions",
     "RunStatus",
@@ -139,5 +141,6 @@ __all__ = [
     "TileSide",
     "UnfencedError",
     "VerificationResult",
+    "WholeModel",
     "explain",
 ]

@@ -5,6 +5,7 @@ from typing import Any, Literal
 from pydantic import Field
 
 from skyfacet.api.schemas.bodies import ResponseBody
+from skyfacet.api.schemas.description import RunDescription
 from skyfacet.api.schemas.requests import Priority
 from skyfacet.data.planes import PlaneNames
 from skyfacet.data.sky import Pointing
@@ -123,6 +124,7 @@ class RunStatus(ResponseBody):
     )
     gain_tables: list[str] = Field(default=[], description="The steps whose gains can be read.")
     chief_gains: str | None = Field(default=None, description="The one that is meant by default.")
+    description: RunDescription
     provenance: ProvenanceInfo = ProvenanceInfo()
 
     @property

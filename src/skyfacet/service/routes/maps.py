@@ -13,6 +13,7 @@ from skyfacet.data.chunks import FOOTPRINT, Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.service.context import Context, Shared
+from skyfacet.service.description import describe
 from skyfacet.state.records import Observation, Run
 from skyfacet.state.views import open_source
 
@@ -120,12 +121,7 @@ def _coverage(context: Context, id: str) -> Coverage:
     for page in source.footprint_pages():  # a mean of sub-bands accepts some chunks twice
         farthest = max(farthest, float(np.abs([page["low"][:, :2], page["high"][:, :2]]).max()))
         total += len(page)
-    pixel = context.runs.plan(run).layout.image.pixel
-    pixel = (
-        run.provenance.settings["image"]["pixel"]
-        if run.kind == "invert" and (run.agenda.planes or run.awaits_ingest)
-        else pixel
-    )
+    pixel = (describe(run).image or context.runs.plan(run).layout.image).pixel
     reach = 1.06 * min(farthest, 0.5 / pixel) or 1.0
     counts = np.zeros((UV_CELLS, UV_CELLS))
     chosen = np.random.default_rng(0).choice(total, min(total, 2**14), replace=False)

@@ -35,6 +35,7 @@ from skyfacet.operations.base import Input
 from skyfacet.science.deconvolution.sources import SOURCE, with_columns
 from skyfacet.service import second_opinions
 from skyfacet.service.context import Context, Shared
+from skyfacet.service.description import describe, last_pass_of
 from skyfacet.service.limits import REQUESTER
 from skyfacet.service.planes import Planes
 from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
@@ -141,7 +142,7 @@ def _cube_frame(context: Context, id: str, product: str) -> CubeFrame:
     images = [each for name in names if (each := context.runs.manifest(run, name).image)]
     first, provenance = images[0], run_status(run).provenance.model_dump()
     label = ImageMetadata(None, {"run": id, "product": f"cube-{product}"} | provenance, first.unit)
-    hertz = run.provenance.settings.get("rest_frequency")
+    hertz = describe(run).rest_frequency
     cube = FitsCube(first.geometry, first.pointing, planes.axes, label, hertz)
     rows, columns = ((each.start, each.stop) for each in first.geometry.window)
     tables = b64encode(cube.tables([each.beam for each in images])).decode()
@@ -159,18 +160,16 @@ async def get_last_pass(
 
 def _last_pass(context: Context, id: str, observation: str) -> LastPass:
     run = context.runs.get(id)
-    passes = [each for each in run.accepted_steps if each.reads_visibilities and not each.thin]
-    passes = [each for each in passes if each.kind == "image" or not run.cleans]
-    if not passes:
+    if (step := last_pass_of(run)) is None:
         raise NotFoundError(f"Run {id} has finished no pass over all its visibilities.")
-    step, plan = passes[-1], context.runs.plan(run, passes[-1])
+    plan = context.runs.plan(run, step)
     parts = parts_of_member(context.store, step.observation, plan.parts, observation)
     sparing = TypeAdapter[Input | None](Input | None).validate_python(step.operation.get("spared"))
     subtracted = Input(None, step.manifest).read(context.store).transients if step.manifest else ()
     return LastPass(
         image=plan.layout.image,
         has_model=step.operation.get("model") is not None,
-        outliers=step.operation.get("outliers", 0.0),
+        outliers=describe(run).outliers,
         parts=list(map(ChunkPart.from_row, parts)),
         spared=sparing.read(context.store).spared if sparing else (),
         transients=tuple(each.source for each in subtracted),

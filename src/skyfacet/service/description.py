@@ -1,0 +1,76 @@
+"""Deriving what a run makes from its record, which is the one place that interprets its settings.
+
+Nothing here is stored, so it holds for the runs of every format. Settings that an earlier version
+lacked have the defaults that it behaved by. It reads no object, since a status needs no store.
+"""
+
+from dataclasses import replace
+
+from pydantic import TypeAdapter
+
+from skyfacet.api.schemas import RunDescription, WholeModel
+from skyfacet.api.schemas.description import Product
+from skyfacet.data.planes import SPECTRAL_FRAMES
+from skyfacet.data.selection import Selection
+from skyfacet.data.sky import STOKES
+from skyfacet.state.records import Run, Step
+
+_SELECTION = TypeAdapter(Selection)
+_PRODUCTS: dict[str, Product] = {
+    "predict": "visibilities",
+    "solve": "gains",
+    "regroup": "observation",
+    "dynspec": "spectra",
+    "mosaic": "mosaic",
+}
+
+
+def describe(run: Run) -> RunDescription:
+    """Return the meaning of a run's results, whether or not it has made them yet."""
+    asked, read, planes = run.provenance.settings, run.observation, run.agenda.planes
+    sub_bands = planes.channels if planes else asked.get("channels_out", 1)
+    intervals = planes.intervals if planes else asked.get("intervals_out", 1)
+    selection = _SELECTION.validate_python(asked.get("selection", {}))
+    centre = read.selection.centre or selection.centre  # a solve may have taken its model's
+    frame, last = asked.get("spectral_frame"), last_pass_of(run)
+    gains = run.id if "gains" in run.agenda.aliases else asked.get("gains")
+    with_regions = asked, *asked.get("refinements", ())
+    outside = (each.statistics.get("outside_sources", 0) for each in run.accepted_steps)
+    return RunDescription(
+        product=_PRODUCTS.get(run.kind, "planes" if sub_bands * intervals > 1 else "image"),
+        image=asked.get("image"),
+        sub_bands=sub_bands,
+        intervals=intervals,
+        places=len(asked.get("places", ())),
+        is_one_file=asked.get("cube", False),
+        rest_frequency=asked.get("rest_frequency"),
+        stokes=tuple(e for e in STOKES if e in (asked.get("stokes") or [read.pointing.stokes])),
+        is_turned=asked.get("parang", False),
+        spectral_frame=SPECTRAL_FRAMES[frame] if frame else read.pointing.spectral_frame,
+        centre=centre or read.pointing.direction,
+        aim=asked.get("pointing"),
+        selection=replace(selection, centre=centre),
+        weighting=asked.get("weighting", {}),
+        model=_whole_model(run),
+        continuum_order=asked.get("fit_order"),
+        gains=gains,
+        is_calibrated=bool(gains) or run.kind in ("solve", "selfcal"),
+        outliers=last.operation.get("outliers", 0.0) if last else 0.0,
+        outliers_min_uv=asked.get("calibration", {}).get("min_uv", 0.0),
+        regions=tuple({own["name"]: 0 for e in with_regions for own in e.get("regions", ())}),
+        outside_sources=round(max(outside, default=0)),
+    )
+
+
+def last_pass_of(run: Run) -> Step | None:
+    """Return the latest step that has read all the visibilities: in a clean, to image them."""
+    passes = [each for each in run.accepted_steps if each.reads_visibilities and not each.thin]
+    return next((each for each in passes[::-1] if each.kind == "image" or not run.cleans), None)
+
+
+def _whole_model(run: Run) -> WholeModel:
+    asked = run.provenance.settings
+    if run.kind in ("predict", "solve"):  # whereas a selfcal goes on cleaning its `model`
+        return WholeModel(given=asked.get("model"), is_subtracted=False, is_cleaned=False)
+    given, is_cleaned = asked.get("subtract"), bool(asked.get("cleaning")) or run.cleans
+    return WholeModel(given=given, is_subtracted=bool(given), is_cleaned=is_cleaned)
