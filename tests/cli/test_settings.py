@@ -1,4 +1,5 @@
 import json
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -6,6 +7,7 @@ import typer
 
 from skyfacet.cli import app
 from skyfacet.client.wording import date_text
+from skyfacet.errors import NotFoundError
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
 from skyfacet.formats.output import MODEL
@@ -143,3 +145,23 @@ def test_a_plan_takes_every_option_of_an_imaging_job_and_leaves_nothing_behind(p
     )
     assert (len(client.runs()), len(client.models())) == before
     assert not list(shell.folder.glob("planned*"))
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        f"dynspec obs --sources places.txt --channel-range 2 9 --subtract sky.fits {RUNNING}",
+        "regroup obs --name copy --no-shuffle",
+    ],
+    ids=["dynspec", "regroup"],
+)
+def test_the_settings_of_spectra_and_of_a_regrouping_repeat_them(place, line):
+    client, shell = place
+    (shell.folder / "places.txt").write_text("200deg -50deg\n200.1deg -50.1deg\n")
+    run, first = submitted(place, line)
+    text = shell.run(f"settings {run}")
+    client.cancel(run)
+    with suppress(NotFoundError):
+        client.abandon("copy")
+    (shell.folder / "THIS-FILE").write_text(text)
+    assert submitted(place, text.splitlines()[1].removeprefix("# skyfacet "))[1] == first

@@ -3,15 +3,17 @@
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
-from skyfacet.cli import jobs, side_files
+from skyfacet.cli import jobs, settings, side_files
 from skyfacet.cli.runs import follow
 from skyfacet.cli.service import connect_with_workers
 from skyfacet.client import display
 from skyfacet.client.inputs import protect
 from skyfacet.client.options import Running, Selecting
 from skyfacet.data import quantities
+from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
 
 
@@ -20,7 +22,8 @@ def dynspec(
     *,
     at: Annotated[tuple[str, str] | None, typer.Option(metavar="RA DEC", help="One place.")] = None,
     sources: Annotated[
-        Path | None, typer.Option(help="A source list, or a file with RA DEC on each line.")
+        str | None,
+        typer.Option(metavar="FILE", help="A source list, or a file with RA DEC on each line."),
     ] = None,
     selection: Selecting,
     subtract: Annotated[
@@ -34,15 +37,15 @@ def dynspec(
     ] = None,
     detach: jobs.Detach = False,
     options: Running,
+    _file: settings.File = None,
 ) -> None:
     """Find the brightness in every dump and channel, at up to 1,000 places."""
     from skyfacet.client.planes import require_fits
-    from skyfacet.formats.dynspec import read_places
     from skyfacet.formats.output import check_destination
 
     if bool(at) == bool(sources):
         raise BadInputError("Say where: give either --at RA DEC or --sources FILE.")
-    places = [quantities.direction(at)] if at else read_places(sources or Path())
+    places = [quantities.direction(at)] if at else _places_in(sources or "")
     if output:
         jobs.require_waiting(detach, "-o")
         require_fits(output)
@@ -71,3 +74,15 @@ def dynspec(
             print(f"Wrote {output}.")
         else:
             jobs.say_how_to_export(run, "its spectra", "-o SPECTRA.fits")
+
+
+def _places_in(sources: str) -> list[Direction]:
+    """Read a file of places. In its stead `skyfacet settings` gives them as JSON, in radians."""
+    from skyfacet.formats.dynspec import read_places
+
+    if not sources.startswith("[["):
+        return read_places(Path(sources))
+    try:
+        return msgspec.json.decode(sources, type=list[Direction])
+    except msgspec.DecodeError as error:
+        raise BadInputError(f"Give --sources a file ({error}).") from None

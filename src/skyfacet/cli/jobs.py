@@ -303,6 +303,7 @@ def regroup(
         bool, typer.Option(help="Sort up to a terabyte together, by way of a temporary copy.")
     ] = True,
     detach: Detach = False,
+    _file: settings.File = None,
 ) -> None:
     """Copy an observation that an archive has pushed into chunks that are quick to image."""
     with connect_with_workers() as (client, ensure_workers):

@@ -10,6 +10,7 @@ from typing import Annotated, Any
 
 import typer
 
+from skyfacet.api.schemas import RunOptions
 from skyfacet.cli.runs import RunId
 from skyfacet.cli.service import connect
 from skyfacet.client import wording
@@ -81,9 +82,10 @@ def settings(run: RunId) -> None:
     names = request.get("runs") or [request["observation"], *request.get("combined", ())]
     if stokes:  # which finds NAME.Q and the others from NAME
         names = [*dict.fromkeys(re.sub(r"\.[QUV]$", "", name) for name in names)]
+    options = as_options(request | {"stokes": stokes or None})
     print(f"# Run {run}, by Skyfacet {status.provenance.version}. To repeat it:")
     print(f"# skyfacet {status.kind} {' '.join(names)} --settings THIS-FILE")
-    print(tomli_w.dumps(as_options(request | {"stokes": stokes or None})), end="")
+    print(tomli_w.dumps(options), end="")
 
 
 def as_options(request: Mapping[str, Any]) -> dict[str, Any]:
@@ -130,6 +132,11 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 pass
             case "centre" | "pointing":
                 yield name, [f"{each!r}rad" for each in value]
+            case "places":
+                yield "sources", json.dumps(value)
+            case "options" if group["kind"] == "regroup":  # whose command has none
+                if RunOptions.model_validate(value) != RunOptions():
+                    raise BadInputError("Only the Python client can ask for this run's options.")
             case "rest_frequency":
                 yield name, f"{value!r}Hz"
             case "taper":
