@@ -11,7 +11,7 @@ from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.science.dynamic_spectra import sums_at_places
-from tests.cubes.truth import IMAGE, SKY, blocks_of
+from tests.cubes.truth import IMAGE, SKY, blocks_of, push_blocks
 from tests.support.commands import Shell
 
 RA, DEC = SKY.pointing.direction
@@ -85,3 +85,14 @@ def test_the_command_writes_the_spectra_with_their_axes(cluster, client, tmp_pat
     assert "--at RA DEC" in shell.refusal("dynspec sky")
     with pytest.raises((BadInputError, ValueError), match="1 to 1,000 places"):
         client.dynspec("sky", PLACES * 400)
+
+
+def test_spectra_are_refused_and_warned_of_as_a_cube_is(client):
+    with pytest.raises(BadInputError, match="lose their lines"):
+        client.dynspec("sky", PLACES, selection=Selection(line_channels="0:3~5"))
+    model = Model.from_array(np.eye(64, dtype=np.float32), IMAGE.pixel)
+    less = client.wait(client.dynspec("sky", PLACES, subtract=model).id)
+    assert any("part of that line" in each for each in less.warnings)
+    push_blocks(client, "turning.Q", SKY, blocks_of(), "Q")
+    turning = client.wait(client.dynspec("turning.Q", PLACES).id)
+    assert any("the feeds'" in each for each in turning.warnings)

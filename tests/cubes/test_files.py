@@ -9,6 +9,7 @@ from astropy.io import fits
 from astropy.wcs import WCS
 
 from skyfacet import reference
+from skyfacet.api.commands import is_command
 from skyfacet.data.planes import AxisCell, PlaneAxes
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.errors import BadInputError
@@ -111,3 +112,7 @@ def test_a_cube_that_no_file_could_hold_is_refused_and_another_is_planned(
     figures = json.loads(shell.run(f"plan sky {SIZE} --channels-out 10 --niter 5 --json"))
     assert (figures["planes"], figures["result_bytes"]) == (10, 10 * 5 * 4 * 64**2)
     assert figures["seconds"] > 0 and len(client.runs()) == before
+
+
+def test_the_plan_of_a_cube_needs_no_fence():
+    assert not is_command("POST", "/plans/cube")

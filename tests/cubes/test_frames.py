@@ -14,14 +14,18 @@ from casacore.measures import measures
 
 from skyfacet import reference
 from skyfacet.api.schemas import NewObservation
+from skyfacet.client.models import Model
 from skyfacet.data import doppler
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.planes import Track
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.data.sky import SPEED_OF_LIGHT, UNSTATED_FRAME
 from skyfacet.errors import BadInputError
+from skyfacet.formats.fits import image_header
 from skyfacet.formats.ms.simulated import write_simulation
+from skyfacet.formats.output import MODEL
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 from tests.cubes.truth import IMAGE, SKY, blocks_of, image_of, weighted
 from tests.support.commands import Shell
@@ -45,8 +49,9 @@ def by_casacore(time, frame, own="TOPO", centre=CENTRE):
 
 def push(client, name, times, blocks, frame="TOPOCENT", site=SITE, width=STEP):
     band, pairs = blocks[0][1], np.transpose(np.triu_indices(14, 1))
-    window = Window(0, tuple(band.tolist()), (width,) * len(band))
+    window = Window(0, tuple(band.tolist()), tuple(np.resize(width, len(band)).tolist()))
     where = replace(SKY.pointing.at(CENTRE), frequency=band.mean(), spectral_frame=frame)
+    where = replace(where, bandwidth=np.ptp(band))
     ends = times[0], times[-1]
     contents = Contents((window,), ends, tuple(times), SKY.contents.antennas, site=site)
     new = NewObservation(owner=client.owner, pointing=where, fingerprint=name, contents=contents)
@@ -200,6 +205,7 @@ def test_line_channels_stay_out_of_the_fit_wherever_each_night_puts_them(client)
         (HOURS, {}, "needs true dates"),
         (JULY, {"frame": "GALACTOC"}, "in the frame GALACTOC"),
         (JULY, {"frame": ""}, "in several frames"),
+        (JULY, {"frame": UNSTATED_FRAME}, "a rest frame or an undefined one"),
         (JULY, {"width": 0}, "widths of the channels"),
     ],
 )
@@ -218,3 +224,120 @@ def test_nights_that_no_one_shift_or_width_suits_are_refused(client):
     for other, words in ("there", "overlap in time"), ("coarse", "channels of one width"):
         with pytest.raises(BadInputError, match=words):
             client.invert(["here", other], IMAGE, channels_out=2, spectral_frame="lsrk")
+
+
+def test_a_window_of_uneven_channels_is_refused_unless_even_ones_are_selected(client):
+    widths = np.repeat([STEP, STEP / 4, STEP], [16, 8, 16])
+    band, line = BAND[0] + widths.cumsum() - widths / 2, 1.0 * (np.arange(40) == 19)
+    blocks = [(uvw, band, np.ones((91, 1)) * line, np.ones((91, 1))) for uvw, *_ in blocks_of()]
+    push(client, "uneven", JULY, blocks, "LSRK", width=widths)
+    with pytest.raises(BadInputError, match="channels of one width"):
+        client.invert("uneven", IMAGE, channels_out=40, spectral_frame="lsrk")
+
+    how = {"channels_out": 8, "spectral_frame": "lsrk", "selection": Selection(channels=(16, 24))}
+    run = client.wait(client.invert("uneven", IMAGE, **how).id)
+    np.testing.assert_allclose(client.spectrum(run.id, 32, 32), line[16:24], atol=1e-6)
+
+
+def test_a_night_that_is_left_out_is_warned_of_though_it_shares_its_observation(client):
+    how = {"channels_out": 2, "spectral_frame": "lsrk"}
+    push(client, "joined", np.r_[JULY, SEPTEMBER], random_blocks(13) + random_blocks(14))
+    one, both = (
+        client.wait(client.invert("joined", IMAGE, selection=Selection(dumps=dumps), **how).id)
+        for dumps in ((0, 6), None)
+    )
+    assert not one.warnings and "a later night of joined" in both.warnings[0]
+
+
+def test_narrow_planes_do_not_join_frequencies_of_two_frames(client):
+    for name, band in ("narrow", BAND), ("wide", 1.3e9 + 1e6 * np.arange(40)):
+        push(client, f"{name}-topo", JULY, random_blocks(15, band))
+        push(client, f"{name}-lsrk", SEPTEMBER, random_blocks(16, band), "LSRK")
+    with pytest.raises(BadInputError, match="give --spectral-frame"):
+        client.invert(["narrow-topo", "narrow-lsrk"], IMAGE, channels_out=2)
+    client.wait(client.invert(["wide-topo", "wide-lsrk"], IMAGE, channels_out=2).id)
+
+
+def point_model(path, spectrum, first, step, frame):
+    """Write a cube that has one point, in its middle, and read it as a model."""
+    where = replace(SKY.pointing.at(CENTRE), frequency=first, bandwidth=step, spectral_frame=frame)
+    planes = np.zeros((1, len(spectrum), 64, 64))
+    planes[0, :, 32, 32] = spectrum
+    fits.writeto(path, planes, image_header(IMAGE, where, "float64", MODEL), overwrite=True)
+    return Model.from_fits(path)
+
+
+@pytest.mark.parametrize(("frame", "code"), [("LSRK", "LSRK"), ("BARYCENT", "BARY")])
+@pytest.mark.parametrize("count", [3, 24])
+def test_a_model_is_predicted_where_its_frame_puts_it_in_every_dump(
+    client, tmp_path, frame, code, count
+):
+    times, name = np.r_[JULY, SEPTEMBER], f"seen-{code}-{count}"
+    push(client, name, times, random_blocks(17) + random_blocks(18))
+    step, spectrum = 48 * STEP / count, np.random.default_rng(count).uniform(0.5, 1.5, count)
+    middles = BAND[0] * by_casacore(JULY[0], code) + step * (np.arange(count) + 0.5) - 4 * STEP
+    model = point_model(tmp_path / "a.fits", spectrum, middles[0], step, frame)
+    run = client.wait(client.predict(name, model).id).id
+
+    found = np.hstack([client.predicted_chunk(run, each).visibilities for each in (0, 1)])
+    within = BAND[:, None] + STEP * np.linspace(-0.5, 0.5, 1001)
+    for rows, time in zip(np.split(found, len(times)), times, strict=True):
+        places = (within * by_casacore(time, code) - middles[0]) / step
+        if count == 3:  # which are joined by a polynomial
+            true = np.polyval(np.polyfit(range(3), spectrum, 2), places[:, 500])
+        else:
+            true = spectrum[np.rint(places).astype(int).clip(0, count - 1)].mean(axis=1)
+        assert abs(rows - true).max() < 4e-3  # which is 2 m/s, and a thousandth of a channel
+
+
+def test_a_cubes_own_model_takes_its_line_from_the_data_as_they_are_stored(client, tmp_path):
+    line = BAND[20] * by_casacore(JULY[0], "LSRK")
+    seen = [(BAND * by_casacore(time, "LSRK") - line) / (3 * STEP) for time in JULY]
+    blocks = [
+        (uvw, BAND, np.exp(-(x**2) / 2) * np.ones((91, 1)), np.ones((91, 1)))
+        for x, (uvw, *_) in zip(seen, blocks_of(), strict=True)
+    ]
+    push(client, "own", JULY, blocks)
+    how = {"channels_out": 40, "spectral_frame": "lsrk"}
+    cleaning = Cleaning(niter=200, threshold=3e-3, mgain=1)
+    cube = client.invert("own", IMAGE, cleaning=cleaning, **how).id
+    model = Model.from_fits(*client.export_cube(cube, tmp_path / "a.fits", ["model"]))
+
+    left = client.wait(client.dynspec("own", [CENTRE], subtract=model).id).id
+    assert abs(client.dynamic_spectra(left)).max() < 0.04
+    continued = client.invert("own", IMAGE, cleaning=cleaning, continue_from=model)
+    peak = client.image(client.wait(continued.id).id)[32, 32]
+    assert peak == pytest.approx(np.exp(-np.square(seen) / 2).mean(), rel=0.02)
+
+
+@pytest.mark.parametrize(
+    ("frame", "faults", "words"),
+    [
+        ("TOPOCENT", {"frame": "LSRK"}, "No data can be shifted"),
+        ("LSRD", {}, "No data can be shifted"),
+        ("LSRK", {"site": None}, "the telescope's site"),
+    ],
+)
+def test_a_model_whose_frame_cannot_be_reached_is_refused_unless_it_is_a_continuum(
+    client, tmp_path, frame, faults, words
+):
+    push(client, name := f"beyond-{frame}", JULY, random_blocks(19), **faults)
+    lines = point_model(tmp_path / "a.fits", [1, 2, 1, 3, 1], BAND[0], 10 * STEP, frame)
+    with pytest.raises(BadInputError, match=f"are in {frame}, .*{words}"):
+        client.predict(name, lines)
+    continuum = point_model(tmp_path / "b.fits", [2, 1], 1.4e9, 1e8, frame)
+    client.wait(client.predict(name, continuum).id)
+
+
+def test_a_models_planes_must_cover_the_selected_channels_in_their_own_frame(client, tmp_path):
+    push(client, "covered", SEPTEMBER, random_blocks(20))
+    first, few = BAND[4] * by_casacore(SEPTEMBER[3], "LSRK"), Selection(channels=(4, 10))
+    assert abs(first - BAND[4]) > 6 * STEP
+    shifted, stored = (
+        point_model(tmp_path / f"{n}.fits", [1, 2, 1, 3, 1, 2], hertz, STEP, "LSRK")
+        for n, hertz in enumerate((first, BAND[4]))
+    )
+    client.wait(client.invert("covered", IMAGE, selection=few, subtract=shifted).id)
+    for model, selection in (shifted, Selection()), (stored, few):
+        with pytest.raises(BadInputError, match="too little of the data's band"):
+            client.invert("covered", IMAGE, selection=selection, subtract=model)

@@ -206,7 +206,7 @@ def state_frames(path, codes):
 
 
 @pytest.mark.parametrize(
-    ("code", "name"), [(1, "LSRK"), (3, "BARYCENT"), (5, "TOPOCENT"), (0, "TOPOCENT")]
+    ("code", "name"), [(1, "LSRK"), (3, "BARYCENT"), (5, "TOPOCENT"), (0, None), (64, None)]
 )
 def test_an_image_names_the_frame_of_its_frequencies(path, code, name):
     earlier, source = state_frames(path, 5), state_frames(path, code)

@@ -2,7 +2,6 @@ import math
 import os
 import shutil
 import tracemalloc
-from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -248,8 +247,6 @@ def test_planes_that_lie_on_no_polynomial_each_hold_throughout_their_sub_band(pa
     for within in (-0.49, 0, 0.49):
         found = spectrum_of(model, POINTING.frequency + 5e7 * (np.arange(-4, 5) + within))
         np.testing.assert_allclose(found, planes[0, :, 7, 9])
-    with pytest.raises(BadInputError, match="too little of the data's band"):
-        model.check_pointing(replace(POINTING, frequency=POINTING.frequency + 7e8))
     with pytest.raises(BadInputError, match="a frequency of their own"):
         Model.from_sub_bands([path, path])
     with pytest.raises(BadInputError, match="give at most 64"):
@@ -315,3 +312,33 @@ def test_a_model_of_odd_or_small_sides_keeps_its_reference_pixel(path, height, w
     np.testing.assert_array_equal(
         np.block([[model.read(a, b) for b in parts] for a in parts]), wanted
     )
+
+
+@pytest.mark.parametrize(
+    "keywords",
+    [
+        {"CTYPE3": "FREQ-LSR"},
+        {"CTYPE3": "FREQ-HEL"},
+        {"CTYPE3": "FREQ-OBS"},
+        {"CTYPE3": "FREQ-LSR", "VELREF": 258},
+        {"CTYPE3": "FREQ-HEL", "SPECSYS": "LSRK"},
+        {"SPECSYS": "GEOCENTR"},
+    ],
+)
+@pytest.mark.filterwarnings("ignore:.spcfix")
+def test_a_cube_has_the_frame_of_frequencies_that_astropy_finds(path, keywords):
+    fits.delval(path, "SPECSYS")
+    planes = np.random.default_rng(0).normal(size=(1, 6, 50, 50))
+    model = Model.from_fits(rewrite(path, planes, **keywords))
+
+    assert model.terms.planes.frame == WCS(fits.getheader(path)).wcs.specsys
+    np.testing.assert_allclose(spectrum_of(model, 1.4e9 + 2e8 * np.arange(6)), planes[0, :, 7, 9])
+
+
+def test_sub_bands_have_one_frame_and_those_of_wsclean_have_that_of_the_data(path):
+    prefix = by_wsclean(path, [1e9, 1.1e9], [1e8] * 2)
+    assert model_named(prefix).terms.planes.frame == ""
+    for each, frame in zip(sorted(path.parent.glob("sky-*")), ("LSRK", "BARYCENT"), strict=True):
+        fits.delval(rewrite(each, SPECSYS=frame), "WSCIMGWG")
+    with pytest.raises(BadInputError, match="in LSRK, and those of"):
+        model_named(prefix)

@@ -10,7 +10,7 @@ FENCES_PATH = "/fences"
 _CREATION_PATH = re.compile(r"/(runs|models|observations)/[^/]+|/observations/[^/]+/streamed")
 _INGEST_PATH = re.compile(r"/observations/[^/]+/(seal|senders/[^/]+)")
 _UPLOAD_PATH = re.compile(r"/observations/[^/]+/chunks(/[^/]+)?|/models/[^/]+/tiles")
-_QUESTION_PATH = re.compile(rf"/plans(/selfcal)?|/runs/[^/]+/verify|{FENCES_PATH}")
+_QUESTION_PATH = re.compile(rf"/plans(/[^/]+)?|/runs/[^/]+/verify|{FENCES_PATH}")
 
 
 def is_upload(method: str, path: str) -> bool:

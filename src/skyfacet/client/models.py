@@ -2,7 +2,6 @@
 
 import glob
 import math
-import re
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -167,7 +166,7 @@ AnyModel = Model | SourceList | str
 def model_named(name: str | Path, role: "Role" = "model") -> AnyModel:
     """Open the model that a user names, or return the name itself if it can be an id.
 
-    It may be a FITS image or cube, a source list, or WSClean's sub-bands by pattern or prefix.
+    It may be a FITS image or cube, a source list, or sub-bands by pattern or prefix.
     """
     from skyfacet.formats.source_lists import is_source_list
 
@@ -195,15 +194,14 @@ def sub_band_files(name: str) -> list[str]:
 
 
 def _series_length(files: Sequence[str]) -> int:
-    """Count the sub-bands that WSClean wrote, by its command if the first file records that."""
+    """Count the sub-bands that an imager wrote, by what the first file says if it does."""
     from skyfacet.formats.fits import FitsModel
 
     try:
-        command = FitsModel(files[0], sub_band=True).wsclean_command
+        series = FitsModel(files[0], sub_band=True).series
     except BadInputError:  # which is reported when the model is read
-        command = ""
-    asked = re.findall(r"-channels-?out\s*(\d+)", command)
-    return max([len(files), *map(int, asked[-1:])])
+        series = None
+    return max(len(files), series.sub_bands if series else 0)
 
 
 def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress | None) -> str:

@@ -70,6 +70,8 @@ def export_planes(
     api: Api, run: str, path: Path, kinds: Sequence[str], progress: Progress | None = None
 ) -> list[Path]:
     """Write a file for each plane's images of these kinds, and return them: see `Client`."""
+    from skyfacet.formats.fits import NO_DATA  # astropy is slow to load
+
     status = api.status(run)
     names, provenance = names_of(status), status.provenance.model_dump()
     products = _products(status, kinds)
@@ -80,6 +82,7 @@ def export_planes(
     def write(which: PlaneProduct) -> Path:
         image = RemoteImage(api, run, name := names.name(which))
         labels = {"run": run, "product": name} | provenance
+        labels |= NO_DATA if _is_model_without_data(api, run, image) else {}
         label = ImageMetadata(image.info.beam, labels, image.info.unit)
         place = (
             path if is_alone and name == products[0] else path.with_name(f"{stem}-{name}{suffix}")
@@ -90,6 +93,13 @@ def export_planes(
     images = finished_images(api, status, products, names.has_means)
     total = len(products) * (names.count + names.intervals * names.has_means)
     return sorted(reporting(in_threads(write, images, _FILES_AT_ONCE), total, progress))
+
+
+def _is_model_without_data(api: Api, run: str, image: RemoteImage) -> bool:
+    """Tell the model of a plane that had no data, and so has no beam, from one of an empty sky."""
+    if not image.product.endswith("model") or any(image.info.tiles):
+        return False
+    return RemoteImage(api, run, image.product.removesuffix("model") + "psf").info.beam is None
 
 
 def cube_paths(path: Path, products: Sequence[str]) -> dict[str, Path]:
@@ -129,7 +139,10 @@ def export_cube(
                 label = ImageMetadata(None, labels | status.provenance.model_dump(), info.unit)
                 cube = FitsCube(info.geometry, info.pointing, axes, label, rest_frequency)
                 writers[which.product] = files.enter_context(writing(cube, paths[which.product]))
-        writers[which.product](which.plane, image.pieces(), image.info.beam)
+        pieces = image.pieces()
+        if _is_model_without_data(api, run, image):
+            pieces = ((y, x, np.full_like(pixels, np.nan)) for y, x, pixels in pieces)
+        writers[which.product](which.plane, pieces, image.info.beam)
 
     # The threads end before the files are closed, even after an error.
     with ExitStack() as files, ThreadPoolExecutor(_FILES_AT_ONCE) as threads:

@@ -8,13 +8,16 @@ of the Earth's rotation, which matter here by 0.03 m/s.
 
 import math
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import lru_cache
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.planes import PlaneAxes, Track
+from skyfacet.data.planes import Alignment, PlaneAxes, Track
 from skyfacet.data.sky import SPEED_OF_LIGHT, TOPOCENTRIC, Direction, Site
+from skyfacet.data.spectra import TaylorTerms
 
 Floats = NDArray[np.float64]
 
@@ -41,6 +44,48 @@ def factors(track: Track, frame: str, direction: Direction, times: Floats) -> Fl
     return np.interp(times, knots, wanted / own)
 
 
+def row_factors(alignment: Alignment, times: Floats) -> Floats:
+    """Return each row's `factors`. Its time tells which observation it is of."""
+    out = np.full(len(times), np.nan)
+    for track in alignment.tracks:
+        if (own := (track.first <= times) & (times <= track.last)).any():
+            out[own] = factors(track, alignment.frame, alignment.direction, times[own])
+    assert not np.isnan(out).any(), "ingest checks every row's time against the contents"
+    return out
+
+
+def term_factors(
+    terms: TaylorTerms, frequencies: Floats, times: Floats | None
+) -> Iterator[tuple[int, Floats]]:
+    """Yield each of a model's terms that these samples have, with its [row or 1, channel] factor.
+
+    The highest comes first. In another frame than the data's, a channel takes its share of each
+    plane that it overlaps, as it gives its weight to a cube's.
+    """
+    if not (alignment := terms.alignment):
+        powers = terms.powers(frequencies)
+        yield from ((k, powers[k, None]) for k in np.flatnonzero(powers.any(axis=1))[::-1].tolist())
+        return
+    assert times is not None, "only data that have contents are aligned"
+    distinct, rows = np.unique(row_factors(alignment, times), return_inverse=True)
+    if not terms.edges:
+        shifted = np.outer(distinct, frequencies)
+        powers = replace(terms, planes=None).powers(shifted.ravel()).reshape(-1, *shifted.shape)
+        yield from ((k, powers[k][rows]) for k in reversed(range(terms.count)))
+        return
+    for term, ends in reversed(list(enumerate(pairwise((0, *terms.edges[1:-1], math.inf))))):
+        if (shares := _shares(ends, frequencies, alignment.spacing, distinct)).any():
+            yield term, shares.T[rows]
+
+
+def _shares(ends: tuple[float, float], channels: Floats, width: float, shifts: Floats) -> Floats:
+    """Return the part of each channel that lies between two frequencies, as [channel, shift]."""
+    below, within = (np.clip(e / shifts - channels[:, None], -width / 2, width / 2) for e in ends)
+    shares: Floats = (within - below) / width
+    shares[shares < _ROUNDING] = 0
+    return shares
+
+
 class ChannelShares:
     """The share of each sample's weight that each sub-band of an aligned cube gets.
 
@@ -55,39 +100,25 @@ class ChannelShares:
 
     def shifts(self, times: Floats) -> NDArray[np.intp]:
         """Number the rows, so that those with one number are shifted alike to within a channel."""
-        channels = (self._factors(times) - self._alignment.factor) * (
-            self._highs[-1] / self._spacing
-        )
-        return np.floor(channels).astype(np.intp)
+        beyond = row_factors(self._alignment, times) - self._alignment.factor
+        return np.floor(beyond * (self._highs[-1] / self._spacing)).astype(np.intp)
 
     def by_band(
         self, frequencies: Floats, times: Floats
     ) -> Iterator[tuple[int, NDArray[np.intp], Floats]]:
         """Yield each sub-band that rows reach, its channels and their [channel, row] shares."""
         order, half = frequencies.argsort(kind="stable"), self._spacing / 2
-        distinct, rows = np.unique(self._factors(times), return_inverse=True)
+        distinct, rows = np.unique(row_factors(self._alignment, times), return_inverse=True)
         starts = frequencies[order].searchsorted(self._lows / distinct[-1] - half)
         stops = frequencies[order].searchsorted(self._highs / distinct[0] + half)
         for band in np.flatnonzero(starts < stops).tolist():
-            channels = order[starts[band] : stops[band]]
-            below, within = (
-                np.clip(edges[band] / distinct - frequencies[channels, None], -half, half)
-                for edges in (self._lows, self._highs)
+            channels, ends = (
+                order[starts[band] : stops[band]],
+                (self._lows[band], self._highs[band]),
             )
-            shares = (within - below) / self._spacing
-            shares[shares < _ROUNDING] = 0
+            shares = _shares(ends, frequencies[channels], self._spacing, distinct)
             if (reached := shares.any(axis=1)).any():
                 yield band, channels[reached], shares[reached][:, rows]
-
-    def _factors(self, times: Floats) -> Floats:
-        """Return each row's `factors`. Its time tells which observation it is of."""
-        frame, direction = self._alignment.frame, self._alignment.direction
-        out = np.full(len(times), np.nan)
-        for track in self._alignment.tracks:
-            if (own := (track.first <= times) & (times <= track.last)).any():
-                out[own] = factors(track, frame, direction, times[own])
-        assert not np.isnan(out).any(), "ingest checks every row's time against the contents"
-        return out
 
 
 @lru_cache(2**14)

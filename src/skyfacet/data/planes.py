@@ -93,6 +93,9 @@ class Track:
     frame: str  # as FITS names it
     site: Site | None = None  # if that is the telescope's own
 
+    def overlaps(self, other: "Track") -> bool:
+        return max(self.first, other.first) <= min(self.last, other.last)
+
     def moves_with(self, other: "Track") -> bool:
         apart = math.dist(self.site, other.site) if self.site and other.site else 0
         return self.frame == other.frame and apart < _SAME_SITE
@@ -100,13 +103,13 @@ class Track:
 
 @dataclass(frozen=True)
 class Alignment:
-    """The frame of a cube's sub-bands, and what `data.doppler` needs to shift the data to it."""
+    """The frame of a cube or a model, and what `data.doppler` needs to shift the data to it."""
 
     frame: str  # as FITS names it
     direction: Direction  # in which the shift is right
     tracks: tuple[Track, ...]
     spacing: float  # of the channels, in Hz as they are stored
-    factor: float  # by which the sub-bands themselves were shifted
+    factor: float  # at a typical time, by which a cube's sub-bands themselves were shifted
 
 
 @dataclass(frozen=True)

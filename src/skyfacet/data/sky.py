@@ -35,6 +35,9 @@ SAME_POINTING = 1e-6
 TOPOCENTRIC = "TOPOCENT"
 """The frame of frequencies as the telescope received them, which is taken if none is stated."""
 
+UNSTATED_FRAME = "UNSTATED"
+"""That of data which call it REST or undefined. Their writer may have meant any, or set none."""
+
 Site = tuple[float, float, float]
 """The place of a telescope, in metres from the Earth's centre (ITRF)."""
 

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 from typing import TYPE_CHECKING, Self
 
+from skyfacet.data.planes import Alignment
 from skyfacet.data.sky import Beam, Pointing
 from skyfacet.errors import BadInputError
 
@@ -33,6 +34,16 @@ _NARROW = 0.005, 0.06  # rms widths, as shares of the frequency, for which 1 and
 
 
 @dataclass(frozen=True)
+class ModelPlanes:
+    """What the planes that a model's spectrum was read from say of their frequencies."""
+
+    span: tuple[float, float]  # Hz, of the lowest and the highest
+    step: float  # Hz between them, where they are closest
+    frame: str = ""  # as FITS names it. Without one, they are taken to be in the data's
+    alignment: Alignment | None = None  # which a run adds, if its data are in another frame
+
+
+@dataclass(frozen=True)
 class TaylorTerms:
     """The form of a model's spectrum: I(f) = sum over k of M[k] (f / reference - 1)^k.
 
@@ -41,6 +52,8 @@ class TaylorTerms:
     Two other forms serve for uploaded models that no such polynomial fits. If it is `logarithmic`,
     M[k] is multiplied by exp(index x + curvature x^2) x^k, where x = ln(f / reference). If it has
     `edges`, M[k] alone holds from the edge k to the next, and the outer two also beyond.
+
+    f is the frequency that the data have stored, unless its `planes` state another frame.
     """
 
     reference: float  # Hz
@@ -49,6 +62,7 @@ class TaylorTerms:
     edges: tuple[float, ...] = ()  # Hz, ascending
     index: float = 0.0  # of a power law that all the logarithmic terms share
     curvature: float = 0.0  # of that power law
+    planes: ModelPlanes | None = None
 
     def __post_init__(self) -> None:
         most = MAX_STEPS if self.edges else MAX_TERMS
@@ -68,7 +82,11 @@ class TaylorTerms:
 
     @property
     def is_ordinary(self) -> bool:
-        return not (self.logarithmic or self.edges)
+        return not (self.logarithmic or self.edges or self.alignment)
+
+    @property
+    def alignment(self) -> Alignment | None:
+        return self.planes.alignment if self.planes else None
 
     @property
     def ordinary_count(self) -> int:
@@ -78,10 +96,13 @@ class TaylorTerms:
         return min(self.count, _TERMS_FOR_STEPS) if self.edges else self.count
 
     def powers(self, frequencies: ArrayLike) -> NDArray[np.float64]:
-        """Return the factor of each term at these frequencies in Hz, as [term, channel]."""
+        """Return the factor of each term at these frequencies in Hz, as [term, channel].
+
+        With an alignment it is that of a typical time. `doppler.term_factors` has each row's own.
+        """
         import numpy as np
 
-        hertz = np.asarray(frequencies, float)
+        hertz = np.asarray(frequencies, float) * (self.alignment.factor if self.alignment else 1)
         if self.edges:
             return np.eye(self.count)[:, band_of(self.edges, hertz)]
         ratios = hertz / self.reference

@@ -3,13 +3,14 @@
 import math
 import re
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import Pointing, same_centre
-from skyfacet.data.spectra import MAX_STEPS, TaylorTerms, fit_terms
+from skyfacet.data.spectra import MAX_STEPS, ModelPlanes, TaylorTerms, fit_terms
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits import FitsModel
 
@@ -20,18 +21,17 @@ _MAX_CANCELLATION = 30  # how many times larger than the planes a polynomial's t
 _MAX_TERM = 1e30  # in Jy/pixel: cleaning keeps the terms in single precision
 _PIXELS_AT_ONCE = 2**24
 
-_CHANNELS_OUT = re.compile("-channels-?out")  # without it, a user has numbered separate runs
-
 
 class SpectralModel:
     """The planes of a cube, or of several FITS files, as a spectrum that passes through them all.
 
     Planes that lie on a polynomial, as those of WSClean's -fit-spectral-pol do, give it back, and
-    so do up to four of any kind. Otherwise each holds throughout its sub-band, as in WSClean.
-    The planes of sub-bands that had no data are left out.
+    so do up to four of any kind, unless Skyfacet cleaned each with a flat spectrum. Otherwise each
+    holds throughout its sub-band, as in WSClean. The planes of sub-bands that had no data are left
+    out.
 
     Attributes:
-        terms: The form of the spectrum.
+        terms: The form of the spectrum, with what the files say of their frequencies.
     """
 
     def __init__(self, files: Sequence[FitsModel]) -> None:
@@ -53,26 +53,21 @@ class SpectralModel:
                 f"The planes of {files[0].path} and its siblings do not each have a frequency of "
                 "their own: give one model's sub-bands."
             )
-        self._span = self._frequencies.min(), self._frequencies.max()
+        span = float(self._frequencies.min()), float(self._frequencies.max())
         widths = np.array([each.channel_width for each in files for _ in each.frequencies])
         _require_one_run(files)
         self._kept = ~np.concatenate([each.blank for each in files])
         if not self._kept.any():
             raise BadInputError(f"No plane of {files[0].path} has data: give a model that has.")
         self._frequencies, self._widths = self._frequencies[self._kept], widths[self._kept]
-        self.terms = self._choose_terms()
+        self.terms, frame = self._choose_terms(), _shared_frame(files)
+        if self.terms.count > 1:
+            step = float(np.diff(np.sort(self._frequencies)).min())
+            self.terms = replace(self.terms, planes=ModelPlanes(span, step, frame))
 
     def check_pointing(self, pointing: Pointing) -> None:
-        """Raise unless the model suits the data, which must not reach far beyond its planes."""
         for each in self._files:
             each.check_pointing(pointing)
-        low, high = self._span
-        beyond = pointing.bandwidth / 2 + abs(pointing.frequency - (low + high) / 2)
-        if self.terms.count > 1 and beyond > 1.5 * (high - low):
-            raise BadInputError(
-                f"The model's planes span {low / 1e6:.6g} to {high / 1e6:.6g} MHz, too little of "
-                "the data's band for its spectra to hold: give one plane, or planes that cover it."
-            )
 
     def read(self, y: slice, x: slice) -> NDArray[np.float64]:
         """Read a region as [term, y, x], in Jy/pixel."""
@@ -107,7 +102,9 @@ class SpectralModel:
             )
 
         # With as many terms as planes, any planes would seem to lie on a polynomial.
-        most = count if count <= _MAX_INTERPOLATED_PLANES else min(count - 1, _MAX_EXACT_TERMS)
+        are_flat = all(each.series and each.series.imager == "Skyfacet" for each in self._files)
+        is_joined = count <= (1 if are_flat else _MAX_INTERPOLATED_PLANES)
+        most = count if is_joined else min(count - 1, _MAX_EXACT_TERMS)
         forms = (TaylorTerms(float(self._frequencies.mean()), 1 + each) for each in range(most))
         return next(filter(is_exact, forms), None) or self._steps()
 
@@ -128,16 +125,27 @@ class SpectralModel:
         return TaylorTerms(float(middles.mean()), count, edges=tuple(edges.tolist()))
 
 
+def _shared_frame(files: Sequence[FitsModel]) -> str:
+    """Return the frame of frequencies that the files state, or "" if none does."""
+    stated = {each.spectral_frame: each.path for each in files if each.spectral_frame}
+    if len(stated) > 1:
+        (frame, one), (other_frame, other), *_ = stated.items()
+        raise BadInputError(
+            f"The frequencies of {one} are in {frame}, and those of {other} in {other_frame}: "
+            "give one model's files."
+        )
+    return next(iter(stated), "")
+
+
 def _require_one_run(files: Sequence[FitsModel]) -> None:
-    """Raise if WSClean has left the last sub-bands of an earlier run, which had more of them."""
+    """Raise if an imager has left the last sub-bands of an earlier run, which had more of them."""
     first_of_name: dict[tuple[Path, str], FitsModel] = {}
-    for each in (each for each in files if each.wsclean_command):
-        if numbered := re.fullmatch(r"(.*)-\d{4}(-.*)", each.path.name):
+    for each in files:
+        if each.series and (numbered := re.fullmatch(r"(.*)-\d{4}(-.*)", each.path.name)):
             first = first_of_name.setdefault((each.path.parent, numbered.expand(r"\1\2")), each)
-            if first.wsclean_command != each.wsclean_command and _CHANNELS_OUT.search(
-                each.wsclean_command
-            ):
+            # If it has no count, a user has numbered separate runs.
+            if first.series != each.series and each.series.sub_bands:
                 raise BadInputError(
-                    f"{first.path} and {each.path} are from different runs of WSClean: remove the "
-                    "older run's files."
+                    f"{first.path} and {each.path} are from different runs of "
+                    f"{each.series.imager}: remove the older run's files."
                 )

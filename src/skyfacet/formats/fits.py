@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from datetime import datetime, timedelta
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from astropy.io import fits
@@ -21,6 +21,7 @@ from skyfacet.data.sky import (
     NEARLY_CENTRED,
     SMALLEST_IMAGE,
     STOKES,
+    UNSTATED_FRAME,
     ImageGeometry,
     Pointing,
     direction_text,
@@ -46,6 +47,12 @@ _PIXELS_PER_READ = 2**22
 _SCALE_TOLERANCE = 1e-9
 _FLUX_UNIT = re.compile(r"(|m|u|k)(?:Jy|JY|jy)(?i:\s*/\s*pix(?:el)?|[ .]pix(?:el)?\^?-1)?")
 _JANSKYS = {"": 1.0, "m": 1e-3, "u": 1e-6, "k": 1e3}
+_SETTING = re.compile(r'([\w.]+) = "?([^"]*)')
+_PLANE_OF_MODEL = re.compile(r"(?:t\d+-)?(?:\d+|cube)-(?:[IQUV]-)?model")
+_CHANNELS_OUT = re.compile(r"-channels-?out\s*(\d+)")
+
+NO_DATA = {"has_data": False}
+"""What the provenance of a plane's model gains if the plane had no data. Its pixels are zeros."""
 
 
 def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str | float]:
@@ -58,7 +65,7 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
         ("STOKES", 1.0, _stokes_code(pointing), 1.0, ""),
     ]
     start = _MJD_ZERO + timedelta(seconds=pointing.start)
-    spectral_frame = _printable(pointing.spectral_frame)
+    spectral_frame = _printable(pointing.spectral_frame.removeprefix(UNSTATED_FRAME))
     keywords: dict[str, str | float] = {
         "BTYPE": "Intensity",
         "ORIGIN": "Skyfacet",
@@ -100,6 +107,12 @@ def _history_lines(name: str, value: Any) -> Iterator[str]:
 
 def history_cards(label: ImageMetadata) -> list[tuple[str, str]]:
     return [("HISTORY", line) for line in _history_lines("", label.provenance)]
+
+
+def provenance_in(header: fits.Header) -> dict[str, str]:
+    """Read back what `history_cards` wrote, as text. Another program's file has none."""
+    lines = header.get("HISTORY", ()) if header.get("ORIGIN") == "Skyfacet" else ()
+    return {found[1]: found[2] for found in map(_SETTING.match, lines) if found}
 
 
 def image_header(
@@ -146,13 +159,25 @@ def write_image(
                 file.write(values.astype(stored, order="C").data)
 
 
+class Series(NamedTuple):
+    """The run of an imager that wrote a file, and how many sub-bands it made, or else 0."""
+
+    imager: str
+    run: str  # its id or its command
+    sub_bands: int
+
+
 class FitsModel:
     """A model image whose header and pixels have all been checked. It is read in Jy/pixel.
 
     A cube has one plane for each of its `frequencies`, and is read as [plane, y, x].
-    A plane is `blank` if its sub-band had no data: it is all NaN, or all 0 with WSClean's weight 0.
+    A plane is `blank` if its sub-band had no data: it is all NaN, or all 0 in a file that says so.
 
     A mask is read in the same way, but may have any unit, and serves for any Stokes parameter.
+
+    Attributes:
+        spectral_frame: That of the frequencies, or "" if they are simply the data's.
+        series: If it is from WSClean, or holds planes that Skyfacet cleaned.
     """
 
     def __init__(self, path: str | Path, role: Role = "model", sub_band: bool = False) -> None:
@@ -176,10 +201,11 @@ class FitsModel:
             self.centre = axes.centre
             self._stokes = dict(zip(axes.types, axes.first_pixel, strict=True)).get("STOKES")
             self._planes, self.frequencies, self.channel_width = self._find_planes(hdu, axes)
-            cards = hdu.header.get("HISTORY", ())  # which have lost their last spaces
-            history = "".join(card.ljust(72) for card in cards)
-            self.wsclean_command = history if "WSCIMGWG" in hdu.header else ""
-            self.blank = self._find_blank_planes(hdu.header.get("WSCIMGWG") == 0)
+            # WSClean copies the data's frequencies, and calls them topocentric whatever they are.
+            self.spectral_frame = "" if "WSCIMGWG" in hdu.header else axes.spectral_frame
+            self.series, said = _series_in(hdu.header), provenance_in(hdu.header)
+            unweighted = hdu.header.get("WSCIMGWG") == 0 or said.get("has_data") == "false"
+            self.blank = self._find_blank_planes(unweighted)
             if not (sub_band or self.frequencies[1:]) and self.blank[0]:
                 self._require_finite([0])
 
@@ -350,6 +376,16 @@ class FitsModel:
 
     def _refusal(self, problem: str, remedy: str) -> BadInputError:
         return BadInputError(f"The {self._role} {self.path} {problem}: {remedy}.")
+
+
+def _series_in(header: fits.Header) -> Series | None:
+    if "WSCIMGWG" in header:  # its cards have lost their last spaces
+        command = "".join(card.ljust(72) for card in header.get("HISTORY", ()))
+        return Series("WSClean", command, int([0, *_CHANNELS_OUT.findall(command)][-1]))
+    said = provenance_in(header)
+    if _PLANE_OF_MODEL.fullmatch(said.get("product", "")):
+        return Series("Skyfacet", said.get("run", ""), int(said.get("settings.channels_out", 0)))
+    return None
 
 
 def _stokes_code(pointing: Pointing) -> float:

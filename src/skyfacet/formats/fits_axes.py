@@ -15,6 +15,10 @@ from numpy.typing import NDArray
 
 _MATRIX_KEY = re.compile(r"(PC|CD)(?:0*(\d)_0*(\d)|00(\d)00(\d))")  # the zeros are obsolete
 _SLANT_KEY = re.compile(r"PV2_\d+|PROJP\d")
+_LINEAR_FREQUENCY = {"FREQ": "", "FREQ-LSR": "LSRK", "FREQ-HEL": "BARYCENT", "FREQ-OBS": "TOPOCENT"}
+"""The names of such an axis, with the frame that AIPS means by each."""
+
+_VELREF = "", "LSRK", "BARYCENT", "TOPOCENT", "LSRD", "GEOCENTR", "SOURCE", "GALACTOC"
 
 
 @dataclass(frozen=True)
@@ -33,6 +37,7 @@ class Axes:
     centre: tuple[float, float] | None
     """Radians. At a pole, it has the right ascension that makes the image's up its north, and
     is None if programs would disagree about that."""
+    spectral_frame: str  # as SPECSYS names it, or "" if none is stated
 
     @classmethod
     def read(cls, header: Header) -> Self:
@@ -51,8 +56,9 @@ class Axes:
         pole, side = 180 if given is None else given, np.sign(values[1]) * (abs(values[1]) == 90)
         ra, dec = np.radians([np.fmod(values[0] + side * (180 - pole), 360), values[1]]).tolist()
         moved = header.get("PV1_1", 0) != 0 or header.get("PV1_2", 90) != 90
+        types = [str(header.get(f"CTYPE{n}", "")) for n in numbers]
         return cls(
-            types=[str(header.get(f"CTYPE{n}", "")) for n in numbers],
+            types=types,
             pixels=each("CRPIX", 0),
             values=values,
             matrix=_pixel_to_world_matrix(header, each("CDELT", 1)) * degrees[:, None],
@@ -60,17 +66,27 @@ class Axes:
             north_up=bool(pole % 360 == 180 or side),
             # There the standard's default is 0, and many imagers mean 180.
             centre=None if given is None and side > 0 else (ra, dec),
+            spectral_frame=_spectral_frame(header, types),
         )
 
     @property
     def frequency_axis(self) -> int | None:
         """The place among the axes of the one that is linear in frequency, if there is one."""
-        return next((place for place, kind in enumerate(self.types) if kind == "FREQ"), None)
+        return next(
+            (place for place, kind in enumerate(self.types) if kind in _LINEAR_FREQUENCY), None
+        )
 
     @property
     def first_pixel(self) -> NDArray[np.float64]:
         """The world coordinates of the image's first pixel, along the axes that are linear."""
         return self.values + self.matrix @ (1 - self.pixels)
+
+
+def _spectral_frame(header: Header, types: list[str]) -> str:
+    """Return what SPECSYS says, or else what AIPS's VELREF does, or else the name of the axis."""
+    code = int(header.get("VELREF") or 0) % 256  # the rest says whether velocities are radio ones
+    stated = str(header.get("SPECSYS") or "").strip().upper(), *_VELREF[code : code + 1]
+    return next(filter(None, (*stated, *map(_LINEAR_FREQUENCY.get, types))), "")
 
 
 def _last_axis(header: Header) -> int:

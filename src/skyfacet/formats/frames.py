@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.directions import direction_cosines
-from skyfacet.data.sky import TOPOCENTRIC, Direction
+from skyfacet.data.sky import TOPOCENTRIC, UNSTATED_FRAME, Direction
 
 _EPOCHS = {"B1950": "B1950", "FK4": "B1950", "B1950_VLA": "B1979.9"}
 """The date at which each of these frames' positions hold, since the frame itself slowly turns."""
@@ -25,7 +25,8 @@ _SPECTRAL_FRAMES = {  # FITS's name, and then casacore's code and xradio's name
     "LOCALGRP": (7, "LGROUP"),
     "CMBDIPOL": (8, "CMB"),
     "HELIOCEN": (),
-    "SOURCE": (),  # casacore's code is 0, but that is also what a writer leaves who sets none
+    "SOURCE": (),
+    UNSTATED_FRAME: (0, 64, "REST", "UNDEFINED"),  # 0 is also what a writer leaves who sets none
 }
 
 

@@ -14,7 +14,6 @@ _HEAD_BYTES = 2**12
 _REGION_BYTES = 2**24
 _NOTE = re.compile(rb"Written by Skyfacet for run ([\w-]+)\.")
 _SIGNATURE = re.compile(rb"# %b Checksum ([0-9a-f]{32})\.\n" % _NOTE.pattern)
-_HISTORY = re.compile(r'(run|product|primary_beam) = "([^"]*)"?')
 
 
 class Mark(NamedTuple):
@@ -55,10 +54,10 @@ def mark_of(path: Path) -> Mark | None:
 def _mark_of_image(path: Path) -> Mark | None:
     from astropy.io import fits
 
-    header = fits.Header.fromfile(path)
-    lines = (_HISTORY.match(line) for line in header.get("HISTORY", ()))
-    said = {found[1]: found[2] for found in lines if found}
-    if header.get("ORIGIN") != "Skyfacet" or "run" not in said:
+    from skyfacet.formats.fits import provenance_in
+
+    said = provenance_in(fits.Header.fromfile(path))
+    if "run" not in said:
         return None
     return Mark(said["run"], f"{said.get('product')} {said.get('primary_beam')}")
 

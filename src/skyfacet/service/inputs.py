@@ -19,6 +19,7 @@ from skyfacet.data.sky import (
 from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.science.calibration import Span
 from skyfacet.service.context import Context
+from skyfacet.service.nights import is_coarse
 from skyfacet.service.parallactic import turnings
 from skyfacet.service.repeats import require_distinct_samples, require_no_copies
 from skyfacet.state.records import Observation
@@ -51,8 +52,15 @@ class ImageData(NamedTuple):
 class InvertInputs:
     """The observations that an invert reads, checked and split by sub-band and Stokes parameter."""
 
-    def __init__(self, context: Context, request: PlanRequest, needs_weight: bool = True) -> None:
-        self._request = request
+    def __init__(
+        self,
+        context: Context,
+        request: PlanRequest,
+        needs_weight: bool = True,
+        by_channel: bool = False,
+    ) -> None:
+        """A run that works `by_channel` keeps each apart, and so is judged as a cube is."""
+        self._request, self._has_sub_bands = request, by_channel or request.channels_out > 1
         self._fits = getattr(request, "fit_order", None) is not None
         found = {name: context.observations.get(name) for name in request.observations}
         self._read = {name: (each, context.source(each)) for name, each in found.items()}
@@ -79,6 +87,8 @@ class InvertInputs:
             raise BadInputError(
                 "Nothing unflagged is selected: `skyfacet describe NAME` shows what there is."
             )
+        if request.channels_out > 1 and not getattr(request, "spectral_frame", None):
+            self._require_one_spectral_frame()
 
     def sub_bands(self) -> list[Selection]:
         selection, count = self._request.selection, self._request.channels_out
@@ -121,7 +131,7 @@ class InvertInputs:
                 "the sky: give --parang, unless you have corrected for the parallactic angle, as "
                 "CASA's applycal does with parang=True."
             )
-        is_spectral = request.channels_out > 1 or selection.channels or selection.frequencies
+        is_spectral = self._has_sub_bands or selection.channels or selection.frequencies
         if request.subtract and is_spectral and not _left_lines_out(context, request.subtract):
             yield (
                 "If the subtracted model was fitted to channels that have a spectral line, it "
@@ -175,6 +185,25 @@ class InvertInputs:
                 "pixels can tell apart: put both in one frame, and ingest them again."
             )
 
+    def _require_one_spectral_frame(self) -> None:
+        """Raise if a sub-band would join samples whose frequencies only seem to be the same."""
+        whole, frames = self.whole.observation.pointing, {}
+        for each in self._members:
+            frames[each.pointing.spectral_frame] = each.name
+        step = abs(whole.bandwidth) / self._request.channels_out
+        if whole.spectral_frame or is_coarse(step, whole.frequency, [*frames]):
+            return
+        if "" in frames:
+            raise BadInputError(
+                f"The frequencies of {frames['']} are in several frames, so a line would lie in "
+                "several planes: ingest the data of each frame apart, and give --spectral-frame."
+            )
+        listing = " and ".join(f"those of {name} in {frame}" for frame, name in frames.items())
+        raise BadInputError(
+            f"The frequencies differ in their frames, with {listing}, so a line would lie in "
+            "several planes: give --spectral-frame."
+        )
+
     def _stokes_parameters(self) -> list[Stokes]:
         held = {each.pointing.stokes: each.name for each in self._members}
         wanted = set(self._request.stokes or [self._members[0].pointing.stokes])
@@ -186,9 +215,11 @@ class InvertInputs:
 
     def _require_lines(self) -> None:
         lines = self._request.selection.lines
-        if lines and self._request.channels_out > 1 and not self._fits:
+        if lines and self._has_sub_bands and not self._fits:
             raise BadInputError(
                 "Sub-bands would lose their lines: leave out --line-channels, or give --fit-order."
+                if self._request.channels_out > 1
+                else "The spectra would lose their lines: leave out --line-channels."
             )
         windows = (
             [window for source in self._sources for window in source.contents.windows]

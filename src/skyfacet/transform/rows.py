@@ -35,9 +35,13 @@ class SubBand:
     Attributes:
         waves: [channel], wavelengths for each metre, in ascending order.
         channels: Where they lie among those of the `RowSet` that they belong to.
+        times: [row], kept only for a model whose spectrum moves among the channels.
     """
 
-    def __init__(self, frequencies: NDArray[np.float64]) -> None:
+    def __init__(
+        self, frequencies: NDArray[np.float64], times: NDArray[np.float64] | None = None
+    ) -> None:
+        self.times = times
         ascending = bool((frequencies[1:] >= frequencies[:-1]).all())
         self._order = None if ascending else np.argsort(frequencies)
         self.waves = (frequencies if ascending else frequencies[self._order]) / SPEED_OF_LIGHT
@@ -144,7 +148,7 @@ def max_joined_samples(memory: float) -> int:
 
 
 def row_sets(
-    layout: Layout, samplings: Iterable[Sampling], skip: bool, max_samples: int
+    layout: Layout, samplings: Iterable[Sampling], skip: bool, max_samples: int, timed: bool = False
 ) -> Iterator[RowSet]:
     """Join consecutive chunks that hold the same rows in neighbouring sub-bands.
 
@@ -153,11 +157,12 @@ def row_sets(
         samplings: The chunks' coordinates.
         skip: Whether to leave out rows that are known to have no weight.
         max_samples: Of chunks that are joined, as `max_joined_samples` gives it.
+        timed: Whether the sub-bands are to keep their rows' times.
     """
     first: Sampling | None = None
     bands: list[SubBand] = []
     for sampling in samplings:
-        band = SubBand(sampling.frequencies)
+        band = SubBand(sampling.frequencies, sampling.times if timed else None)
         if first is not None and not _continues_row_set(first, bands, sampling, band, max_samples):
             yield RowSet(layout, first, bands, skip)
             first = None

@@ -21,6 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally
+from skyfacet.data.doppler import term_factors
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
@@ -102,8 +103,8 @@ class Unit:
         self._workspace, self._check = workspace or Workspace(), check
         self._terms, self._term_count = terms, terms.count if terms else 1
         memory //= self._term_count
-        skip = direction != "predict"
-        self._sets = list(row_sets(layout, samplings, skip, max_joined_samples(memory)))
+        skip, timed = direction != "predict", bool(terms and terms.alignment)
+        self._sets = list(row_sets(layout, samplings, skip, max_joined_samples(memory), timed))
         self._reference = terms.reference / SPEED_OF_LIGHT if terms else 0.0
         ends = (rows.waves[end] for rows in self._sets for end in (0, -1))
         self._reach = max((abs(end - self._reference) for end in ends), default=0.0)
@@ -325,11 +326,10 @@ class Unit:
         self, index: int, band: SubBand, terms: TaylorTerms, out: NDArray[np.complex64]
     ) -> None:
         """Fill [row, ascending channel] with a spectrum of any form, one term at a time."""
-        own, factors = np.empty_like(out), terms.powers(band.waves * SPEED_OF_LIGHT)
-        out[:] = 0
-        for term in np.flatnonzero(factors.any(axis=1))[::-1]:  # the smallest first
+        own, out[:] = np.empty_like(out), 0
+        for term, factors in term_factors(terms, band.waves * SPEED_OF_LIGHT, band.times):
             self._copy_polynomial(index, band, self._stores[term : term + 1], own)
-            own *= factors[term]
+            own *= factors
             out += own
 
 

@@ -153,10 +153,13 @@ class NewInvert(PlanRequest):
             )
         if (self.cube or self.common_beam) and self.plane_count == 1:
             raise errors.BadInputError(
-                "--cube and --common-beam are for planes: give --channels-out or --intervals-out."
+                "--cube and --common-beam are for planes: give --channels-out or --intervals-out "
+                "a number above 1."
             )
         if self.spectral_frame and self.channels_out == 1:
-            raise errors.BadInputError("--spectral-frame aligns sub-bands: give --channels-out.")
+            raise errors.BadInputError(
+                "--spectral-frame aligns sub-bands: give --channels-out a number above 1."
+            )
         if self.rest_frequency and not self.cube:
             raise errors.BadInputError("A rest frequency is for one file: give --cube too.")
         if self.cleaning and len(self.stokes) > 1 and self.plane_count == 1:

@@ -1,65 +1,43 @@
 """Putting a cube's sub-bands in the barycentric or LSRK frame, or saying why they cannot be."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
-from itertools import combinations, pairwise
+from dataclasses import replace
+from itertools import pairwise
 
 import numpy as np
 
 from skyfacet.api.schemas import NewInvert
-from skyfacet.data import doppler
-from skyfacet.data.contents import Contents, Window
-from skyfacet.data.planes import SPECTRAL_FRAMES, Alignment, AxisCell, PlaneAxes, Track
+from skyfacet.data.planes import SPECTRAL_FRAMES, Alignment, AxisCell, PlaneAxes
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import TOPOCENTRIC
 from skyfacet.errors import BadInputError
+from skyfacet.service.nights import Night, alignment_of, nights_of, selected_channels, steps_of
 from skyfacet.service.workflows.builder import WorkflowBuilder
-from skyfacet.state.records import Observation
 
-_DATES = 86400 * 36934, 86400 * 88069  # 1960, when UTC began, and 2100, when ERFA's orbit ends
 _SAME_STEP = 1.01
-_TRIED_TIMES = 33  # of an observation, for the range of its shifts
-
-
-@dataclass(frozen=True)
-class _Night:
-    """The selected times of one observation, with their least, middle and greatest factors."""
-
-    name: str
-    contents: Contents
-    track: Track
-    least: float
-    middle: float
-    greatest: float
 
 
 def aligned(builder: WorkflowBuilder, new: NewInvert, axes: PlaneAxes) -> PlaneAxes:
     """Return the axes in the frame that the run asks for, if it asks for one.
 
     The sub-bands are those of the first observation, and of any made at the same time, as they lie
-    in that frame at its middle dump.
+    in that frame at the middle dump of its first night.
     """
     if not (nights := _nights(builder, new)):
         return axes
     assert new.spectral_frame
-    first = nights[0]
-    together = [each.contents for each in nights if _overlap(each.track, first.track)]
-    bands = PlaneAxes.cut(together, new.selection, new.channels_out, 1).bands
-    alignment = Alignment(
-        frame=SPECTRAL_FRAMES[new.spectral_frame],
-        direction=builder.observation.pointing.direction,
-        tracks=tuple(dict.fromkeys(each.track for each in nights)),
-        spacing=_spacing(nights, new.selection),
-        factor=first.middle,
-    )
+    first, frame = nights[0], SPECTRAL_FRAMES[new.spectral_frame]
+    together = {each.name: each.contents for each in nights if each.track.overlaps(first.track)}
+    bands = PlaneAxes.cut([*together.values()], new.selection, new.channels_out, 1).bands
+    alignment = alignment_of(nights, builder.observation, frame, _spacing(nights, new.selection))
     bands = tuple(_shifted(bands, alignment))
     low, high = bands[0].middle - bands[0].width / 2, bands[-1].middle + bands[-1].width / 2
-    for night in nights:
-        channels = new.selection.channels_of(night.contents)
-        if lost := sum(not low <= hertz * night.middle <= high for hertz, _ in channels):
+    for night in nights[1:]:
+        channels = _channels_of(builder, night)
+        if lost := sum(not low <= hertz * night.middle <= high for hertz in channels):
             builder.warnings.append(
-                f"The planes span the band of {first.name}, so channels beyond it are left out, "
-                f"such as {lost:,} of the {len(channels):,} in {night.name}."
+                f"The planes span the band of the first night of {first.name}, so channels beyond "
+                f"it are left out, such as {lost:,} of the {len(channels):,} in "
+                f"{'a later night of ' * (night.name == first.name)}{night.name}."
             )
             break
     return replace(axes, bands=bands, alignment=alignment)
@@ -81,76 +59,45 @@ def planes_with_lines(builder: WorkflowBuilder, new: NewInvert, axes: PlaneAxes)
     return found
 
 
-def _nights(builder: WorkflowBuilder, new: NewInvert) -> list[_Night]:
-    """Describe each observation that has selected data, or none if the run is not aligned."""
+def _nights(builder: WorkflowBuilder, new: NewInvert) -> list[Night]:
+    """Describe each night that has selected data, or none if the run is not aligned."""
     if not new.spectral_frame:
         return []
-    frame, whole, nights = SPECTRAL_FRAMES[new.spectral_frame], builder.observation, []
-    for observation, contents in zip(whole.originals, builder.contents(), strict=True):
-        first, last = new.selection.times_of(contents)
-        first, last = max(first, contents.times[0]), min(last, contents.times[1])
-        times = np.array(contents.dumps or np.linspace(first, last, _TRIED_TIMES))
-        times = times[(first <= times) & (times <= last)]
-        if len(times) and new.selection.channels_of(contents):
-            track = _track(observation, contents, first, last)
-            tried = np.quantile(times, np.linspace(0, 1, _TRIED_TIMES), method="lower")
-            own = doppler.factors(track, frame, whole.pointing.direction, tried).tolist()
-            factors = min(own), own[len(own) // 2], max(own)
-            nights.append(_Night(observation.name, contents, track, *factors))
-    for one, other in combinations(nights, 2):
-        if _overlap(one.track, other.track) and not one.track.moves_with(other.track):
+    frame = SPECTRAL_FRAMES[new.spectral_frame]
+    return nights_of(builder.context, builder.observation, new.selection, frame)
+
+
+def _channels_of(builder: WorkflowBuilder, night: Night) -> set[float]:
+    """Find the selected frequencies that a night has recorded. Each may have windows of its own."""
+    first, last = night.times
+    return {
+        hertz
+        for contents, part in builder.recorded
+        if contents == night.contents and (span := part.times_of(contents))
+        if max(first, span[0]) <= min(last, span[1])
+        for hertz, _ in part.channels_of(contents)
+    }
+
+
+def _spacing(nights: list[Night], selection: Selection) -> float:
+    """Return the step between channels that all the selected ones have, in Hz."""
+    usual, sizes = [], []
+    for window in selected_channels(nights, selection):
+        if not all(window.widths):
             raise BadInputError(
-                f"{one.name} and {other.name} overlap in time, but differ in their sites or the "
-                "frames of their frequencies: give each a cube of its own."
+                "--spectral-frame needs the widths of the channels: give them, and ingest again."
             )
-    return nights
-
-
-def _track(observation: Observation, contents: Contents, first: float, last: float) -> Track:
-    name, frame = observation.name, observation.pointing.spectral_frame
-    if frame not in doppler.KNOWN_FRAMES:
-        which = f"the frame {frame}" if frame else "several frames"
+        steps = steps_of(window)  # of which some may span channels that the window lacks
+        usual.append(float(np.quantile(steps, 0.5, method="lower")))
+        sizes += [usual[-1], min(steps)]
+        if max(window.widths) > _SAME_STEP * min(window.widths):
+            sizes += window.widths
+    if max(sizes) > _SAME_STEP * min(sizes):
         raise BadInputError(
-            f"The frequencies of {name} are in {which}, and cannot be shifted: convert them to "
-            "one of TOPO, GEO, BARY or LSRK, or leave out --spectral-frame."
+            f"--spectral-frame needs channels of one width, and these have {min(sizes):.4g} to "
+            f"{max(sizes):.4g} Hz: select windows or channels that are alike."
         )
-    if frame == TOPOCENTRIC and not contents.site:
-        raise BadInputError(
-            f"--spectral-frame needs the telescope's site, which {name} lacks: ingest it again "
-            "under a new name, from files whose antennas have positions at one place on the Earth."
-        )
-    if frame not in SPECTRAL_FRAMES.values() and not _DATES[0] <= first <= last <= _DATES[1]:
-        raise BadInputError(
-            f"--spectral-frame needs true dates, and those of {name} are not between 1960 and "
-            "2100: repair its times, and ingest it again."
-        )
-    return Track(first, last, frame, contents.site if frame == TOPOCENTRIC else None)
-
-
-def _overlap(one: Track, other: Track) -> bool:
-    return max(one.first, other.first) <= min(one.last, other.last)
-
-
-def _spacing(nights: list[_Night], selection: Selection) -> float:
-    """Return the step between channels that all the selected windows have, in Hz."""
-    windows = [window for night in nights for window in night.contents.windows]
-    windows = [each for each in windows if any(selection.wanted(each.number, 0, each.frequencies))]
-    if not all(all(each.widths) for each in windows):
-        raise BadInputError(
-            "--spectral-frame needs the widths of the channels: give them, and ingest again."
-        )
-    steps = sorted(map(_usual_step, windows))
-    if steps[-1] > _SAME_STEP * steps[0]:
-        raise BadInputError(
-            f"--spectral-frame needs channels of one width, and these have {steps[0]:.4g} to "
-            f"{steps[-1]:.4g} Hz: select windows that are alike."
-        )
-    return steps[-1]
-
-
-def _usual_step(window: Window) -> float:
-    steps = np.diff(np.unique(window.frequencies))
-    return float(np.median(steps if len(steps) else window.widths))
+    return max(usual)
 
 
 def _shifted(bands: tuple[AxisCell, ...], alignment: Alignment) -> Iterator[AxisCell]:

@@ -47,6 +47,7 @@ from skyfacet.service.cancelling import kernel_for
 from skyfacet.service.context import Context
 from skyfacet.service.extents import extent_of
 from skyfacet.service.inputs import ImageData
+from skyfacet.service.model_planes import suited_to_data
 from skyfacet.service.spares import SpareOrder, finer_kernels
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import covers, gains_of
@@ -181,6 +182,7 @@ class WorkflowBuilder:
         model = self.find_image(id, imaging.image if imaging else None)
         self._require_centred(model)
         self._require_same_feed_frame(id)
+        model = suited_to_data(self.context, self.observation, model)
         if model.max_uv and not (imaging and imaging.weighting.uv_range[1] <= model.max_uv):
             raise BadInputError(
                 f"The model {id} is a list whose pixels are too coarse for baselines beyond "
@@ -258,10 +260,11 @@ class WorkflowBuilder:
                     )
                 cube = run.agenda.planes
                 cleans = run.cleans or (cube and cube.called("model"))
-                if cube and cube.count > 1 and (cleans or cube.intervals > 1):
+                if cube and cube.count > 1 and (cube.intervals > 1 or not cube.has_means):
                     raise BadInputError(
-                        f"Run {id} has a model for each of its planes: export the one that you "
-                        "want, or name a run that made one image."
+                        f"Run {id} has {'a model' if cleans else 'an image'} for each of its "
+                        "planes: give the files of a cleaned cube's model, or name a run that "
+                        "made one image."
                     )
                 product = "model" if cleans else "image"
                 if id == self.subtracted and CONTINUUM in run.agenda.aliases:
@@ -356,12 +359,12 @@ class WorkflowBuilder:
     def solve_setup(self, calibration: Calibration) -> GainSolveSetup:
         """Return the solution intervals that cover the selected data."""
         solving = GainSolveSetup.of(calibration, self.contents(), self.observation.selection)
-        solving, accepted = solving.with_coverage(self._recorded), self.observation.accepted
+        solving, accepted = solving.with_coverage(self.recorded), self.observation.accepted
         mean_weight = float(accepted.weight_sum / max(accepted.visibilities, 1))
         return replace(solving, weight_scale=weight_scale_for(mean_weight))
 
     @cached_property
-    def _recorded(self) -> list[tuple[Contents, Selection]]:
+    def recorded(self) -> list[tuple[Contents, Selection]]:
         """The selected data, in parts whose windows were recorded over the same times."""
         parts, selection = [], self.observation.selection
         for each in self.observation.originals:

@@ -19,8 +19,9 @@ _VALUE_BYTES = 32  # of a dump's sums, with those of one piece
 
 def dynspec_workflow(builder: WorkflowBuilder, new: NewDynspec) -> DynamicSpectra:
     reading = NewInvert(image=_ANY_IMAGE, **{k: v for k, v in new if k not in ("kind", "places")})
-    inputs = InvertInputs(builder.context, reading)
+    inputs = InvertInputs(builder.context, reading, by_channel=True)
     builder.observation, whole = inputs.whole.observation, inputs.whole
+    builder.warnings += inputs.warnings
     found = builder.find_gains(new.gains)
     gains = builder.documents.gains(found) if found else None
     duties = duties_of(reading).needing(builder.chain_size(found))
