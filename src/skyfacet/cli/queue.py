@@ -15,10 +15,10 @@ from skyfacet.cli.runs import RunId
 from skyfacet.cli.service import connect
 from skyfacet.client import Client
 from skyfacet.data import quantities
+from skyfacet.data.run_inputs import named_inputs
 from skyfacet.errors import BadInputError, ConflictError
 
 _REPORT_SECONDS = 60.0  # more than the age of any live node's report
-_INPUTS = "model", "subtract", "mask", "gains"  # the settings that name a model or another run
 
 Target = tuple[str, Callable[[], None]]
 """Something to delete: its description, and the function that deletes it."""
@@ -120,9 +120,7 @@ def _old_targets(
     in_use, ids_in_use = set[str](), set[str]()
     while kept:
         run = kept.pop()
-        settings = run.provenance.settings
-        parent = (settings.get("parent") or {}).get("run")
-        used = set(filter(None, [parent, *map(settings.get, _INPUTS), *settings.get("runs", ())]))
+        used = named_inputs(run.provenance.settings)
         kept += [old.pop(id) for id in used if id in old]
         in_use.update(run.observation.split(", "))
         ids_in_use |= used

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from skyfacet.api.schemas import NewMosaic, NewRegroup, NewRun, PlanRequest
 from skyfacet.data.chunks import Tally
+from skyfacet.data.run_inputs import SKY_FIELDS
 from skyfacet.errors import BadInputError
 from skyfacet.planning.parts import TooManyPartsError
 from skyfacet.planning.request import TooLittleMemoryError
@@ -27,8 +28,6 @@ MANY_CHUNKS = 50_000
 """The most chunks that are planned while the user waits, which takes a few seconds."""
 
 SAMPLE_CHUNKS = 4096
-
-_MODELS = "model", "subtract", "continue_from", "parent"  # the fields by which a request names one
 
 
 class SampledContext(Context):
@@ -101,7 +100,7 @@ def on_a_sample_if_vast(
         except TooManyPartsError:
             raise
         except TooLittleMemoryError:
-            if isinstance(request, PlanRequest) or not any(map(vars(request).get, _MODELS)):
+            if isinstance(request, PlanRequest) or not any(map(vars(request).get, SKY_FIELDS)):
                 raise
         except BadInputError:
             pass

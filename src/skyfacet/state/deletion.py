@@ -22,7 +22,7 @@ from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.models import Models
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Observation, Run, decode
-from skyfacet.state.runs import ACTIVE, Runs, folder, folders_of, use_key
+from skyfacet.state.runs import ACTIVE, Runs, folder, folders_needed, folders_of, use_key
 from skyfacet.state.users import User
 from skyfacet.store import Store, delete_many
 
@@ -149,8 +149,10 @@ class Deletion:
                 if self._catalog.get(f"deleted/{place}"):  # an earlier attempt has just arrived
                     return
                 raise
-            for id, ticket in self._runs.tickets().items():
-                if ticket.needs is None or place in ticket.needs:
+            tickets, queued = self._runs.tickets(), {run.id: run for run in self._runs.queued()}
+            for id, ticket in tickets.items():
+                needs = folders_needed(queued[id], ticket) if id in queued else ticket.needs
+                if ticket.needs is None or place in (needs or ()):
                     raise ConflictError(f"Run {id} needs {what}: wait for it, or cancel it.")
             record = self._catalog.get(key)
             trash = {f"trash/{place}": record.value if record else b""}

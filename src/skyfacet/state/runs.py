@@ -11,6 +11,7 @@ from functools import lru_cache, partial
 from typing import Any, TypeVar
 
 from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Catalog, Change, Entry, delete_all, get_all
+from skyfacet.data.run_inputs import named_inputs
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import (
     BadInputError,
@@ -70,6 +71,7 @@ __all__ = [
     "count_mismatches",
     "document_ref",
     "folder",
+    "folders_needed",
     "folders_of",
     "is_lost_to_restore",
     "keys_after_end",
@@ -186,6 +188,18 @@ def abandonment(observation: Observation) -> str:
     )
 
 
+def folders_needed(run: Run, ticket: QueueEntry) -> set[str]:
+    """Return the folders of all that must not be deleted while a run is in the queue.
+
+    Its ticket has those that its plan reads. But it may be planned again, from its request.
+    """
+    named = named_inputs(run.provenance.settings)
+    return {
+        *(ticket.needs or ()),
+        *(f"{kind}/{id}/" for kind in ("models", "runs") for id in named),
+    }
+
+
 def _decode_ticket(entry: Entry) -> QueueEntry:
     ticket = _decode_or(QueueEntry(), entry)
     return ticket if ticket.accepted else replace(ticket, accepted=entry.version)
@@ -240,7 +254,7 @@ class Runs(RunResults):
         `also` is called before each try, and gives a change that belongs in the same commit.
         """
         new = replace(submission.run, submitted=time.time())
-        needs = set(submission.ticket.needs or ())
+        needs = folders_needed(new, submission.ticket)
         id, observation = new.id, new.observation
         if observation.state != "sealed" and not new.awaits_ingest:
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
