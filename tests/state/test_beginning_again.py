@@ -64,7 +64,7 @@ class Driven:
 
 @pytest.fixture
 def old(request, tmp_path):
-    """A run of format 3 that has finished three steps."""
+    """A run that has finished three steps, under other rules than these."""
     with running_service(tmp_path) as service:
         service.add_node()
         service.simulate()
@@ -73,7 +73,7 @@ def old(request, tmp_path):
         for _ in range(3):
             driven.end_step()
         assert not driven.run.must_begin_again
-        driven.rewrite(format=0)
+        driven.rewrite(rules="other")
         yield driven
 
 
@@ -132,7 +132,7 @@ def test_it_begins_again_once_for_each_upgrade(old):
     assert old.run == once
     for _ in range(3):
         old.end_step()
-    old.rewrite(format=0)
+    old.rewrite(rules="other")
     old.begin_again()
     assert old.run.products == [f"{'earlier-' * n}{name}" for n in (2, 1) for name in products]
 

@@ -8,6 +8,7 @@ from skyfacet.state import chunk_table
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.runs import Runs
 from skyfacet.state.scrub import scrub
+from skyfacet.state.versions import FORMAT_VERSION
 from tests.support.measurement_sets import build
 from tests.support.metrics import samples
 from tests.support.service import NEW, SIMULATION, running_service
@@ -18,6 +19,7 @@ def service(tmp_path, monkeypatch):
     """It has a sealed observation, a model, and an open observation with one full page."""
     monkeypatch.setattr(chunk_table, "PAGE_ROWS", 2)
     with running_service(tmp_path) as running:
+        running.catalog.commit({}, {"format": b"%d" % FORMAT_VERSION})
         running.simulate()
         running.client.open("open", NEW)
         for index in range(3):

@@ -119,15 +119,17 @@ def scrub(
     ] = False,
 ) -> None:
     """Check that the store has every object that the catalog names. Give it a node's URLs."""
-    from skyfacet.state.identity import open_cluster_store
+    from skyfacet.state.identity import open_cluster_store, open_store_to_read
     from skyfacet.state.scrub import scrub
+    from skyfacet.state.versions import has_earlier_format
 
     opened = _open_used_catalog(catalog)
-    objects = open_cluster_store(store, opened)
     if trust_store:
-        objects.mark(trust=True)
-    objects.check()  # a whole copy is of no use if the nodes refuse it
-    found = scrub(opened, objects, read_all, print)
+        is_upgrade = has_earlier_format(opened)
+        open_cluster_store(store, opened).mark(trust=True)
+        if is_upgrade:
+            print("Trusting the store has upgraded the catalog: start only nodes of this version.")
+    found = scrub(opened, open_store_to_read(store, opened), read_all, print)
     checked = f"{found.checked:,} observations, models and runs"
     if found.damaged:
         raise DamagedError(f"{found.damaged:,} of {checked} are damaged: see above.")
@@ -148,12 +150,12 @@ def copy(
     """Copy the store's objects to a backup, or back. Only what is lost or damaged is written."""
     from skyfacet.state.backends import open_store
     from skyfacet.state.copying import copy_store
-    from skyfacet.state.identity import open_cluster_store
+    from skyfacet.state.identity import open_store_to_read
 
     os.umask(0o077)
     opened = _open_used_catalog(catalog)
     if to and not from_:
-        (current := open_cluster_store(store, opened)).check()
+        current = open_store_to_read(store, opened)
         count, damaged = copy_store(opened, current, open_store(to), print, names or ())
     elif from_ and not to:
         backup, target = open_store(from_, create=False), open_store(store, create=False)

@@ -24,6 +24,7 @@ from skyfacet.state.runs import Runs
 from skyfacet.state.senders import DeclaredFiles, UnmergedDeclarations
 from skyfacet.state.sources import WholeSource, whole_source
 from skyfacet.state.users import Users
+from skyfacet.state.versions import FormatFencedCatalog
 from skyfacet.store import Store
 
 T = TypeVar("T")
@@ -54,6 +55,7 @@ class Context:
         """
         self._urls = urls
         self._children = ChildProcessPool(limits) if urls else None
+        catalog = FormatFencedCatalog(catalog)
         self.catalog = catalog = FencedCatalog(catalog, Allowances(catalog, limits.history_bytes))
         self.store = store
         self.limits = limits

@@ -6,12 +6,12 @@ these keys, and each is read before the check that it stands for:
 
 key                     rewritten by                      what is checked after it is read
 users/NAME              any change to the user            the token and the rights still hold
-fences/NAME             a command that is to commit.      the sender is still waiting
+fences/NAME/any         a command that is to commit.      the sender is still waiting
                         Each of the user's requests
                         deletes it before it reads
 fences/NAME/SUBJECT     a sender, before each try of      it is the fence that the command carries
                         a command about that subject
-expired-fences          any node, every few seconds       that fence has not expired
+fence-ages              any node, every few seconds       that fence has not expired
 
 A command's subject is the run, observation, model, user or node that it concerns. Subjects share a
 bounded set of keys, so each has several, and its fence is the oldest of their versions. Taking a
@@ -288,11 +288,11 @@ def current_sender() -> Sender:
 
 
 def _user_fence_key(user: User) -> str:
-    return f"fences/{user.name}"
+    return f"fences/{user.name}/any"
 
 
 def _subject_fence_keys(user: User, path: str) -> list[str]:
     subject = "/".join(path.split("/")[:3])  # such as /runs/ID
     digest = hashlib.sha256(subject.encode(errors="replace")).hexdigest()
     pieces = textwrap.wrap(digest, _SUBJECT_DIGITS)[:_KEYS_PER_SUBJECT]
-    return [f"{_user_fence_key(user)}/{piece}" for piece in pieces]
+    return [f"fences/{user.name}/{piece}" for piece in pieces]

@@ -2,10 +2,9 @@
 
 Workers' messages are pickles, which only the same code is sure to read. So a node runs workers only
 under a leader of its own build, and otherwise only serves the API. Builds share nothing but the
-catalog and the store, whose format `versions` guards.
+catalog and the store, whose format `versions` guards, and runs, whose `rules` may differ.
 """
 
-import hashlib
 import sys
 from collections import Counter
 from collections.abc import Collection
@@ -16,15 +15,15 @@ from pathlib import Path
 import skyfacet
 from skyfacet.state.drains import possible_next_leaders
 from skyfacet.state.records import Node
+from skyfacet.state.rules import digest_of_sources
 
 
 @cache
 def own_build() -> str:
     """Return the version, with a digest of its Python sources and of the Ray and Python it uses."""
-    digest = hashlib.sha256(f"{version('ray')} {sys.version_info[:2]}".encode())
-    for source in sorted(Path(skyfacet.__file__).parent.rglob("[!.]*.py")):
-        digest.update(source.read_bytes())
-    return f"{skyfacet.__version__}+{digest.hexdigest()[:12]}"
+    platform = f"{version('ray')} {sys.version_info[:2]}"
+    digest = digest_of_sources(Path(skyfacet.__file__).parent, seed=platform)
+    return f"{skyfacet.__version__}+{digest}"
 
 
 def build_to_lead(live: Collection[Node], drained: Collection[str], present: str) -> str:

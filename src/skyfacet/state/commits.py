@@ -22,7 +22,7 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
-from skyfacet.catalog import ABSENT, MAX_KEYS, Catalog, is_nearly_full
+from skyfacet.catalog import ABSENT, MAX_KEYS, Catalog, Prefix, is_nearly_full
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -46,6 +46,7 @@ from skyfacet.state.records import (
     decode,
     encode,
 )
+from skyfacet.state.rules import own_rules
 from skyfacet.state.runs import (
     ACTIVE,
     Runs,
@@ -70,10 +71,8 @@ MAX_WARNINGS = 100
 
 _KEPT_ON_BEGINNING_AGAIN = "submitted", "started", "state", "priority", "paused", "progress"
 _TAKEN_WITH_A_BATCH = "workflow", "agenda", "observation", "provenance", "dishes"
-_BEGUN_AGAIN = (
-    "Skyfacet was upgraded, so this run has begun again. Each product that it had finished is kept "
-    f"as {EARLIER}NAME."
-)
+_BEGUN_AGAIN = "Skyfacet was upgraded, so this run has begun again."
+_PRODUCTS_KEPT = f" Each product that it had finished is kept as {EARLIER}NAME."
 _NO_ROOM = "The catalog was nearly full, so the run had to wait for room: delete old predictions."
 
 
@@ -272,30 +271,35 @@ class FencedRun:
     def begin_again(self, submission: Submission) -> None:
         """Go on as the new run of `submission` would, whose documents have been stored.
 
-        The run keeps its place in the queue. Any steps of an earlier version are set aside, and
+        The run keeps its place in the queue. Any steps under other rules are set aside, and
         its progress is withheld until it has been regained.
         """
         before, new = self.run, submission.run
+        drops_parts = before.is_made_in_parts and before.started is not None
+        parts = self._runs.stored_parts(before.id) if drops_parts else []
 
         def change(run: Run) -> Run:
             if not (run.provisional or run.must_begin_again):
                 return run
-            old = run.agenda
+            old, held = run.agenda, 0 if drops_parts else run.agenda.held_bytes
             expired = (s.manifest for s in run.steps_ever if s.manifest and run.has_expired(s.name))
-            abandoned = AbandonedSteps(old.step_number, (), tuple(expired), old.held_bytes)
+            abandoned = AbandonedSteps(old.step_number, (), tuple(expired), held)
             run = replace(
                 new,
-                agenda=replace(new.agenda, abandoned=abandoned, held_bytes=old.held_bytes),
-                stored_bytes=new.stored_bytes + old.held_bytes,
+                agenda=replace(new.agenda, abandoned=abandoned, held_bytes=held),
+                stored_bytes=new.stored_bytes + held,
+                rules=own_rules(),
                 warnings=tuple(each for each in run.warnings if each not in old.warnings),
                 **{name: getattr(run, name) for name in _KEPT_ON_BEGINNING_AGAIN},
             )
-            notice = [_BEGUN_AGAIN] if run.started else []
+            notice = [_BEGUN_AGAIN + _PRODUCTS_KEPT * (not drops_parts)] if run.started else []
             return _with_saved_share(_with_warnings(run, [*notice, *new.warnings]), 0)
 
         ticket = partial(self._runs.ticket_with_effort, before.id, submission.ticket.effort)
-        self._commit(change, ends_wait=True, also=ticket)
+        receipts = [Prefix(f"predicted/{before.id}/")] * drops_parts
+        self._commit(change, ends_wait=True, spent=receipts, also=ticket)
         self.delete(refs_in(before.checkpoints))
+        delete_many(self.store, parts)
 
     def take_batch(self, submission: Submission) -> None:
         """End a wait for an ingest, with the workflow and the step that `submission` has.

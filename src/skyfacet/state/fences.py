@@ -10,7 +10,7 @@ import time
 
 from skyfacet.catalog import ABSENT, Catalog, Entry
 
-EXPIRY_KEY = "expired-fences"
+EXPIRY_KEY = "fence-ages"
 
 STEPS, STEP_SECONDS = 6, 10.0
 """A fence is good for this many whole steps, and expires with the next."""

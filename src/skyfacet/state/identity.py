@@ -36,7 +36,8 @@ from functools import cache, partial
 from skyfacet.catalog import ABSENT, Catalog, Change, Entry
 from skyfacet.errors import BadInputError, NotFoundError, SkyfacetError, UnavailableError
 from skyfacet.state.backends import open_store
-from skyfacet.state.nodes import LEADER, is_led, require_no_earlier_node
+from skyfacet.state.earlier_nodes import UNREACHABLE_MARKS, shutting_out_earlier_nodes
+from skyfacet.state.nodes import is_led
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import Users
 from skyfacet.state.versions import record_format, require_known_format
@@ -56,7 +57,6 @@ _OUTDATING_SECONDS = 1.0
 _MARK, _FOUNDER = "store/mark", "store/founder"  # in the catalog
 _LASTING = "_lasting"  # ends the token of a mark that is never deleted
 _BRIEF = "_brief"  # ends that of a mark which follows a write, and is deleted after two more
-_UPGRADED = f"identity/upgrade-this-node.{2**63}.first"  # earlier versions take it for the latest
 _CLAIM_KEY = "identity/founder"
 _NEWLY_MOUNTED = "The store was mounted only just now, and may be a copy: try again in a moment."
 _MARK_KEY = re.compile(r"identity/[\w-]+\.(\d+)\.\w+", re.ASCII)
@@ -91,22 +91,16 @@ def establish_store(url: str, catalog: Catalog) -> str:
             continue
         identity = _claim(store, founder.value.decode())
         catalog.commit({"store": entry.version if entry else ABSENT}, {"store": identity.encode()})
-    record_format(catalog, partial(_shutting_out_earlier_nodes, catalog))
+    record_format(catalog, partial(_upgrading, catalog))
     return entry.value.decode()
 
 
-def _shutting_out_earlier_nodes(catalog: Catalog) -> Change:
-    """Return what stops an earlier version's nodes, which read the format only as they start.
-
-    Any that can be heard must be stopped first. One that is frozen or cut off wakes to find its
-    coordinator deposed, and a mark that no store has. It then neither leads, stores nor sweeps.
-    """
-    require_no_earlier_node(catalog)
-    found = catalog.get_many([LEADER, _MARK])
-    put = {LEADER: found[LEADER].value} if LEADER in found else {}
-    if _MARK in found:
-        put[_MARK] = _naming(_marks_in(found[_MARK]))
-    return {key: _version_of(found.get(key)) for key in (LEADER, _MARK)}, put, []
+def _upgrading(catalog: Catalog) -> Change:
+    """Return what shuts earlier versions out of the catalog and the store: see `earlier_nodes`."""
+    expect, put, delete = shutting_out_earlier_nodes(catalog)
+    if marks := catalog.get(_MARK):
+        put[_MARK] = _naming(_marks_in(marks))
+    return expect | {_MARK: _version_of(marks)}, put, delete
 
 
 def _claim(store: Store, founder: str) -> str:
@@ -160,6 +154,18 @@ def open_cluster_store(url: str, catalog: Catalog, local_writes: bool = False) -
     identity = cache(partial(establish_store, url, catalog))
     store = open_store(url, create=False, local_writes=local_writes)
     return IdentifiedStore(store, identity, catalog)
+
+
+def open_store_to_read(url: str, catalog: Catalog) -> "IdentifiedStore":
+    """Open and check the store of a catalog that has one, and leave both in the format they have.
+
+    Nothing may be written through it, since that would name a mark.
+    """
+    require_known_format(catalog)
+    identity = entry.value.decode() if (entry := catalog.get("store")) else ""
+    store = IdentifiedStore(open_store(url, create=False), lambda: identity, catalog)
+    store.check()
+    return store
 
 
 class IdentifiedStore:
@@ -442,11 +448,11 @@ class IdentifiedStore:
 
 def _marks_in(entry: Entry | None) -> list[str]:
     keys = entry.value.decode("latin-1").split() if entry else []
-    return [key for key in keys if _number_of(key) and key != _UPGRADED]
+    return [key for key in keys if _number_of(key) and key not in UNREACHABLE_MARKS]
 
 
 def _naming(marks: list[str]) -> bytes:
-    return " ".join([_UPGRADED, *marks]).encode()
+    return " ".join([UNREACHABLE_MARKS[0], *marks]).encode()
 
 
 def _version_of(entry: Entry | None) -> int:

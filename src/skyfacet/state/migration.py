@@ -1,4 +1,4 @@
-"""How what formats 2 and 3 stored is read as format 4.
+"""How what formats 2 to 4 stored is read as the present format.
 
 Nothing that has finished is rewritten, so an upgrade cannot harm it, takes no time, and works as
 well on a backup that is restored later. Each function here is given what any of these formats

@@ -12,7 +12,7 @@ from functools import partial
 from statistics import median_high
 
 from skyfacet.catalog import Catalog
-from skyfacet.errors import UnavailableError, UnreadableError
+from skyfacet.errors import UnreadableError
 from skyfacet.state import versions
 from skyfacet.state.records import (
     Leader,
@@ -32,9 +32,6 @@ ROSTERS = "rosters/"
 LIVE_BEATS = 15
 """A node counts as alive until its last report is this many beats of the leader's lease old."""
 
-EARLIER_SILENCE_SECONDS = 10.0
-"""An earlier version's node reports every 4 s, so one that is silent for this long has stopped."""
-
 
 def report(catalog: Catalog, node: Node) -> None:
     catalog.commit({}, {NODES + node.name: encode(node)})
@@ -52,32 +49,16 @@ def all_nodes(catalog: Catalog) -> list[Node]:
 def _decode_node(record: bytes) -> Node:
     """Decode a report. One of an earlier version loses its URL, so that no client goes there."""
     node = decode(Node, record)
-    return replace(node, url=None) if _is_earlier(record) else node
+    return replace(node, url=None) if is_earlier(record) else node
 
 
-def _is_earlier(record: bytes) -> bool:
-    if b'"rack":' not in record:  # a field of every report since format 4
+def is_earlier(record: bytes) -> bool:
+    """Tell whether a node's report is from a version with an earlier format."""
+    if b'"format":' not in record:  # as before format 4
         return True
     with suppress(UnreadableError):
         return decode(Node, record).format < versions.FORMAT_VERSION
     return False
-
-
-def require_no_earlier_node(catalog: Catalog) -> None:
-    """Raise if a node of an earlier version is running, by watching any that have not left."""
-
-    def reports() -> set[tuple[str, int]]:
-        entries = catalog.scan(NODES).items()
-        return {(key, each.version) for key, each in entries if _is_earlier(each.value)}
-
-    if before := reports():
-        time.sleep(EARLIER_SILENCE_SECONDS)
-        if running := sorted(key.removeprefix(NODES) for key, _ in reports() - before):
-            raise UnavailableError(
-                f"An earlier version of Skyfacet is running on {', '.join(running[:5])}, so "
-                "nothing has been upgraded: stop every such node.",
-                EARLIER_SILENCE_SECONDS,
-            )
 
 
 def lease_beat(catalog: Catalog) -> int:

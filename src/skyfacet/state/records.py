@@ -23,8 +23,9 @@ sweep/ID                (empty)      the run has ended, and its orphans are yet 
 recent/ID               Run          a copy, for as long as it is among the last to have ended
 standing                Standing     how the cluster has been shared of late
 users/NAME              User         see `users`
-fences/NAME[/SUBJECT]   (a mark)     their versions fence a user's commands: see `service.fencing`
-expired-fences          (numbers)    see `fences`
+fences/NAME/SUBJECT     (a mark)     their versions fence a user's commands: see `service.fencing`
+fence-ages              (numbers)    see `fences`
+expired-fences          (a word)     and fences/NAME: see `earlier_nodes`
 allowances/NAME         (a record)   what the user has committed lately: see `service.allowances`
 intents/FOLDER          (empty)      a request is storing objects there: see `intents`
 deleted/FOLDER          (empty)      see `deletion`, also for `used/` and `deletions`
@@ -49,6 +50,7 @@ from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Direction, Pointing
 from skyfacet.errors import BadInputError, UnreadableError
 from skyfacet.state.artifacts import ArtifactKind
+from skyfacet.state.rules import own_rules
 from skyfacet.state.versions import FORMAT_VERSION
 from skyfacet.store import Bytes, Ref
 
@@ -139,7 +141,7 @@ class Node:
     failed_starts: int = 0  # workers that it awaits, whose processes died while they were starting
     rack: str | None = None
     build: str = ""  # see `builds`
-    format: int = 4  # that it stores. Reports before format 4 are told by their lack of `rack`.
+    format: int = FORMAT_VERSION  # that it stores
 
     @property
     def can_work(self) -> bool:
@@ -284,7 +286,8 @@ class Forecast(NamedTuple):
 class AbandonedSteps:
     """The steps that a run had finished when an upgrade made it begin again.
 
-    Nothing builds on them, but their results stay readable, as `earlier-NAME`.
+    Nothing builds on them, but their results stay readable, as `earlier-NAME`. Those of a run that
+    is made in parts are only drafts and scratch, and are dropped.
     """
 
     count: int = 0  # their records come before those of the run's present steps
@@ -367,6 +370,7 @@ class Run:
     off_grid: int | None = None  # from the manifest, so that a status never needs the store
     dishes: dict[str, float] = field(default_factory=dict)  # metres, by the observations' ids
     format: int = 0  # of the version that planned it. Those before format 4 did not say.
+    rules: str = ""  # likewise: see `rules`. Those before format 5 did not say.
     provisional: bool = False  # its workflow and plans are of a sample, and are never carried out
     held: HeldResult | None = None
 
@@ -415,12 +419,17 @@ class Run:
 
     @property
     def must_begin_again(self) -> bool:
-        """Whether it has yet to end, and chooses its steps by the rules of an earlier version.
+        """Whether it has yet to end, and follows the rules of another version.
 
         The steps of a plain invert, a predict or a regrouping depend on no rule, so those go on.
         """
-        chooses = self.kind in ("solve", "selfcal") or self.cleans
-        return self.format < FORMAT_VERSION and self.state in ("queued", "running") and chooses
+        has_rules = self.kind in ("solve", "selfcal") or self.cleans or self.is_made_in_parts
+        return self.state in ("queued", "running") and has_rules and self.rules != own_rules()
+
+    @property
+    def is_made_in_parts(self) -> bool:
+        """Whether it makes planes, dumps or the tiles of a mosaic, each as a task by itself."""
+        return self.kind in ("dynspec", "mosaic") or self.agenda.planes is not None
 
     @property
     def lacks_plan(self) -> bool:

@@ -94,7 +94,9 @@ class RunRecords:
         if numbers := range(agenda.step_number - bool(run.step.manifest)):
             read = self._earlier_steps if steps is None else partial(_decode_steps, steps)
             found = read(run.id, numbers)
-            abandoned = replace(agenda.abandoned, steps=found[:count])
+            abandoned = replace(
+                agenda.abandoned, steps=() if run.is_made_in_parts else found[:count]
+            )
             agenda = replace(agenda, steps=(*found[count:], run.step), abandoned=abandoned)
         return replace(run, agenda=_with_abandoned_renamed(migration.with_sample_named(agenda)))
 

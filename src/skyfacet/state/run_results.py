@@ -279,6 +279,10 @@ class RunResults(RunRecords):
         if step.manifest:
             yield from refs_in(self._manifest(run, step.name))
 
+    def stored_parts(self, id: str) -> list[str]:
+        """List the keys of what workers have stored for a run, in folders below its documents."""
+        return [key for key in self.store.keys(folder(id)) if "/" in key.removeprefix(folder(id))]
+
     def unswept(self) -> list[str]:
         """List the ended runs that may have left unreferenced objects in the store."""
         return [key.removeprefix("sweep/") for key in self.catalog.scan("sweep/")]

@@ -16,6 +16,7 @@ from skyfacet.state.models import Models
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import Runs
+from skyfacet.state.versions import has_earlier_format
 from skyfacet.store import Store, find_damage
 
 _KEY = "scrub"
@@ -41,7 +42,7 @@ def last_scrub(catalog: Catalog) -> ScrubReport | None:
 def scrub(
     catalog: Catalog, store: Store, read_all: bool, report: Callable[[str], None]
 ) -> ScrubReport:
-    """Check every observation, model and run, and record the outcome in the catalog.
+    """Check every observation, model and run, and record the outcome in a current catalog.
 
     Args:
         read_all: Whether to read every byte and check its checksum. Otherwise only the tables that
@@ -51,7 +52,8 @@ def scrub(
     checks = _ScrubChecks(catalog, store, read_all).all()
     damaged = report_problems(catalog, checks, report)
     outcome = ScrubReport(time.time(), len(checks), damaged)
-    catalog.commit({}, {_KEY: encode(outcome)})
+    if not has_earlier_format(catalog):
+        catalog.commit({}, {_KEY: encode(outcome)})
     return outcome
 
 

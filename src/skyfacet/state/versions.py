@@ -1,18 +1,18 @@
 """The format of a catalog, by which code that cannot read it is kept from changing it."""
 
 import json
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import suppress
 
-from skyfacet.catalog import ABSENT, Catalog, Change
+from skyfacet.catalog import ABSENT, Catalog, Change, Entry, is_nearly_full
 from skyfacet.errors import BadInputError
 
-FORMAT_VERSION = 4
-"""The format that this code writes. Raise it with any change that the last version would misread,
-and with any change to the steps of a run that cleans or solves, or to the classes of their results.
+FORMAT_VERSION = 5
+"""The format that this code writes. Raise it with any change to a stored record or to a request,
+even a new field, since the last version would drop that. `tests/state/test_format.py` checks this.
 
-Formats 1 (748e812) and 2 (30df955) had no number in the catalog. Formats 2 and 3 (111f88ec) are
-opened in place: see `migration`. Format 1 is refused, and can be copied: see `conversion`.
+Formats 1 (748e812) and 2 (30df955) had no number in the catalog. Formats 2, 3 (111f88ec) and 4
+(61a1122a) are opened in place: see `migration`. Format 1 can only be copied: see `conversion`.
 """
 
 _KEY = "format"
@@ -22,7 +22,10 @@ _SINCE_FORMAT_2 = {"observations/": "senders", "runs/": "workflow"}  # a field o
 
 def require_known_format(catalog: Catalog) -> None:
     """Raise `BadInputError` unless this code can read the catalog. This changes nothing."""
-    entry = catalog.get(_KEY)
+    _require_known(catalog, catalog.get(_KEY))
+
+
+def _require_known(catalog: Catalog, entry: Entry | None) -> None:
     if entry is None and _is_format_1(catalog):
         raise BadInputError(
             "These data were stored by an earlier version of Skyfacet, and are unchanged: "
@@ -43,12 +46,60 @@ def record_format(catalog: Catalog, also: Callable[[], Change]) -> None:
 
     `also` is called before each try, and gives a change that belongs in the same commit.
     """
-    while (entry := catalog.get(_KEY)) is None or (
-        entry.value.isdigit() and int(entry.value) < FORMAT_VERSION
-    ):
+    while _is_earlier(entry := catalog.get(_KEY)):
         expect, put, delete = also()
         expect[_KEY], put[_KEY] = entry.version if entry else ABSENT, b"%d" % FORMAT_VERSION
         catalog.commit(expect, put, delete)
+
+
+def has_earlier_format(catalog: Catalog) -> bool:
+    return _is_earlier(catalog.get(_KEY))
+
+
+def _is_earlier(entry: Entry | None) -> bool:
+    return entry is None or (entry.value.isdigit() and int(entry.value) < FORMAT_VERSION)
+
+
+class FormatFencedCatalog:
+    """A catalog that takes no commit once a later version has upgraded it.
+
+    A process may be frozen through an upgrade, so each commit expects the format that it last saw.
+    """
+
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._known = ABSENT
+
+    def get(self, key: str) -> Entry | None:
+        return self._catalog.get(key)
+
+    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
+        return self._catalog.get_many(keys)
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        return self._catalog.scan(prefix)
+
+    def versions(self, prefix: str) -> dict[str, int]:
+        return self._catalog.versions(prefix)
+
+    def is_nearly_full(self, share_of_reserve: float) -> bool:
+        return is_nearly_full(self._catalog, share_of_reserve)
+
+    def commit(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
+    ) -> int | None:
+        delete, known = list(delete), self._known or self._read_format()
+        while (version := self._catalog.commit({**expect, _KEY: known}, put, delete)) is None:
+            tried, known = known, self._read_format()
+            if known == tried:
+                break
+        return version
+
+    def _read_format(self) -> int:
+        """Return the version of the format's key, or raise if this code must not write."""
+        _require_known(self._catalog, entry := self._catalog.get(_KEY))
+        self._known = known = entry.version if entry else ABSENT
+        return known
 
 
 def begin_conversion(catalog: Catalog, source: str) -> None:

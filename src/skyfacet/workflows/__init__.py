@@ -14,6 +14,7 @@ from skyfacet.errors import ConflictError
 from skyfacet.operations.base import Map, Rewrite
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import HeldResult, QueueEntry, Run, Step, decode, encode
+from skyfacet.state.rules import own_rules
 from skyfacet.state.runs import Submission
 from skyfacet.state.versions import FORMAT_VERSION
 from skyfacet.store import Ref, Store, read
@@ -54,7 +55,7 @@ def new_submission(
     run = Run(documents.run, workflow=document, agenda=agenda, stored_bytes=stored_bytes, **fields)
     writing = (each for each in history.forecast if isinstance(each.operation, Map | Rewrite))
     receipts = sum(documents.unit_counts[each.data.plan] for each in writing)
-    run = replace(run, receipts=receipts, format=FORMAT_VERSION)
+    run = replace(run, receipts=receipts, format=FORMAT_VERSION, rules=own_rules())
     effort = sum(each.chance * each.effort for each in history.forecast)
     ticket = QueueEntry(
         run.owner, run.priority, needs=tuple(sorted(documents.needs)), effort=effort
