@@ -68,7 +68,7 @@ class FormatFencedCatalog:
 
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
-        self._known = ABSENT
+        self._known: int | None = None  # the version of the format's key
 
     def get(self, key: str) -> Entry | None:
         return self._catalog.get(key)
@@ -88,7 +88,7 @@ class FormatFencedCatalog:
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
     ) -> int | None:
-        delete, known = list(delete), self._known or self._read_format()
+        delete, known = list(delete), self._read_format() if self._known is None else self._known
         while (version := self._catalog.commit({**expect, _KEY: known}, put, delete)) is None:
             tried, known = known, self._read_format()
             if known == tried:
