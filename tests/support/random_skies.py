@@ -176,6 +176,14 @@ class Case:
     @cached_property
     def service(self) -> InlineService:
         """A service that has ingested the observation."""
+        pointing, contents, whole = self.observe()
+        uvw, frequencies = whole.sampling.uvw, whole.sampling.frequencies
+        bands = channel_blocks(frequencies)
+        chunks = (whole.take(rows, band) for rows in group_rows(uvw, frequencies) for band in bands)
+        return InlineService(pointing, contents, chunks)
+
+    def observe(self) -> tuple[Pointing, Contents, Chunk]:
+        """Simulate the observation, as one chunk whose rows are in the order of their dumps."""
         dice = np.random.default_rng([self.seed, 1])
         frequencies, declination = np.linspace(*self.band, self.channels), -dice.uniform(0.7, 1.3)
         seconds = ((np.arange(self.dumps) + 0.5) / self.dumps - 0.5) * self.hours * 3600
@@ -199,10 +207,7 @@ class Case:
         contents = Contents((window,), tuple(ends), tuple(times.tolist()), names)
         sampling = Sampling(uvw, frequencies, np.arange(len(uvw)), 0, 0, times[dumps], pairs)
         whole = Chunk(sampling, data, np.float32(dice.random((len(data), 1)) >= self.missing))
-        bands = channel_blocks(frequencies)
-        chunks = (whole.take(rows, band) for rows in group_rows(uvw, frequencies) for band in bands)
-        pointing = Pointing(1.0, declination, *band_centre_and_width(window.channels))
-        return InlineService(pointing, contents, chunks)
+        return Pointing(1.0, declination, *band_centre_and_width(window.channels)), contents, whole
 
     def trial(self, run: Finished) -> Trial:
         request = self.request | {"cleaning": run.history.outcomes[-1].operation.cleaning}
