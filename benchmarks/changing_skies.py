@@ -2,9 +2,10 @@
 
     python -m benchmarks.changing_skies 0 12 --jobs 6
 
-The arguments are the first seed and the one after the last. Each line gives the image's error in
-sigmas, and the share of its change that a source keeps after `--gains` and `--subtract`. Beside a
-transmitter it gives, in brackets, the error of the same sky without that.
+The arguments are the first seed and the one after the last. Each line gives the noise of the empty
+sky in sigmas, the error of the sources' peaks, and the share of its change that a source keeps
+after `--gains` and `--subtract`. Brackets give the first two without a transmitter that is beside a
+line or a flare.
 """
 
 import argparse
@@ -18,10 +19,10 @@ from tests.support.changing_skies import KINDS, ChangingCase
 
 def run_case(case: ChangingCase, steps: bool) -> str:
     run = case.selfcal()
-    line = f"{case} | error {case.true_image_error(run):.2f}"
+    line = "{} | noise {:.2f}, flux {:.1%}".format(case, *case.noise_and_flux(run))
     if "beside" in case.extras:
         quiet = replace(case, transmitters=())
-        line += f" ({quiet.true_image_error(quiet.selfcal()):.2f})"
+        line += " ({:.2f}, {:.1%})".format(*quiet.noise_and_flux(quiet.selfcal()))
     if case.change:
         line += f", keeps {case.share_kept(run):.3f}"
     line += f", {run.reads:.1f} reads" + ", no gains" * (not run.has_gains)

@@ -52,6 +52,24 @@ Interference alone passed for sky in one run before, and in none after. The sour
 | 910301 | 4.4 | 6.6 | a source among the outliers is now found and kept, and so are its artefacts |
 | 910209, 910284, 910219 | 1.04, 1.28, 1.40 | 1.17, 1.45, 1.55 | not traced. All have errors of 15 degrees or more, and the dirty image that they begin from has changed |
 
+## Transmitters
+
+All of that was designed on interference with a random phase for each baseline. [A transmitter has one for each antenna](bugs/transmitter-passes-for-sky.md), and passed nearly always.
+So the outliers that would be spared now meet a second test, in `transmitters.py`.
+
+1. Free phases are fitted to the antennas of each dump and channel. The fringe's mean cosine, over theirs, is its **share**. A source has about 1 even if it is resolved, since free phases do no better. A transmitter's best peak has about 12 / N with N antennas.
+2. The evidence is Chernoff's bound again, for the antennas' phases and the root of that share. Dumps and channels count as independent only as far as the baselines' phases change between them.
+3. A share of over 0.9 always passes, since nothing in the data then tells the two apart. One of under 0.4 never does.
+4. A new source must also explain the equally loud outliers of the three bins on each side. A transmitter that lasts is so judged on several dumps, however few the antennas are.
+
+| other ways | why not |
+|---|---|
+| going back to one image of all the outliers | it was fooled too, and keeps all the interference beside a true line |
+| counting antennas in place of baselines, and nothing more | by our arithmetic, a resolved flare with a mean cosine of 0.3 would be erased even on 30 antennas |
+| a limit on the share alone | one dump of 12 antennas reaches 0.6 by chance, and a channel with a dozen sources has less |
+
+[The trial of changing skies](changing-skies.md) has the figures.
+
 ## What the data cannot decide
 
 One dump of n baselines has n phases. A burst with random ones fits some place in the image about as well as a flare whose gains are wrong, if n is small.

@@ -10,10 +10,12 @@ from skyfacet.science.calibration.chain import towards
 from skyfacet.science.calibration.directions import Transient
 from skyfacet.science.calibration.outliers import spared_limits
 from skyfacet.science.calibration.samples import SAMPLE
-from skyfacet.science.calibration.sky_among_outliers import evidence, find_sky, noise_of
+from skyfacet.science.calibration.sky_among_outliers import find_sky, noise_of
+from skyfacet.science.calibration.transmitters import evidence
 
 IMAGE = ImageGeometry(128, 5e-5)
 SHAPE = DUMPS, BASELINES, CHANNELS = 12, 120, 16
+PAIRS = np.transpose(np.tril_indices(16, -1))  # of which the first 15 join six antennas
 LINE, FLARE = np.s_[:, :, 5], np.s_[7]
 
 
@@ -27,7 +29,7 @@ class Observed:
         self.samples["uvw"] = metres.repeat(copies, 1) * frequencies[:, None] / SPEED_OF_LIGHT
         self.samples["time"], self.samples["frequency"] = np.indices(SHAPE)[0], frequencies
         self.samples["value"] = self.dice.normal(size=(*SHAPE, 2)) @ [0.1, 0.1j]
-        self.samples["weight"] = 1
+        self.samples["weight"], self.samples["antennas"] = 1, PAIRS[:, None]
 
     def add_sky(self, where, flux: float, x: float = 20, y: float = -31) -> None:
         turns = self.samples["uvw"][where] @ towards(x * IMAGE.pixel, y * IMAGE.pixel)
@@ -40,6 +42,12 @@ class Observed:
         phases = self.dice.random((DUMPS, BASELINES, 1))
         self.samples["value"] += jy * hit * np.exp(2j * np.pi * phases)
         return hit
+
+    def add_transmitter(self, where, jy: float, steady: bool = False) -> None:
+        """Give each antenna a phase, which is new in each dump unless it is steady."""
+        voltages = np.exp(2j * np.pi * self.dice.random((1 if steady else DUMPS, 16, 1)))
+        heard = voltages[:, PAIRS[:, 0]] * voltages[:, PAIRS[:, 1]].conj()
+        self.samples["value"][where] += jy * np.broadcast_to(heard, SHAPE)[where]
 
     def spared(self, *surveyed: Transient) -> np.ndarray:
         sizes = np.abs(self.samples["value"])
@@ -61,6 +69,28 @@ def test_sky_is_spared_and_louder_interference_upon_it_is_not(where, flux):
     data.add_sky(where, flux)
     sky[where], hit = True, data.add_bursts(30)
     np.testing.assert_array_equal(data.spared(), sky & ~hit)
+
+
+@pytest.mark.parametrize("steady", [False, True], ids=["wandering", "steady"])
+@pytest.mark.parametrize(
+    "where", [np.s_[:, :, 9], np.s_[2:6, :, 9], np.s_[3], np.s_[1:4, :, 8:]], ids=str
+)
+def test_a_transmitter_is_not_spared_and_a_line_beside_it_is(where, steady):
+    data, hit = Observed(11), np.zeros(SHAPE, bool)
+    data.add_transmitter(where, 5, steady)
+    hit[where] = True
+    assert not data.spared().any()
+    data.add_sky(LINE, 1)
+    assert data.spared()[LINE][~hit[LINE]].all() and not data.spared()[hit].any()
+
+
+def test_a_far_source_whose_grating_lobe_crosses_the_image_is_not_spared():
+    data = Observed(12)
+    places = data.samples["uvw"][:, :16] / 2  # of the antennas, so that the baselines close
+    data.samples["uvw"] = places[:, PAIRS[:, 0]] - places[:, PAIRS[:, 1]]
+    for dump in range(3, 8):
+        data.add_sky(np.s_[dump, :, 9], 5, 20 * dump - 100, 0)
+    assert not data.spared().any()
 
 
 def test_faint_sky_beneath_equal_bursts_does_not_vouch_for_them():
@@ -113,7 +143,7 @@ def test_the_evidence_is_the_bound_on_the_chance_of_random_phases():
 def test_a_flare_on_few_baselines_needs_good_gains(degrees, is_found):
     """Six antennas have 15, and a burst's random phases fit some place as well as wrong gains."""
     data, rows = Observed(9), np.s_[7, :15]
-    phases, (first, second) = np.radians(degrees) * data.dice.normal(size=6), np.triu_indices(6, 1)
+    phases, (first, second) = np.radians(degrees) * data.dice.normal(size=6), PAIRS[:15].T
     data.add_sky(rows, 5)
     data.samples["value"][rows] *= np.exp(1j * (phases[first] - phases[second]))[:, None]
     assert data.spared()[rows].all() == is_found

@@ -146,13 +146,18 @@ class ChangingCase(Case):
             data += loudness * is_on * self._heard(each.signal, sampling, dice)
         return pointing, contents, replace(whole, visibilities=data.astype(np.complex64))
 
-    def true_image_error(self, run: Finished) -> float:
-        """Return the rms error of an image in sigmas, with a changing source at its mean flux."""
+    def noise_and_flux(self, run: Finished) -> tuple[float, float]:
+        """Return the rms of an image's empty sky in sigmas, and the error of its sources' peaks.
+
+        A changing source should have its mean flux.
+        """
         sources = list(self.sources)
         if change := self.change:
             own = sources[change.source]
             sources[change.source] = own._replace(flux=own.flux * (1 + np.mean(change.shares)))
-        return replace(self, sources=tuple(sources)).errors(run).image
+        empty = run.image[self._image(sources, run.beam) < NOISE / 3]
+        flux = replace(self, sources=tuple(sources)).errors(run).flux
+        return math.sqrt(np.mean(empty**2)) / NOISE, flux
 
     def share_kept(self, run: Finished) -> float:
         """Return the share of its change that a source has after `--gains` and `--subtract`.

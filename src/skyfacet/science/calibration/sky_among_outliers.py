@@ -2,8 +2,9 @@
 
 In one channel or one dump, sky is a fringe that all baselines share, and interference is not. So
 the outliers of each bin of time or frequency are tested by their phases, which no loud one can
-rule. A bin that passes is spared up to the size of its sky, and louder samples in it are still
-rejected. See journal/sky-among-outliers.md.
+rule. They must be unlike random ones on the baselines, and unlike those of `transmitters`. A bin
+that passes is spared up to the size of its sky, and louder samples in it are still rejected.
+See journal/sky-among-outliers.md.
 """
 
 import math
@@ -11,15 +12,19 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
-import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration.chain import Floats, Visibilities, towards
 from skyfacet.science.calibration.directions import Axis, Spared, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Imager, Pursuit
-from skyfacet.science.calibration.samples import Samples, phasors
+from skyfacet.science.calibration.samples import Indices, Samples, phasors
 from skyfacet.science.calibration.transients import AXES, MAX_BINS, PEAKS_TRIED, edges_of
+from skyfacet.science.calibration.transmitters import (
+    evidence,
+    evidence_against_transmitter,
+    group_numbers,
+)
 
 _FRUITLESS = 16  # bins of each axis that are imaged and show nothing, before the search ends
 _MOST_SEARCHES = 128
@@ -28,8 +33,9 @@ _PEAKS_IN_CELL = 14.0  # sqrt(2 pi) times the height in sigmas, for peaks over t
 _ODDS = 5.0  # of evidence: random phases gain this much once in e^5 = 150 tries, at most
 _SLACK = 0.05  # of weak evidence, which can spare no more than this for a lower limit
 _HEADROOM = 1.5  # times the loudest sky that the sample shows, which need not be the loudest
+_BESIDE = 3  # bins on each side, into which a transmitter's signal may go on
+_AS_LOUD = 0.25  # of a bin's limit: fainter outliers beside it are of another signal
 _SURVEYED_HEADROOM = 2.0  # times a mean flux, which leaves room for the noise and wrong gains
-_CLOSEST = 0.99  # a mean cosine: fitting a place to a few rows can bring them closer by itself
 
 
 class Findings(NamedTuple):
@@ -80,18 +86,6 @@ def noise_of(outliers: Samples, rate: float) -> float:
     return math.sqrt((alone / rate + max(in_rows - alone, 0) / rate**2) / 2)
 
 
-def evidence(cosines: Floats, counts: Floats) -> Floats:
-    """Return minus the logarithm of the chance that random phases add up to so much.
-
-    This is Chernoff's bound, n (k r - ln I0(k)), for `counts` n of independent phases whose
-    `cosines` have the mean r. It holds for any k, and is highest near Banerjee's r (2-r^2)/(1-r^2).
-    """
-    means = cosines / counts
-    r = means.clip(0, _CLOSEST)
-    k = r * (2 - r**2) / (1 - r**2)
-    return counts * (k * (means - 1) - np.log(scipy.special.i0e(k)))
-
-
 class _Bins:
     """The outliers along one axis. `members` lists those of each bin, the smallest first."""
 
@@ -103,9 +97,9 @@ class _Bins:
         order = np.lexsort((np.abs(outliers["value"]), numbers))
         self.members = np.split(order, np.flatnonzero(np.diff(numbers[order])) + 1)
         # A burst may have one phase in all its channels, so a row counts only once in a bin.
-        rows = _groups(numbers, _rows(outliers))
+        rows = group_numbers(numbers, _rows(outliers))
         redundant = np.zeros(rows.max() + 1)
-        np.maximum.at(redundant, rows, _sizes(_groups(rows, outliers["frequency"])))
+        np.maximum.at(redundant, rows, _sizes(group_numbers(rows, outliers["frequency"])))
         lengths = _sizes(rows) / redundant[rows]
         usual = np.array([np.median(lengths[own]) for own in self.members])
         self.votes = 1 / np.maximum(lengths, usual[numbers])  # a stray sample is no whole row
@@ -124,11 +118,16 @@ class _Search:
         """Image the bins that have the most outliers, and spare whatever sky they show."""
         for bins in self._axes:
             tries = 1
-            for own in sorted(bins.members, key=len, reverse=True)[:_MOST_SEARCHES]:
+            fullest = np.argsort([-len(each) for each in bins.members], kind="stable")
+            for number in fullest[:_MOST_SEARCHES]:
+                own = bins.members[number]
+                beside = np.concatenate(
+                    bins.members[max(number - _BESIDE, 0) : number + _BESIDE + 1]
+                )
                 # By chance / tries^2, all the tries together are hardly likelier than the first.
                 chances = len(_SIGNS) * len(AXES) * tries**2 * self._places(own)
                 for wave in self._waves_in(own[self._left[own]]):
-                    if self._test(bins, own, wave)[0] > math.log(chances) + _ODDS:
+                    if self._limit(bins, own, wave, chances, np.setdiff1d(beside, own)):
                         self.spare(wave)
                 tries += bool(self._left[own].all())
                 if tries > _FRUITLESS:
@@ -151,15 +150,28 @@ class _Search:
         """List the axes on which some bins show this fringe, with each bin's limit in Jy, or 0."""
         passed = []
         for bins in self._axes:
-            found, limits = np.transpose([self._test(bins, own, wave) for own in bins.members])
-            if (shows := found > math.log(len(found)) + _ODDS).any():
-                passed.append((bins, limits * shows))
+            count = len(bins.members)
+            limits = np.array(
+                [self._limit(bins, own, wave, count, own[:0]) for own in bins.members]
+            )
+            if limits.any():
+                passed.append((bins, limits))
         return passed
 
-    def _test(self, bins: _Bins, own: NDArray[np.intp], wave: Visibilities) -> tuple[float, float]:
-        """Return the evidence that a bin's smaller outliers are this fringe, and a limit in Jy."""
+    def _limit(
+        self, bins: _Bins, own: Indices, wave: Visibilities, chances: float, beside: Indices
+    ) -> float:
+        """Return the size in Jy up to which a bin's outliers are this fringe, or 0 if none is.
+
+        Args:
+            bins: Those of one axis.
+            own: The bin's outliers.
+            wave: The fringe.
+            chances: How often interference has had the chance to pass this test.
+            beside: Outliers of the next bins. Those that are about as loud must have it too.
+        """
         if not len(own := own[self._left[own]]):
-            return 0.0, 0.0
+            return 0.0
         cosines, votes = (self._phases[own] * wave[own].conj()).real, bins.votes[own]
         found = evidence(np.cumsum(votes * cosines), np.cumsum(votes))
         # Of equal bursts, the smallest are those that oppose some faint sky. So all must count.
@@ -167,7 +179,13 @@ class _Search:
         found = np.minimum(found, found[self._sizes[own].searchsorted(limits, "right") - 1])
         # A few louder ones may agree with the sky by chance, which must not raise the limit.
         enough = np.argmax(found >= found.max() - min(_ODDS, _SLACK * abs(found.max())))
-        return found[enough], limits[enough]
+        limit, needed = float(limits[enough]), math.log(chances) + _ODDS
+        if found[enough] <= needed:
+            return 0.0
+        own = np.r_[own, beside[self._left[beside] & (self._sizes[beside] > _AS_LOUD * limit)]]
+        own = own[self._sizes[own] < limit]
+        against = evidence_against_transmitter(self._outliers[own], self._phases[own], wave[own])
+        return limit if against > needed else 0.0
 
     def _places(self, own: NDArray[np.intp]) -> float:
         """Return how many places of the image these samples tell apart. A fan beam has few.
@@ -193,15 +211,7 @@ class _Search:
 def _rows(outliers: Samples) -> NDArray[np.intp]:
     """Number the samples' rows. The redundant baselines of one dump share a number."""
     metres = outliers["uvw"][:, :2] * (SPEED_OF_LIGHT / outliers["frequency"])[:, None]
-    return _groups(outliers["time"], *np.round(metres, 3).T)
-
-
-def _groups(*keys: np.ndarray) -> NDArray[np.intp]:
-    """Number the distinct combinations of some keys."""
-    order = np.lexsort(keys)
-    numbers = np.empty_like(order)
-    numbers[order] = np.cumsum(np.r_[False, np.diff(np.array(keys)[:, order]).any(axis=0)])
-    return numbers
+    return group_numbers(outliers["time"], *np.round(metres, 3).T)
 
 
 def _sizes(groups: NDArray[np.intp]) -> NDArray[np.intp]:
