@@ -5,21 +5,24 @@ import shutil
 import tarfile
 from contextlib import contextmanager
 from pathlib import Path
+from typing import get_args
 
 import numpy as np
 import pytest
 from astropy.io import fits
+from pydantic import TypeAdapter
 
 from skyfacet import reference
-from skyfacet.api.schemas import NewInvert, NewObservation
+from skyfacet.api.schemas import NewInvert, NewObservation, NewRun
 from skyfacet.client import Client
 from skyfacet.errors import BadInputError
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.identity import open_cluster_store
+from skyfacet.state.records import RunKind
 from skyfacet.state.versions import FORMAT_VERSION, require_known_format
 from tests.state.earlier.make_home import TINY
-from tests.support.clusters import local_cluster
+from tests.support.clusters import kill_coordinator_and_facet_workers, local_cluster, wait_for
 from tests.support.commands import Shell
 
 IMAGE = "--size 64 --scale 28.125asec"
@@ -51,13 +54,26 @@ def format_3(tmp_path_factory):
         yield found
 
 
-@pytest.fixture(params=["format_2", "format_3"])
+@pytest.fixture(scope="module")
+def format_4(tmp_path_factory):
+    with opened(tmp_path_factory.mktemp("earlier"), "61a1122a") as found:
+        yield found
+
+
+@pytest.fixture(params=["format_2", "format_3", "format_4"])
 def earlier(request):
     return request.getfixturevalue(request.param)
 
 
+@pytest.fixture(params=["format_3", "format_4"])
+def recent(request):
+    return request.getfixturevalue(request.param)
+
+
 def difference(shell: Shell, one: str, other: str) -> float:
-    return reference.error(*(fits.getdata(shell.folder / name) for name in (one, other)))
+    images = [fits.getdata(shell.folder / name) for name in (one, other)]
+    assert np.array_equal(*map(np.isnan, images))
+    return reference.error(*map(np.nan_to_num, images))
 
 
 def test_complete_runs_are_listed_verified_and_exported(earlier):
@@ -70,7 +86,8 @@ def test_complete_runs_are_listed_verified_and_exported(earlier):
         shell.run(f"export {runs[name]} -o again-{name}.fits")
         assert difference(shell, f"again-{name}.fits", f"{name}.fits") == 0
     assert (shell.folder / "again-clean-pb.fits").exists()
-    assert "skyfacet restore-ms" in shell.refusal("ingest exported.ms --name exported")
+    if "cube" not in runs:  # which was made before exports wrote only one column
+        assert "skyfacet restore-ms" in shell.refusal("ingest exported.ms --name exported")
     for name in ("obs", "exported"):
         shutil.copytree(shell.folder / f"{name}.ms", shell.folder / f"{name}-copy.ms")
         shell.run(f"restore-ms {name}-copy.ms --weights original --flags original")
@@ -120,16 +137,16 @@ def test_every_run_that_was_queued_completes(earlier):
     assert {client.wait(run).state for run in queued} == {"complete"}
 
 
-def test_a_clean_that_begins_again_gives_the_image_of_a_new_one(format_3):
-    shell, client, _ = format_3
+def test_a_clean_that_begins_again_gives_the_image_of_a_new_one(recent):
+    shell, client, _ = recent
     client.submit("afresh", NewInvert(**client.resume("paused-clean").provenance.settings))
     for run in ("paused-clean", "afresh"):
         shell.run(f"export {client.wait(run).id} -o {run}.fits")
     assert difference(shell, "paused-clean.fits", "afresh.fits") < 1e-6
 
 
-def test_a_paused_predict_keeps_the_chunks_that_it_had_given_out(format_3):
-    client, run = format_3[1], "paused-predict"
+def test_a_paused_predict_keeps_the_chunks_that_it_had_given_out(recent):
+    client, run = recent[1], "paused-predict"
     given = {index: client.predicted_chunk(run, index) for index in client.predicted(run)}
     assert given and 0 < client.resume(run).progress < 1
     assert not client.wait(run).warnings and client.verify(run) == []
@@ -137,8 +154,8 @@ def test_a_paused_predict_keeps_the_chunks_that_it_had_given_out(format_3):
         assert np.array_equal(client.predicted_chunk(run, index).visibilities, chunk.visibilities)
 
 
-def test_a_complete_self_calibration_still_gives_its_gains_and_its_model(format_3):
-    shell, _, made = format_3
+def test_a_complete_self_calibration_still_gives_its_gains_and_its_model(recent):
+    shell, _, made = recent
     run = made["runs"]["cycled"]
     shell.run(f"invert errors {IMAGE} --gains {run} --subtract {run} -o applied-again.fits")
     shell.run(f"invert errors {IMAGE} --gains {run} -o corrected.fits")
@@ -149,6 +166,61 @@ def test_a_complete_self_calibration_still_gives_its_gains_and_its_model(format_
     assert np.abs(now - then).max() < 1e-6 * whole.max()
     for name in ("cycled", "solve"):
         shell.run(f"export {made['runs'][name]} --gains {name}.h5")
+
+
+def test_complete_cubes_spectra_and_mosaics_are_verified_and_exported(format_4):
+    shell, _, made = format_4
+    for name in ("cube", "dynspec", "mosaic"):
+        shell.run(f"verify {made['runs'][name]}")
+        shell.run(f"export {made['runs'][name]} -o again-{name}.fits")
+    assert difference(shell, "again-cube-cube-image.fits", "cube.fits") == 0
+    assert difference(shell, "again-mosaic.fits", "mosaic.fits") == 0
+
+
+def test_every_kind_of_run_under_way_completes_as_a_new_one_would_despite_a_fault(tmp_path):
+    shell, home = unpack(tmp_path, "61a1122a"), tmp_path / "home"
+    made, tiny = json.loads((tmp_path / "made.json").read_text()), Simulation("demo", 1, **TINY)
+    with local_cluster(home, nodes=1, cores_per_node=2) as cluster, Client(home=home) as client:
+        old_parts = {each for each in home.glob("store/runs/paused-cube/*/**/*") if each.is_file()}
+        going = [run for run in client.runs() if not run.ended]
+        assert old_parts and {run.kind for run in going} == set(get_args(RunKind))
+        assert client.status("paused-cube").progress is None
+        observation = client.observation("arriving")
+        with Client(token=made["token"], home=home) as ann:
+            for index in range(1, tiny.chunk_count):
+                ann.put_chunk(observation, index, tiny.chunk(index))
+            ann.seal(observation, tiny.chunk_count)
+        cluster.holds.hold("paused-cube")
+        for run in (each for each in going if each.paused):
+            client.resume(run.id)
+        wait_for(lambda: cluster.holds.is_holding("paused-cube"), "the cube to begin again", 600)
+        wait_for(lambda: not any(each.exists() for each in old_parts), "its parts to go")
+        kill_coordinator_and_facet_workers(cluster)
+        cluster.holds.release("paused-cube")
+        for run in going:
+            assert client.wait(run.id).state == "complete" and client.verify(run.id) == []
+            if run.kind in ("invert", "dynspec", "mosaic"):
+                new = TypeAdapter(NewRun).validate_python(run.provenance.settings)
+                afresh = client.wait(client.submit(f"new-{run.id}", new).id)
+                for name in (run.id, afresh.id):
+                    (tmp_path / name).mkdir()
+                    shell.run(f"export {name} -o {name}/x.fits")
+                files = [each.name for each in (tmp_path / afresh.id).glob("*.fits")]
+                assert files
+                for file in files:
+                    assert difference(shell, f"{run.id}/{file}", f"{afresh.id}/{file}") < 2e-6
+
+
+@pytest.mark.parametrize("commit", ["30df955", "111f88ec", "61a1122a"])
+def test_a_scrub_and_a_backup_change_neither_the_catalog_nor_the_store(tmp_path, commit):
+    shell, home = unpack(tmp_path, commit), tmp_path / "home"
+    catalog, store = open_catalog(url := f"sqlite://{home}/catalog.sqlite"), home / "store"
+    before = catalog.scan(""), set(open_store(store).keys(""))
+    shell.run(f"scrub --catalog {url} --store {store} --read-all")
+    shell.run(f"copy --catalog {url} --store {store} --to {tmp_path}/backup")
+    assert (catalog.scan(""), set(open_store(store).keys(""))) == before
+    shell.run(f"copy --catalog {url} --store {store} --from {tmp_path}/backup")
+    assert catalog.scan("") == before[0]
 
 
 def test_a_store_is_copied_to_another_and_used_there(tmp_path, s3_service):

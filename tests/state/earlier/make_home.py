@@ -1,7 +1,7 @@
 """Write the home and the files that `test_earlier_homes.py` opens, with the code that is installed.
 
-`111f88ec.tar.xz` was made by running this file in a checkout of that commit, and `30df955.tar.xz`
-by a shorter version of it. Keep them as they are, and add another archive when the format changes.
+`61a1122a.tar.xz` was made by running this file in a checkout of that commit, and the others by
+shorter versions of it. Keep them as they are, and add another archive when the format changes.
 """
 
 import json
@@ -13,7 +13,14 @@ from contextlib import suppress
 from pathlib import Path
 from unittest.mock import patch
 
-from skyfacet.api.schemas import NewInvert, NewObservation, NewPredict, NewSelfcal, RunOptions
+from skyfacet.api.schemas import (
+    NewDynspec,
+    NewInvert,
+    NewObservation,
+    NewPredict,
+    NewSelfcal,
+    RunOptions,
+)
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client
 from skyfacet.planning import units
@@ -30,6 +37,7 @@ from tests.support.holds import Holds
 from tests.support.selfcal import GAIN_ERRORS
 
 TINY = {"antennas": 10, "dumps": 4, "channels": 4, "size": 64, "field": 0.5}
+MOSAIC = "--primary-beam none"
 LONG = {"antennas": 24, "dumps": 40, "channels": 256, "size": 64, "field": 0.5}
 
 
@@ -51,11 +59,15 @@ def fill(folder: Path) -> None:
             "predict": "predict obs --model model.fits",
             "regroup": "regroup obs --name copy",
             "solve": "solve obs --model model.fits",
+            "cube": f"invert obs {image} --channels-out 2 --cube --niter 20",
+            "dynspec": "dynspec obs --at 13h22m00s -50d10m00s",
         }.items():
             runs[name] = shell.run(f"{line} --detach").strip()
             client.wait(runs[name])
             if "--size" in line:
                 shell.run(f"export {runs[name]} -o {name}.fits")
+        runs["mosaic"] = shell.run(f"mosaic {runs['clean']} {MOSAIC} --detach").strip()
+        shell.run(f"export {client.wait(runs['mosaic']).id} -o mosaic.fits")
         applied = f"--gains {runs['cycled']} --subtract {runs['cycled']}"
         shell.run(f"invert errors {image} {applied} -o applied.fits")
         shutil.copytree(folder / "obs.ms", folder / "exported.ms")
@@ -66,6 +78,8 @@ def fill(folder: Path) -> None:
             "queued-branch": f"selfcal errors {image} --from {runs['cycled']}:1",
             "queued-solve": "solve obs --model model.fits",
             "queued-regroup": "regroup obs --name second-copy",
+            "queued-mosaic": f"mosaic {runs['clean']} {MOSAIC}",
+            "queued-cube": f"invert obs {image} --intervals-out 2",
         }.items():
             runs[name] = shell.run(f"{line} --detach").strip()
             client.pause(runs[name])
@@ -74,12 +88,18 @@ def fill(folder: Path) -> None:
         tiny = Simulation("demo", 1, **TINY)
         new = NewObservation(owner="ann", pointing=tiny.pointing, fingerprint="source")
         client.put_chunk(client.open("unfinished", new), 0, tiny.chunk(0))
+        described = new.model_copy(update={"contents": tiny.contents})
+        client.put_chunk(client.open("arriving", described), 0, tiny.chunk(0))
+        for name, cleaning in {"following": None, "following-clean": Cleaning(niter=20)}.items():
+            wishes = {"observation": "arriving", "image": tiny.image, "cleaning": cleaning}
+            client.submit(name, NewInvert(owner="ann", follow=True, **wishes))
         client.users.add("ann", UserSettings())
         token = client.users.issue("ann").token
 
         for name, changes in {
             "long": {},
             "wide": {"antennas": 9, "dumps": 4, "channels": 1024},
+            "snapshots": {"antennas": 6, "channels": 16},
             "short": {"antennas": 16, "dumps": 4, "channels": 128},
         }.items():
             client.simulate("standin", name, seed=1, options=LONG | changes, streamed=True)
@@ -89,7 +109,11 @@ def fill(folder: Path) -> None:
         context = Context(cluster.catalog, open_store(home / "store"), Limits(), None)
         request = {"owner": "ann", "observation": "long", "image": geometry, "options": options}
         predict = {"owner": "ann", "observation": "short", "model": model, "options": options}
+        short, places = {"observation": "short"}, [client.observation("short").pointing.direction]
+        dynspec = NewDynspec(owner="ann", observation="snapshots", places=places, options=options)
         for name, new, passes in [
+            ("paused-cube", NewInvert(**request | short, channels_out=32, common_beam=True), 1),
+            ("paused-dynspec", dynspec, 1),
             ("paused-invert", NewInvert(**request), 0),
             ("paused-residual", NewInvert(**request, subtract=model), 0),
             ("paused-selfcal", NewSelfcal(**request | {"observation": "wide"}), 8),
@@ -116,8 +140,8 @@ def stop_half_way(client: Client, holds: Holds, run: str, passes: int) -> None:
 
     wait_for(has_saved, "a checkpoint", 600)
     client.pause(run)
-    holds.release(run)
     time.sleep(10)  # for it to come to rest
+    holds.release(run)
     assert client.status(run).progress < 1
 
 
@@ -129,6 +153,7 @@ if __name__ == "__main__":
         shutil.rmtree(folder / "home" / name)
     for name in ("token", "engine-secret", "ports.json"):
         (folder / "home" / name).unlink()
+    (folder / "cube-cube-image.fits").rename(folder / "cube.fits")
     for path in folder.glob("*-*.*"):  # the files beside each image
         path.unlink()
     with tarfile.open(folder.with_suffix(".tar.xz"), "w:xz") as archive:
