@@ -429,6 +429,12 @@ def test_a_token_stays_revoked_if_sqlite_and_the_store_go_back_together(tmp_path
     assert not users.get("eve").holds(token)
 
 
+def test_trusting_a_store_ends_the_tokens_of_a_catalog_that_went_back_with_it(tmp_path, catalog):
+    users, token = revive_a_token(tmp_path, catalog, with_store=True, starts=False)
+    open_cluster_store(str(tmp_path / "backup"), catalog).mark(trust=True)
+    assert not users.get("eve").holds(token)
+
+
 def test_the_store_that_a_restored_backup_has_replaced_is_refused(tmp_path, catalog):
     """It has later marks than the backup's, and one node may still have it mounted."""
     replaced = open_cluster_store(str(tmp_path / "store"), catalog)
@@ -497,4 +503,27 @@ def test_a_start_finds_a_restore_though_its_first_attempt_fails(catalog, bucket,
         patch.setattr(bucket, "put", refuse)
         store.mark_start()
     assert store.mark_start()
+    assert not users.get("eve").holds(token)
+
+
+def test_a_node_finds_a_restore_that_came_between_two_attempts_to_start(
+    catalog, bucket, monkeypatch
+):
+    users, leader = Users(catalog), open_cluster_store("bucket", catalog)
+    users.add(User("eve"))
+    _, token = users.issue("eve", "")
+    assert leader.mark_start()
+    backup = catalog.get("store/mark").value
+    for _ in range(3):
+        leader.mark()
+
+    def refuse(*_):
+        raise UnavailableError("The store is away.")
+
+    node = open_cluster_store("bucket", catalog)
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError):
+        patch.setattr(bucket, "put", refuse)
+        node.mark_start()
+    catalog.commit({}, {"store/mark": backup})
+    assert node.mark_start()
     assert not users.get("eve").holds(token)

@@ -224,7 +224,8 @@ class IdentifiedStore:
         Returns False if another process's mark comes first, or if there is no catalog to name it.
 
         Args:
-            trust: Whether to take this store for the cluster's, even if it is an old copy.
+            trust: Whether to take this store for the cluster's, even if it is an old copy. The
+                catalog may have gone back with it, unseen, so this revokes every user's tokens.
             lasting: Whether to keep the mark for good, as a node does when it starts.
         """
         if self._catalog is None:
@@ -246,7 +247,9 @@ class IdentifiedStore:
             return self.mark(lasting=True)
         self._identity()  # which may rewrite the marks
         seen = self._seen_at_start
-        if (entry := self._catalog.get(_MARK)) not in seen:
+        if [entry := self._catalog.get(_MARK)] != seen[-1:]:
+            if seen and _latest_number(entry) <= _latest_number(seen[-1]):
+                seen.clear()  # the catalog has gone back, so nobody has looked at this one
             seen.append(entry)
         is_shared = len({tuple(_lasting(_marks_in(each))[:1]) for each in seen}) >= 3
         if is_done := is_shared or self._mark_after(entry, _LASTING, is_recent=len(seen) > 1):
@@ -344,7 +347,7 @@ class IdentifiedStore:
             self._require_current(needs_catalog=True)
             if self.place() != place or not exists(self._store, key):
                 raise UnavailableError(_NEWLY_MOUNTED)
-        if is_restored:  # only now, or a full store would end new tokens at every attempt
+        if is_restored or trust:  # only now, or a full store would end new tokens at every attempt
             Users(self._catalog).revoke_all()
         kept = _worth_keeping([key, *marks])
         named = {_MARK: _naming(kept)}
@@ -449,6 +452,10 @@ class IdentifiedStore:
 def _marks_in(entry: Entry | None) -> list[str]:
     keys = entry.value.decode("latin-1").split() if entry else []
     return [key for key in keys if _number_of(key) and key not in UNREACHABLE_MARKS]
+
+
+def _latest_number(entry: Entry | None) -> int:
+    return max(map(_number_of, _marks_in(entry)), default=0)
 
 
 def _naming(marks: list[str]) -> bytes:
