@@ -27,6 +27,20 @@ def test_a_line_in_an_unknown_place_keeps_its_flux_and_noise_is_not_fitted(order
         assert abs((errors * (abs(lines) > 0.05 * abs(height))).sum() / lines.sum()) < 0.04
 
 
+@pytest.mark.parametrize("order", range(6))
+@pytest.mark.parametrize("count", [16, 27, 64])
+def test_a_broad_line_keeps_its_flux_anywhere_in_the_band_at_any_order(order, count):
+    dice, places, width = np.random.default_rng(count), np.arange(count), (count - 1) // 4
+    basis, starts = polynomials(1.0 * places, order), np.arange(3, count - width - 2)
+    continuum = basis @ dice.normal(0, 300, (order + 1, len(starts)))
+    lines = 1000 * ((starts <= places[:, None]) & (places[:, None] < starts + width))
+    spectra = continuum + lines + dice.normal(size=lines.shape)
+
+    left = spectra - basis @ fit_continuum(spectra, basis, np.ones(count))
+
+    np.testing.assert_allclose((left * (lines > 0)).sum(axis=0) / lines.sum(axis=0), 1, rtol=0.02)
+
+
 def test_the_faint_outskirts_of_a_clear_line_keep_their_flux():
     basis, squares = polynomials(np.arange(64.0), 1), (np.indices((64, 64)) - 32) ** 2
     line, disc = np.zeros((64, 64, 64)), squares.sum(axis=0) < 12**2

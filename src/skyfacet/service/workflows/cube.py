@@ -48,7 +48,7 @@ _MEAN_PIXEL_BYTES, _SMOOTHING_PIXEL_BYTES = 28, 48  # besides the images that th
 _ONE_STEP_MEAN = 64  # planes, beyond which their mean takes two steps
 _NARROW = 2.0**-12  # times the image's field: one so small that no chunk is too wide for a unit
 _SMOOTHING_SECONDS = 5e-8  # a pixel
-_FITTING_SECONDS = 1e-5  # a pixel
+_FITTING_SECONDS, _BENDING_SECONDS = 1e-5, 5e-5  # a pixel, and more for an order that can bend
 _FIT_PIXEL_BYTES = 8  # for each term, and for the few images that are worked on
 _STRIP_PIXELS = 2**17
 _LACKS_THE_MODEL = (
@@ -306,6 +306,7 @@ def _fit(
             "raise the nodes' --gridder-memory, or ask for a smaller image."
         )
     strips = math.ceil(pixels / max(_STRIP_PIXELS, 8 * REACH * recipe.image.size))  # they overlap
+    fitting_seconds = _FITTING_SECONDS + _BENDING_SECONDS * (new.fit_order > 1)
 
     def tasks(count: int, planes_read: float, seconds: float = 0.0) -> Dataset:
         seconds += TASK_SECONDS + PIXEL_SECONDS * pixels * planes_read
@@ -317,7 +318,7 @@ def _fit(
         bin_count=len(bins),
         strip_count=strips,
         binning=tasks(len(bins), len(bins[0])),
-        fitting=tasks(strips, len(bins), _FITTING_SECONDS * pixels / strips),
+        fitting=tasks(strips, len(bins), fitting_seconds * pixels / strips),
         subtracting=tasks(axes.count, 3),
     )
 
