@@ -2,6 +2,7 @@
 
 import signal
 
+import numpy as np
 import pytest
 from astropy.io import fits
 
@@ -9,6 +10,8 @@ from skyfacet import reference
 from skyfacet.api.schemas import NewObservation
 from skyfacet.client import Client
 from skyfacet.errors import ConflictError
+from skyfacet.formats.fits import write_image
+from skyfacet.formats.output import MODEL
 from tests.faults.data import POINTING
 from tests.simulation.data import CONTENTS, Observation
 from tests.support.clusters import local_cluster, wait_for
@@ -100,3 +103,20 @@ def test_a_run_keeps_its_model_until_it_is_cancelled(client):
         client.delete_run(model.id)
     assert client.cancel(run).state == "cancelled"
     client.delete_run(model.id)
+
+
+def test_a_following_clean_that_subtracts_is_written_as_the_plane_that_it_is(
+    cluster, client, tmp_path
+):
+    observation = begin(client, "less")
+    pixels = np.zeros((DATA.image.size,) * 2, np.float32)
+    where = DATA.image, observation.pointing
+    write_image(tmp_path / "none.fits", *where, [(0, 0, pixels)], label=MODEL)
+    line = f"invert less --follow {IMAGE} --subtract none.fits --niter 5 --nmiter 1 -o a.fits"
+    command = Shell(cluster.home, tmp_path).start(line)
+    wait_for(lambda: runs_of(client, "less"), "the run")
+    client.put_chunks(observation, dict(enumerate(DATA.chunks)))
+    client.seal(observation, 16)
+
+    finish(command)
+    assert (tmp_path / "a.fits").exists() and (tmp_path / "a-model.fits").exists()

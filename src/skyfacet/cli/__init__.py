@@ -189,12 +189,14 @@ def main() -> None:
 
 
 def _leave_after_interruption() -> None:
-    """End the process at once. The command has unwound, and so has cleaned up.
+    """End the process at once. The command has unwound, and so has cleaned up after its own thread.
 
     Python's own shutdown would wait for threads that the interruption may have left stuck, and
     would unload native modules that others are still running.
     """
     try:
+        if output := sys.modules.get("skyfacet.formats.output"):  # or else nothing was written
+            output.discard_drafts()
         sys.stdout.flush()
         sys.stderr.flush()
     finally:

@@ -10,9 +10,20 @@ from skyfacet.cli import gains, outputs
 from skyfacet.client import Client
 from skyfacet.client.wording import beside
 from skyfacet.data.sky import Direction
+from skyfacet.errors import BadInputError
 
 PRODUCTS = ("dirty", "psf", "model", "residual")
 """The images that are written beside the restored one."""
+
+CORRECTED = frozenset(["beam", "pb", "alpha-pb", "catalogue"])
+"""The products that a primary beam changes."""
+
+ONLY_CORRECTED = "the products beam, pb, alpha-pb and catalogue: name one, or leave it out"
+ONLY_FILES = "files, and is not kept with the run: add -o, or give it to `skyfacet export`"
+ONLY_ONE_CLEAN = (
+    "the files of one image that is cleaned without --subtract: leave it out, and for any other "
+    "run give it to `skyfacet mosaic RUN`"
+)
 
 Mask = Annotated[
     str | None, typer.Option(metavar="MASK.fits", help="Clean only where this is not 0.")
@@ -37,6 +48,12 @@ def check_outputs(image: Path, calibrated: bool = False) -> None:
     if calibrated:
         gains.check_outputs(*_gain_files(image))
         gains.files_of(*_gain_files(image), directions=True)
+
+
+def require_no_beam(primary_beam: str, why: str, aim: Direction | None = None) -> None:
+    """Refuse a beam, or its centre, that would correct nothing. `why` ends the sentence."""
+    if aim or primary_beam.lower() not in ("auto", "none"):
+        raise BadInputError(f"{'--pointing' if aim else '--primary-beam'} corrects only {why}.")
 
 
 def check_beam(

@@ -1,7 +1,9 @@
 """Commands that queue runs. Whatever can be checked is checked before a submit."""
 
 import sys
+import threading
 from collections.abc import Callable
+from concurrent.futures import CancelledError, wait
 from functools import partial
 from importlib import import_module
 from pathlib import Path
@@ -41,6 +43,8 @@ from skyfacet.science.calibration import Refinement
 if TYPE_CHECKING:
     from skyfacet.client.models import AnyModel
     from skyfacet.formats.fits import Role
+
+_UNWINDING_SECONDS = 5.0
 
 Name = Annotated[str, typer.Argument(metavar="NAME", help="The observation.")]
 NameOrFile = Annotated[
@@ -110,6 +114,10 @@ def invert(
     written = [*places.values()]
     clash = psf and output and psf.resolve() == output.resolve()
     has_planes = channels_out * intervals_out > 1
+    if not clean or has_planes or subtract:
+        cleaning.require_no_beam(primary_beam, cleaning.ONLY_ONE_CLEAN)
+    elif not output:
+        cleaning.require_no_beam(primary_beam, cleaning.ONLY_FILES)
     if clean and output and not has_planes:
         cleaning.check_outputs(output)
         written += side_files.found_beside(output, gains=False)
@@ -168,7 +176,7 @@ def invert(
         if detach:
             leave(run)
             return
-        if follow and has_planes and not status.planes:  # they are planned only after the seal
+        if follow and (has_planes or subtract) and not status.planes:  # planned after the seal
             status = runs.watch_to_the_end(client, run, ensure_workers)
         if status.planes and output:
             with side_files.replacing_earlier(output, run, inputs):
@@ -191,13 +199,21 @@ def write_while_following(
 ) -> None:
     """Follow a cube's run, and meanwhile write each plane that it has finished."""
     kinds = {"image": outputs.planes_beside(status), "psf": ["psf"]}
-    writers = [
-        in_daemon_thread(partial(client.plane_exporter(status), status.id, path), kinds[product])
-        for product, path in places.items()
-    ]
-    runs.follow(client, status.id, ensure_workers)
-    for each in writers:
-        outputs.print_written(each.result())
+    leaving = threading.Event()
+
+    def stop_if_leaving(done: int, total: int) -> None:
+        if leaving.is_set():
+            raise CancelledError
+
+    export = partial(client.plane_exporter(status), status.id, progress=stop_if_leaving)
+    writers = [in_daemon_thread(partial(export, path), kinds[x]) for x, path in places.items()]
+    try:
+        runs.follow(client, status.id, ensure_workers)
+        for each in writers:
+            outputs.print_written(each.result())
+    finally:
+        leaving.set()
+        wait(writers, _UNWINDING_SECONDS)  # any that takes longer is waiting for the network
 
 
 def predict(

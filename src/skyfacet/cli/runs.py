@@ -173,6 +173,8 @@ def export(
             "Give -o IMAGE.fits for an invert, --gains GAINS.zarr for a solve, "
             "or --to-ms OBS.ms for visibilities."
         )
+    if cube and not output:
+        raise BadInputError("--cube is for the files of -o: give that, or leave it out.")
     is_chosen = any(each is not None for each in (products, centre, size))
     if is_chosen and (not output or cube or (product and products is not None)):
         raise BadInputError(
@@ -203,6 +205,17 @@ def export(
                 print(f"Run {run} is {status.state}, so the plot has {shown}, which is not final.")
         if to_ms and applied and status.kind == "predict":
             raise BadInputError(f"Run {run} is a predict, with one result: leave out --product.")
+        if output and status.kind == "dynspec" and (product or cube or is_chosen):
+            raise BadInputError(
+                f"Run {run} has one file of dynamic spectra: leave out --product, --products, "
+                "--cube, --centre and --size."
+            )
+        is_whole_clean = output and not (product or status.planes) and status.cycles
+        if is_chosen and cleaning.CORRECTED.isdisjoint(names):
+            cleaning.require_no_beam(primary_beam, cleaning.ONLY_CORRECTED, aim)
+        elif not (is_chosen or (is_whole_clean and status.state == "complete")):
+            why = cleaning.ONLY_CORRECTED if product and status.cycles else cleaning.ONLY_ONE_CLEAN
+            cleaning.require_no_beam(primary_beam, why, aim)
         if output and is_chosen:
             with side_files.replacing_earlier(output, run, inputs):
                 written = client.export(

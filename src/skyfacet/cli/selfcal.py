@@ -88,6 +88,8 @@ def selfcal(
     if output:
         jobs.require_waiting(detach, "-o")
         cleaning.check_outputs(output, calibrated=True)
+    else:
+        cleaning.require_no_beam(primary_beam, cleaning.ONLY_FILES)
     outputs.require_a_set(to_ms, write_flags, copy_to)
     if to_ms:
         jobs.require_waiting(detach, "--to-ms")

@@ -6,22 +6,26 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack
+from contextlib import AbstractContextManager, ExitStack, suppress
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.api.schemas import SPECTRUM_PLANES, RunStatus
 from skyfacet.client.api import Api
-from skyfacet.client.parallel import Progress, in_threads, reporting
+from skyfacet.client.parallel import Progress, in_threads
 from skyfacet.client.results import RemoteImage
 from skyfacet.client.wording import split_name
 from skyfacet.data.planes import PlaneNames, PlaneProduct
 from skyfacet.errors import BadInputError, ConflictError, UnavailableError
 from skyfacet.formats.output import ImageMetadata, check_destination, image_format
 
+R = TypeVar("R")
+
 _FILES_AT_ONCE = 4
+_OUTAGES = 5  # that one plane's download outlasts. More suggest that it can never be read
 _POLL_SECONDS = 0.1, 5.0  # the least and the most. Between them it is a fiftieth of the wait.
 
 
@@ -36,11 +40,11 @@ def names_of(status: RunStatus) -> PlaneNames:
 
 
 def finished_images(
-    api: Api, status: RunStatus, products: Sequence[str], means: bool
+    api: Api, status: RunStatus, products: Sequence[str], means: bool, idle: Callable[[], None]
 ) -> Iterator[PlaneProduct]:
     """Yield these products of every plane, as each is finished, and last those of any means.
 
-    It waits through outages, and raises if the run ends without them all.
+    It waits through outages, calling `idle`, and raises if the run ends without them all.
     """
     names, began, given = names_of(status), time.monotonic(), set[int]()
     while True:
@@ -60,10 +64,57 @@ def finished_images(
                     f"{names.count} planes: submit it again."
                 )
         if not new:
+            idle()
             least, most = _POLL_SECONDS
             time.sleep(min(max((time.monotonic() - began) / 50, least), most))
     for interval in range(names.intervals * means):
         yield from (PlaneProduct(interval, each, is_mean=True) for each in products)
+
+
+def _write_as_finished(
+    api: Api,
+    status: RunStatus,
+    products: Sequence[str],
+    means: bool,
+    write: Callable[[PlaneProduct], R],
+    progress: Progress | None,
+) -> list[R]:
+    """Write each of the `finished_images`, a few at once. No thread outlives this, however it ends.
+
+    `progress` is called during waits too, so that another thread can end this by making it raise.
+    """
+    names, results, ended = names_of(status), list[R](), threading.Event()
+    total = len(products) * (names.count + names.intervals * means)
+
+    def report() -> None:
+        if progress:
+            progress(len(results), total)
+
+    def through_outages(which: PlaneProduct) -> R:
+        for _ in range(_OUTAGES):
+            with suppress(UnavailableError):
+                return write(which)
+            while not (ended.wait(_POLL_SECONDS[0]) or _answers(api, status.id)):
+                report()
+            if ended.is_set():
+                raise UnavailableError(f"The export of run {status.id} was given up.")
+        return write(which)
+
+    with ThreadPoolExecutor(_FILES_AT_ONCE) as threads, ExitStack() as first:
+        first.callback(ended.set)
+        images = finished_images(api, status, products, means, report)
+        for each in in_threads(
+            lambda which: threads.submit(through_outages, which).result(), images, _FILES_AT_ONCE
+        ):
+            results.append(each)
+            report()
+    return results
+
+
+def _answers(api: Api, run: str) -> bool:
+    with suppress(UnavailableError):
+        return bool(api.status(run))
+    return False
 
 
 def export_planes(
@@ -90,9 +141,7 @@ def export_planes(
         image.write(place, image.pieces(), label)
         return place
 
-    images = finished_images(api, status, products, names.has_means)
-    total = len(products) * (names.count + names.intervals * names.has_means)
-    return sorted(reporting(in_threads(write, images, _FILES_AT_ONCE), total, progress))
+    return sorted(_write_as_finished(api, status, products, names.has_means, write, progress))
 
 
 def _is_model_without_data(api: Api, run: str, image: RemoteImage) -> bool:
@@ -144,13 +193,8 @@ def export_cube(
             pieces = ((y, x, np.full_like(pixels, np.nan)) for y, x, pixels in pieces)
         writers[which.product](which.plane, pieces, image.info.beam)
 
-    # The threads end before the files are closed, even after an error.
-    with ExitStack() as files, ThreadPoolExecutor(_FILES_AT_ONCE) as threads:
-        images = finished_images(api, status, products, means=False)
-        done = in_threads(
-            lambda which: threads.submit(write, which).result(), images, _FILES_AT_ONCE
-        )
-        deque(reporting(done, len(products) * names.count, progress), maxlen=0)
+    with ExitStack() as files:
+        _write_as_finished(api, status, products, False, write, progress)
     return list(paths.values())
 
 

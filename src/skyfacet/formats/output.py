@@ -3,6 +3,7 @@
 import math
 import os
 import re
+import shutil
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -35,6 +36,8 @@ class ImageMetadata:
 UNLABELLED = ImageMetadata()
 MODEL = ImageMetadata(unit="Jy/pixel")
 
+
+_scratches = set[str]()  # the folders of the drafts that any thread is writing
 
 _RANDOM_GROUPS = re.compile(rb"SIMPLE  =.*NAXIS1  = +0\b")
 _KNOWN_ENDING = re.compile(
@@ -112,12 +115,21 @@ def atomic_output(path: str | Path, replace: bool) -> Iterator[Path]:
         reporting_write_errors(path),
         TemporaryDirectory(".partial", f".{path.name}.", path.parent) as scratch,
     ):
-        draft = Path(scratch, "draft")
-        yield draft
-        make_durable([*draft.rglob("*"), draft])
-        check_destination(path, replace)
-        draft.replace(path)
-        make_durable([path.parent])
+        _scratches.add(scratch)
+        try:
+            yield (draft := Path(scratch, "draft"))
+            make_durable([*draft.rglob("*"), draft])
+            check_destination(path, replace)
+            draft.replace(path)
+            make_durable([path.parent])
+        finally:
+            _scratches.discard(scratch)
+
+
+def discard_drafts() -> None:
+    """Remove what other threads have begun to write, before an exit that will not unwind them."""
+    for each in _scratches.copy():
+        shutil.rmtree(each, ignore_errors=True)
 
 
 @contextmanager
