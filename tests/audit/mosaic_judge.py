@@ -94,9 +94,10 @@ class MosaicJudge(FollowJudge):
         self._hold(np.linalg.eigvalsh(extra)[0] > -1e-3, "a mosaic's beam encloses all", path)
         waves = np.stack(np.meshgrid(*[np.fft.fftfreq(size + 8 * EDGE)] * 2), axis=-1)
         taper = np.exp(-2 * np.pi**2 * np.einsum("...i,ij,...j", waves, extra, waves))
-        areas = np.sqrt(np.linalg.det([extra + _covariance(stored), _covariance(stored)]))
-        spectrum = np.fft.fft2(self._image(path, "image")[:size, :size].astype("f8"), taper.shape)
-        pixels = np.fft.ifft2(spectrum * taper).real[:size, :size] * areas[0] / areas[1]
+        area = np.sqrt(np.linalg.det(extra + _covariance(stored)))
+        images = [self._image(path, each)[:size, :size].astype("f8") for each in ("image", "psf")]
+        pixels, psf = np.fft.ifft2(np.fft.fft2(images, taper.shape) * taper).real[:, :size, :size]
+        pixels = pixels / psf[size // 2, size // 2]  # so that a dirty point keeps its height
 
         places = np.array(own.wcs_world2pix(*to.wcs_pix2world(x, y, 0), 0))[::-1]
         samples = Data(request, None).samples
@@ -105,7 +106,7 @@ class MosaicJudge(FollowJudge):
         radii = np.hypot(*places - size / 2) * nights.PIXEL
         phases = np.pi * DISH / sky.LIGHT * np.outer(radii, hertz) + 1e-9
         power = np.average((2 * j1(phases) / phases) ** 2, 1, shares * hertz**USUAL_INDEX)
-        noise = _noise_at(places, pixels, np.sqrt(areas[0] * 8 * np.log(2)))
+        noise = _noise_at(places, pixels, np.sqrt(area * 8 * np.log(2)))
         depth = np.minimum(places, size - 1 - places).min(axis=0)
         return map_coordinates(pixels, places, order=5), power, noise, depth
 

@@ -1,13 +1,13 @@
 """One beam for all the planes of a cube, and the smoothing that gives each plane that beam."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 import scipy
 from numpy.typing import NDArray
 
-from skyfacet.data.sky import HALF_POWER, Beam
+from skyfacet.data.sky import HALF_POWER, Beam, ImageGeometry
 
 _REACH = 2.5  # widths of the smoothing, where it is 3e-8
 _TAPER = 16  # pixels
@@ -48,7 +48,8 @@ def smoothed(
 ) -> NDArray[np.float32]:
     """Convolve a square [y, x] image in Jy per its `own` beam, to one in Jy per a larger beam.
 
-    A point keeps its height. `pixel` is in radians, and the sky beyond the edges is taken as 0.
+    A restored point keeps its height, but one that has the PSF's shape gets `smoothed_peak` times
+    it. `pixel` is in radians, and the sky beyond the edges is taken as 0.
     """
     extra, size = (_squared_widths(wanted) - _squared_widths(own)) / pixel**2, len(pixels)
     margin = min(math.ceil(_REACH * smoothing_width(own, wanted) / pixel), size)
@@ -71,6 +72,22 @@ def smoothing_kernel(own: Beam, wanted: Beam, pixel: float) -> NDArray[np.float3
     taper = np.sin(np.pi / 2 * np.minimum(inside / _TAPER, 1)) ** 2
     point = np.pad(np.ones((1, 1)), reach)
     return smoothed(point, own, wanted, pixel) * np.outer(taper, taper)
+
+
+def smoothed_peak(
+    psf: Callable[[slice, slice], NDArray[np.floating]],
+    image: ImageGeometry,
+    own: Beam,
+    wanted: Beam,
+) -> float:
+    """Return the peak of a PSF, given a reader of its regions, once it has been `smoothed`.
+
+    It is 1 only if the PSF is the Gaussian `own`. A dirty image or a residual is divided by it.
+    """
+    kernel, middle = smoothing_kernel(own, wanted, image.pixel), image.size // 2
+    reach = min(len(kernel) // 2, middle - 1)
+    around, used = (slice(each - reach, each + reach + 1) for each in (middle, len(kernel) // 2))
+    return float(np.sum(psf(around, around) * kernel[used, used], dtype=float))
 
 
 def _squared_widths(beam: Beam) -> NDArray[np.float64]:

@@ -71,6 +71,10 @@ class SkyGrid:
         ahead, behind = np.hsplit(self.places_in(other, y, x), 2)
         return (ahead - behind) * [[0.5], [-0.5]] * other.geometry.pixel / self.geometry.pixel
 
+    def beam_from(self, other: "SkyGrid", beam: Beam) -> Beam:
+        """Return the beam that appears as the given one in another grid."""
+        return transformed(beam, np.linalg.inv(self.distortion_in(other)))
+
 
 def middle_of(directions: Iterable[Direction]) -> Direction:
     x, y, z = np.sum([sky_axes(*each)[2] for each in directions], axis=0)
@@ -97,6 +101,9 @@ class PointingImages:
     residual_beam: Beam
     indices: Reader | None  # the apparent spectral indices, or NaN
     correction: Callable[[], BeamCorrection]
+    residual_gains: tuple[float, float] = (1.0, 1.0)
+    """The factors of the smoothed residual that keep the height of a point with the PSF's shape:
+    that which the image has already, and that for the mosaic's beam."""
 
 
 class MosaicTile:
@@ -109,7 +116,7 @@ class MosaicTile:
     def add(self, pointing: PointingImages, beam: Beam) -> None:
         """Add one pointing, at the mosaic's restoring `beam`."""
         geometry = pointing.grid.geometry
-        beam = transformed(beam, np.linalg.inv(pointing.grid.distortion_in(self._grid)))
+        beam = pointing.grid.beam_from(self._grid, beam)
         places = self._grid.places_in(pointing.grid, *self._pixels)
         # Smoothing dims the edge, for want of the sky beyond it.
         edge = round(smoothing_width(pointing.beam, beam) / geometry.pixel) - 1e-3
@@ -126,11 +133,15 @@ class MosaicTile:
             scipy.ndimage.map_coordinates, coordinates=places, mode="mirror", output=float
         )
         power = sample(_usual_power(pointing, region), order=1)
-        noise = sample(_noise(pointing, region, beam), order=0)
+        had, wanted = pointing.residual_gains
+        noise = wanted * sample(_noise(pointing, region, beam), order=0)
         covered[covered] = usable = (power > 0) & (noise > 0)
         power, noise = power[usable], noise[usable]
         read = partial(_behind_usual_beam, pointing)
         pixels = _smoothed_region(read, region, geometry, pointing.beam, beam)
+        if wanted != had:
+            beams = pointing.residual_beam, beam
+            pixels += (wanted - had) * _smoothed_region(pointing.residual, region, geometry, *beams)
         apparent = sample(pixels, coordinates=places[:, usable], order=_SPLINE_ORDER)
         self._sums[covered] += power * apparent / noise**2
         self._weights[covered] += (power / noise) ** 2

@@ -2,21 +2,24 @@
 
 import math
 from dataclasses import dataclass, replace
+from itertools import combinations
 
 import numpy as np
 
 from skyfacet.api.beams import beam_for
-from skyfacet.api.schemas import NewMosaic
-from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
-from skyfacet.data.sky import SMALLEST_IMAGE, ImageGeometry, separation
-from skyfacet.errors import BadInputError
+from skyfacet.api.schemas import NewMosaic, RunDescription
+from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames, PlaneProduct
+from skyfacet.data.sky import SAME_POINTING, SMALLEST_IMAGE, ImageGeometry, separation
+from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.planning import WorkerResources, task_plan
 from skyfacet.planning.memory import MIB, PROCESS_BYTES, SLACK
 from skyfacet.science.mosaic import SkyGrid, enclosing, middle_of
+from skyfacet.service.context import Context
 from skyfacet.service.description import describe
 from skyfacet.service.inputs import frames_differ_in
 from skyfacet.service.planes import Planes
+from skyfacet.service.repeats import require_no_shared_samples
 from skyfacet.service.views import run_status
 from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.state.artifacts import StoredImage, refs_in
@@ -36,6 +39,7 @@ from skyfacet.workflows.mosaic import (
 
 _FURTHEST = 30  # degrees from the mosaic's centre, where the sky is foreshortened by 13%
 _SAME_BAND, _SAME_FREQUENCY = 0.1, 0.01  # of its width, and of its middle
+_NARROW = 0.003  # of its middle: flags in such a band change the beam at the rim by under 1%
 _MOST_TILES, _MOST_ACROSS = 2**19, 128  # in all, and along a side
 _TILE, _VAST_TILE = 1024, 2048  # the latter reads each of the runs' own large tiles less often
 _MARGIN = 600  # pixels about a tile that are read for smoothing and for the cells of noise
@@ -49,9 +53,14 @@ class _Imaged:
     """A complete run, with the manifest of its image or its planes, and its first image."""
 
     run: Run
+    made: RunDescription
     result: Ref
     image: StoredImage
     axes: PlaneAxes
+
+    @property
+    def lacks_continuum(self) -> bool:
+        return self.made.model.is_subtracted or self.made.continuum_order is not None
 
     @property
     def bands(self) -> tuple[AxisCell, ...]:
@@ -70,7 +79,7 @@ def mosaic_workflow(
     first, documents, grid = found[0], builder.documents, _grid(new, found)
     for other in found[1:]:
         _require_alike(first, other, grid.geometry)
-    _require_own_data(found)
+    _require_own_data(builder.context, found)
     if new.cube:
         if first.axes.count == 1:
             raise BadInputError("These runs made single images: leave out --cube.")
@@ -130,7 +139,25 @@ def _imaged(runs: Runs, id: str) -> _Imaged:
     assert image and result
     if not ("psf" in names.products if names else image.beam):
         raise BadInputError(f"Run {id} has no restoring beam: give it --niter or --make-psf.")
-    return _Imaged(run, result, image, Planes(runs, run).axes() if names else PlaneAxes())
+    if not names:
+        return _Imaged(run, made, result, image, PlaneAxes())
+    _require_band_weights(planes := Planes(runs, run), axes := planes.axes())
+    return _Imaged(run, made, result, image, axes)
+
+
+def _require_band_weights(planes: Planes, axes: PlaneAxes) -> None:
+    """Refuse wide planes whose spread of weights is not known, as 61a1122a did not keep it."""
+    records = (planes.record(PlaneProduct(each, "image")) for each in range(planes.names.count))
+    images = (each.images["image"].image for each in records)
+    if not (first := next((each for each in images if each and each.beam), None)):
+        return
+    bands = axes.bands or [AxisCell(0, first.pointing.frequency, abs(first.pointing.bandwidth))]
+    is_wide = (each.width > _NARROW * each.middle and each.first != each.middle for each in bands)
+    if any(is_wide) and not first.band_weights:
+        raise BadInputError(
+            f"Run {planes.run.id} was made by an earlier version, which did not keep the weights "
+            "by which its primary beam is averaged: invert again."
+        )
 
 
 def _grid(new: NewMosaic, found: list[_Imaged]) -> SkyGrid:
@@ -161,6 +188,16 @@ def _require_alike(one: _Imaged, other: _Imaged, geometry: ImageGeometry) -> Non
             f"{both} are in {a.frame} and {b.frame}, which these pixels can tell apart: put their "
             "data in one frame, and ingest them again."
         )
+    if a.stokes in "QU" and one.made.is_turned != other.made.is_turned:
+        raise BadInputError(
+            f"{both} have Stokes {a.stokes} in different frames, since only one was given "
+            "--parang: give it to both, or to neither."
+        )
+    if one.lacks_continuum != other.lacks_continuum:
+        raise BadInputError(
+            f"{both} are of different skies, since only one lacks a model or its continuum: give "
+            "--subtract or --fit-order to both, or to neither."
+        )
     if one.axes.bands and a.spectral_frame != b.spectral_frame:
         raise BadInputError(f"{both} have different spectral frames: give one --spectral-frame.")
     if len(one.bands) != len(other.bands) or any(
@@ -174,8 +211,8 @@ def _require_alike(one: _Imaged, other: _Imaged, geometry: ImageGeometry) -> Non
         )
 
 
-def _require_own_data(found: list[_Imaged]) -> None:
-    """Refuse runs that share an observation, since the weights assume independent noise."""
+def _require_own_data(context: Context, found: list[_Imaged]) -> None:
+    """Refuse runs that share their data, under any names: the weights assume independent noise."""
     users: dict[str, str] = {}
     for run in (each.run for each in found):
         for each in run.observation.originals:
@@ -184,6 +221,28 @@ def _require_own_data(found: list[_Imaged]) -> None:
                     f"Runs {first} and {run.id} are both of {each.name}, so the same data could "
                     "count twice: make one run of all that you want from it."
                 )
+    read = [(each, own) for each in found for own in each.run.observation.originals]
+    for (one, ours), (other, theirs) in combinations(read, 2):
+        # The beams of a phased array share their times and baselines, but not their noise.
+        aims = one.made.aim or ours.pointing.aim, other.made.aim or theirs.pointing.aim
+        if one is other or separation(*aims) > SAME_POINTING:
+            continue
+        if len({(e.fingerprint, e.accepted, e.pointing.start) for e in (ours, theirs)}) == 1:
+            raise BadInputError(
+                f"Runs {one.run.id} and {other.run.id} are of {ours.name} and {theirs.name}, which "
+                "are the same data, and would count twice: name only one of them."
+            )
+        if _is_stored(context, ours) and _is_stored(context, theirs):
+            require_no_shared_samples(
+                context, (ours, one.made.selection), (theirs, other.made.selection)
+            )
+
+
+def _is_stored(context: Context, observation: Observation) -> bool:
+    try:
+        return context.observations.get(observation.name).id == observation.id
+    except NotFoundError:
+        return False
 
 
 def _joined(builder: WorkflowBuilder, found: _Imaged, beam: str, grid: SkyGrid) -> JoinedRun:
@@ -200,7 +259,9 @@ def _joined(builder: WorkflowBuilder, found: _Imaged, beam: str, grid: SkyGrid) 
     if run.cleans and (ref := run.result_of(run.resolve_product("residual"))):
         residual, model = builder.documents.result(ref), runs.manifest(run, "model").image
         terms = model.terms if model and found.image.sub_bands else None
-    images = [found.image, residual and residual.image(runs.store)]
+    ref = run.result_of(run.resolve_product(status.steps[-1].psf or "psf"))
+    psf = builder.documents.result(ref) if ref and not run.agenda.planes else None
+    images = [found.image, *(each and each.image(runs.store) for each in (residual, psf))]
     builder.documents.needs |= folders_of(found.result, *refs_in(images))
     builder.fingerprints[f"run {run.id}"] = found.result.checksum
     return JoinedRun(
@@ -211,6 +272,8 @@ def _joined(builder: WorkflowBuilder, found: _Imaged, beam: str, grid: SkyGrid) 
         known[0] if known else "none",
         aim or status.observations[0].pointing.aim,
         grid_of(found.image).bounds_in(grid).tolist(),
+        psf,
+        found.made.continuum_order is not None,
     )
 
 

@@ -109,6 +109,17 @@ def require_distinct_samples(
             rows_left = _require_apart(one, other, rows_left)
 
 
+def require_no_shared_samples(context: Context, *runs: tuple[Observation, Selection]) -> None:
+    """Raise `BadInputError` if what two runs selected, each from an observation, overlaps."""
+    observations = [each for each, _ in runs]
+    require_no_copies(context, observations)
+    are_simulated = all(each.recipe and not each.made_by for each in observations)
+    are_labelled = all(each.contents or each.streamed for each in observations)
+    if are_labelled and not (are_simulated or any(own.independent for _, own in runs)):
+        one, other = (_Member(each, context.source(each), own) for each, own in runs)
+        _require_apart(one, other, _MOST_ROWS)
+
+
 def _require_apart(one: _Member, other: _Member, rows_left: int) -> int:
     """Raise unless reading at most so many rows shows no overlap. Return how many are left."""
     seconds = coverage.overlap_seconds(one.length, other.length)

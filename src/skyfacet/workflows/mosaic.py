@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from fractions import Fraction
-from functools import lru_cache, partial
+from functools import cache, lru_cache, partial
 from itertools import product
 from typing import Any, Self
 
@@ -27,7 +27,7 @@ from skyfacet.operations.base import (
     Result,
     RewriteUnit,
 )
-from skyfacet.science.common_beam import common_beam, transformed
+from skyfacet.science.common_beam import common_beam, smoothed_peak, transformed
 from skyfacet.science.mosaic import MosaicTile, PointingImages, SkyGrid
 from skyfacet.science.primary_beam import BeamCorrection, beam_called
 from skyfacet.state.artifacts import Manifest, Receipt, StoredImage
@@ -58,6 +58,8 @@ class JoinedRun:
     primary_beam: str  # as `beam_called` takes it
     aim: Direction
     bounds: list[list[float]]  # in the mosaic: see `SkyGrid.bounds_in`
+    psf: Input | None = None  # of a single image
+    is_fitted: bool = False  # its images lack a continuum that any residuals still have
 
 
 @dataclass(frozen=True)
@@ -74,6 +76,7 @@ class _Field:
     run: int
     image: StoredImage
     residual: StoredImage
+    residual_gains: tuple[float, float] = (1.0, 1.0)  # see `PointingImages`
 
 
 @dataclass(frozen=True)
@@ -156,9 +159,11 @@ class ChooseBeams(_MosaicTasks):
         )
         find = partial(_images_of, unit.store, unit.index)
         found = unit.threads.map(find, runs, unit.cached(self._records))
-        for number, (manifest, residual) in enumerate(found):
+        psfs = []
+        for number, (manifest, residual, psf) in enumerate(found):
             if (image := manifest.image) and image.beam:  # which a plane without data lacks
                 fields.append(_Field(number, image, residual or image))
+                psfs.append(psf)
                 beams.append(transformed(image.beam, grid_of(image).distortion_in(self.grid)))
                 weight += manifest.counted[0].gridded_weight
                 narrowest.append(image.beam.minor / image.geometry.pixel)
@@ -166,6 +171,11 @@ class ChooseBeams(_MosaicTasks):
         is_coarse = (
             beam is not None and min(beam.minor / self.geometry.pixel, *narrowest) < _SAMPLED
         )
+        for place, (field, psf) in enumerate(zip(fields, psfs, strict=True)):
+            unit.check()
+            if beam and psf:
+                own = grid_of(field.image).beam_from(self.grid, beam)
+                fields[place] = _with_gains(unit.store, field, runs[field.run], psf, own)
         # Whatever a record names is deleted with its run, so other runs' tiles are named apart.
         plane = self._written(unit, encode(_Plane(fields, beam, weight)))
         return self._receipt(unit, PlaneRecord({}, arrays=(plane,)), coarse_planes=is_coarse)
@@ -177,13 +187,26 @@ class ChooseBeams(_MosaicTasks):
 
 def _images_of(
     store: Store, plane: int, run: JoinedRun, records: list[Ref]
-) -> tuple[Manifest, StoredImage | None]:
-    """Return the manifest of a run's image of one plane, and any residual with its own beam."""
+) -> tuple[Manifest, StoredImage | None, StoredImage | None]:
+    """Return the manifest of a run's image of one plane, any residual at its beam, and its PSF."""
     if not records:
-        return run.result.read(store), run.residual.image(store).plane(0) if run.residual else None
+        residual, psf = (x.image(store).plane(0) if x else None for x in (run.residual, run.psf))
+        return run.result.read(store), residual, psf
     images = read_plane(store, records[plane]).images
     residual, psf = (images[x].image if x in images else None for x in ("residual", "psf"))
-    return images["image"], replace(residual, beam=psf.beam) if residual and psf else None
+    return images["image"], replace(residual, beam=psf.beam) if residual and psf else None, psf
+
+
+def _with_gains(
+    store: Store, field: _Field, run: JoinedRun, psf: StoredImage, beam: Beam
+) -> _Field:
+    """Find what keeps the height of any point that was not cleaned, at the mosaic's `beam`."""
+    assert psf.beam and field.image.beam
+    peak = cache(partial(smoothed_peak, partial(read_region, store, psf), psf.geometry, psf.beam))
+    # Scaling the residual of a fitted cube would put some of its continuum back.
+    wanted = field.image.beam if run.is_fitted and field.residual != field.image else beam
+    stored = peak(field.residual.beam or field.image.beam)
+    return replace(field, residual_gains=(stored / peak(field.image.beam), stored / peak(wanted)))
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -274,6 +297,7 @@ def _opened(
         residual.beam or image.beam,
         partial(read_region, store, image.plane(image.planes - 1)) if image.has_index else None,
         correction,
+        field.residual_gains,
     )
 
 

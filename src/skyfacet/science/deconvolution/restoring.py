@@ -201,7 +201,7 @@ def index_map(
     They are fitted to the sub-bands as restored with one beam, that of the whole band.
     `add_wings` does for an image and the number of its sub-band what `add_far_wings` does.
     """
-    spectra, bright = scene.spectra, restored > FAINTEST_INDEX * noise
+    spectra, bright = scene.spectra, np.abs(restored) > FAINTEST_INDEX * noise
     out = np.full(restored.shape, np.nan, np.float32)
     if len(spectra.bands) > 1 and bright.any():
         kernel = beam_pixels(beam, pixel)

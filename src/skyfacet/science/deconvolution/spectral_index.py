@@ -4,8 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 FAINTEST_INDEX = 10.0
-"""The least brightness, in sigmas, at which a pixel gets an index. Over a band of 2 to 1 the error
-there is about 0.5."""
+"""The least brightness of either sign, in sigmas, at which a pixel gets an index. Over a band of 2
+to 1 the error there is about 0.5."""
 
 _ROUNDS = 8
 _LARGEST_STEP = 1.0
@@ -25,7 +25,7 @@ def spectral_indices(
     The fit is by least squares on S itself, since a logarithm would bias faint pixels.
 
     Args:
-        brightness: [band, pixel], Jy/beam, all with one beam. Each pixel's mean must be positive.
+        brightness: [band, pixel], Jy/beam, all with one beam. A pixel's mean may be negative.
         frequencies: [band], Hz. There must be two or more.
         shares: [band], each one's share of the weight.
         reference: The frequency in Hz at which the index is wanted.

@@ -126,11 +126,12 @@ class SubtractContinuum(ChangePlanes):
     order: int
 
     def changed(
-        self, unit: RewriteUnit, image: StoredImage, pixels: NDArray[np.floating]
+        self, unit: RewriteUnit, plane: dict[str, StoredImage], name: str
     ) -> tuple[StoredImage, NDArray[np.floating]]:
+        pixels = read_region(unit.store, plane[name], *_WHOLE)
         factors, strips = unit.cached(self._polynomials)[unit.index], unit.cached(self._strips)
         continuum = np.concatenate([factors @ each for each in strips]).reshape(pixels.shape)
-        return image, pixels - continuum
+        return plane[name], pixels - continuum
 
     def _polynomials(self, job: Job, store: Store) -> NDArray[np.float64]:
         middles = [each.middle for each in self._read_axes(job, store).bands]

@@ -33,7 +33,7 @@ from skyfacet.operations.invert import fitted_beam
 from skyfacet.operations.scatter_planes import pieces_folder
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.amplitudes import error_of_mean
-from skyfacet.science.common_beam import common_beam, smoothed
+from skyfacet.science.common_beam import common_beam, smoothed, smoothed_peak
 from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage, StoredPlanes
 from skyfacet.state.images import read_region
 from skyfacet.state.pieces import PieceReader
@@ -154,7 +154,7 @@ class _ImageTasks(PlaneTasks):
         apply = unit.threads.map if all(t.key in held.objects for t in tiles) else map
         stored, manifests = dict[Ref | None, Ref](zip(tiles, apply(copied, tiles), strict=True)), {}
         for (name, manifest), image in zip(record.images.items(), images, strict=True):
-            moved = replace(image, tiles=tuple(map(stored.get, image.tiles)), band_weights=())
+            moved = replace(image, tiles=tuple(map(stored.get, image.tiles)))
             manifests[name] = replace(manifest, image=moved, counted=manifest.counted[:1])
         counted = manifests[self.recipe.images[0]].counted[0]
         figures = dict.fromkeys(counts_as, 1.0)
@@ -374,7 +374,7 @@ class AveragePlanes(DerivedPlanes):
         if any(rests) and self.made > 1:
             rest = held.keep((total - total.astype("<f4")).astype("<f4").data.cast("B"))
         assert manifests[0].image
-        mean = replace(manifests[0].image, tile=image.size, tiles=(tile,))
+        mean = replace(manifests[0].image, tile=image.size, tiles=(tile,), band_weights=())
         result = Manifest(sum((each.accepted for each in manifests), Tally()), (counted,), mean)
         if name == "psf" or not tile:
             return result, rest, {}
@@ -399,9 +399,9 @@ class ChangePlanes(DerivedPlanes):
 
     @abstractmethod
     def changed(
-        self, unit: RewriteUnit, image: StoredImage, pixels: NDArray[np.floating]
+        self, unit: RewriteUnit, plane: dict[str, StoredImage], name: str
     ) -> tuple[StoredImage, NDArray[np.floating]]:
-        """Return an image's new description and [y, x] pixels."""
+        """Return the new description and [y, x] pixels of one of a plane's images."""
 
     def result_bytes(self, data: Dataset) -> int:
         return super().result_bytes(data) * len(self.recipe.images) // len(self.recipe.products)
@@ -409,9 +409,10 @@ class ChangePlanes(DerivedPlanes):
     def rewrite(self, unit: RewriteUnit) -> Receipt:
         record = read_plane(unit.store, unit.cached(self._source_records)[unit.index])
         held, images = OverlayStore(unit.store), dict(record.images)
+        plane = {name: each.image for name, each in images.items() if each.image}
         for name in self.recipe.images:
-            if (old := images[name].image) and images[name].counted[0].gridded_weight:
-                image, pixels = self.changed(unit, old, read_region(unit.store, old, *_WHOLE))
+            if images[name].counted[0].gridded_weight:
+                image, pixels = self.changed(unit, plane, name)
                 tile = held.keep(np.ascontiguousarray(pixels, "<f4").data.cast("B"))
                 image = replace(image, tile=len(pixels), tiles=(tile,))
                 images[name] = replace(images[name], image=image, accuracy=None)
@@ -425,17 +426,24 @@ class ChangePlanes(DerivedPlanes):
 
 @dataclass(frozen=True, kw_only=True)
 class SmoothPlanes(ChangePlanes):
-    """The operation that smooths each plane's images to one beam."""
+    """The operation that smooths each plane's images to one beam.
+
+    A point keeps its height, whether cleaning has restored it or left it with the PSF's shape.
+    """
 
     beam: Beam
 
     def changed(
-        self, unit: RewriteUnit, image: StoredImage, pixels: NDArray[np.floating]
+        self, unit: RewriteUnit, plane: dict[str, StoredImage], name: str
     ) -> tuple[StoredImage, NDArray[np.floating]]:
+        image, stokes = plane[name], name.removesuffix("image")
+        psf, residual = plane.get(f"{stokes}psf") or plane["psf"], plane.get(f"{stokes}residual")
         assert image.beam
-        return replace(image, beam=self.beam), smoothed(
-            pixels, image.beam, self.beam, image.geometry.pixel
-        )
+        beams = image.beam, self.beam
+        peak = smoothed_peak(partial(read_region, unit.store, psf), psf.geometry, *beams)
+        pixels = (1 / peak - 1) * read_region(unit.store, residual or image, *_WHOLE)
+        pixels += read_region(unit.store, image, *_WHOLE)
+        return replace(image, beam=self.beam), smoothed(pixels, *beams, image.geometry.pixel)
 
 
 def _figures_of(receipt: Receipt) -> dict[str, float]:

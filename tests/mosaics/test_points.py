@@ -1,0 +1,181 @@
+"""One point between two pointings of an array with a dense core, whose PSF is no Gaussian."""
+
+import math
+from dataclasses import replace
+from itertools import product
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from astropy.io import fits
+from scipy.special import j1
+
+from skyfacet.api.schemas import NewObservation
+from skyfacet.client import Client
+from skyfacet.client.models import Model
+from skyfacet.data.chunks import Chunk, Sampling, Tally
+from skyfacet.data.contents import Contents, Window, band_centre_and_width
+from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
+from skyfacet.data.sky import SPEED_OF_LIGHT, Beam, ImageGeometry, Pointing
+from skyfacet.errors import BadInputError
+from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.weighting import Weighting
+from skyfacet.service import mosaic
+from skyfacet.state.artifacts import Manifest, StoredImage
+from skyfacet.state.planes import PlaneRecord
+from tests.support.clusters import local_cluster
+
+IMAGE = ImageGeometry(192, math.radians(30 / 3600))
+POINT, APART = (1.0, -0.8), math.asin(64 * IMAGE.pixel)  # from each pointing, on a pixel of each
+BAND, PAIRS, DUMPS = 1e9 + 5e7 * np.arange(12), np.transpose(np.triu_indices(16, 1)), 8
+CLEANING = Cleaning(niter=5000, auto_threshold=3)
+NOTHING = Model.from_array(np.zeros((192, 192), np.float32), IMAGE.pixel)
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    home = tmp_path_factory.mktemp("points")
+    with local_cluster(home, 1, 2) as up, Client(home=up.home) as client:
+        yield client
+
+
+def push(client, name, side, flux, band=BAND, weights=1.0, stokes="I", night=None, **declared):
+    """Store the pointing to the north (1) or south (-1) of the point."""
+    dice, rows = np.random.default_rng(side + 1), DUMPS * len(PAIRS)
+    spread = np.where(dice.random((rows, 1)) < 0.6, 25, 110) * [1, 1, 0.01]
+    uvw, north = dice.normal(size=(rows, 3)) * spread, -side * math.sin(APART)
+    x = np.pi * 13.5 * band / SPEED_OF_LIGHT * abs(north)
+    turns = np.outer(uvw @ [0, north, math.cos(APART) - 1], band / SPEED_OF_LIGHT)
+    values = flux(band) * (2 * j1(x) / x) ** 2 * np.exp(2j * np.pi * turns)
+    values += dice.normal(0, 0.01, (*values.shape, 2)) @ [1, 1j]
+    times = 5.2e9 + 86400 * (side if night is None else night) + 60.0 * np.arange(DUMPS)
+    window = Window(0, tuple(band.tolist()), tuple(np.gradient(band).tolist()))
+    names, site = tuple(map(str, range(16))), (5109224.0, 2006790.0, -3239101.0)
+    contents = Contents((window,), (times[0], times[-1]), tuple(times), names, dish=13.5, site=site)
+    centre = POINT[0], POINT[1] + side * APART
+    new = NewObservation(
+        owner=client.owner,
+        pointing=Pointing(*centre, *band_centre_and_width(window.channels), times[0], "", stokes),
+        contents=replace(contents, feed_angle=0.0),
+        **{"fingerprint": name.partition(".")[0]} | declared,
+    )
+    labels = times.repeat(len(PAIRS)), np.tile(PAIRS, (DUMPS, 1))
+    sampling, weights = Sampling(uvw, band, np.arange(rows), 0, 0, *labels), weights * (x > 0)
+    chunk = Chunk(sampling, values.astype("c8"), np.tile(weights, (rows, 1)).astype("f4"))
+    client.put_chunks(observation := client.open(name, new), {0: chunk})
+    client.seal(observation, 1)
+    return name
+
+
+def imaged(client, name, **how):
+    return client.wait(client.invert(name, IMAGE, **how).id).id
+
+
+def joined(client, runs, name="image"):
+    run = client.wait(client.mosaic(runs, size=32, centre=POINT).id).id
+    return client.image(run, name)[16, 16]
+
+
+def usual(hertz):
+    return (hertz / 1.2e9) ** -0.7
+
+
+def test_a_planes_primary_beam_is_averaged_by_its_own_weights(client):
+    names = [push(client, f"flagged{e}", e, usual, weights=np.arange(12) < 8) for e in (1, -1)]
+    cubes = [imaged(client, each, channels_out=2, cleaning=CLEANING) for each in names]
+    less = [imaged(client, each, subtract=NOTHING, cleaning=CLEANING) for each in names]
+
+    assert joined(client, cubes, "0001-image") == pytest.approx(usual(BAND[6:8]).mean(), rel=0.01)
+    assert joined(client, less) == pytest.approx(usual(BAND[:8]).mean(), rel=0.01)
+
+
+def test_wide_planes_of_an_earlier_version_are_refused():
+    class Earlier:
+        run, names = SimpleNamespace(id="old"), PlaneNames(1, 2, ("image",))
+
+        def record(self, which):
+            where, beam = Pointing(*POINT, 1e9, 1e8), Beam(1e-4, 1e-4, 0) if which.plane else None
+            image = StoredImage(IMAGE, where, 192, "float32", (None,), beam)
+            return PlaneRecord({"image": Manifest(Tally(), (), image)})
+
+    narrow, one_channel, wide = (
+        PlaneAxes((AxisCell(first, 1e9, width),) * 2)
+        for first, width in ((0.9999e9, 1e6), (1e9, 1e8), (0.96e9, 1e8))
+    )
+    for axes in narrow, one_channel:
+        mosaic._require_band_weights(Earlier(), axes)
+    with pytest.raises(BadInputError, match="invert again"):
+        mosaic._require_band_weights(Earlier(), wide)
+
+
+def test_a_negative_source_is_corrected_for_its_own_spectrum(client, tmp_path):
+    name = push(client, "negative.Q", 1, lambda hertz: -((hertz / 1.2e9) ** 0.5), stokes="Q")
+    run, true = imaged(client, name, cleaning=CLEANING), -np.mean((BAND / 1.2e9) ** 0.5)
+    [path] = client.export(run, tmp_path / "a.fits", ["pb"])
+
+    found = fits.getdata(path)[0, 0, 32, 96], joined(client, [run])
+    assert found == pytest.approx([true] * 2, rel=0.005)
+    assert min(client.sources(run, "auto")["flux_pb"].value) == pytest.approx(true, rel=0.01)
+
+
+SHALLOW = Cleaning(niter=5000, threshold=0.25)
+
+
+@pytest.mark.parametrize("cleaning", [None, SHALLOW], ids=["dirty", "half cleaned"])
+def test_a_common_beam_keeps_the_height_of_a_point_that_is_not_restored(client, cleaning):
+    name = push(client, f"cored{bool(cleaning)}", 1, usual)
+    own, common = (
+        imaged(client, name, channels_out=4, cleaning=cleaning, common_beam=each, psf=True)
+        for each in (False, True)
+    )
+    heights = [client.spectrum(each, 96, 32) for each in (own, common)]
+    np.testing.assert_allclose(*heights, rtol=0.005)
+
+
+@pytest.mark.parametrize("cleaning", [None, SHALLOW], ids=["dirty", "half cleaned"])
+@pytest.mark.parametrize("planes", [{}, {"channels_out": 2, "common_beam": True}], ids=len)
+def test_a_mosaic_keeps_the_height_of_a_point_that_is_not_restored(client, cleaning, planes):
+    band, how = 1.2e9 + 1e6 * np.arange(12), {"cleaning": cleaning, "psf": True} | planes
+    runs = [
+        imaged(
+            client,
+            push(client, f"taper{bool(cleaning)}{len(how)}{side}", side, usual, band),
+            weighting=Weighting(taper=taper),
+            **how,
+        )
+        for side, taper in ((1, None), (-1, 8 * IMAGE.pixel))
+    ]
+    assert joined(client, runs) == pytest.approx(1, rel=0.01)
+
+
+def test_runs_of_different_skies_or_frames_are_not_joined(client):
+    for side, stokes in product((1, -1), "QU"):
+        push(client, f"pair{side}.{stokes}", side, usual, stokes=stokes)
+    cube = {"channels_out": 2, "cube": True, "stokes": "Q"}
+    plain = imaged(client, "pair-1", **cube)
+    for words, how in [
+        ("--parang", {"parang": True}),
+        ("different skies", {"fit_order": 0}),
+        ("different skies", {"subtract": NOTHING}),
+    ]:
+        run = imaged(client, "pair1", **cube | how)
+        with pytest.raises(BadInputError, match=words):
+            client.mosaic([plain, run])
+    client.wait(client.mosaic([run, imaged(client, "pair-1", fit_order=0, **cube)], size=32).id)
+
+
+def test_the_same_data_are_not_joined_under_two_names(client):
+    names = [
+        push(client, "first", 1, usual),
+        push(client, "again", 1, usual, fingerprint="first"),
+        push(client, "recalibrated", 1, lambda hertz: 1.1 * usual(hertz)),
+        push(client, "next-night", 1, usual, night=2),
+        push(client, "next-beam", -1, usual, night=1),
+    ]
+    first, again, recalibrated, *others = (imaged(client, each, psf=True) for each in names)
+    with pytest.raises(BadInputError, match="counted twice"):
+        client.mosaic([first, recalibrated])
+    client.wait(client.mosaic([first, *others], size=32).id)
+    client.delete_observation(client.observation("again"))
+    with pytest.raises(BadInputError, match="the same data"):
+        client.mosaic([first, again])
