@@ -4,8 +4,9 @@
     python -m tests.faults.absences FOLDER --founder EARLIER/.venv/bin/python --redundancy 2+2
 
 Each of five machines runs etcd, a monitor and an OSD. In a round, one goes silent, and a second
-restarts on a current, empty, copied or rolled-back disk, either alone or with all the rest. The
-site must serve again unaided before the first returns, with all that it acknowledged.
+restarts on a current, empty, copied or rolled-back disk, either alone or with all the rest. If
+alone, the site must serve again unaided before the first returns. Otherwise it must serve nothing
+until the first is replaced by a machine with an empty disk. It must keep all that it acknowledged.
 """
 
 import random
@@ -25,6 +26,8 @@ from tests.faults.network import Network
 from tests.faults.servers import Server, as_if_used, empty, paused, stop
 from tests.faults.writers import Writers
 from tests.support.servers import wait_until
+
+AWAY_SECONDS = 30
 
 
 class Machines:
@@ -93,6 +96,13 @@ def one_round(machines: Machines, draw: random.Random) -> str:
     for server in draw.sample(restarted, len(restarted)):
         server.start()
     members = [member for member in machines.site.etcd if member.host != away.host.address]
+    if len(restarted) > 1:
+        time.sleep(AWAY_SECONDS)
+        assert not any(member.has_quorum() for member in members), "a late disk was given up"
+        empty(away.disk)
+        sandbox.run("ip", "link", "set", "dev", away.host.name, "up")
+        began = time.monotonic()
+        away.start()
     wait_until(lambda: all(member.has_quorum() for member in members), 300)
     machines.writers.advance()
     machines.writers.check(members)

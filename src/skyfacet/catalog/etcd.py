@@ -36,6 +36,10 @@ PATIENCE_SECONDS = 6.0
 
 PAGE_KEYS = 2000
 
+UNCOPIED = b"site/uncopied"
+"""A key outside every namespace. A restored cluster has it until its quorum is a majority of the
+site's members, and never again."""
+
 
 class EtcdCatalog:
     """A catalog that is kept in an etcd cluster, and fails over between its members."""
@@ -45,6 +49,7 @@ class EtcdCatalog:
     ) -> None:
         self._scheme = "https" if tls else "http"
         self._cluster_id: str | None = None
+        self._is_copied = False
         self._namespace = f"/{namespace}/"
         self._members = Failover(members, PATIENCE_SECONDS)
         self._http = httpx.Client(
@@ -94,7 +99,9 @@ class EtcdCatalog:
         ]
         deletes = [{"request_delete_range": self._range(key)} for key in delete]
         transaction = {"compare": compare, "success": puts + deletes}
-        if not IS_TENTATIVE.get():
+        if not self._is_copied:
+            self._check_copied()
+        elif not IS_TENTATIVE.get():
             self._find_working_member()
         timeout = GET_SECONDS if IS_TENTATIVE.get() else WORK_SECONDS
         reply = self._members.once(partial(self._post, "txn", transaction, timeout))
@@ -124,6 +131,15 @@ class EtcdCatalog:
         election.
         """
         self.get("")
+
+    def _check_copied(self) -> None:
+        """Find a working member, and refuse a cluster that would keep too few copies."""
+        if self._read("range", {"key": _base64_text(UNCOPIED)}, GET_SECONDS).get("kvs"):
+            raise UnavailableError(
+                "The catalog has been restored, and most of etcd's members have yet to copy it: "
+                "see `skyfacet site status`."
+            )
+        self._is_copied = True
 
     def _read_much(self, method: str, request: Json) -> Json:
         """Make a read that may be large: first with a short timeout, and then with a long one.

@@ -89,24 +89,27 @@ def status(site: Path) -> None:
     found = _open(site)
     members = found.etcd
     voting = [member for member in members if member.has_quorum()]
-    heard = {member: said.generation for member in members if (said := member.testimony())}
-    differing = [member for member in heard if heard[member] != found.generation]
+    heard = {member: said for member in members if (said := member.testimony())}
+    differing = [member for member in heard if heard[member].generation != found.generation]
     agreeing = [each for each in voting if each not in differing and each.counts_on(members)]
     for member in members:
         if member in differing:
             print(
-                f'{member.host}: has generation "{heard[member]}", but {site} has '
+                f'{member.host}: has generation "{heard[member].generation}", but {site} has '
                 f'"{found.generation}"; copy the file of the last restore everywhere'
             )
         elif member in agreeing:
             print(f"{member.host}: votes")
         elif member in voting:
             print(f"{member.host}: votes, but its cluster's members are not those in {site}")
+        elif member in heard and heard[member].waits:
+            print(f"{member.host}: does not vote. {heard[member].waits}")
         elif member in heard:
             print(f"{member.host}: is starting, catching up or without a quorum; see its log")
         else:
             print(f"{member.host}: does not answer")
     problems = found.ceph.problems(found.tls) if found.ceph else []
+    problems += found.ceph.waits(found.tls) if found.ceph and problems else []
     advice = found.ceph.advice(found.tls) if found.ceph else []
     advice += filter(None, [layout.lack_of_voters(found)])
     is_healthy = agreeing == members and not problems

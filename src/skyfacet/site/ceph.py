@@ -30,7 +30,7 @@ import typer
 from skyfacet.network.certificates import Keys, write_private
 from skyfacet.site import ceph_keys, ceph_rekeying, ceph_rotation, ceph_watch, positions
 from skyfacet.site.ceph_admission import Admission, give_up
-from skyfacet.site.ceph_site import CephSite, bucket_name
+from skyfacet.site.ceph_site import VOTING_STATES, CephSite, ask_daemon, bucket_name
 from skyfacet.site.disks import UNCOUNTED, Disk, DiskReplacedError, Verdict
 from skyfacet.site.witness import COUNT_SECONDS, RETRY_SECONDS, Witness
 from skyfacet.store.ceph import CLIENT_SETTINGS, mon_host
@@ -46,6 +46,9 @@ TrustDisk = Annotated[bool, typer.Option(help="Only as the runbook says.")]
 log = logging.getLogger("launcher")
 
 SLACK_GB = 2.0
+
+_MONITORS_FREE_SHARE = 0.01
+"""With less of its disk free, a monitor refuses to run: see `mon_data_avail_crit`."""
 
 _KERNEL = Path("/proc/sys/fs")
 
@@ -138,8 +141,7 @@ def monitor(
             except DiskReplacedError as error:
                 sys.exit(str(error))
             except (OSError, subprocess.CalledProcessError) as error:
-                launcher.witness.note_end()
-                log.warning("monitor: Trying again after: %s", error)
+                launcher.witness.wait(f"Trying again after: {error}")
             time.sleep(RETRY_SECONDS)
     launcher.witness.announce()
 
@@ -187,8 +189,10 @@ class MonitorLauncher:
         addresses = [(each, site.witness_port) for each in site.monitors]
         index = site.monitors.index(host)
         position = positions.of_monitor(self._disk.folder) if self._disk.has_data() else ()
+        if self._disk.has_data() and not position and (lack := self._disk.lack_of_room()):
+            sys.exit(lack)  # reading its log takes room, and it must not pass for an empty one
         self.witness = Witness(
-            "monitor", index, addresses, keys, self._disk, position, positions.promise_of_monitor
+            "monitor", index, addresses, keys, self._disk, position, free_share=_MONITORS_FREE_SHARE
         )
 
     def bootstrap(self) -> None:
@@ -200,7 +204,7 @@ class MonitorLauncher:
     def run_once(self) -> None:
         """Run the monitor until it ends, or return if it must wait."""
         verdict, say = self.witness.verdict(self._has_quorum), self.witness.say
-        if verdict is Verdict.CURRENT:
+        if verdict is Verdict.CURRENT and not (self.witness.is_unusable and self._find_quorum()):
             say("The disk is current, so this monitor starts from it.")
             self._run()
             if (
@@ -215,12 +219,14 @@ class MonitorLauncher:
             if self._disk.record.count == UNCOUNTED and self._find_quorum():
                 self.witness.trust_disk()
         elif admin := self._find_quorum():
-            say("The disk is old or empty: this monitor copies the maps from the others.")
+            if not self.witness.has_room():
+                return
+            say("The disk is old, empty or unusable: this monitor copies the maps from the others.")
             if self._correct_address(admin):
                 return  # the monitors answer that before they have changed their map
             self._copy_maps(admin)
         else:
-            say(
+            self.witness.wait(
                 f"The disk is {verdict.value}, and the other monitors have no quorum, so this one "
                 "waits for them. If they are lost for good, see `--trust-disk` in docs/runbook.md."
             )
@@ -267,19 +273,21 @@ class MonitorLauncher:
             sys.exit(f"This monitor cannot replace its secrets, so it does not start: {error}.")
         # A monitor that is not in the map yet would otherwise join it on Ceph's usual ports.
         options = "--mon-data=data", "--keyring=data/keyring", f"--public-addrv=[v2:{self._here}]"
+        socket.create_server((self._host, self._site.port)).close()  # a busy port is no bad disk
+        voting = False
         with _daemon("ceph-mon", self._name, *options) as daemon:
             while is_running(daemon) and self.witness.is_proved:
-                if not self.witness.is_relied_on or self._disk.predecessors():
-                    self._note_if_voting()
+                if not voting and (voting := self._votes()):
+                    self.witness.note_voting()
                 time.sleep(RETRY_SECONDS)
-        self.witness.note_end()
         self.witness.say("The daemon has ended.")
+        if not voting:
+            self.witness.note_failed_start(daemon.returncode)
 
-    def _note_if_voting(self) -> None:
-        with suppress(OSError):
-            admin = self._find_quorum()
-            if admin and self._name in admin.monitor_command("quorum_status")["quorum_names"]:
-                self.witness.note_voting()
+    def _votes(self) -> bool:
+        with suppress(OSError, ValueError, KeyError):
+            return ask_daemon("mon_status")["state"] in VOTING_STATES
+        return False
 
     def _has_quorum(self) -> bool:
         """Whether the others have one, even if it does not accept a new administrator yet."""

@@ -5,19 +5,17 @@ is on another OSD too, and is lost only if its placement group becomes active wi
 such an OSD is *held*: its daemon runs, but the flag `noup` on its machine keeps it down. It is let
 in once the others have agreed on every placement group without it, or else once all that were up
 with it are up again. OSDs that wait for each other, as after a power cut, are let in together.
-On a site of five monitors they do without one that stays away, since a write is acknowledged only
-once it is on three disks or more.
+One that stays away may be the only one to remember a write, so only an empty disk on its machine or
+an operator's word ends the wait for it.
 
 They first compare their logs (`ceph_logs`). With copies, one that is ahead of another goes first,
 so that it may stall without harm. With a code, one that was rolled back is left out. Running OSDs
 that cannot go on without it are *summoned*: they stop for a moment, to have their logs read too.
 """
 
-import json
 import logging
 import math
 import secrets
-import socket
 import subprocess
 import time
 from collections.abc import Collection, Mapping
@@ -28,7 +26,9 @@ import msgspec
 
 from skyfacet.site import ceph_logs
 from skyfacet.site.ceph_site import (
+    WAITS,
     CephSite,
+    ask_daemon,
     bucket_name,
     fresh_groups,
     is_fenced,
@@ -36,7 +36,6 @@ from skyfacet.site.ceph_site import (
     request_reports,
 )
 from skyfacet.site.disks import Disk
-from skyfacet.site.voters import FULL_VOTERS, LATE_SECONDS
 from skyfacet.store.rados import Connection
 
 log = logging.getLogger("launcher")
@@ -76,16 +75,6 @@ def starting_together(me: int, awaited: Mapping[int, Collection[int]]) -> set[in
     return group if all(each in awaited and me in reach(each) for each in group) else set()
 
 
-def sole_absentees(awaited: Mapping[int, set[int]]) -> dict[int, int]:
-    """Return the one OSD that is not ready, for each that waits for only one such.
-
-    `awaited` is as for `starting_together`. Every write of the first OSD's is on two others, so
-    it still waits for one of them if it gives this one up.
-    """
-    absent = {number: others - awaited.keys() for number, others in awaited.items()}
-    return {number: min(others) for number, others in absent.items() if len(others) == 1}
-
-
 class Admission:
     """Holds one OSD down, and lets it in. Its daemon's socket is in the current folder."""
 
@@ -97,13 +86,13 @@ class Admission:
         self._signs: dict[int, tuple[str, float]] = {}  # each OSD's last sign, and when it changed
         self._last_awaited: set[int] = set()
         self._summoned: set[int] = set()
-        self._missed_since: dict[int, float] = {}  # when each OSD was first the only one absent
         self._is_behind = False  # it has let another go first
         self._data_parts = int(site.redundancy.partition("+")[0]) if "+" in site.redundancy else 0
 
     def begin(self, is_held: bool) -> None:
         """Call this before the daemon starts."""
         self._admin.monitor_command("config-key rm", key=f"{_LOST}{self._number}")
+        self._admin.monitor_command("config-key rm", key=WAITS + self._bucket)
         if is_held:
             self._admin.monitor_command("osd set-group", flags="noup", who=[self._bucket])
             self._admin.monitor_command("osd down", ids=[str(self._number)])
@@ -146,12 +135,6 @@ class Admission:
             for number, since in (self._ready() | {self._number: epoch}).items()
         }
         logs = self._read_logs(awaited.keys())
-        if len(self._site.monitors) >= FULL_VOTERS:
-            spared = self._spare_one(awaited, logs)
-            if still_up := [str(e["osd"]) for e in absent if e["up"] and e["osd"] in spared]:
-                # No OSD is up to report it, and the first would wait to peer with it.
-                self._admin.monitor_command("osd down", ids=still_up)
-                return False
         if not self._data_parts:
             for first, second in ceph_logs.leads(logs):
                 if first in awaited[second]:
@@ -177,19 +160,6 @@ class Admission:
         if group:
             self._let_in(group)
         return bool(group)
-
-    def _spare_one(
-        self, awaited: dict[int, set[int]], logs: dict[int, dict[str, ceph_logs.Log]]
-    ) -> set[int]:
-        """Take out of `awaited` each OSD that has long been the only one absent. Return them."""
-        if self._data_parts and ceph_logs.is_disputed(logs, self._data_parts):
-            return set()
-        now, spared = time.monotonic(), set()
-        for number, absentee in sole_absentees(awaited).items():
-            if now > self._missed_since.setdefault(absentee, now) + LATE_SECONDS:
-                awaited[number].remove(absentee)
-                spared.add(absentee)
-        return spared
 
     def _publish_logs(self) -> None:
         logs = {}
@@ -257,14 +227,19 @@ class Admission:
         return {int(key.removeprefix(prefix)): value for key, value in found.items()}
 
     def _say(self, awaited: set[int]) -> None:
-        if awaited and awaited != self._last_awaited:
-            hosts = osd_hosts(self._admin)
-            log.warning(
-                "osd: It did not stop in good order, so it waits for those that were up with it: "
-                "%s. If they cannot be started, even with an empty disk, see `--trust-disk` in "
-                "docs/runbook.md.",
-                ", ".join(f"osd.{number} on {hosts.get(number)}" for number in sorted(awaited)),
+        """Tell the log and `skyfacet site status` which absent OSDs this one waits for."""
+        if awaited == self._last_awaited:
+            return
+        hosts, reason = osd_hosts(self._admin), ""
+        if awaited:
+            names = ", ".join(f"osd.{each} on {hosts.get(each)}" for each in sorted(awaited))
+            reason = (
+                f"It did not stop in good order, so it waits for those that were up with it: "
+                f"{names}. If they cannot be started, even with an empty disk, see 'Vouching for a "
+                "disk' in docs/runbook.md."
             )
+            log.warning("osd: %s", reason)
+        self._admin.monitor_command("config-key set", key=WAITS + self._bucket, val=reason)
         self._last_awaited = awaited
 
 
@@ -274,12 +249,8 @@ def _states(group: Mapping[str, Any]) -> set[str]:
 
 def _newest_map() -> int:
     """Ask the daemon itself, since Ceph passes no command to an OSD that is down."""
-    with suppress(OSError, ValueError, KeyError), socket.socket(socket.AF_UNIX) as daemon:
-        daemon.settimeout(2)
-        daemon.connect("admin.sock")
-        daemon.sendall(b'{"prefix": "status"}\0')
-        with daemon.makefile("rb") as answer:
-            status = json.loads(answer.read(int.from_bytes(answer.read(4), "big")))
+    with suppress(OSError, ValueError, KeyError):
+        status = ask_daemon("status")
         if status["state"] != "initializing":
             return int(status["newest_map"])  # Ceph 20 gives it as a string
     return 0

@@ -83,11 +83,6 @@ def forgetful(logs: Mapping[int, Mapping[str, Log]], data_parts: int) -> set[int
     return old
 
 
-def is_disputed(logs: Mapping[int, Mapping[str, Log]], data_parts: int) -> bool:
-    """Whether an OSD lacks a write that is called final, but by too few to go on without it."""
-    return forgetful(logs, 1) != forgetful(logs, data_parts)
-
-
 def _decode(part: Mapping[str, bytes], only_parts: bool) -> tuple[str, Log] | None:
     info = part["_info"]
 

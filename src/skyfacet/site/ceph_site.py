@@ -1,8 +1,10 @@
 """The `[ceph]` table of a site's file: which machine runs which of Ceph's daemons."""
 
+import json
 import math
 import platform
 import re
+import socket
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +19,7 @@ from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.network.certificates import Keys
 from skyfacet.site import ceph_keys, ceph_racks, ceph_rotation
 from skyfacet.site.etcd import Member
+from skyfacet.site.witness import ask
 from skyfacet.store import ceph
 from skyfacet.store.ceph_maps import SAFE_COPIES
 from skyfacet.store.rados import Connection
@@ -26,6 +29,11 @@ T = TypeVar("T")
 PREPARE_SECONDS = 180
 REPORT_SECONDS = 10
 """How long `problems` waits for the manager to gather the OSDs' fresh reports."""
+
+VOTING_STATES = "leader", "peon"
+
+WAITS = "skyfacet/waits/"
+"""In the monitors' own keys: what the OSD of each machine waits for, while it is held."""
 
 _CLEAN = {"active", "clean"}
 _HARMLESS = {"scrubbing", "deep", "repair", "remapped", "snaptrim", "snaptrim_wait"}
@@ -53,6 +61,16 @@ def pool_sizes(admin: Connection) -> dict[str, int]:
 def is_fenced(osd: Mapping[str, Any]) -> bool:
     """Whether this entry of `osd dump` is forbidden to come up."""
     return "noup" in osd["state"]
+
+
+def ask_daemon(command: str) -> Any:
+    """Return the answer of the daemon whose socket is in the current folder. It needs no quorum."""
+    with socket.socket(socket.AF_UNIX) as daemon:
+        daemon.settimeout(2)
+        daemon.connect("admin.sock")
+        daemon.sendall(json.dumps({"prefix": command}).encode() + b"\0")
+        with daemon.makefile("rb") as answer:
+            return json.loads(answer.read(int.from_bytes(answer.read(4), "big")))
 
 
 class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -229,6 +247,25 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             found.append("Ceph's manager has no fresh report of the copies")
         return found
 
+    def waits(self, keys: Keys) -> list[str]:
+        """What each monitor or OSD that may not start says that it waits for."""
+        tls = keys.client_context()
+        found = [
+            f"The monitor on {host}: {said.waits}"
+            for host in self.monitors
+            if (said := ask((host, self.witness_port), tls)) and said.waits
+        ]
+        with suppress(OSError):
+            admin = self.connect(keys, 5)
+            admin.close_when_unused()
+            reasons = admin.monitor_command("config-key dump", key=WAITS)
+            found += [
+                f"The OSD on {bucket}: {reason}"
+                for bucket, flags in admin.monitor_command("osd dump")["crush_node_flags"].items()
+                if "noup" in flags and (reason := reasons.get(WAITS + bucket))
+            ]
+        return found
+
     def advice(self, keys: Keys) -> list[str]:
         """A sentence for each reason why writes would wait while a machine or a rack is away."""
         found = [self.lack_of_a_spare()]
@@ -290,7 +327,7 @@ def _make_pool(
 
 def _votes(admin: Connection, host: str) -> bool:
     with suppress(OSError):
-        return admin.monitor(bucket_name(host), "mon_status")["state"] in ("leader", "peon")
+        return admin.monitor(bucket_name(host), "mon_status")["state"] in VOTING_STATES
     return False
 
 

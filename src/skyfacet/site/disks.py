@@ -14,6 +14,7 @@ OSD is the quorum of monitors. journal/bugs/old-osd-disk-loses-data.md has the a
 import os
 import secrets
 import shutil
+import tempfile
 import threading
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -28,6 +29,8 @@ from skyfacet.network.certificates import sync, write_private
 UNCOUNTED = -1
 """The count of a disk that has never been counted on, and what is heard of one."""
 
+_LOG_BYTES = 2**27  # etcd reserves two files of its log
+_SPARE_BYTES = 2**25
 _RECORD_BYTES = 512  # one sector, which a power cut does not tear
 _MEMORY = Path("/dev/shm")
 
@@ -52,7 +55,7 @@ class Record(msgspec.Struct, frozen=True):
     voucher: str = ""  # see `Disk.leave_voucher`
     is_at_rest: bool = False  # an OSD's: it has acknowledged nothing since this was written
     epoch: int = 0  # an OSD's: the last map that its launcher saw while it was not held
-    witnessed: int = UNCOUNTED  # the last count that its witnesses confirmed
+    witnessed: int = UNCOUNTED  # an OSD's: the last count that the monitors confirmed
     founders: int = 0  # a voter's: a checksum of the list of voters, if it founded their cluster
     is_restored: bool = False  # an etcd member's: made from a backup, and not yet on a majority
     generation: str = ""  # an etcd member's: see `generations`
@@ -99,6 +102,26 @@ class Disk:
     def has_data(self) -> bool:
         return any(self.folder.glob(self._contents))
 
+    def lack_of_room(self, share: float = 0.0) -> str:
+        """Return a sentence if a second copy of the folder could not be written beside it.
+
+        Args:
+            share: Of the file system, which the server also wants to be free.
+        """
+        place = self.folder.parent
+        try:
+            place.mkdir(parents=True, exist_ok=True)
+            usage = shutil.disk_usage(place)
+            needed = _LOG_BYTES + _SPARE_BYTES + share * usage.total
+            needed += sum(file.lstat().st_size for file in self.folder.rglob("*"))
+            if usage.free < needed:
+                return f"The disk is full: leave {needed / 1e6 + 1:.0f} MB free for {place}."
+            with tempfile.TemporaryFile(dir=place) as trial:  # no figure shows a user's quota
+                os.posix_fallocate(trial.fileno(), 0, _LOG_BYTES)
+        except OSError as error:
+            return f"The disk is full or takes no writes ({error.strerror}): make room in {place}."
+        return ""
+
     def judge(self, heard: Iterable[int], *, is_complete: bool) -> Verdict:
         """Decide whether the server may vote and answer with this disk.
 
@@ -129,7 +152,7 @@ class Disk:
                 self._record_path.touch(0o600)
                 sync(self._anchor)
             changes = {"files": self._files(), "count": count, "condemned": False}
-            # What the witnesses had confirmed was of the disk that this one replaces.
+            # What the monitors had confirmed was of the disk that this one replaces.
             self._write(msgspec.structs.replace(self.record, witnessed=UNCOUNTED, **changes))
             for path in (self._record_path, self.folder, *self.folder.parents[:2]):
                 sync(path)

@@ -4,9 +4,10 @@
 
 Each MEMBER is HOST:CLIENT_PORT:PEER_PORT:WITNESS_PORT.
 
-A member whose disk is current starts from it, and never leaves the cluster. One whose disk is old
-or empty is removed, added again as a learner, and promoted once it has caught up. One that cannot
-tell waits. `disks` says how they are told apart. All three ports take mutual TLS only.
+A member whose disk is current starts from it, and never leaves the cluster. One whose disk is old,
+empty or unusable gives up its seat, joins again as a learner, and is promoted once it has caught
+up: see `seats`. One that cannot tell waits, and so does one whose disk is full. `disks` says how
+they are told apart. All three ports take mutual TLS only.
 """
 
 import logging
@@ -32,18 +33,17 @@ from skyfacet.network.certificates import Keys
 from skyfacet.site import positions
 from skyfacet.site.disks import Disk, DiskReplacedError, Verdict
 from skyfacet.site.releases import ETCD
+from skyfacet.site.seats import Seat, Seats
 from skyfacet.site.voters import Testimony
 from skyfacet.site.witness import RETRY_SECONDS, Witness, ask
 from skyfacet.system.polling import is_running
 from skyfacet.system.tether import command_that_dies_with_parent
 
-log = logging.getLogger("etcd launcher")
-
 SETTINGS = [
     "--logger=zap",
     "--pre-vote",  # a member that returns from a pause or a partition does not depose the leader
-    # Or no learner can be added while any voter is away. A launcher removes only its own member,
-    # which is not running, and adds only a learner, so neither step can cost the quorum.
+    # Or no learner can be added while any voter is away. A launcher removes only a voter that is
+    # not running, and adds only a learner, so neither step can cost the quorum.
     "--strict-reconfig-check=false",
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5m",
@@ -54,8 +54,8 @@ SETTINGS = [
 
 STOP_SECONDS = 8.0
 
-MAX_FAILED_STARTS = 3
-"""A disk on which etcd gives up this many times in a row, without ever serving, is unusable."""
+EVICT_SECONDS = 5.0
+"""A learner that is away for so long loses its seat to another. No commit depends on its disk."""
 
 
 @dataclass(frozen=True)
@@ -107,11 +107,9 @@ class Member:
             return False
         return True
 
-    def membership(self) -> dict[str, dict[str, Any]]:
-        """What it knows of each member, by peer URL."""
-        return {
-            found["peerURLs"][0]: found for found in self.call("cluster/member/list")["members"]
-        }
+    def membership(self) -> dict[str, Seat]:
+        """The seats that it knows of, by peer URL."""
+        return Seats(self.call, ()).by_url()
 
     def counts_on(self, members: Sequence["Member"]) -> bool:
         """Whether it answers, and its cluster has just these members."""
@@ -182,11 +180,11 @@ class Launcher:
             self._me.keys,
             self._disk,
             position,
-            positions.promise_of_etcd,
             generation,
             self._is_copied,
         )
-        self._failed_starts = 0
+        self._was_evicted = False
+        self._last_seen: dict[Seat, float] = {}  # when each other learner was at work
 
     def bootstrap(self) -> None:
         """Help to form a new cluster, unless this member has run before."""
@@ -197,35 +195,57 @@ class Launcher:
 
     def run_once(self) -> None:
         """Run etcd until it ends, or return at once if this member must wait."""
-        verdict = self.witness.verdict(self._find_guide)
-        say = self.witness.say
-        unusable = self._failed_starts >= MAX_FAILED_STARTS
+        witness = self.witness
+        verdict = witness.verdict(self._find_guide)
         if verdict is Verdict.UNPROVEN:
             return
-        if verdict is Verdict.CURRENT and not (unusable and self._find_guide()):
-            say("The disk is current, so this member starts from it.")
+        is_useless = witness.is_unusable or self._was_evicted
+        if verdict is Verdict.CURRENT and not (is_useless and self._find_guide()):
+            witness.say("The disk is current, so this member starts from it.")
             self._run([self._me.peer_url], "existing")  # etcd reads the others from its log
         elif guide := self._find_guide():
-            say("The disk is old, empty or unusable: this member rejoins as a learner.")
-            self._run(self._rejoin(*guide), "existing")
+            self._rejoin(*guide)
         elif self._disk.record.generation != self._generation:
-            say("The disk is of an earlier generation, so it waits for the restored member.")
+            witness.wait(
+                "The disk is of an earlier generation, so it waits for the restored member."
+            )
         else:
-            say(
+            witness.wait(
                 f"The disk is {verdict.value}, and the other members have no quorum, so this one "
                 "waits for them. If they are lost for good, see 'Losing the catalog's quorum' in "
                 "docs/runbook.md."
             )
 
-    def _rejoin(self, guide: Member, testimony: Testimony) -> list[str]:
-        """Take a new place in the cluster with an empty disk. Returns every member's peer URL."""
-        if old := guide.membership().get(self._me.peer_url):
-            guide.call("cluster/member/remove", ID=old["ID"])
+    def _rejoin(self, guide: Member, testimony: Testimony) -> None:
+        """Take a new seat in the cluster with an empty disk, or return if it must wait."""
+        seats = self._seats(guide)
+        if not self.witness.has_room():
+            return
+        if not (self._has_seat_for_learner(seats) and seats.vacate(self._me.peer_url)):
+            self.witness.wait("Another member is being replaced, so this one waits for its turn.")
+            time.sleep(RETRY_SECONDS)
+            return
+        self.witness.say("The disk is old, empty or unusable: this member rejoins as a learner.")
         self.witness.set_disk_aside(testimony)
-        added = guide.call("cluster/member/add", peerURLs=[self._me.peer_url], isLearner=True)
+        peer_urls = seats.add_learner(self._me.peer_url)
         self.witness.adopt_new_disk(testimony.count or 0)
-        self._failed_starts = 0
-        return [member["peerURLs"][0] for member in added["members"]]
+        self._run(peer_urls, "existing")
+
+    def _has_seat_for_learner(self, seats: Seats) -> bool:
+        """Whether no other member is a learner. One that has stopped catching up is evicted."""
+        others = {each.peer_url: each for each in self._members}
+        for url, seat in seats.by_url().items():
+            if seat.is_learner and url != self._me.peer_url:
+                now, said = time.monotonic(), others[url].testimony() if url in others else None
+                if said and said.count is not None and not said.waits:
+                    self._last_seen[seat] = now
+                if now > self._last_seen.setdefault(seat, now) + EVICT_SECONDS:
+                    seats.evict(seat)
+                return False
+        return True
+
+    def _seats(self, member: Member) -> Seats:
+        return Seats(member.call, [each.peer_url for each in self._members])
 
     def _check_ports(self) -> None:
         for port in (self._me.client_port, self._me.peer_port):
@@ -233,19 +253,24 @@ class Launcher:
 
     def _run(self, peer_urls: Sequence[str], state: str) -> None:
         self._check_ports()
+        is_learner = not self._disk.has_data() or positions.is_learner(self._disk.folder)
+        self._was_evicted = False
         server = self._me.start(self._directory, peer_urls, f"--initial-cluster-state={state}")
-        serving = False
+        serving = is_tidy = False
         try:
-            while is_running(server) and self.witness.is_proved:
+            while is_running(server) and self.witness.is_proved and not self._was_evicted:
                 if not serving and (serving := self._serves()):
                     self.witness.note_voting()
+                with suppress(httpx.HTTPError):
+                    if serving:
+                        is_tidy = is_tidy or self._seats(self._me).tidy()
+                    elif is_learner and (guide := self._find_guide()):
+                        # etcd itself never finds out, if it had yet to learn who its peers are.
+                        self._was_evicted = self._me.peer_url not in guide[0].membership()
                 time.sleep(RETRY_SECONDS)
-            if serving:
-                self._failed_starts = 0
-            elif server.returncode is not None and server.returncode >= 0:  # it was not killed
-                self._failed_starts += 1
+            if not serving:
+                self.witness.note_failed_start(server.returncode)
         finally:
-            self.witness.note_end()
             server.terminate()  # a leader then hands over before it ends
             with suppress(subprocess.TimeoutExpired):
                 server.wait(STOP_SECONDS)
@@ -257,14 +282,14 @@ class Launcher:
         with suppress(httpx.HTTPError):
             status = self._me.call("maintenance/status")
             if status.get("isLearner") and (guide := self._find_guide()):
-                guide[0].call("cluster/member/promote", ID=status["header"]["member_id"])
+                self._seats(guide[0]).promote(status["header"]["member_id"])
         return self._me.has_quorum() and self._me.flush_commits()
 
     def _is_copied(self) -> bool:
         """Whether most of the site's members vote in this member's cluster."""
         self._me.has_quorum()  # which brings its membership up to date
         with suppress(httpx.HTTPError):
-            voters = sum(not each.get("isLearner") for each in self._me.membership().values())
+            voters = sum(not each.is_learner for each in self._me.membership().values())
             return voters > len(self._members) // 2
         return False
 
@@ -302,8 +327,7 @@ def main(
             except DiskReplacedError as error:
                 sys.exit(str(error))
             except (httpx.HTTPError, OSError) as error:
-                launcher.witness.note_end()
-                log.warning("Trying again after: %s", error)
+                launcher.witness.wait(f"Trying again after: {error}")
             time.sleep(RETRY_SECONDS)
     launcher.witness.announce()
 

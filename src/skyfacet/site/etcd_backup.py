@@ -25,6 +25,7 @@ from skyfacet.site import generations
 from skyfacet.site.disks import Disk
 from skyfacet.site.etcd import Member
 from skyfacet.site.releases import ETCDCTL
+from skyfacet.site.seats import Seats
 from skyfacet.state.nodes import LEADER, LEASE, NODES, ROSTERS
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import Users
@@ -95,7 +96,10 @@ def restore(
         )
         with _alone(draft, me.keys) as member:
             catalog = EtcdCatalog([member.client], "skyfacet", member.keys.client_context())
+            seats = Seats(member.call, [me.peer_url])
+            seats.tidy()  # the backup may be of an earlier restore that was never copied
             _note_restore(catalog)
+            seats.close_until_copied()
             admins = [user.name for user in Users(catalog).all() if user.admin]
         disk = Disk.of_etcd(draft)
         disk.note_restore(generation)

@@ -7,13 +7,15 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from skyfacet.node.settings import check_rack_name
-from skyfacet.site.voters import FULL_VOTERS
 
 if TYPE_CHECKING:
     from skyfacet.site.description import Site
 
 MIN_VOTERS = 3
 """With fewer members or monitors, one rolled-back disk can undo what they have acknowledged."""
+
+FULL_VOTERS = 5
+"""With this many, three that are running can prove the disk of a fourth while the fifth is away."""
 
 MAX_MACHINES_WITHOUT_RACKS = 20
 

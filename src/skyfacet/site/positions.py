@@ -2,9 +2,6 @@
 
 Of two disks of one cluster, the one with the greater position has every commit that the other has.
 A disk that cannot be read has the least position, which is the empty one.
-
-A voter's *promise* is the last election that it took part in, which may have left no entry in its
-log. Promises are ordered in the same way, and a voter's only rises.
 """
 
 import mmap
@@ -15,7 +12,7 @@ from pathlib import Path
 
 Position = tuple[int, ...]
 
-_METADATA, _ENTRY, _VOTE, _SNAPSHOT = 1, 2, 3, 5  # kinds of record in etcd's write-ahead log
+_METADATA, _ENTRY, _SNAPSHOT = 1, 2, 5  # kinds of record in etcd's write-ahead log
 _CHANGE_OF_MEMBERS, _ADD_VOTER = 1, 0  # a kind of entry, and a kind of such a change
 
 
@@ -32,18 +29,6 @@ def of_etcd(folder: Path) -> Position:
                     mark = _numbers(content)
                     snapshot = max(snapshot, (mark[2], mark[1]))
     return snapshot
-
-
-def promise_of_etcd(folder: Path) -> Position:
-    """The member's last term, and 1 if it has voted in it or has an entry of its leader."""
-    followed = (last[0], 1) if (last := of_etcd(folder)) else ()
-    with suppress(OSError, ValueError, IndexError):
-        for kind, content in _contents(folder, backwards=True):
-            with suppress(KeyError, IndexError):
-                if kind == _VOTE:
-                    state = _numbers(content)
-                    return max(followed, (state[1], int(state.get(2, 0) != 0)))
-    return followed
 
 
 def is_learner(folder: Path) -> bool:
@@ -74,15 +59,6 @@ def of_monitor(folder: Path) -> Position:
         for key in ("last_committed", "pending_v", "pending_pn"):
             position += (_read_paxos(folder, key),)
     return position
-
-
-def promise_of_monitor(folder: Path) -> Position:
-    """The highest proposal that it has promised to a leader, or has made as one with a quorum."""
-    promise: Position = ()
-    for key in ("accepted_pn", "pending_pn"):
-        with suppress(OSError, subprocess.CalledProcessError):
-            promise = max(promise, (_read_paxos(folder, key),))
-    return promise
 
 
 def _read_paxos(folder: Path, key: str) -> int:

@@ -8,6 +8,7 @@ compare their logs. `skyfacet.site.voters` decides from all this who may start.
 """
 
 import logging
+import signal
 import socket
 import socketserver
 import threading
@@ -16,7 +17,6 @@ import zlib
 from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from pathlib import Path
 from ssl import SSLContext
 
 import msgspec
@@ -25,17 +25,7 @@ from skyfacet.network.certificates import Keys
 from skyfacet.site.disks import UNCOUNTED, Disk, Record, Verdict
 from skyfacet.site.generations import number_of
 from skyfacet.site.positions import Position
-from skyfacet.site.voters import (
-    FULL_VOTERS,
-    LATE_SECONDS,
-    Address,
-    Testimony,
-    can_spare_one,
-    goes_first,
-    is_complete,
-    key_of,
-    last_witnessed,
-)
+from skyfacet.site.voters import Address, Testimony, goes_first, is_complete, key_of
 
 log = logging.getLogger("launcher")
 
@@ -46,6 +36,10 @@ RETRY_SECONDS = 0.3
 ANNOUNCE_SECONDS = 3.0
 """How long a launcher waits for the others to hear a count. A later one asks before it votes."""
 
+MAX_FAILED_STARTS = 3
+"""A disk that has room, and on which its server gives up so often in a row, is unusable."""
+
+_ENDED_BY_OTHERS = None, -signal.SIGKILL, -signal.SIGTERM
 _COUNT_MARGIN = 1000  # a new disk counts from well above what any absent witness may have heard
 
 
@@ -72,18 +66,19 @@ class Witness:
         keys: Keys,
         disk: Disk,
         position: Position | None,
-        read_promise: Callable[[Path], Position],
         generation: str = "",
         is_copied: Callable[[], bool] = lambda: False,
+        free_share: float = 0.0,
     ) -> None:
-        """`is_copied` asks the running server whether most voters hold its restored catalog."""
+        """Begin to count and to answer.
+
+        `is_copied` asks the running server whether most voters hold its restored catalog.
+        `free_share` is the part of its file system without which the server refuses to run.
+        """
         self.is_proved = False  # the server may run only while this holds
         self._position = position if disk.has_data() else None
-        # Fewer voters spare nobody, so the leader that a forgotten vote elected is always heard.
-        needs_promise = disk.has_data() and len(addresses) >= FULL_VOTERS
-        self._promise = read_promise(disk.folder) if needs_promise else ()
-        self._has_ended = False
-        self._could_spare_since: float | None = None
+        self._failed_starts, self._free_share = 0, free_share
+        self._waits, self._lack_of_room = "", ""
         self._role, self._index, self._disk = role, index, disk
         self._me, self._keys = (index, addresses[index]), list(map(key_of, addresses))
         self._others = {i: address for i, address in enumerate(addresses) if i != index}
@@ -110,7 +105,7 @@ class Witness:
             if self._is_complete(answers):
                 self._disk.note_founders(founders)
                 return True
-            self.say(f"To found a cluster, it waits for `serve` on {self._silent(answers)}.")
+            self.wait(f"To found a cluster, it waits for `serve` on {self._silent(answers)}.")
             time.sleep(RETRY_SECONDS)
         return False
 
@@ -127,22 +122,18 @@ class Witness:
             # It has never been started, so it is no older for having been moved or given away.
             self._disk.adopt(self._disk.record.count)
             answers = self._ask_all()  # which may condemn it again
-        is_complete = (
-            is_vouched_for
-            or self._is_complete(answers)
-            or (not others and self._spares_one(answers))
-        )
+        is_complete = is_vouched_for or self._is_complete(answers)
         verdict = self._disk.judge([self._heard_of_me(answers)], is_complete=is_complete)
         if verdict is Verdict.OLD:
             self.is_proved, self._position = False, None
         elif verdict is Verdict.UNPROVEN:
-            self.say(
+            self.wait(
                 f"The disk is {verdict.value}, so it waits for `serve` on {self._silent(answers)}. "
                 "If that runs already, compare the generations in their sites' files. If it cannot "
-                "be started even with an empty disk, see `--trust-disk` in docs/runbook.md."
+                "be started even with an empty disk, see 'Vouching for a disk' in docs/runbook.md."
             )
         elif not (is_vouched_for or self._goes_first(answers) or others_have_quorum()):
-            self.say(
+            self.wait(
                 "Others are running already or have later logs, so it waits for them to form a "
                 "quorum. If they cannot, see `--trust-disk` in docs/runbook.md."
             )
@@ -158,7 +149,7 @@ class Witness:
         self.is_proved, self._position = False, None
         if number_of(found) < number_of(self._generation):
             return Verdict.OLD
-        self.say(
+        self.wait(
             f'The disk is of generation "{found}", but the site\'s file has "{self._generation}", '
             "so this member waits. Copy the file from the machine that was last restored, and "
             f"restart `serve`. Or to give this disk's restore up, move {self._disk.folder} away."
@@ -168,14 +159,14 @@ class Witness:
     def _may_begin_generation(self, answers: Collection[int], others: Collection[int]) -> bool:
         """Tell whether a restored disk may serve, which it would do with no other member's vote."""
         if others:
-            self.say(
+            self.wait(
                 f"The site's file has another generation on {self._named(others)}, so this "
                 "restored disk waits. Give every machine the file of the restore that you mean to "
                 "keep, and restart `serve` wherever it changes."
             )
             return False
         if not self.is_proved and len(answers) < len(self._keys) // 2:
-            self.say("This restored disk waits for `serve` on most members, with its site's file.")
+            self.wait("This restored disk waits for `serve` on most members, with its site's file.")
             return False
         return True
 
@@ -189,6 +180,7 @@ class Witness:
 
         It also passes its guide's count, since a restore by format 3 outdated all lower ones.
         """
+        self._waits = ""
         self._disk.note_catalog(self._generation, self._disk.record.origin)
         self._vouch(_COUNT_MARGIN, guides_count)
 
@@ -198,26 +190,44 @@ class Witness:
 
     def set_disk_aside(self, guide: Testimony | None = None) -> None:
         """Make way for a copy of what `guide` holds. A disk of another catalog is kept for good."""
-        self.is_proved, self._position, self._has_ended = False, None, False
+        self.is_proved, self._position, self._failed_starts = False, None, 0
         with self._disk.held() as record:
             catalog = self._generation, guide.origin if guide else 0
             self._disk.set_aside(for_good=catalog != (record.generation, record.origin))
             self._disk.note_catalog(*catalog)
 
     @property
-    def is_relied_on(self) -> bool:
-        """Whether the others may wait for this voter to make up a quorum."""
-        return self._position is not None
+    def is_unusable(self) -> bool:
+        """Whether the disk is to blame for the server's failures, as far as can be told.
+
+        Each new disk that did not help doubles the patience, or they would fill the machine.
+        """
+        return self._failed_starts >= MAX_FAILED_STARTS * 2 ** len(self._disk.predecessors())
+
+    def has_room(self) -> bool:
+        """Whether the disk could take a fresh copy. If not, say so and pause."""
+        self._lack_of_room = self._disk.lack_of_room(self._free_share)
+        if self._lack_of_room:
+            self.wait(self._lack_of_room)
+            time.sleep(COUNT_SECONDS)
+        return not self._lack_of_room
 
     def note_voting(self) -> None:
         """The server has caught up, and is part of a quorum."""
         self._position = ()  # a running voter goes first wherever its log is
+        self._failed_starts, self._lack_of_room = 0, ""
         self._disk.delete_predecessors()
 
-    def note_end(self) -> None:
-        """The server has ended, and may never work again."""
-        self._has_ended |= self.is_relied_on
-        self._position = None
+    def note_failed_start(self, status: int | None) -> None:
+        """The server has ended with this status before it voted.
+
+        Its disk may be the only one that remembers a commit. So the others go on waiting for it,
+        unless it proves unusable. A full disk never does.
+        """
+        if status not in _ENDED_BY_OTHERS:
+            self._failed_starts = self._failed_starts + 1 if self.has_room() else 0
+        if self.is_unusable:
+            self._position = None
 
     def announce(self) -> None:
         """Count up and let the others hear it, so that they can tell any earlier snapshot."""
@@ -234,7 +244,12 @@ class Witness:
         """Log the voter's state, if that has changed."""
         if message != self._last_said:
             log.warning("%s: %s", self._role, message)
-        self._last_said = message
+        self._last_said, self._waits = message, ""
+
+    def wait(self, reason: str) -> None:
+        """Say why the server cannot run, in the log and to `skyfacet site status`."""
+        self.say(reason)
+        self._waits = reason
 
     def _vouch(self, margin: int, floor: int = 0) -> None:
         heard, record = self._heard_of_me(self._ask_all()), self._disk.record
@@ -251,22 +266,8 @@ class Witness:
     def _is_complete(self, answers: Mapping[int, Testimony]) -> bool:
         return is_complete(answers.values(), len(self._others) + 1)
 
-    def _spares_one(self, answers: Mapping[int, Testimony]) -> bool:
-        """Whether this voter can do without the silent one, and has waited for it long enough."""
-        counts = self._heard_of_me(answers), self._disk.record.witnessed
-        if not can_spare_one(answers.values(), len(self._keys), *counts):
-            return False
-        self._could_spare_since = self._could_spare_since or time.monotonic()
-        return time.monotonic() > self._could_spare_since + LATE_SECONDS
-
     def _goes_first(self, answers: Mapping[int, Testimony]) -> bool:
-        position = self._position or ()
-        return goes_first(self._index, self._promise, position, answers, len(self._keys))
-
-    def _last_witnessed(self, answers: Mapping[int, Testimony]) -> int:
-        peers = answers.values() if self.is_relied_on else ()
-        heard = [each.count_of(*self._me) for each in peers if each.is_voting]
-        return last_witnessed(self._disk.record.witnessed, heard, len(self._keys))
+        return goes_first(self._index, self._position or (), answers, len(self._keys))
 
     def _heard_of_me(self, answers: Mapping[int, Testimony]) -> int:
         return max((each.count_of(*self._me) for each in answers.values()), default=UNCOUNTED)
@@ -322,7 +323,7 @@ class Witness:
                     self.is_proved = False
                     self._disk.condemn()
                 elif self.is_proved:
-                    self._disk.count_up(witnessed=self._last_witnessed(answers))
+                    self._disk.count_up()
             except OSError as error:
                 self.is_proved &= not self._disk.record.condemned
                 log.warning("%s: The launcher's record cannot be written: %s", self._role, error)
@@ -330,6 +331,7 @@ class Witness:
 
     def _testify(self, plain: socket.socket, *_: object) -> None:
         is_proved, record = self.is_proved, self._disk.record
+        waits = self._lack_of_room or self._waits
         # If the site's file is out of date, an answer could revive the catalog that was replaced.
         if self._has_places or (
             number_of(record.generation) > number_of(self._generation) and self._disk.has_data()
@@ -343,8 +345,10 @@ class Witness:
                 by_place = {i: heard[key] for i, key in enumerate(self._keys) if key in heard}
                 catalog = self._generation, record.origin
                 said = count, by_place, self._position, heard, founders, *catalog
-                testimony = Testimony(*said, self._promise, is_proved and self._has_ended)
+                testimony = Testimony(*said, waits)
             else:  # it knows no more of this generation than an empty disk does
-                testimony = Testimony(None, {}, None, {}, founders and 0, self._generation, 0, ())
+                testimony = Testimony(
+                    None, {}, None, {}, founders and 0, self._generation, 0, waits
+                )
             connection.sendall(msgspec.json.encode(testimony))
             connection.recv(1)  # closing first could reset the connection before it is read
