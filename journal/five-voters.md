@@ -1,5 +1,7 @@
 # Five voters, and a machine that stays away
 
+**The rule for sparing a late machine, which most of this page describes, was built in 7989ca1b and has been removed.** [Why, and what that costs](#the-rule-was-removed).
+
 A *voter* is a member of etcd or one of Ceph's monitors. This page extends [the proof that a disk is current](bugs/old-osd-disk-loses-data.md) and
 [the comparison of logs](bugs/snapshot-after-the-last-count.md). No check was removed.
 
@@ -89,3 +91,28 @@ The rest of a power cut's time is Ceph's. Its monitors and then its OSDs each wa
 The campaign of three voters, `tests.faults.disks`, made 41 restarts with the new seeds 5211 and 5218, and kept all 1,794 commits and 685 objects. The second seed was chosen because it draws every kind of disk.
 
 Each of the three tests of a power cut in `tests/site/test_five_voters.py` failed when its part of the rule was taken out. Without the noted count, four members served while the only disk that remembered was away.
+
+## The rule was removed
+
+An independent review of 61a1122a counted the first, second and fourth items of "What remains" as losses of confirmed data. Each needs only two bad disks of five, or of three copies, which 111f88ec survived.
+"What cannot be had" shows that no rule can both serve without the late machine and survive those, so this was a choice, and safety comes first.
+
+| option | against |
+|---|---|
+| A longer wait than 10 s | The loss then needs a later machine, and is otherwise the same |
+| Keep the rule behind a setting | An operator's word is already that setting, and is given when the facts are known |
+| **Wait for every machine, for an empty replacement, or for the operator** | It costs availability, as below |
+
+With the rule went the promises, the noted counts and the OSDs' timer: about 150 lines. The argument is again that of [the comparison of logs](bugs/snapshot-after-the-last-count.md).
+A voter is proved by all the others, or by a majority that runs, and the first quorum includes the latest log. `tests/site/test_voters.py` now finds no loss with two rollbacks of five, and finds it if four answers are taken for enough.
+
+A server that ends now keeps its place in that first quorum, unless its disk [proves unusable](quorum-of-the-site.md#a-full-disk). Before, one crash gave the place up whenever every launcher answered.
+
+| on a site of five | with the rule | now |
+|---|---|---|
+| one machine does not return from a power cut | served after 69 to 79 s | waits until it does, until an empty machine takes its name, or until an operator vouches |
+| one is away, and another restarts on any disk | goes on | goes on |
+| two are away | goes on | goes on |
+| two are away, and a third restarts | waits for one of them | waits for both, since only two that are proved answer |
+
+`skyfacet site status` prints what each member, monitor and OSD waits for. A new site of five machines must still name five voters, for the second and third rows.

@@ -1,5 +1,7 @@
 """A voter whose disk is full waits for room, and no replacement of voters lowers the quorum."""
 
+import mmap
+import os
 import resource
 import time
 from collections.abc import Callable, Iterator
@@ -10,7 +12,7 @@ import psutil
 import pytest
 
 from skyfacet.errors import UnavailableError
-from skyfacet.site import etcd_backup
+from skyfacet.site import etcd_backup, positions
 from skyfacet.site.disks import Disk
 from skyfacet.site.seats import Seats
 from skyfacet.state.backends import open_catalog
@@ -105,7 +107,7 @@ def test_two_members_that_are_being_replaced_leave_a_quorum_of_three(tmp_path):
         wait_until(lambda: guide.counts_on(cluster.members))
 
 
-def test_a_learner_that_was_evicted_before_it_knew_its_peers_joins_again(tmp_path):
+def test_a_learner_that_was_evicted_before_it_started_joins_again(tmp_path):
     with EtcdCluster(tmp_path) as cluster:
         guide, url, server = cluster.members[0], cluster.members[2].peer_url, cluster.servers[2]
         seats = Seats(guide.call, [each.peer_url for each in cluster.members])
@@ -114,6 +116,22 @@ def test_a_learner_that_was_evicted_before_it_knew_its_peers_joins_again(tmp_pat
             wait_until(lambda: (seat := seats.by_url().get(url)) and seat.is_learner)
             with suppress(httpx.HTTPError):
                 seats.evict(seats.by_url()[url])
+        cluster.wait_until_whole()
+
+
+def test_a_learner_whose_empty_log_is_for_another_seat_joins_again(tmp_path):
+    with EtcdCluster(tmp_path) as cluster:
+        guide, member, server = cluster.members[0], cluster.members[2], cluster.servers[2]
+        seats = Seats(guide.call, [each.peer_url for each in cluster.members])
+        with last_member_as_learner(cluster):
+            pass
+        [log] = server.directory.glob("member/wal/*.wal")
+        with log.open("r+b") as file, mmap.mmap(file.fileno(), 0) as records:
+            first_entry = list(positions._records(records))[3].start - 8
+        os.truncate(log, first_entry)  # as if it had lost its power before it heard the leader
+        (server.directory / "member/snap/db").unlink()
+        wait_until(lambda: seats.vacate(member.peer_url) and seats.add_learner(member.peer_url))
+        server.start()
         cluster.wait_until_whole()
 
 

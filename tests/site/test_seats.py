@@ -34,9 +34,8 @@ class Etcd:
     def call(self, method: str, **request: Any) -> dict[str, Any]:
         self.meanwhile(method)
         step, member = method.rpartition("/")[2], self.members.get(request.get("ID"))
-        is_taken = any(
-            each["peerURLs"] == request.get("peerURLs") for each in self.members.values()
-        )
+        taken = {url for each in self.members.values() for url in each["peerURLs"]}
+        is_taken = not taken.isdisjoint(request.get("peerURLs", ()))
         has_learner = any(each.get("isLearner") for each in self.members.values())
         if is_taken or ("ID" in request and not member) or (step == "add" and has_learner):
             raise RefusedError
@@ -115,6 +114,18 @@ def test_members_are_replaced_with_no_change_in_the_quorum(size, lost):
     for url in lost:
         rejoin(seats, url)
     assert sorted(seats.by_url()) == urls and etcd.quorums == {size // 2 + 1}
+
+
+def test_no_earlier_list_of_members_could_give_an_empty_disk_a_seat_that_still_votes():
+    etcd, seats, _ = site_of(5)
+    lists = []
+    etcd.meanwhile = lambda _: lists.append(
+        {url: number for number, each in etcd.members.items() for url in each["peerURLs"]}
+    )
+    assert seats.vacate("e") and seats.vacate("d")
+    addresses = set(seats.add_learner("d"))
+    ids = {each["d"] for each in lists if each.keys() == addresses}
+    assert RETIRED in addresses and seats.by_url()[RETIRED].id not in ids
 
 
 def test_a_site_file_that_names_too_few_members_lowers_no_quorum():

@@ -29,7 +29,8 @@ import typer
 
 from skyfacet.network.certificates import Keys, write_private
 from skyfacet.site import ceph_keys, ceph_rekeying, ceph_rotation, ceph_watch, positions
-from skyfacet.site.ceph_admission import Admission, give_up
+from skyfacet.site.ceph_admission import Admission
+from skyfacet.site.ceph_losses import give_up, is_drained
 from skyfacet.site.ceph_site import VOTING_STATES, CephSite, ask_daemon, bucket_name
 from skyfacet.site.disks import UNCOUNTED, Disk, DiskReplacedError, Verdict
 from skyfacet.site.witness import COUNT_SECONDS, RETRY_SECONDS, Witness
@@ -169,6 +170,9 @@ def osd(
     """Keep objects. With an old or empty disk, it joins as a new OSD, and Ceph fills it."""
     site = _enter(directory, host, settings, keys)
     launcher = OsdLauncher(site, host, _admin(site, keys))
+    if host not in site.osds:
+        launcher.leave(trust_disk)
+        return
     launcher.prove_or_replace_disk(trust_disk)
     while launcher.run():
         launcher.prove_or_replace_disk(trust_disk=False)
@@ -325,9 +329,7 @@ class OsdLauncher:
                 "other OSDs have every placement group. If they never will, see `--trust-disk` in "
                 "docs/runbook.md."
             )
-            if self._is_known(self._read("fsid")):  # Ceph may not have noticed that it is gone
-                self._admin.monitor_command("osd down", ids=[str(self._number)])
-                give_up(self._admin, self._number)
+            self._give_up()
             while not self._can_be_spared():
                 time.sleep(1)
             self._disk.set_aside()
@@ -339,6 +341,28 @@ class OsdLauncher:
             missing_ok=True
         )  # or a later, empty disk would claim to be this
 
+    def leave(self, trust_disk: bool) -> None:
+        """Run an OSD that the site's file no longer names, if Ceph may still need its disk."""
+        if self._is_needed() and self._verdict(trust_disk) is not Verdict.OLD:
+            log.warning("osd: The site's file does not name it, but it still holds data.")
+            self.run()
+            return
+        self._give_up()
+        log.warning("osd: The site's file does not name it, and its disk is no longer used.")
+        signal.pause()
+
+    def _is_needed(self) -> bool:
+        if not (self._disk.has_data() and self._is_known(self._read("fsid"))):
+            return False
+        with suppress(OSError):
+            return not is_drained(self._admin, self._number)
+        return True
+
+    def _give_up(self) -> None:
+        if self._disk.has_data() and self._is_known(self._read("fsid")):
+            self._admin.monitor_command("osd down", ids=[str(self._number)])  # Ceph may not know
+            give_up(self._admin, self._number)
+
     def run(self) -> bool:
         """Run the OSD until it ends or must stop, and return whether to start it again at once.
 
@@ -347,7 +371,8 @@ class OsdLauncher:
         data, ended, again = self._disk.folder, threading.Event(), False
         grants = {"mgr": "allow profile osd", "mon": "allow profile osd", "osd": "allow *"}
         _fetch_key(self._admin, f"osd.{self._number}", data / "keyring", **grants)
-        _take_place(self._admin, self._number, self._host, self._site)
+        if self._host in self._site.osds:
+            _take_place(self._admin, self._number, self._host, self._site)
         admission = Admission(self._site, self._host, self._admin, self._number, self._disk)
         admission.begin(self._is_held)
         admission.answer_summons()

@@ -25,6 +25,7 @@ from typing import Any
 import msgspec
 
 from skyfacet.site import ceph_logs
+from skyfacet.site.ceph_losses import LOST, given_up
 from skyfacet.site.ceph_site import (
     WAITS,
     CephSite,
@@ -43,19 +44,11 @@ log = logging.getLogger("launcher")
 _READY = "skyfacet/ready/"
 """In the monitors' own keys: the last map that each held OSD is sure of, and a sign of life."""
 
-_LOST = "skyfacet/lost/"
-"""Likewise: the OSDs that nobody should wait for."""
-
 _LOGS = "skyfacet/logs/"
 """Likewise: the logs of each OSD, as they were when it was last held or summoned."""
 
 _SUMMONED = "skyfacet/summoned/"
 """Likewise: the OSDs that have been summoned, and have not published their logs since."""
-
-
-def give_up(admin: Connection, number: int) -> None:
-    """Say that an OSD will not come back with what it held."""
-    admin.monitor_command("config-key set", key=f"{_LOST}{number}", val="1")
 
 
 def starting_together(me: int, awaited: Mapping[int, Collection[int]]) -> set[int]:
@@ -91,7 +84,7 @@ class Admission:
 
     def begin(self, is_held: bool) -> None:
         """Call this before the daemon starts."""
-        self._admin.monitor_command("config-key rm", key=f"{_LOST}{self._number}")
+        self._admin.monitor_command("config-key rm", key=f"{LOST}{self._number}")
         self._admin.monitor_command("config-key rm", key=WAITS + self._bucket)
         if is_held:
             self._admin.monitor_command("osd set-group", flags="noup", who=[self._bucket])
@@ -126,7 +119,7 @@ class Admission:
             return False  # it could not come up as quickly as the others
         sign = f"{epoch} {secrets.token_hex(4)}"
         self._admin.monitor_command("config-key set", key=f"{_READY}{self._number}", val=sign)
-        lost = self._read_keys(_LOST)
+        lost = given_up(self._admin)
         osds = [each for each in osds if each["osd"] not in lost]
         reports = request_reports(self._admin, [each["osd"] for each in osds if each["up"]])
         absent = [each for each in osds if each["osd"] not in reports]

@@ -167,7 +167,8 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def launchers(
         self, host: str, directory: Path, keys: Keys, members: Sequence[Member]
     ) -> dict[str, list[object]]:
-        roles = ["monitor", "manager"] * (host in self.monitors) + ["osd"] * (host in self.osds)
+        has_osd = host in self.osds or (directory / "osd" / "data").exists()  # it may be leaving
+        roles = ["monitor", "manager"] * (host in self.monitors) + ["osd"] * has_osd
         own_rack = {host: self.racks[host]} if host in self.racks else {}
         settings = msgspec.structs.replace(self, racks=own_rack)  # an argument's length is limited
         common = host, msgspec.json.encode(settings).decode(), f"--keys={keys.folder}"
@@ -241,8 +242,14 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         racks = self.rack_buckets
         places = {number: racks.get(hosts[number], hosts[number]) for number in reports}
         try:
-            if lacking := _count_lacking(fresh_groups(admin, reports), cluster["pools"], places):
+            groups = fresh_groups(admin, reports)
+            if lacking := _count_lacking(groups, cluster["pools"], places):
                 found.append(f"{lacking} of Ceph's placement groups lack a copy, or are moving")
+            if down := sum("down" in each["state"].split("+") for each in groups):
+                found.append(
+                    f"{down} of them wait for OSDs that are away: see 'Placement groups that are "
+                    "down' in docs/runbook.md"
+                )
         except OSError:
             found.append("Ceph's manager has no fresh report of the copies")
         return found

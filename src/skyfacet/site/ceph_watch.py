@@ -5,9 +5,9 @@ client. So each storage machine times a few of the others, and *fences* one that
 the rest: it marks the OSD down, and forbids it to come up. Every client then routes around it.
 
 The monitors' machines lift those fences again, publish the table by which writers place their
-stripes and the list of stripes that are lost, lead reads around bad copies, and remove OSDs whose
-disks have been replaced. All of them do so, and may repeat each other. Nothing here is needed for
-the safety of data, and nothing reads the wall clock.
+stripes and the list of stripes that are lost, lead reads around bad copies, and end the waits for
+OSDs whose disks have been replaced, which they then remove. All of them do so, and may repeat each
+other. Nothing here is needed for the safety of data, and nothing reads the wall clock.
 """
 
 import statistics
@@ -24,7 +24,16 @@ import msgspec
 import psutil
 
 from skyfacet.network.certificates import Keys
-from skyfacet.site.ceph_site import CephSite, bucket_name, is_fenced, osd_hosts, pool_sizes
+from skyfacet.site import ceph_losses
+from skyfacet.site.ceph_site import (
+    CephSite,
+    bucket_name,
+    fresh_groups,
+    is_fenced,
+    osd_hosts,
+    pool_sizes,
+    request_reports,
+)
 from skyfacet.store.ceph import LOST_OBJECT, index_pool
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, Osd, Table
 from skyfacet.store.rados import Connection
@@ -81,6 +90,7 @@ def run(site: CephSite, host: str, keys: Keys) -> None:
         duties.append((LostStripes(admin, site.pool).publish, 2 * period))
         duties.append((lambda: read_around_bad_copies(admin), 2 * period))
         duties.append((HealthLog(admin).report, 2.0))
+        duties.append((lambda: free_down_groups(admin), 5 * period))
         duties.append((lambda: remove_replaced(admin), 10 * period))
     threads = [threading.Thread(target=_repeat, args=duty, daemon=True) for duty in duties]
     for thread in threads:
@@ -412,13 +422,35 @@ class HealthLog:
         self._failing = failing
 
 
+def free_down_groups(admin: Connection) -> None:
+    """Tell Ceph not to wait for OSDs that have been given up, if others have all their writes."""
+    states = admin.monitor_command("status")["pgmap"].get("pgs_by_state", [])
+    if not any("down" in each["state_name"].split("+") for each in states):
+        return
+    cluster, lost = admin.monitor_command("osd dump"), ceph_losses.given_up(admin)
+    up = [osd["osd"] for osd in cluster["osds"] if osd["up"]]
+    if not lost or len(reports := request_reports(admin, up)) < len(up):
+        return
+    groups = [(each, set(each["state"].split("+"))) for each in fresh_groups(admin, reports)]
+    if any(found & {"peering", "stale", "unknown"} for _, found in groups):
+        return  # nobody can say what such a group misses
+    stuck = (group for group, found in groups if found & {"down", "incomplete"})
+    missed = [ceph_losses.missed_by(admin, group) for group in stuck]
+    needless = ceph_losses.needless(missed, lost, osd_hosts(admin))
+    if admin.monitor_command("osd stat")["epoch"] != cluster["epoch"]:
+        return
+    for osd in cluster["osds"]:
+        if osd["osd"] in needless and osd["lost_at"] < osd["down_at"]:
+            admin.monitor_command("osd lost", id=osd["osd"], yes_i_really_mean_it=True)
+            _say(f"No placement group waits for osd.{osd['osd']} now, since others have its writes")
+
+
 def remove_replaced(admin: Connection) -> None:
     """Remove each OSD whose machine has a new one, once no object depends on it."""
     for node in admin.monitor_command("osd tree")["nodes"]:
         if node["type"] != "osd" or node["status"] != "down" or node["crush_weight"]:
             continue
-        answer = admin.manager_command("osd safe-to-destroy", ids=[str(node["id"])])
-        if node["id"] in answer["safe_to_destroy"]:
+        if ceph_losses.is_drained(admin, node["id"]):
             admin.monitor_command("osd purge-actual", id=node["id"], yes_i_really_mean_it=True)
             _say(f"Removed {node['name']}, whose disk was replaced")
 

@@ -149,7 +149,10 @@ class Member:
 
     def identity(self, peer_urls: Sequence[str]) -> list[str]:
         """The flags that name this member and its cluster, to etcd or to etcdctl."""
-        names = {url: url.removeprefix("https://") for url in peer_urls}
+        names = {
+            url: url.removeprefix("https://") if url.startswith("https://") else "retired"
+            for url in peer_urls
+        }
         return [
             f"--name={names[self.peer_url]}",
             f"--initial-advertise-peer-urls={self.peer_url}",
@@ -265,8 +268,7 @@ class Launcher:
                     if serving:
                         is_tidy = is_tidy or self._seats(self._me).tidy()
                     elif is_learner and (guide := self._find_guide()):
-                        # etcd itself never finds out, if it had yet to learn who its peers are.
-                        self._was_evicted = self._me.peer_url not in guide[0].membership()
+                        self._was_evicted = not self._has_seat(guide[0])
                 time.sleep(RETRY_SECONDS)
             if not serving:
                 self.witness.note_failed_start(server.returncode)
@@ -276,6 +278,17 @@ class Launcher:
                 server.wait(STOP_SECONDS)
             server.kill()
             server.wait()
+
+    def _has_seat(self, guide: Member) -> bool:
+        """Whether this learner's log is for a seat that exists. etcd may wait for ever if not.
+
+        It may have been evicted before it knew its peers, or taken a stale id from one that lags.
+        """
+        seat, own = (
+            guide.membership().get(self._me.peer_url),
+            positions.member_id(self._disk.folder),
+        )
+        return seat is not None and own in (None, int(seat.id))
 
     def _serves(self) -> bool:
         """Whether this member votes and answers. A learner is promoted once it has caught up."""

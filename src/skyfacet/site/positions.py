@@ -52,6 +52,14 @@ def is_learner(folder: Path) -> bool:
     return False
 
 
+def member_id(folder: Path) -> int | None:
+    """The seat that an etcd member's log was begun for, once it has one."""
+    with suppress(OSError, ValueError, IndexError):
+        found = (content for kind, content in _contents(folder) if kind == _METADATA)
+        return _numbers(next(found, b"")).get(1)
+    return None
+
+
 def of_monitor(folder: Path) -> Position:
     """The last version that Paxos committed, and the last proposal that it accepted."""
     position: Position = ()

@@ -41,7 +41,7 @@ class Seats:
 
     def by_url(self) -> dict[str, Seat]:
         return {
-            each["peerURLs"][0]: Seat(each["ID"], bool(each.get("isLearner")))
+            min(each["peerURLs"]): Seat(each["ID"], bool(each.get("isLearner")))
             for each in self._call("cluster/member/list")["members"]
         }
 
@@ -52,7 +52,10 @@ class Seats:
         if (seat := seats.get(url)) and seat.is_learner:
             self.evict(seat)
         elif seat and RETIRED not in seats:
-            self._call("cluster/member/update", ID=seat.id, peerURLs=[RETIRED])
+            # A new member takes its id from any peer whose list has the same addresses. The second
+            # tells this list from one that a lagging peer may have, in which this seat is `url`'s.
+            addresses = [RETIRED, f"unixs://was-{seat.id}:0"]
+            self._call("cluster/member/update", ID=seat.id, peerURLs=addresses)
             self.tidy()
         return url not in self.by_url()
 
@@ -63,9 +66,9 @@ class Seats:
             self._call("cluster/member/remove", ID=learner.id)
 
     def add_learner(self, url: str) -> list[str]:
-        """Return the peer URL of every seat, with the new one."""
+        """Return the peer URLs of all seats, with the new one."""
         added = self._call("cluster/member/add", peerURLs=[url], isLearner=True)
-        return [each["peerURLs"][0] for each in added["members"]]
+        return [url for each in added["members"] for url in each["peerURLs"]]
 
     def promote(self, learner_id: str) -> None:
         self.tidy()  # or a retired seat could raise the quorum
