@@ -20,4 +20,4 @@ A regrouping that was backed up at 59% finished too, and its copy gave the same 
 
 **Cost.** A backup is never pruned, so the operator must start a new folder now and then.
 
-**What is left.** The copy follows the live catalog, and not its backup. So, as before, a restored run repeats the work of checkpoints that were replaced between the two, and fails if it had deleted an image that it needs again.
+**What was left.** The copy follows the live catalog, and not its backup. So a restored run failed if it had deleted an image that it needed again. [It now begins again](backup-omits-what-a-restored-run-needs.md).

@@ -8,7 +8,8 @@ Found by: the independent review of commit 30df955.
 
 **Cause.** Every missing object was taken for an input that someone could put back, and an open copy was taken for an unfinished one.
 
-**Fix.** A run that knows of a restore, and misses an object in its own folder, fails and says to submit it again. Before the copy of an ended regrouping is discarded, its folder is searched for the chunk table, which is written only once the copy is proved whole. If that is there, the copy is sealed. A site does not know of a restore whose backup is within ten seconds of its last leader's end, and such a run still waits until it is cancelled.
+**Fix.** A run that knows of a restore, and misses an object in its own folder, fails and says to submit it again. Before the copy of an ended regrouping is discarded, its folder is searched for the chunk table, which is written only once the copy is proved whole. If that is there, the copy is sealed.
+Any other run now [begins again](backup-omits-what-a-restored-run-needs.md). The store's marks cannot show a backup from within ten seconds of the last leader's end, but every restore in the runbook ends with a command that tells the runs: `site restore`, or `scrub --trust-store`.
 
 **Test.** `tests/simulation/test_store_faults.py::test_a_regrouping_that_a_restore_takes_back_ends_and_keeps_its_copy`
 

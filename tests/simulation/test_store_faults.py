@@ -5,18 +5,24 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import pytest
 
-from skyfacet.api.schemas import NewInvert, NewRegroup, RunOptions
+from skyfacet.api.schemas import NewInvert, NewRegroup, RunOptions, RunStatus
+from skyfacet.catalog import Entry
 from skyfacet.errors import UnavailableError
 from skyfacet.runtime.simulated.world import Machine, World
+from skyfacet.science.calibration import Calibration
+from skyfacet.science.calibration.selfcal import Cycle
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.service import admission
+from skyfacet.service.views import run_status
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Run
+from skyfacet.state.runs import Runs
 from skyfacet.state.users import CLUSTER
 from skyfacet.store import Health
 from tests.faults.data import POINTING
@@ -77,6 +83,67 @@ class Scene(User):
         run = self._await(lambda run: run.state == "complete", 300)
         assert "checkpoints were skipped" in "".join(run.warnings)
 
+    def _restore(self, entries: Mapping[str, Entry]) -> None:
+        def is_restored(key: str) -> bool:
+            return key.split("/")[0] not in ("leader", "lease", "nodes", "rosters")
+
+        runs = self._judge.runs
+        backup = {key: entry.value for key, entry in entries.items() if is_restored(key)}
+        later = [key for key in runs.catalog.scan("") if is_restored(key) and key not in backup]
+        for observers in (self._cluster.catalog.on_effect, self._cluster.store.on_effect):
+            observers.clear()  # the judge knows nothing of restores
+        runs.catalog.commit({}, backup, later)
+        runs.warn_of_restore()
+
+    def _outlive_a_backup(self, kind: str, is_deleted: bool) -> RunStatus:
+        """Complete a run, and restore the catalog from when it last named an object that has gone.
+
+        That is one of its own that has expired, unless all of them are deleted.
+        """
+        runs, backups = self._judge.runs, {}
+        self._data, self._model, self._spectral_model = Observation(1), "model", "spectral"
+        self._upload_model()
+        new = self._request(kind)
+        self._ask(lambda api: admission.submit(api, "run", new, CLUSTER))
+        while not (run := runs.get("run")).finished:
+            if run.started and run.steps_done not in backups:
+                backups[run.steps_done] = runs.catalog.scan("")
+            time.sleep(0.02)
+        self._await(lambda run: run.state == "complete" and not runs.unswept(), 100)
+        for key in [key for key in self._objects if is_deleted and key.startswith("runs/run/")]:
+            del self._objects[key]
+        expired = [n + 1 for n, step in enumerate(run.steps) if run.has_expired(step.name)]
+        time.sleep(15)
+        for node in self._cluster.nodes.values():
+            node.supervisor.kill()
+        self._restore(backups[max(backups) if is_deleted else expired[0]])
+        runs = self._judge.runs = Runs(runs.catalog, runs.store)
+        run = self._await(lambda run: run.finished and not runs.unswept(), 900)
+        assert run.state == "complete", run.error
+        assert "so it has begun again" in "".join(run.warnings) and not runs.verify(run)
+        self._scrub()
+        return run_status(run)
+
+    def _cycles(self) -> list[Cycle]:
+        """Return so many major cycles that the first ones' images expire."""
+        cleaning = Cleaning(niter=1000, nmiter=8, mgain=0.05)
+        return [Cycle(cleaning, Calibration("phase", min_snr=0), False, refined=False)]
+
+    def outlive_with_a_selfcal(self) -> None:
+        run = self._outlive_a_backup("selfcal", is_deleted=False)
+        assert "earlier-psf" in run.products
+        self._check_image(run, "selfcal")
+
+    def outlive_with_a_deleted_invert(self) -> None:
+        self._check_image(self._outlive_a_backup("briggs", is_deleted=True), "briggs")
+
+    def outlive_with_a_deleted_predict(self) -> None:
+        self._outlive_a_backup("predict", is_deleted=True)
+        seen = dict[int, bytes]()
+        for index in range(len(self._chunks)):
+            self._read_predicted("run", index, seen)
+        assert len(seen) == len(self._chunks)
+
     def restore_during_regrouping(self) -> None:
         """Put the catalog back to when a regrouping had all its receipts, and delete its source."""
         runs, backups = self._judge.runs, []
@@ -88,9 +155,6 @@ class Scene(User):
                 backups.append(catalog.scan(""))
             put(key, *parts)
 
-        def is_restored(key: str) -> bool:
-            return key.split("/")[0] not in ("leader", "lease", "nodes", "rosters")
-
         self._cluster.store.put = back_up_before_sealing
         self._ask(lambda api: admission.submit(api, "run", new, CLUSTER))
         self._await(lambda run: run.state == "complete" and not runs.unswept(), 200)
@@ -99,12 +163,7 @@ class Scene(User):
         made, source = observations.get("copy"), observations.get("obs")
         for key in [key for key in self._objects if source.id in key]:
             del self._objects[key]
-        backup = {key: entry.value for key, entry in backups[0].items() if is_restored(key)}
-        later = [key for key in catalog.scan("") if is_restored(key) and key not in backup]
-        for observers in (self._cluster.catalog.on_effect, self._cluster.store.on_effect):
-            observers.clear()  # the judge knows nothing of restores
-        catalog.commit({}, backup, later)
-        runs.warn_of_restore()
+        self._restore(backups[0])
         run = self._await(lambda run: run.state == "failed" and not runs.unswept(), 200)
         assert "submit the run again" in run.error
         kept = observations.get("copy")
@@ -156,3 +215,8 @@ def test_a_store_that_goes_back_accepts_no_chunk() -> None:
 
 def test_a_regrouping_that_a_restore_takes_back_ends_and_keeps_its_copy() -> None:
     play("restore_during_regrouping")
+
+
+@pytest.mark.parametrize("run", ["selfcal", "deleted_invert", "deleted_predict"])
+def test_a_restored_run_that_has_since_deleted_its_objects_begins_again(run: str) -> None:
+    play(f"outlive_with_a_{run}")

@@ -29,7 +29,11 @@ POLL_SECONDS = 0.25
 NODES_TRIED = 3  # before a rest, if planning raises an error on each
 REST_FOR_EACH_SECOND = 2  # of a try that came to nothing
 
-_REFUSED = "Skyfacet was upgraded, and this version refuses the run. "
+
+def _refusal_of(run: Run) -> str:
+    if run.lacks_objects:
+        return "The service was restored from a backup, and the run cannot begin again. "
+    return "Skyfacet was upgraded, and this version refuses the run. " * run.must_begin_again
 
 
 def _is_in_batches(run: Run) -> bool:
@@ -48,7 +52,8 @@ class RunPlanner:
         run = fenced.run
         if run.held and not (run.held.order or run.must_begin_again):
             return await self._end_held_step(fenced)
-        wanted = "its new plan, since Skyfacet was upgraded" if run.must_begin_again else "its plan"
+        cause = "the service was restored" if run.lacks_objects else "Skyfacet was upgraded"
+        wanted = f"its new plan, since {cause}" if run.must_begin_again else "its plan"
         wanted = "a plan with a finer kernel" if run.held else wanted
         await say_waiting(fenced, wanted)
         await self._await_turn(run.id)
@@ -71,7 +76,7 @@ class RunPlanner:
                 await say_waiting(fenced, f"{wanted}. {sentence}".removesuffix("."))
                 await asyncio.sleep(rest)
             case Refusal(sentence):
-                await retry_until_available(fenced.fail, _REFUSED * run.must_begin_again + sentence)
+                await retry_until_available(fenced.fail, _refusal_of(run) + sentence)
         return None
 
     async def _end_held_step(self, fenced: FencedRun) -> None:

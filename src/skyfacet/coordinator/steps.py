@@ -48,7 +48,7 @@ from skyfacet.state.commits import (
     StepEndedError,
 )
 from skyfacet.state.records import Run
-from skyfacet.state.runs import Runs, is_lost_to_restore
+from skyfacet.state.runs import Runs, is_lost_to_restore, knows_of_restore
 
 log = logging.getLogger(__name__)
 
@@ -76,6 +76,7 @@ class StepRunner:
         self._runs, self._context, self._queue, self._staffing = runs, context, queue, staffing
         self._housing, self._dispatcher, self._watch = housing, dispatcher, watch
         self._fleet, self._clock, self._planner = context.fleet, context.clock, planner
+        self._checked = set[str]()  # runs that a restore has not left without their objects
 
     async def run_step(self, id: str, entry: QueuedRun, delay: Delay | None) -> None:
         """Carry out one run's step, catching its errors, which would end this coordinator and the
@@ -127,10 +128,13 @@ class StepRunner:
         except (UnconfirmedError, DeposedError, RunEndedError, StepEndedError):
             raise
         except (MissingObjectError, LostUnitsError) as error:
-            if is_lost_to_restore(fenced.run, error.key):
-                kept = ", unless its copy appears as sealed" * (fenced.run.kind == "regroup")
+            is_outlived = is_lost_to_restore(fenced.run, error.key)
+            if is_outlived and fenced.run.kind == "regroup":  # whose copy may be all that is left
                 reason = f"The service was restored from a backup, which lacks {error.key}"
-                await retry_until_available(fenced.fail, f"{reason}: submit the run again{kept}.")
+                remedy = "submit the run again, unless its copy appears as sealed"
+                await retry_until_available(fenced.fail, f"{reason}: {remedy}.")
+            elif is_outlived:
+                await self._give_up_steps(fenced, entry)
             elif isinstance(error, LostUnitsError):
                 discard = fenced.discard_receipts
                 await retry_until_available(discard, error.units, error.share, str(error))
@@ -141,7 +145,17 @@ class StepRunner:
             log.error("Run %s failed: %s", id, error, exc_info=unforeseen, extra={"run": id})
             await retry_until_available(fenced.fail, describe_error(error))
 
+    async def _give_up_steps(self, fenced: FencedRun, entry: QueuedRun) -> None:
+        self._staffing.inheritance.end_jobs_of_run(fenced.run.id)
+        entry.reserved = None
+        await retry_until_available(fenced.give_up_steps)
+
     async def _carry_out(self, fenced: FencedRun, entry: QueuedRun) -> None:
+        run = fenced.run
+        if knows_of_restore(run) and run.id not in self._checked and run.kind != "regroup":
+            if not run.lacks_objects and await retry_until_available(self._runs.lacks_objects, run):
+                await self._give_up_steps(fenced, entry)
+            self._checked.add(run.id)
         if fenced.run.lacks_plan:
             entry.reserved = None
             if fenced.run.awaits_ingest:

@@ -1,9 +1,9 @@
 """Making the plans that a queued run lacks. This runs in a child process of a facet worker.
 
-A run lacks its plans if it was accepted by a sample of its chunks, or by an earlier version. It is
-then planned afresh from its own request, so no workflow need know another version's rules. Or it
-may lack a spare plan, or that of an ingest's next batch. This only stores objects, and the
-coordinator commits.
+A run lacks its plans if it was accepted by a sample of its chunks or by an earlier version, or if a
+restore has left it without its objects. It is then planned afresh from its own request, so no
+workflow need know another version's rules. Or it may lack a spare plan, or that of an ingest's next
+batch. This only stores objects, and the coordinator commits.
 """
 
 import os
@@ -17,6 +17,7 @@ from skyfacet.errors import (
     ConflictError,
     DamagedError,
     ForbiddenError,
+    MissingObjectError,
     SkyfacetError,
     StoreFullError,
     SuspectObjectError,
@@ -78,7 +79,8 @@ def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
         for each in run.observation.originals if run.awaits_ingest else ():
             if context.observations.is_gone(each):
                 return Refusal(abandonment(each), may_pass=False)
-        return Refusal(str(error), _may_pass(context, new, error))
+        is_gone = run.lacks_objects and isinstance(error, MissingObjectError)  # its input too
+        return Refusal(str(error), not is_gone and _may_pass(context, new, error))
     _store(context, submission.documents)
     return replace(submission, documents={})
 

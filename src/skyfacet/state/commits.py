@@ -72,6 +72,7 @@ MAX_WARNINGS = 100
 _KEPT_ON_BEGINNING_AGAIN = "submitted", "started", "state", "priority", "paused", "progress"
 _TAKEN_WITH_A_BATCH = "workflow", "agenda", "observation", "provenance", "dishes"
 _BEGUN_AGAIN = "Skyfacet was upgraded, so this run has begun again."
+_OUTLIVED = "The backup lacks objects that this run had since deleted, so it has begun again."
 _PRODUCTS_KEPT = f" Each product that it had finished is kept as {EARLIER}NAME."
 _NO_ROOM = "The catalog was nearly full, so the run had to wait for room: delete old predictions."
 
@@ -268,6 +269,15 @@ class FencedRun:
         answered = replace(self.run.held, order=None)
         self._commit(lambda run: replace(run, workflow=workflow, held=answered))
 
+    def give_up_steps(self) -> None:
+        """Have the run planned afresh, since a restore has left it without some of its objects."""
+
+        def change(run: Run) -> Run:
+            agenda = replace(run.agenda, awaited_bytes=None)
+            return replace(run, lacks_objects=True, agenda=agenda, held=None)
+
+        self._commit(change)
+
     def begin_again(self, submission: Submission) -> None:
         """Go on as the new run of `submission` would, whose documents have been stored.
 
@@ -275,7 +285,12 @@ class FencedRun:
         its progress is withheld until it has been regained.
         """
         before, new = self.run, submission.run
-        drops_parts = before.is_made_in_parts and before.started is not None
+        is_in_parts = before.is_made_in_parts or before.kind == "predict"
+        drops_parts = is_in_parts and before.started is not None
+        lost = before.agenda.abandoned.lost
+        if before.lacks_objects:
+            every = tuple(range(before.agenda.step_number))
+            lost = every if drops_parts else self._runs.lost_steps(before)
         parts = self._runs.stored_parts(before.id) if drops_parts else []
 
         def change(run: Run) -> Run:
@@ -283,7 +298,7 @@ class FencedRun:
                 return run
             old, held = run.agenda, 0 if drops_parts else run.agenda.held_bytes
             expired = (s.manifest for s in run.steps_ever if s.manifest and run.has_expired(s.name))
-            abandoned = AbandonedSteps(old.step_number, (), tuple(expired), held)
+            abandoned = AbandonedSteps(old.step_number, (), tuple(expired), held, lost)
             run = replace(
                 new,
                 agenda=replace(new.agenda, abandoned=abandoned, held_bytes=held),
@@ -292,7 +307,8 @@ class FencedRun:
                 warnings=tuple(each for each in run.warnings if each not in old.warnings),
                 **{name: getattr(run, name) for name in _KEPT_ON_BEGINNING_AGAIN},
             )
-            notice = [_BEGUN_AGAIN + _PRODUCTS_KEPT * (not drops_parts)] if run.started else []
+            why = _BEGUN_AGAIN + _PRODUCTS_KEPT * (not drops_parts)
+            notice = [_OUTLIVED if before.lacks_objects else why] if run.started else []
             return _with_saved_share(_with_warnings(run, [*notice, *new.warnings]), 0)
 
         ticket = partial(self._runs.ticket_with_effort, before.id, submission.ticket.effort)

@@ -284,7 +284,7 @@ class Forecast(NamedTuple):
 
 @dataclass(frozen=True)
 class AbandonedSteps:
-    """The steps that a run had finished when an upgrade made it begin again.
+    """The steps that a run had finished when an upgrade or a restore made it begin again.
 
     Nothing builds on them, but their results stay readable, as `earlier-NAME`. Those of a run that
     is made in parts are only drafts and scratch, and are dropped.
@@ -294,6 +294,7 @@ class AbandonedSteps:
     steps: tuple[Step, ...] = ()  # read from those records, and not stored here
     expired: tuple[Ref, ...] = ()  # those of them whose images have been deleted
     held_bytes: int = 0
+    lost: tuple[int, ...] = ()  # the numbers of those that a restored store lacks: they are dropped
 
 
 @dataclass(frozen=True)
@@ -373,6 +374,7 @@ class Run:
     rules: str = ""  # likewise: see `rules`. Those before format 5 did not say.
     provisional: bool = False  # its workflow and plans are of a sample, and are never carried out
     held: HeldResult | None = None
+    lacks_objects: bool = False  # its record was restored, and names what it has since deleted
 
     @property
     def steps(self) -> tuple[Step, ...]:
@@ -419,12 +421,13 @@ class Run:
 
     @property
     def must_begin_again(self) -> bool:
-        """Whether it has yet to end, and follows the rules of another version.
+        """Whether it has yet to end, and lacks its objects or follows the rules of another version.
 
         The steps of a plain invert, a predict or a regrouping depend on no rule, so those go on.
         """
         has_rules = self.kind in ("solve", "selfcal") or self.cleans or self.is_made_in_parts
-        return self.state in ("queued", "running") and has_rules and self.rules != own_rules()
+        is_outdated = self.lacks_objects or (has_rules and self.rules != own_rules())
+        return self.state in ("queued", "running") and is_outdated
 
     @property
     def is_made_in_parts(self) -> bool:

@@ -94,9 +94,8 @@ class RunRecords:
         if numbers := range(agenda.step_number - bool(run.step.manifest)):
             read = self._earlier_steps if steps is None else partial(_decode_steps, steps)
             found = read(run.id, numbers)
-            abandoned = replace(
-                agenda.abandoned, steps=() if run.is_made_in_parts else found[:count]
-            )
+            kept = (each for n, each in enumerate(found[:count]) if n not in agenda.abandoned.lost)
+            abandoned = replace(agenda.abandoned, steps=() if run.is_made_in_parts else (*kept,))
             agenda = replace(agenda, steps=(*found[count:], run.step), abandoned=abandoned)
         return replace(run, agenda=_with_abandoned_renamed(migration.with_sample_named(agenda)))
 

@@ -4,7 +4,7 @@ What the coordinator writes while a run goes on is in `commits`.
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
@@ -17,6 +17,7 @@ from skyfacet.errors import (
     BadInputError,
     ConflictError,
     DamagedError,
+    MissingObjectError,
     NotFoundError,
     UnreadableError,
 )
@@ -57,6 +58,7 @@ from skyfacet.state.run_results import RunResults, count_mismatches
 from skyfacet.store import (
     Ref,
     Store,
+    find_missing,
     write,
 )
 
@@ -75,6 +77,7 @@ __all__ = [
     "folders_of",
     "is_lost_to_restore",
     "keys_after_end",
+    "knows_of_restore",
     "receipt_key",
     "step_key",
     "use_key",
@@ -127,10 +130,10 @@ def with_final_state(run: Run, state: RunState, now: float | None = None) -> Run
 
 def is_lost_to_restore(run: Run, key: str) -> bool:
     """Tell whether a missing object is one of the run's own, which a restore has left behind."""
-    return _knows_of_restore(run) and key.startswith(folder(run.id))
+    return knows_of_restore(run) and key.startswith(folder(run.id))
 
 
-def _knows_of_restore(run: Run) -> bool:
+def knows_of_restore(run: Run) -> bool:
     return any(each.endswith(_RESTORED) for each in run.warnings)
 
 
@@ -306,12 +309,33 @@ class Runs(RunResults):
                 if self.catalog.commit({f"runs/{id}": version}, put) is not None:
                     return run
 
+    def lacks_objects(self, run: Run) -> bool:
+        """Whether a run's record names objects that are gone, other than checkpoints.
+
+        A run goes on after the catalog's backup, and may delete them before they can be copied.
+        """
+        return self._lacks_any(partial(self.needed_objects, replace(run, checkpoints={})))
+
+    def lost_steps(self, run: Run) -> tuple[int, ...]:
+        """Return the numbers of the steps, among all that a run has finished, that lack objects."""
+        lost = run.agenda.abandoned.lost
+        numbers = (each for each in range(run.agenda.step_number) if each not in lost)
+        for number, step in zip(numbers, run.steps_ever, strict=False):
+            lost += (number,) * self._lacks_any(partial(self._artifacts, run, step))
+        return lost
+
+    def _lacks_any(self, named: Callable[[], Iterable[Ref]]) -> bool:
+        try:
+            return bool(find_missing(self.store, (ref.key for ref in named())))
+        except MissingObjectError:
+            return True
+
     def warn_of_restore(self, what: str = "catalog") -> None:
         """Tell every run in the queue that the catalog, or the store, has gone back to a backup."""
         for id in self.waiting():
             with suppress(NotFoundError, DamagedError):
                 run, version = self.versioned(id)
-                while run.state in ACTIVE and not _knows_of_restore(run):
+                while run.state in ACTIVE and not knows_of_restore(run):
                     warned = replace(run, warnings=(*run.warnings, f"The {what} {_RESTORED}"))
                     self.catalog.commit({f"runs/{id}": version}, catalog_changes_for(warned)[0])
                     run, version = self.versioned(id)
