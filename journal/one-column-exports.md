@@ -25,7 +25,7 @@ We blanked one antenna and a scattering of samples, 6% to 26% in all, in a simul
 | `split` with averaging, `statwt` | NaN spreads, to as much as 56% of the averages and all the weights | the same, to 1.7e-7 |
 | `gaincal` | writes no table | the same, to 5e-6 |
 
-So CASA needs flags, and the command says so whenever it leaves a NaN unflagged. I had feared that a flagged NaN would leak through CASA's averages as 0 times NaN. It did not, so flagged samples stay NaN, and restoring flags exposes no wrong value.
+So CASA needs flags, and the command says so whenever it leaves a NaN unflagged. I had feared that a flagged NaN would leak through CASA's averages as 0 times NaN. It did not, so flagged samples stay NaN, and restoring flags exposes no wrong value. It does leak through other tasks, so [a new set now has zeros](bugs/flagged-nan-leaks-through-casa.md).
 `flagdata(mode="clip", datacolumn="corrected")` gave exactly our flags. On all five sets `flagmanager` listed our version, saved one beside it, and restored ours exactly.
 
 A new set has the corrected data as `DATA`, and no other data column or field, or its scaled weights would bring the old problem back.

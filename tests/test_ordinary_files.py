@@ -122,11 +122,12 @@ def test_an_export_reads_a_set_as_its_ingest_did(shell):
         is_used = main.getcol("DATA_DESC_ID") == 1
         for row in np.flatnonzero(is_used).tolist():
             main.putcell("SIGMA", row, np.full(4, 0.25))
-    (shell.folder / "sky.txt").write_text("Format = Name, Ra, Dec, I\na, 1rad, -0.5rad, 1")
+    (shell.folder / "sky.txt").write_text("Format = Name, Ra, Dec, I\na, 1rad, -0.5rad, 2")
     shell.run("ingest a.ms --name hands --stokes IQUV --spw 0 --weights-from SIGMA")
     shell.run("predict hands --model sky.txt --to-ms a.ms")
     with edit(path) as main:
-        np.testing.assert_allclose([row["MODEL_DATA"][0, 0] for row in main], is_used, atol=1e-6)
+        found = [row["MODEL_DATA"][0, 0] for row in main]  # CASA's default is 1
+        np.testing.assert_allclose(found, np.where(is_used, 2, 1), atol=1e-6)
     run = shell.run("invert hands --size 32 --scale 5asec --subtract sky.txt --detach").strip()
     shell.run(f"wait {run}")
     shell.run(f"export {run} --residual --to-ms a.ms --copy-to new.ms")

@@ -89,7 +89,8 @@ def test_dp3_applies_our_h5parm_as_we_do(shell, solved):
     np.testing.assert_array_equal(flags, column(theirs, "FLAG"))
     assert (flags & ~column(shell.folder / "failing.ms", "FLAG")).any()
     for here, there in (("CORRECTED_DATA", "DATA"), ("FLAG", "FLAG")):
-        np.testing.assert_array_equal(column(ms, here), column(shell.folder / "new.ms", there))
+        wanted = np.nan_to_num(column(ms, here))  # a new set has 0 under its flags
+        np.testing.assert_array_equal(wanted, column(shell.folder / "new.ms", there))
     for name in ("DATA", "WEIGHT_SPECTRUM"):
         both = (column(each, name)[~flags] for each in (shell.folder / "new.ms", theirs))
         assert reference.error(*both) < 1e-6

@@ -3,6 +3,7 @@
 from dataclasses import replace
 from itertools import count
 
+import h5py
 import numpy as np
 import pytest
 from casacore.tables import makecoldesc
@@ -10,10 +11,14 @@ from casacore.tables import makecoldesc
 from skyfacet.client import Client
 from skyfacet.client.ingest import open_files
 from skyfacet.client.models import Model
+from skyfacet.data.selection import Selection
+from skyfacet.data.spectra import ModelPlanes
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.ms import write_simulation
+from skyfacet.science.calibration import Calibration, Refinement
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.simulate import Simulation
-from skyfacet.state.records import Observation, decode, encode
+from skyfacet.state.records import Observation, Run, decode, encode
 from tests.support.clusters import local_cluster
 from tests.support.measurement_sets import edit
 
@@ -108,3 +113,166 @@ def test_a_copy_that_cannot_name_its_file_is_not_exported(cluster, client, path)
     mixed = regrouped(client, ingested(client, *halves))
     with pytest.raises(ConflictError, match="mixes the rows of 2 files"):
         client.export_to_ms(done(client, client.predict(mixed, sky())), halves)
+
+
+def residual_image(client, run, path, **imaging):
+    """Export a run's residuals, and image them with no model and no gains."""
+    client.export_corrected(run, path, "REST", residual=True)
+    return client.image(
+        done(client, client.invert(ingested(client, path, column="REST"), IMAGE, **imaging))
+    )
+
+
+def bright_half():
+    pixels = SIMULATION.model(*[slice(0, IMAGE.size)] * 2)
+    return Model.from_array(np.where(pixels > pixels.max() / 2, pixels, 0), IMAGE.pixel)
+
+
+def test_a_residual_lacks_both_what_was_subtracted_and_what_was_cleaned(client, path):
+    cleaning = Cleaning(niter=100, nmiter=2)
+    run = done(
+        client,
+        client.invert(ingested(client, path), IMAGE, subtract=bright_half(), cleaning=cleaning),
+    )
+    assert client.image(run, "model").max() > 0.05
+    np.testing.assert_allclose(
+        residual_image(client, run, path), client.image(run, "residual"), atol=1e-5
+    )
+
+
+@pytest.mark.parametrize("moved", ["model", "image"])
+def test_a_subtracted_model_is_predicted_about_its_own_centre(client, path, moved):
+    name, (east, north) = ingested(client, path), SIMULATION.pointing.direction
+    elsewhere = Selection(centre=(east + 9.3 * IMAGE.pixel, north - 4 * IMAGE.pixel))
+    of_model, of_image = (elsewhere, Selection())[:: 1 if moved == "model" else -1]
+    model = done(
+        client,
+        client.invert(name, IMAGE, selection=of_model, cleaning=Cleaning(niter=30, nmiter=1)),
+    )
+    run = done(client, client.invert(name, IMAGE, selection=of_image, subtract=model))
+    np.testing.assert_allclose(
+        residual_image(client, run, path, selection=of_image), client.image(run), atol=1e-5
+    )
+
+
+@pytest.mark.parametrize(
+    ("asked", "reason"),
+    [({"fit_order": 0}, "without --fit-order"), ({"cleaning": Cleaning(niter=5)}, "each of its")],
+)
+def test_a_residual_that_no_one_model_gives_is_refused(client, path, asked, reason):
+    name = ingested(client, path)
+    run = done(client, client.invert(name, IMAGE, subtract=bright_half(), channels_out=2, **asked))
+    with pytest.raises(BadInputError, match=reason):
+        client.export_corrected(run, path, residual=True)
+
+
+def test_a_cleaned_model_is_not_extrapolated_beyond_its_channels(client, path):
+    selection = Selection(channels=(2, 7), line_channels="0:4")
+    cleaning = Cleaning(niter=30, nmiter=1, spectral_terms=2)
+    run = done(
+        client, client.invert(ingested(client, path), IMAGE, selection=selection, cleaning=cleaning)
+    )
+    client.export_corrected(run, path, "REST", residual=True)
+    blank = np.isnan(column(path, "REST"))
+    assert np.flatnonzero(blank.any(axis=(0, 2))).tolist() == [0, 1, 7]
+    assert blank[:, [0, 1, 7]].all()
+
+
+def test_outliers_are_blanked_whatever_the_scale_of_the_model(client, tmp_path):
+    errors = {"gain_phase": 30, "gain_amplitude": 0.1, "interference": 0.01}
+    simulation, path = Simulation("standin", 1, **SIZES, **errors), tmp_path / "obs.ms"
+    write_simulation(simulation, path)
+    name, blanked = ingested(client, path), []
+    for factor in (1, 2):
+        solving = {"refinements": [Refinement()] * 3, "outliers": 3.6}
+        run = client.solve(name, sky(simulation, factor), Calibration(mode="amplitude"), **solving)
+        client.export_corrected(done(client, run), path)
+        blanked.append(np.isnan(column(path, "CORRECTED_DATA")))
+    assert blanked[0].mean() > 0.005
+    assert (blanked[0] != blanked[1]).sum() < 0.05 * blanked[0].sum()
+
+
+def test_a_set_that_was_ingested_with_an_h5parm_is_exported_with_it(client, path, monkeypatch):
+    names, rng = np.array(SIMULATION.contents.antennas, "S"), np.random.default_rng(0)
+    axes = {
+        "time": [SIMULATION.contents.times[0]],
+        "ant": names,
+        "pol": np.array(["XX", "YY"], "S"),
+    }
+    found = {"amplitude": rng.uniform(0.5, 2, (1, 12, 2)), "phase": rng.normal(size=(1, 12, 2))}
+    weights = np.ones((1, 12, 2))
+    weights[0, 3, 1] = 0
+    with h5py.File(h5parm := path.with_name("g.h5"), "w") as file:
+        for kind, values in found.items():
+            table = file.create_group(f"sol000/{kind}000")
+            table.attrs["TITLE"] = np.bytes_(kind)
+            table.update(axes, val=values, weight=weights)
+            table["val"].attrs["AXES"] = np.bytes_(",".join(axes))
+    gains = (found["amplitude"] * np.exp(1j * found["phase"]))[0]
+    first, second = (column(path, f"ANTENNA{end}") for end in (1, 2))
+    products = (gains[first, :, None] * gains[second, None].conj()).reshape(-1, 1, 4)
+    true, before = column(path, "DATA"), column(path, "WEIGHT")
+    with edit(path) as main:
+        main.putcol("DATA", true * products)
+    monkeypatch.chdir(path.parent)
+    name = ingested(client, path, gains="g.h5:sol000")
+    monkeypatch.chdir("/")
+    run = done(client, client.invert(name, IMAGE, subtract=sky(factor=0)))
+    client.export_corrected(run, path, residual=True, copy_to=(new := path.with_name("new.ms")))
+    good = (first != 3) & (second != 3)
+    assert column(new, "FLAG")[~good].all()
+    np.testing.assert_allclose(column(new, "DATA")[good], true[good], atol=1e-5)
+    scaled = before * np.abs(products[:, 0]) ** 2
+    np.testing.assert_allclose(column(new, "WEIGHT")[good], scaled[good], rtol=1e-5)
+    with h5py.File(h5parm, "r+") as file:
+        file["sol000/phase000/val"][0, 5, 0] += 1e-3
+    with pytest.raises(BadInputError, match=r"by way of .*g\.h5"):
+        client.export_corrected(run, path, residual=True)
+    h5parm.unlink()
+    with pytest.raises(BadInputError, match=r"H5parm .*g\.h5.*put it back"):
+        client.export_corrected(run, path, residual=True)
+
+
+def test_a_residual_lacks_only_the_continuum_of_a_run_that_has_one(cluster, client, path):
+    name = ingested(client, path)
+    run = done(
+        client, client.invert(name, IMAGE, cleaning=Cleaning(niter=100, nmiter=2, mgain=0.5))
+    )
+    record = decode(Run, cluster.catalog.get(f"runs/{run}").value)
+    first = next(each.name for each in client.status(run).steps if each.kind == "model")
+    agenda = replace(record.agenda, aliases=record.agenda.aliases | {"continuum": first})
+    cluster.catalog.commit({}, {f"runs/{run}": encode(replace(record, agenda=agenda))})
+    wanted = client.image(done(client, client.invert(name, IMAGE, subtract=run)))
+    assert np.abs(wanted - client.image(run, "residual")).max() > 0.05
+    np.testing.assert_allclose(residual_image(client, run, path), wanted, atol=1e-5)
+
+
+def test_a_set_in_tai_gets_the_gains_of_its_own_times(client, tmp_path):
+    simulation, path = Simulation("standin", 1, **SIZES, gain_phase=40), tmp_path / "obs.ms"
+    write_simulation(simulation, path)
+    with edit(path) as main:  # in dumps of 8 s, which end 37 s after they would in UTC
+        dumps = np.unique(main.getcol("TIME"), return_inverse=True)[1]
+        main.putcol("TIME", 5.2e9 + 8.0 * dumps)
+        main.putcol("INTERVAL", np.full(len(dumps), 8.0))
+        main.putcolkeyword("TIME", "MEASINFO", {"type": "epoch", "Ref": "TAI"})
+    name = ingested(client, path)
+    assert client.contents(name).times == (5.2e9 - 37, 5.2e9 + 3)
+    run = done(client, client.solve(name, sky(simulation), Calibration(seconds=8)))
+    client.export_corrected(run, path)
+    client.export_gains(run, h5parm := tmp_path / "g.h5")
+    with h5py.File(h5parm) as file:  # which other programs compare with TIME itself
+        np.testing.assert_allclose(file["sol000/phase000/time"][()] - 5.2e9, 8 * np.arange(6))
+    wanted = client.image(done(client, client.invert(name, IMAGE, gains=run)))
+    for choice in ({"column": "CORRECTED_DATA"}, {"gains": h5parm}):
+        found = client.image(done(client, client.invert(ingested(client, path, **choice), IMAGE)))
+        np.testing.assert_allclose(found, wanted, atol=1e-5)
+
+
+def test_a_model_need_only_reach_the_channels_that_its_run_selected(client, path):
+    low, high = SIMULATION.contents.windows[0].frequencies[:2]
+    pixels = np.array([SIMULATION.model(*[slice(0, IMAGE.size)] * 2)] * 2)
+    model = Model.from_array(pixels, IMAGE.pixel, low)
+    model = replace(model, terms=replace(model.terms, planes=ModelPlanes((low, high), high - low)))
+    selection, name = Selection(channels=(0, 2)), ingested(client, path)
+    run = done(client, client.invert(name, IMAGE, selection=selection, subtract=model))
+    np.testing.assert_allclose(residual_image(client, run, path), client.image(run), atol=1e-5)

@@ -16,6 +16,12 @@ from tests.support.measurement_sets import PLAIN, build, edit
 from tests.support.wsclean import column
 
 
+def without_nan(data, weights, flags):
+    """CASA multiplies a flagged value by 0, so a NaN there would spread."""
+    numbers = (np.where(np.isfinite(each), each, 0) for each in (data, weights))
+    return *numbers, flags | ~np.isfinite(data)
+
+
 @pytest.mark.parametrize("scale_weights", [True, False])
 @pytest.mark.parametrize(
     ("setups", "manager"),
@@ -32,10 +38,10 @@ def test_the_copy_has_the_corrected_fields_alone(tmp_path, setups, manager, scal
     np.testing.assert_array_equal(column(new, "UVW"), column(path, "UVW")[rows])
     for row, (data, weights, flags) in zip(rows, cells(new), strict=True):
         right, scale, lacking = wanted[row]
-        np.testing.assert_array_equal(good := np.isfinite(data), np.isfinite(right))
-        np.testing.assert_allclose(data[good], right[good], rtol=1e-6)
-        np.testing.assert_allclose(weights, old[row][1] / abs(scale) ** (2 * scale_weights), 1e-6)
-        np.testing.assert_array_equal(flags, old[row][2] | lacking)
+        scaled = old[row][1] / abs(scale) ** (2 * scale_weights)
+        wanted_cells = without_nan(right, scaled, old[row][2] | lacking)
+        for found, own in zip((data, weights, flags), wanted_cells, strict=True):
+            np.testing.assert_allclose(found, own, rtol=1e-6, equal_nan=False)
     MeasurementSet(new, field=2)
 
 
@@ -58,14 +64,14 @@ def test_it_has_no_column_that_its_weights_do_not_suit_and_all_the_others(tmp_pa
 def test_a_set_that_cannot_be_written_can_be_copied(tmp_path, make):
     make(path := tmp_path / "a.ms")
     write_corrected_copy(path, new := tmp_path / "new.ms", correction(path, 0))
-    np.testing.assert_equal(cells(new), cells(path))
+    np.testing.assert_equal(cells(new), [without_nan(*row) for row in cells(path)])
 
 
 def test_a_set_may_be_open_elsewhere_while_it_is_copied(tmp_path):
     wanted = correction(path := build(tmp_path / "a.ms"), 0)
     with held_open(path):
         write_corrected_copy(path, new := tmp_path / "new.ms", wanted)
-    np.testing.assert_equal(cells(new), cells(path))
+    np.testing.assert_equal(cells(new), [without_nan(*row) for row in cells(path)])
 
 
 def test_a_copy_replaces_nothing_and_one_that_fails_leaves_nothing(tmp_path):

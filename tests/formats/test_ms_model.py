@@ -27,13 +27,15 @@ def predictions(path, gain=1, field=None):
 
 
 def assert_model(path, setups, gains):
+    """A field whose gain is 0 has had no predict, and has CASA's default: a point of 1 Jy."""
     with table(str(path), ack=False) as main:
         for row in range(main.nrows()):
             setup = setups[main.getcell("DATA_DESC_ID", row)]
             expected = np.zeros(main.getcell("DATA", row).shape, complex)
             expected[:, setup.hands] = row + 1j * np.arange(len(expected))[:, None]
             gain = gains[main.getcell("FIELD_ID", row)]
-            np.testing.assert_array_equal(main.getcell("MODEL_DATA", row), gain * expected)
+            expected[:, setup.hands] = gain * expected[:, setup.hands] if gain else 1
+            np.testing.assert_array_equal(main.getcell("MODEL_DATA", row), expected)
 
 
 def contents(path):

@@ -279,3 +279,15 @@ def test_a_set_that_is_open_for_reading_can_be_read(tmp_path):
     path = build(tmp_path / "a.ms")
     with table(str(path), ack=False):
         assert all_chunks(MeasurementSet(path))
+
+
+def test_a_unit_that_casacore_does_not_know_is_no_damage(tmp_path):
+    """pyuvdata's default is "uncalib"."""
+    path = build(tmp_path / "a.ms", [Setup(PLAIN.frequencies, spectrum=0.5)])
+    sound = all_chunks(MeasurementSet(path))
+    with edit(path) as main:
+        for name in ("DATA", "WEIGHT_SPECTRUM"):
+            main.putcolkeyword(name, "QuantumUnits", "uncalib")
+    for one, other in zip(all_chunks(MeasurementSet(path)), sound, strict=True):
+        np.testing.assert_array_equal(one.visibilities, other.visibilities)
+        np.testing.assert_array_equal(one.weights, other.weights)

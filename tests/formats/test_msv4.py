@@ -396,3 +396,13 @@ def test_askaps_phase_centre_must_be_confirmed_since_its_feeds_offsets_are_lost(
         with pytest.raises(BadInputError, match="may be the footprint's"):
             open_chunked_file(path, pointing=pointing)
     assert open_chunked_file(path, pointing=(1.0, 0.1)).pointing.aim == (1.0, 0.1)
+
+
+def test_atomic_times_are_converted_to_utc(tmp_path):
+    path, starts = write_as_xarray_ms(tmp_path / "a.zarr", [("Deep", 0.1)]), []
+    [times] = path.glob("*/time")
+    for scale in ("utc", "tai"):
+        array = zarr.open_array(times)
+        array[:], array.attrs["scale"], array.attrs["format"] = 1.7e9, scale, "unix"
+        starts.append(all_chunks(open_chunked_file(path))[0].sampling.times[0])
+    assert starts[0] - starts[1] == 37

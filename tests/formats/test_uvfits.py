@@ -200,3 +200,10 @@ def test_an_axis_needs_a_name_only_if_it_has_several_places(tmp_path):
         first_if = fits.GroupData(old.data[:, :, :, :1], -32, values, old.parnames)
         fits.HDUList([fits.GroupsHDU(first_if, hdus[0].header), hdus[1]]).writeto(tmp_path / "b")
     assert open_chunked_file(tmp_path / "b").visibilities == 18 * 5
+
+
+def test_atomic_times_are_converted_to_utc(tmp_path):
+    write_by_hand(path := tmp_path / "a.uvfits")
+    stated = open_chunked_file(path).contents.dumps
+    fits.setval(path, "TIMSYS", value="IAT", extname="AIPS AN")
+    assert open_chunked_file(path).contents.dumps == tuple(each - 20 for each in stated)  # in 1982

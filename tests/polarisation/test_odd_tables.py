@@ -1,5 +1,7 @@
 """A set is ingested whatever it says of its feeds, mounts and positions."""
 
+import math
+
 import numpy as np
 import pytest
 from casacore.tables import makearrcoldesc, makescacoldesc
@@ -61,3 +63,31 @@ def test_each_antenna_may_have_its_own_offset_unless_that_is_the_phase_centre(pa
         observations.putcell("TELESCOPE_NAME", 0, "ASKAP")
     with pytest.raises(BadInputError, match="different offsets"):
         MeasurementSet(path)
+
+
+@pytest.mark.parametrize("blanks", [1, 20])
+def test_antennas_that_have_no_data_do_not_count(path, blanks):
+    """pyuvdata fills the rows between the numbers that are in use with blanks."""
+    sound = MeasurementSet(path).contents
+    with edit(path, "ANTENNA") as antennas, edit(path, "FEED") as feeds:
+        antennas.addrows(blanks)
+        for row in range(8, 8 + blanks):
+            antennas.putcell("POSITION", row, np.zeros(3))
+            feeds.copyrows(feeds, nrow=1)
+            feeds.putcell("ANTENNA_ID", row, row)
+            feeds.putcell("RECEPTOR_ANGLE", row, np.full(2, SKY.feed_angle + 1))
+    odd = MeasurementSet(path).contents
+    assert odd.feed_angle == sound.feed_angle is not None
+    assert math.dist(odd.site, sound.site) < 1e4
+
+
+def test_positions_are_judged_by_cross_correlations_alone(path):
+    """Every other row is an autocorrelation, and so is all of an even sample of 255 rows."""
+    with edit(path) as main:
+        count = main.nrows()
+        for row in range(255 - count):
+            main.copyrows(main, startrowin=row % count, nrow=1)
+        are_own = np.arange(255) % 2 == 0
+        main.putcol("ANTENNA2", np.where(are_own, main.getcol("ANTENNA1"), main.getcol("ANTENNA2")))
+        main.putcol("UVW", main.getcol("UVW") * ~are_own[:, None])
+    assert MeasurementSet(path).contents.feed_angle == SKY.feed_angle

@@ -14,6 +14,7 @@ class LastPass(ResponseBody):
     image: ImageGeometry
     has_model: bool = Field(description="It has none if the run found nothing to clean.")
     outliers: float = Field(description="The threshold of those that it rejected, or 0 for none.")
+    scale: float = Field(default=1.0, description="Puts the model on the corrected data's scale.")
     parts: list[ChunkPart] = Field(description="Of the chunks that were too large for a gridder.")
     spared: tuple[Spared, ...] = Field(
         default=(), description="The channels and times whose outliers it kept, as they are sky."

@@ -160,7 +160,9 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 yield from _request_options(value[0])
             case "regions" if value:
                 yield name, json.dumps(value)
-            case "is_late" if not value:
+            case "as_subtracted" | "needed" if value:
+                raise BadInputError("Only the Python client can ask for this run's model.")
+            case "is_late" | "as_subtracted" if not value:
                 pass
             case "robust" | "refinements" | "regions" | "bandpass" | "step" | "model_moves":
                 pass

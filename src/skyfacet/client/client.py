@@ -480,7 +480,7 @@ class Client(Jobs):
             run: that solved for gains or applied them, or with `residual`, that has a model.
             paths: any of the files of its observations.
             column: to write.
-            residual: subtract the run's model too, for which a predict is run and then deleted.
+            residual: subtract the run's whole model too, by predicts that are run and then deleted.
             write_flags: flag those samples too, after saving the flags for CASA's flagmanager.
             copy_to: only read the one set, and write a new one here, with flags and weights.
             scale_weights: False if that new set's weights are not to follow the gains' amplitudes.
@@ -490,7 +490,6 @@ class Client(Jobs):
             ensure_workers: is called before that predict and while it runs, to start a cluster.
         """
         from skyfacet.client import corrected
-        from skyfacet.client.results import all_predicted
         from skyfacet.formats.ms import write_corrected_column, write_corrected_copy
 
         if scale_weights and not copy_to:
@@ -511,17 +510,23 @@ class Client(Jobs):
         table = self.gain_table(solved, product) if solved else None
         api, names = self.pinned(status.observations), [each.name for each in status.observations]
         flag_outliers = flag_outliers and calibrated and made.outliers > 0
-        model = corrected.model_of(status) if residual or flag_outliers else None
+        if residual:
+            corrected.check_residual(status)
         reports: dict[Path, CorrectionReport] = {}
         for name in names if residual else ():
             api.require_stokes_i(name)
-        centre = made.selection.centre
         with ExitStack() as stack:
 
             @cache
-            def prediction(name: str, model: str) -> str:
+            def prediction(
+                name: str, model: str, as_subtracted: bool, needed: Selection | None
+            ) -> str:
                 ensure_workers()
-                stack.callback(self._discard, id := api.predict(name, model, centre=centre).id)
+                centre = None if as_subtracted else made.selection.centre
+                id = api.predict(
+                    name, model, centre=centre, as_subtracted=as_subtracted, needed=needed
+                ).id
+                stack.callback(self._discard, id)
                 api.observation(name)  # which fails if the name has passed to other data meanwhile
                 return self.wait(id, watch=lambda _: ensure_workers()).id
 
@@ -536,15 +541,13 @@ class Client(Jobs):
                         info = self.gains_info(solved, product)
                         own = corrected.with_gains(api, target, table, info, peel)
                     corrections.append(replace(own, subtract=residual))
-                    if model:
-                        sky = all_predicted(
-                            self, prediction(target.observation, model), target.chunks
+                    if residual or flag_outliers:
+                        choices = table, residual, flag_outliers
+                        models.append(
+                            corrected.sky_chunks(api, status, target, prediction, *choices)
                         )
-                        if flag_outliers:
-                            sky = corrected.with_outliers_marked(api, status, target, sky, table)
-                        models.append(sky)
                 pairs = ((each.sampling, each.visibilities) for each in chain(*models))
-                given = corrections, pairs if model else None
+                given = corrections, pairs if models else None
                 if copy_to:
                     scale = scale_weights is not False
                     reports[path] = write_corrected_copy(path, copy_to, *given, scale)

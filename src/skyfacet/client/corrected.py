@@ -1,7 +1,7 @@
 """Writing a run's corrected or residual visibilities to the Measurement Sets that it read."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from copy import copy
 from dataclasses import dataclass, replace
 from functools import partial
@@ -14,17 +14,17 @@ from skyfacet.api.schemas import GainsInfo, RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.display import print_kept
 from skyfacet.client.parallel import in_threads
-from skyfacet.client.results import chunks_of_files, origin_of, source_files
+from skyfacet.client.results import all_predicted, chunks_of_files, origin_of, source_files
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import (
     Correction,
     CorrectionReport,
-    Origin,
     check_copy,
     check_correction,
     field_of,
@@ -38,6 +38,9 @@ from skyfacet.science.weighting.weight_grid import WeightGrid
 
 _CHUNKS_TRIED = 64
 _TRANSFERS_AT_ONCE = 4
+
+Predictor = Callable[[str, str, bool, Selection | None], str]
+"""Gives the id of a complete predict, from its observation, model, `as_subtracted` and `needed`."""
 
 
 @dataclass(frozen=True)
@@ -112,11 +115,13 @@ def with_outliers_marked(
     destination: Destination,
     predicted: Iterable[Chunk],
     table: GainTable | None,
+    subtracted: Iterable[Chunk] | None = None,
 ) -> Iterator[Chunk]:
     """Put NaN in a set's predicted chunks wherever the run's last pass rejected the stored sample.
 
     Where it took away only part of a residual, that part is added to the prediction. So the
-    corrected data minus these chunks are the residuals that it imaged.
+    corrected data minus these chunks are the residuals that it imaged. If another model is to be
+    `subtracted` than the one that judged the samples, its chunks are marked instead.
 
     No pass records its outliers, so they are found again, by the same code. A sample is judged by
     its neighbours, so each chunk is first selected, shifted and cut as it was for that pass.
@@ -141,26 +146,28 @@ def with_outliers_marked(
         return shift.chunk(selector.chunk(chunk)) if selection.centre else selector.chunk(chunk)
 
     stored = _stored_chunks(api, name, destination.chunks)
-    for index, data, model in zip(destination.chunks, stored, predicted, strict=True):
+    pairs = zip(predicted, subtracted, strict=True) if subtracted else ((e, e) for e in predicted)
+    for index, data, (model, result) in zip(destination.chunks, stored, pairs, strict=True):
         taken = np.zeros(data.sampling.shape, np.complex64)
         if selector.touches(data.sampling):
             imaged = as_imaged(data)
             sky = as_imaged(replace(data, visibilities=model.visibilities)).visibilities
+            sky = sky * np.float32(last.scale)
             if last.transients:
                 sky = sky + visibilities_of(varying, imaged.sampling, steady=False)
             first = imaged.sampling.first_channel - data.sampling.first_channel
             selected = taken[:, first : first + sky.shape[1]]
             places = [(part.select(imaged.sampling), part.cut(imaged)) for part in parts[index]]
             for place, piece in places or [((np.arange(len(sky)), slice(None)), imaged)]:
-                subtracted = sky[place] if last.has_model or not last.by_cut else None
-                lost = subtraction.residuals(piece, subtracted)
+                judged = sky[place] if last.has_model or not last.by_cut else None
+                lost = subtraction.residuals(piece, judged)
                 assert lost.outliers is not None
                 in_part = 0 if last.by_cut else lost.chunk.visibilities
                 marked = np.where(lost.outliers, np.nan, in_part)
                 selected[place] = np.where(lost.chunk.weights > 0, marked, 0)
             selected[~_within_limits(weighting, last.image, imaged.sampling)] = 0
         taken = shift.undo(taken, data.sampling) if selection.centre else taken
-        yield replace(model, visibilities=model.visibilities + taken)
+        yield replace(result, visibilities=result.visibilities + taken)
 
 
 def print_reports(
@@ -181,13 +188,14 @@ def print_reports(
         print_kept(column, report.kept)
         print(
             f"{report.blanked:,} of {report.usable:,} unflagged samples "
-            f"({report.blanked / max(report.usable, 1):.1%}) have no gain or are outliers, "
-            f"and are now NaN{' and flagged' if copy_to or report.flag_version else ''}."
+            f"({report.blanked / max(report.usable, 1):.1%}) have no gain or model, or are "
+            f"outliers, and are now {'0' if copy_to else 'NaN'}"
+            f"{' and flagged' if copy_to or report.flag_version else ''}."
         )
         if report.flag_version:
             print(f"CASA's flagmanager can restore the earlier flags, as {report.flag_version}.")
         elif report.blanked and not copy_to:
-            print("FLAG is unchanged. CASA needs flags on them: export with --write-flags for it.")
+            print("FLAG is unchanged. For CASA, export with --copy-to or --write-flags.")
     chain = api.gains_info(run).chain if status.chief_gains else None
     outside = sum(not each.inside for each in chain.directions) if chain else 0
     if outside and peel:
@@ -205,11 +213,73 @@ def check_kind(run: RunStatus, residual: bool, with_flags: bool) -> None:
         raise BadInputError(f"Run {run.id} is a predict: leave out --write-flags and --copy-to.")
 
 
-def model_of(run: RunStatus) -> str:
-    """Return the id of the model that a run made, or else of the one that it was given."""
-    if model := run.id if run.cycles else run.description.model.given:
-        return model
-    raise BadInputError(f"Run {run.id} has no model to subtract: name one that has cleaned.")
+def check_residual(run: RunStatus) -> None:
+    """Refuse `--residual` unless what the run took from its data can be predicted."""
+    made = run.description
+    if not (made.model.given or made.model.is_cleaned):
+        raise BadInputError(f"Run {run.id} has no model to subtract: name one that has cleaned.")
+    if made.continuum_order is not None:
+        raise BadInputError(
+            f"Run {run.id} fitted its continuum to its images' pixels, which gives no "
+            "visibilities: for --residual, name a run without --fit-order."
+        )
+    if made.model.is_cleaned and made.product != "image":
+        raise BadInputError(
+            f"Run {run.id} has a model for each of its planes: for --residual, name a run that "
+            "made one image, or one that only subtracted a model."
+        )
+
+
+def sky_chunks(
+    api: Api,
+    run: RunStatus,
+    destination: Destination,
+    predict: Predictor,
+    table: GainTable | None,
+    residual: bool,
+    flag_outliers: bool,
+) -> Iterator[Chunk]:
+    """Predict a run's whole model for a set's field, with NaN for the samples that are blanked.
+
+    A `residual` keeps the run's faint lines whole, as `--subtract` does. It has no value in the
+    channels that the run left out, unless its model is a given one that holds there too.
+    """
+    made, name = run.description, destination.observation
+    is_limited = made.model.is_cleaned
+
+    def predicted(model: str, as_subtracted: bool) -> str:
+        nonlocal is_limited
+        try:
+            return predict(name, model, as_subtracted, None)
+        except BadInputError:  # its planes may reach no further than the run did
+            if not made.selection.has_conditions:
+                raise
+        is_limited = True
+        return predict(name, model, as_subtracted, made.selection)
+
+    def whole(as_continuum: bool) -> Iterator[Chunk]:
+        parts = [(made.model.given, made.model.is_subtracted)] if made.model.given else []
+        parts += [(run.id, as_continuum)] if made.model.is_cleaned else []
+        runs = [predicted(*each) for each in parts]
+        streams = (all_predicted(api, each, destination.chunks) for each in runs)
+        return (
+            replace(first, visibilities=sum((e.visibilities for e in rest), first.visibilities))
+            for first, *rest in zip(*streams, strict=True)
+        )
+
+    has_other = residual and made.model.has_continuum
+    chunks = whole(has_other)
+    if flag_outliers:
+        judged, other = (whole(False), chunks) if has_other else (chunks, None)
+        chunks = with_outliers_marked(api, run, destination, judged, table, other)
+    blanks = residual and is_limited
+    return map(partial(_blank_unselected, made.selection), chunks) if blanks else chunks
+
+
+def _blank_unselected(selection: Selection, chunk: Chunk) -> Chunk:
+    own = chunk.sampling
+    wanted = selection.wanted(own.window, own.first_channel, own.frequencies.tolist())
+    return replace(chunk, visibilities=np.where(wanted, chunk.visibilities, np.complex64("nan")))
 
 
 def _origins(api: Api, names: Sequence[str], path: Path) -> list[tuple[str, range]]:
@@ -223,8 +293,7 @@ def _origins(api: Api, names: Sequence[str], path: Path) -> list[tuple[str, rang
             count = api.observation(name).accepted.chunks
             [chunks] = chunks_of_files(api, name, [path], count).values()
             sampling = api.chunk(name, chunks.start).sampling
-            centre = api.observation(name).pointing.direction
-            field = field_of(path, sampling, Origin(centre))
+            field = field_of(path, sampling, origin_of(api, name, chunks))
         except BadInputError as error:
             refusals[name] = error
         else:  # the Stokes parameters of one field have the same rows, and the first serves

@@ -310,11 +310,15 @@ class Jobs(Api):
         progress: Progress | None = None,
         *,
         centre: Direction | None = None,
+        as_subtracted: bool = False,
+        needed: Selection | None = None,
     ) -> RunStatus:
         """Queue a run that predicts a model, which may be the id of a complete invert run.
 
         `centre` is the model's, in J2000 radians, if it is not the phase centre. The visibilities
-        are always for the observation's own phase centre.
+        are always for the observation's own phase centre. `as_subtracted` takes a model's id as
+        `subtract` does: about its own centre, and for a run that has a continuum, as that. With
+        `needed`, its planes need only reach the channels that this selects.
         """
         options = options or RunOptions()
         with self.model_uploader(
@@ -325,6 +329,8 @@ class Jobs(Api):
                 observation=name,
                 model=stored(model),
                 centre=centre,
+                as_subtracted=as_subtracted,
+                needed=needed,
                 options=options,
             )
             return self._queue(new)

@@ -243,7 +243,13 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
         known = np.union1d(table.frequencies, np.ravel(table.solved_spans))
         channels = [known[table.was_solved(known)]]
     regions = regions_beside(path) if table.directions else None
-    write_h5parm(path, table, info.direction, channels, run, dumps)
+    offsets = [each.pointing.clock_offset for each in status.observations]
+    if max(offsets) > min(offsets):
+        raise BadInputError(
+            f"The sets of run {run} count time on different clocks, and an H5parm has only one: "
+            "write the gains as Zarr, or solve for each set by itself."
+        )
+    write_h5parm(path, table, info.direction, channels, run, dumps, offsets[0])
     if not regions:
         return [path]
     image, farthest = made.image, max(max(abs(d.l), abs(d.m)) for d in table.directions)
@@ -303,8 +309,9 @@ def origin_of(api: Api, name: str, chunks: range) -> "Origin":
     """Return what an observation records of the file that these chunks came from."""
     from skyfacet.formats.ms import Origin
 
-    centre, file = api.observation(name).pointing.direction, source_files(api, name).get(chunks)
-    return Origin(centre, file.column, file.from_sigma, file.left_out) if file else Origin(centre)
+    pointing, file = api.observation(name).pointing, source_files(api, name).get(chunks)
+    how_read = (file.column, file.from_sigma, file.left_out, file.gains) if file else ()
+    return Origin(pointing.direction, *how_read)._replace(clock_offset=pointing.clock_offset)
 
 
 def model_targets(

@@ -33,6 +33,7 @@ class SourceFile:
     column: str | None = None  # that was read; not known of what earlier versions ingested
     from_sigma: bool = False  # whether its weights came from SIGMA
     left_out: tuple[int, ...] = ()  # its own numbers of the windows that were not read
+    gains: str | None = None  # the H5parm that was applied, with its whole path; since format 5
 
 
 @dataclass(frozen=True)
@@ -123,6 +124,11 @@ class FileSetDescription:
         if ours.frame != theirs.frame:
             raise BadInputError(
                 f"{names} are in {theirs.frame} and {ours.frame}: {advice}, "
+                "and give `skyfacet invert` both."
+            )
+        if ours.clock_offset != theirs.clock_offset:
+            raise BadInputError(
+                f"The times of {names} differ from UTC by different amounts: {advice}, "
                 "and give `skyfacet invert` both."
             )
         if ours.stokes != theirs.stokes:

@@ -158,6 +158,8 @@ class Pointing:
     mixed_dishes: bool = dataclasses.field(default=False, repr=False)
     spectral_frame: str = dataclasses.field(default=TOPOCENTRIC, repr=False)
     """That of the frequencies, as FITS names it, or "" if they differ. No fingerprint has it."""
+    clock_offset: float = dataclasses.field(default=0.0, repr=False)
+    """Seconds by which its files' own times are ahead of those that are stored, which are UTC."""
 
     def __post_init__(self) -> None:
         figures = (
@@ -166,6 +168,7 @@ class Pointing:
             self.frequency,
             self.bandwidth,
             self.pointing_spread or 0.0,
+            self.clock_offset,
         )
         if not (all(map(math.isfinite, figures)) and abs(self.start) < _LATEST_START):
             raise BadInputError(

@@ -36,14 +36,17 @@ class WithGains(VisibilityReader):
         self.path, self.column, self.probe_runs = file.path, file.column, file.probe_runs
         self.has_corrected_data, self.remarks = file.has_corrected_data, file.remarks
         self.from_sigma, self.left_out = file.from_sigma, file.left_out
+        self.clock_offset = file.clock_offset  # an H5parm counts time as its set does
         self.setups, self.row_counts = file.setups, file.row_counts
         centre = frames.to_j2000(field.direction, field.frame).direction
         self._gains = H5parm(gains, field.antennas, centre, lambda: self._start, field.interval)
+        self.gains = self._gains.text
 
     @cached_property
     def _start(self) -> float:
         parts = ((key, self.rows(key, s)) for key in self.setups for s in self.segments(key))
-        return min(float(self._file.times(key, rows).min()) for key, rows in parts if len(rows))
+        firsts = (float(self._file.times(key, rows).min()) for key, rows in parts if len(rows))
+        return min(firsts) + self.clock_offset
 
     def samples(
         self,
@@ -74,8 +77,13 @@ class WithGains(VisibilityReader):
         for piece in (slice(first, first + step) for first in range(0, len(rows), step)):
             for each, partner, (values, weights) in zip(stokes, partners, out, strict=True):
                 hands = own.hands(each)
+                where = (
+                    labels["time"][piece] + self.clock_offset,
+                    frequencies,
+                    labels["antennas"][piece],
+                )
                 a, b = (
-                    self._factors(labels[piece], frequencies, channels, own.correlations[hand])
+                    self._gains.corrections(*where, own.correlations[hand], channels)
                     for hand in (hands.first, hands.second)
                 )
                 other = given[partner][0][piece] * (hands.factor / own.hands(partner).factor)
@@ -83,23 +91,6 @@ class WithGains(VisibilityReader):
                 values[piece] = (values[piece] * (a + b) + other * (a - b)) / 2 * good
                 weights[piece] *= good
         return out
-
-    def _factors(
-        self,
-        labels: NDArray[np.void],
-        frequencies: NDArray[np.float64],
-        channels: slice,
-        correlation: str,
-    ) -> NDArray[np.complex128]:
-        """Return 1 / (g_p conj(g_q)) for a correlation such as XY, or 0 where either is flagged."""
-        p, q = (
-            self._gains.gains(
-                labels["time"], frequencies, labels["antennas"][:, end], feed, channels
-            )
-            for end, feed in ((0, correlation[0]), (1, correlation[-1]))
-        )
-        product = p * q.conj()
-        return np.divide(1, product, out=np.zeros_like(product), where=product != 0)
 
     def _partner(self, setup: SpectralSetup, stokes: Stokes) -> Stokes:
         if self._gains.is_scalar:
@@ -127,7 +118,7 @@ class WithGains(VisibilityReader):
 
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         times = self._file.times(setup, rows)
-        self._gains.check_times(times.min(), times.max())
+        self._gains.check_times(times.min() + self.clock_offset, times.max() + self.clock_offset)
         return times
 
     def lengths(self, setup: int, rows: Rows) -> NDArray[np.float64]:
@@ -141,7 +132,9 @@ class WithGains(VisibilityReader):
 
     def stamps(self) -> Sequence[object] | None:
         stamps = self._file.stamps()
-        return None if stamps is None else [*stamps, self._gains.stamp, self._gains.chosen]
+        return (
+            None if stamps is None else [*stamps, self.gains, self._gains.stamp, self._gains.chosen]
+        )
 
     def channels_read_together(self, setup: int) -> int:
         return self._file.channels_read_together(setup)

@@ -63,6 +63,8 @@ class VisibilityReader(ABC):
     has_corrected_data: bool = False
     from_sigma: bool = False  # whether weights are read as 1 / SIGMA^2
     left_out: tuple[int, ...] = ()  # the windows that the field has, but `setups` do not
+    gains: str | None = None  # the H5parm that corrects what is read
+    clock_offset: float = 0.0  # seconds that are taken from the file's times, to give UTC
 
     remarks: tuple[str, ...] = ()
     """What a user should know about how the file is read."""
@@ -87,7 +89,7 @@ class VisibilityReader(ABC):
 
     @abstractmethod
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
-        """Return each row's time, in seconds since MJD 0."""
+        """Return each row's time, in seconds of UTC since MJD 0."""
 
     def lengths(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         """Return the seconds that each row spans, or 0 where the file does not say."""

@@ -61,6 +61,7 @@ def write_h5parm(
     windows: Sequence[Floats],
     run: str,
     dumps: Sequence[float] = (),
+    clock_offset: float = 0.0,
 ) -> None:
     """Write a table of gains as the tables amplitude000 and phase000 of an H5parm.
 
@@ -75,6 +76,7 @@ def write_h5parm(
             smooth gains are sampled.
         run: The id of the run that solved for them.
         dumps: The observation's times. Those that are in no solution interval get flagged gains.
+        clock_offset: Seconds to add to every time, since readers compare them with the set's own.
     """
     directions = named_directions(table, centre)
     names = np.char.encode(table.intervals.antennas, "utf-8")
@@ -93,7 +95,8 @@ def write_h5parm(
     held &= solved
     frequencies = _frequencies(table, channels, held, len(times) * len(names) * len(sources))
     held = held[:, _nearest(channels, frequencies)]
-    axes = {"time": times, "freq": frequencies, "ant": antennas["name"], "dir": sources["name"]}
+    axes = {"time": times + clock_offset, "freq": frequencies}
+    axes |= {"ant": antennas["name"], "dir": sources["name"]}
     shape = tuple(map(len, axes.values()))
     room = 20 * math.prod(shape) + 2 * sum(each.nbytes for each in axes.values()) + 2**20
     with atomic_output(path, replace=True) as draft, _created(draft, room) as file:
@@ -321,6 +324,7 @@ class H5parm:
         self._start, self._interval = start, interval
         path, _, names = (text, "", "") if Path(text).exists() else str(text).rpartition(":")
         self.path, self._antennas = Path(path or text).absolute(), antennas
+        self.text = f"{self.path}:{names}" if names else str(self.path)  # from any folder
         with _reading(self.path) as file:
             self.stamp = change_stamp(self.path)
             self._has_margins = _HAS_MARGINS in file.attrs or not _is_ours(file)
@@ -439,6 +443,25 @@ class H5parm:
             good = np.isfinite(values) & (places >= 0)[:, None]
             total *= _as_gains(term.kind, np.where(good, values, 0), frequencies) * good
         return total
+
+    def corrections(
+        self,
+        times: Floats,
+        frequencies: Floats,
+        antennas: NDArray[np.integer],
+        correlation: str,
+        channels: slice = ALL_CHANNELS,
+    ) -> NDArray[np.complex128]:
+        """Return 1 / (g_p conj(g_q)) for a correlation such as XY, or 0 where either is flagged.
+
+        `antennas` is [row, 2]. The other arguments are those of `gains`.
+        """
+        p, q = (
+            self.gains(times, frequencies, antennas[:, end], feed, channels)
+            for end, feed in ((0, correlation[0]), (1, correlation[-1]))
+        )
+        product = p * q.conj()
+        return np.divide(1, product, out=np.zeros_like(product), where=product != 0)
 
     def _times_in_dp3(self, times: Floats) -> tuple[Floats, NDArray[np.bool_]]:
         """Return where DP3 looks these times up, on its even grid, and which begin its blocks."""

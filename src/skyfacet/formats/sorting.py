@@ -130,7 +130,7 @@ class ChunkedFile:
     def description(self) -> FileSetDescription:
         archive = self._archive
         identity = archive.identity() or self.fingerprint
-        how_read = archive.column, archive.from_sigma, archive.left_out
+        how_read = archive.column, archive.from_sigma, archive.left_out, archive.gains
         file = SourceFile(self.path.name, identity, self.chunk_count, *how_read)
         return FileSetDescription(self.pointing, self.contents, (file,))
 

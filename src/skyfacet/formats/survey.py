@@ -121,6 +121,7 @@ class FileSurvey:
             beam_centre=None if aim == centre else aim,
             mixed_pointings=aim is None,
             pointing_spread=0.0,
+            clock_offset=archive.clock_offset,
             mixed_dishes=dishes_differ(diameters),
             spectral_frame=shared_spectral_frame(each.frame for each in archive.setups.values()),
         )

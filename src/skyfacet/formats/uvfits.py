@@ -21,6 +21,7 @@ from skyfacet.formats import frames
 from skyfacet.formats.archive import LABEL, Field, Rows, VisibilityReader, choose_field, split
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
 from skyfacet.formats.pointings import site_of
+from skyfacet.formats.time_scales import seconds_ahead
 
 _CORRELATIONS = dict(zip(range(1, 5), "IQUV", strict=True)) | dict(
     zip(range(-1, -9, -1), ["RR", "LL", "RL", "LR", "XX", "YY", "XY", "YX"], strict=True)
@@ -84,7 +85,7 @@ class UvFits(VisibilityReader):
         return self._frame.uvw(seconds * SPEED_OF_LIGHT)
 
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
-        return self._parameter("DATE", rows, -_MJD_ZERO) * 86400
+        return self._parameter("DATE", rows, -_MJD_ZERO) * 86400 - self.clock_offset
 
     def lengths(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         is_given = "INTTIM" in self._parameters
@@ -192,7 +193,9 @@ class UvFits(VisibilityReader):
         telescope, frame = str(header.get("TELESCOP", "")).strip(), _frame_name(equinox)
         if frame == "J2000" and str(header.get("RADESYS", "")).strip().upper() == "ICRS":
             frame = "ICRS"
-        antennas = self._read_antennas(hdus)
+        antennas, stated = self._read_antennas(hdus), hdus["AIPS AN"].header
+        scale = stated.get("TIMSYS") or stated.get("TIMESYS")
+        self.clock_offset = seconds_ahead(scale, self.times(0, np.zeros(1, int))[0], self.path)
         aims = (((math.radians(aim[0]), math.radians(aim[1])), frame),)
         first = np.arange(min(self._count, _PIECE_SAMPLES))
         is_timed = "INTTIM" in self._parameters

@@ -13,6 +13,7 @@ from skyfacet.api.schemas.description import Product
 from skyfacet.data.planes import SPECTRAL_FRAMES
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import STOKES
+from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.state.records import Run, Step
 
 _SELECTION = TypeAdapter(Selection)
@@ -71,6 +72,11 @@ def last_pass_of(run: Run) -> Step | None:
 def _whole_model(run: Run) -> WholeModel:
     asked = run.provenance.settings
     if run.kind in ("predict", "solve"):  # whereas a selfcal goes on cleaning its `model`
-        return WholeModel(given=asked.get("model"), is_subtracted=False, is_cleaned=False)
-    given, is_cleaned = asked.get("subtract"), bool(asked.get("cleaning")) or run.cleans
-    return WholeModel(given=given, is_subtracted=bool(given), is_cleaned=is_cleaned)
+        is_subtracted = asked.get("as_subtracted", False)
+        return WholeModel(given=asked.get("model"), is_subtracted=is_subtracted, is_cleaned=False)
+    return WholeModel(
+        given=asked.get("subtract"),
+        is_subtracted=bool(asked.get("subtract")),
+        is_cleaned=bool(asked.get("cleaning")) or run.cleans,
+        has_continuum=CONTINUUM in run.agenda.aliases,
+    )

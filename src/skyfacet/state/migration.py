@@ -66,10 +66,11 @@ def _sample(name: str) -> str:
 
 
 def encodings(described: object) -> list[bytes]:
-    """Encode a description of data as it is stored now, as 111f88ec stored it, as it was before
-    frequencies had frames, as it was before dumps had lengths, and as 30df955 stored it.
+    """Encode a description of data as it is stored now, as 61a1122a and 111f88ec stored it, as it
+    was before frequencies had frames, or dumps had lengths, and as 30df955 stored it.
     """
     forms = [encode(described)]
+    forms.append(re.sub(rb',"clock_offset":0\.0|,"gains":(null|"(\\.|[^"\\])*")', b"", forms[0]))
     since_release = rb',"frame":.*?"mixed_dishes":\w+|,"column":("[^"]*"|null)|,"coverage":.*(?=}$)'
     measured = rb',"middles":[^}]*|,"pointing_spread":[^,]*|,"from_sigma":false,"left_out":\[]'
     for later in (measured, rb',"spectral_frame":"\w*"', rb',"interval":[^,}]+', since_release):

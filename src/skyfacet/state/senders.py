@@ -298,7 +298,7 @@ def _require_within_limits(deliveries: DeclaredFiles) -> None:
         )
     if sum(each.size for each in deliveries.whole.coverage) > MAX_COVERAGE:
         raise BadInputError("These files are divided too finely: make several observations.")
-    names = (file.name + file.identity + (file.column or "") for file in files)
+    names = (file.name + file.identity + (file.column or "") + (file.gains or "") for file in files)
     if sum(map(len, names)) > MAX_NAME_CHARACTERS:
         raise BadInputError("The names of the files are too long: shorten them.")
 

@@ -24,6 +24,9 @@ class WholeModel(ResponseBody):
         description="It has a product `model` of its own, for each plane. That includes any model "
         "which it went on from, but not the given one."
     )
+    has_continuum: bool = Field(
+        default=False, description="It has also cleaned one without the channels of faint lines."
+    )
 
 
 class RunDescription(ResponseBody):

@@ -192,7 +192,21 @@ class NewPredict(RequestBody):
     centre: Direction | None = Field(
         default=None, description="The model's, in J2000 radians, if not the phase centre."
     )
+    as_subtracted: bool = Field(
+        default=False,
+        description="Take the model as `subtract` does: about its own centre, and if it is a run "
+        "that has the product `continuum`, as that.",
+    )
+    needed: Selection | None = Field(
+        default=None, description="The model's planes need only reach these channels."
+    )
     options: RunOptions = Field(default_factory=RunOptions)
+
+    @model_validator(mode="after")
+    def _check(self) -> Self:
+        if self.as_subtracted and self.centre:
+            raise errors.BadInputError("A subtracted model has its own centre: leave that out.")
+        return self
 
 
 class NewSolve(RequestBody):

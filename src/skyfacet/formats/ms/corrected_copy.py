@@ -4,6 +4,8 @@
     weight = weight * |g_p g_q|^2
     flag   = flag, or either antenna has no good gain, or the sample is an outlier
 
+A value or a weight that is not finite is written as 0, since CASA multiplies flagged ones by 0.
+
 The new set has only the corrected fields' rows, and no other data column, since its weights would
 not suit one. The original is only read.
 """
@@ -138,20 +140,22 @@ def _cells(main: Table, part: CorrectedRows, scale_weights: bool) -> dict[str, N
     """Compute the new cells of some rows. SIGMA describes DATA, and so follows the weights."""
     view, shape = select(main, part.rows), part.data.shape
     scales = part.weight_scales if scale_weights else np.ones_like(part.weight_scales)
-    usable = ~part.blanked
-    counts = usable.sum(axis=1)
-    mean = np.divide((scales * usable).sum(axis=1), counts, np.ones(shape[0]), where=counts > 0)
+    usable = ~part.blanked[..., None]
+    counts, sums = usable.sum(axis=1), (scales * usable).sum(axis=1)
+    mean = np.divide(sums, counts, np.ones(sums.shape), where=counts > 0)
     column = "SIGMA" if part.from_sigma else "WEIGHT"
     spectrum = read_weights(view, f"{column}_SPECTRUM", shape, column)
     plain = read_cells(view, [column], np.zeros(shape[::2], np.float32))
     if part.from_sigma:
         spectrum, plain = weights_of_sigmas(spectrum), weights_of_sigmas(plain)
     with np.errstate(all="ignore"):  # a flagged sample's weight may be anything
-        spectrum, plain = spectrum * scales[..., None], plain * mean[:, None]
+        spectrum, plain = (each.astype(np.float32) for each in (spectrum * scales, plain * mean))
+        spectrum, plain = (np.where(np.isfinite(each), each, 0) for each in (spectrum, plain))
         sigmas = [np.where(each > 0, each**-0.5, 0) for each in (spectrum, plain)]
+    is_number = np.isfinite(part.data)
     return {
-        "DATA": part.data,
-        "FLAG": view.getcol("FLAG") | part.blanked[..., None],
+        "DATA": np.where(is_number, part.data, 0),
+        "FLAG": view.getcol("FLAG") | ~is_number,
         WEIGHTS: spectrum,
         "WEIGHT": plain,
         "SIGMA_SPECTRUM": sigmas[0],

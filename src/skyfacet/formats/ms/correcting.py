@@ -3,13 +3,14 @@
     corrected = data / (g_p conj(g_q))        in every correlation
 
 A sample is NaN if either antenna has no good gain, or if it is an outlier. The data are read from
-the set itself, once they have been shown to be those that were ingested.
+the set itself, once they have been shown to be those that were ingested. If an H5parm was applied
+at the ingest, it is applied again first.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 import xxhash
@@ -30,6 +31,11 @@ from skyfacet.formats.ms.model import (
 from skyfacet.formats.ms.stokes import CellReader, read_labels
 from skyfacet.formats.ms.swap import is_temporary
 from skyfacet.formats.ms.tables import BLANK, Table, data_columns, filled, read_cells, select
+
+if TYPE_CHECKING:
+    from skyfacet.formats.ms.applied import AppliedGains
+
+_ROUNDING = 1e-6  # of a sample's correlations, since an ingest applies an H5parm in other steps
 
 Corrections = Callable[[Sampling], NDArray[np.complex64]]
 """A function that gives 1 / (g_p conj(g_q)) as [row, channel], or 0 where there is no good gain."""
@@ -81,7 +87,7 @@ class CorrectedRows(NamedTuple):
     rows: Rows
     data: NDArray[np.complex64]  # [row, channel, correlation]
     blanked: NDArray[np.bool_]  # [row, channel], where the data were made NaN
-    weight_scales: NDArray[np.floating]  # [row, channel], |g_p g_q|^2, or 1 where there is no gain
+    weight_scales: NDArray[np.floating]  # |g_p g_q|^2, or 1 without a gain; broadcasts to `data`
     from_sigma: bool  # whether SIGMA describes the data that were corrected, or else WEIGHT
 
 
@@ -99,6 +105,7 @@ class _Field(NamedTuple):
     target: TargetMeasurementSet
     correction: Correction
     source: str
+    applied: "AppliedGains | None"
 
 
 class Corrector:
@@ -124,9 +131,9 @@ class Corrector:
             target = TargetMeasurementSet(main, column, each.origin)
             source = _source_column(main, target, each, scratch)
             target.protect(source)
-            self._fields.append(_Field(target, each, source))
+            self._fields.append(_Field(target, each, source, _applied(main, target, each)))
         self.fields = np.array([each.target.field for each in self._fields])
-        self.target, _, self.source = self._fields[0]
+        self.target, _, self.source, _ = self._fields[0]
         self.report = CorrectionReport(" and ".join(dict.fromkeys(f.source for f in self._fields)))
 
     def batches(
@@ -150,17 +157,21 @@ class Corrector:
     ) -> CorrectedRows:
         view, correction = select(self._main, rows), field.correction
         data = view.getcol(field.source).astype(np.complex64, copy=False)
-        labels, frequencies = read_labels(self._main, rows), np.array(setup.window.frequencies)
+        labels = read_labels(self._main, rows, correction.origin.clock_offset)
+        frequencies = np.array(setup.window.frequencies)
         uvw = np.nan_to_num(field.target.frame.uvw(view.getcol("UVW")))
         where = 0, setup.window.number, labels["time"], labels["antennas"]
         sampling = Sampling(uvw, frequencies, rows, *where)
         factors = correction.gains(sampling) if correction.gains else np.ones(sampling.shape, "c8")
         is_left_out = field.target.leaves_out(setup)
-        blanked = (factors == 0) | is_left_out
-        factors = np.where(blanked, 1, factors)
-        if correction.gains:
+        factors = factors[..., None]
+        if field.applied and not is_left_out:
+            factors = factors * field.applied.factors(rows, setup)
+        blanked = (factors == 0).any(axis=-1) | is_left_out
+        factors = np.where(blanked[..., None], 1, factors)
+        if correction.gains or field.applied:
             with np.errstate(invalid="ignore", over="ignore"):  # flagged samples may be anything
-                data *= factors[..., None]
+                data *= factors
         if correction.peeling and not is_left_out:
             _add(data, correction.peeling(sampling), setup.hands(correction.stokes))
         if model is not None and not is_left_out:
@@ -173,6 +184,16 @@ class Corrector:
         self.report.blanked += int(np.count_nonzero(usable[blanked]))
         scales = 1 / (factors.real**2 + factors.imag**2)
         return CorrectedRows(rows, data, blanked, scales, correction.origin.from_sigma)
+
+
+def _applied(
+    main: Table, target: TargetMeasurementSet, correction: Correction
+) -> "AppliedGains | None":
+    if not correction.origin.gains:
+        return None
+    from skyfacet.formats.ms.applied import AppliedGains  # HDF5 is slow to load
+
+    return AppliedGains(main, target, correction.origin.gains)
 
 
 def _sorted(
@@ -219,16 +240,17 @@ def _source_column(
         return chunk.sampling, np.where(chunk.weights > 0, chunk.visibilities, np.complex64(0))
 
     stored = map(checked, correction.chunks())
-    slabs = _sorted(main, target, scratch, stored)
+    slabs, applied = _sorted(main, target, scratch, stored), _applied(main, target, correction)
     batches = (each for span in slabs.spans for each in target.batches(span, slabs.take(span)))
     for rows, setup, ours, ingested in (each for each in batches if each.ours.any()):
         assert ingested is not None
         view, ingested = select(main, rows[ours]), ingested[ours]
+        factors = applied.factors(rows[ours], setup) if applied else None
         for column in list(digests):
             shape = view.nrows(), *setup.cell_shape
             data = read_cells(view, [column], np.zeros(shape, np.complex64))
             digests[column].update(data.data)
-            if ((_stokes(data, setup, correction.stokes) != ingested) & (ingested != 0)).any():
+            if not _gives(data, factors, setup, correction.stokes, ingested)[ingested != 0].all():
                 del digests[column]
         if not digests:
             raise _changed_error(main, correction)
@@ -243,8 +265,9 @@ def _source_column(
 def _changed_error(main: Table, correction: Correction) -> BadInputError:
     column, name = correction.origin.column, main.name()
     lacks = f"{column} of {name} does not hold" if column else f"No column of {name} holds"
+    gains = correction.origin.gains
     return BadInputError(
-        f"{lacks} the visibilities that were ingested: "
+        f"{lacks} the visibilities that were ingested{f', by way of {gains}' * bool(gains)}: "
         "ingest it again under a new name, and calibrate that."
     )
 
@@ -260,8 +283,22 @@ def _holds(main: Table, target: TargetMeasurementSet, column: str, correction: C
     channels = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
     cells = CellReader(main, rows, setup, channels, {})
     data = cells.read(column, slice(0, len(rows)), np.complex64)
-    values = _stokes(data, setup, correction.stokes)
-    return bool(((values == chunk.visibilities[order]) | (chunk.weights[order] == 0)).all())
+    applied = _applied(main, target, correction)
+    factors = applied.factors(rows, setup, channels) if applied else None
+    agrees = _gives(data, factors, setup, correction.stokes, chunk.visibilities[order])
+    return bool((agrees | (chunk.weights[order] == 0)).all())
+
+
+def _gives(
+    data: NDArray, factors: NDArray | None, setup: SpectralSetup, stokes: Stokes, ingested: NDArray
+) -> NDArray[np.bool_]:
+    """Return where cells give the ingested values, after an H5parm's `factors` if there are any."""
+    if factors is None:
+        return np.asarray(_stokes(data, setup, stokes) == ingested)
+    hands = list(setup.hands(stokes)[:2])
+    with np.errstate(invalid="ignore", over="ignore"):  # flagged samples may be anything
+        size = np.abs(data[..., hands]).sum(axis=-1) * np.abs(factors[..., hands]).max(axis=-1)
+        return np.abs(_stokes(data * factors, setup, stokes) - ingested) <= _ROUNDING * size
 
 
 def _stokes(data: NDArray, setup: SpectralSetup, stokes: Stokes) -> NDArray[np.complex64]:

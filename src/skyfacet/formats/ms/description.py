@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from skyfacet.data.contents import Window
 from skyfacet.data.sky import SAME_POINTING, Direction, separation
@@ -61,7 +62,8 @@ def field_names(main: Table, numbers: Iterable[int]) -> dict[int, str]:
         return {number: _text(fields, "NAME", number) for number in numbers}
 
 
-def read_field(main: Table, number: int) -> Field:
+def read_field(main: Table, number: int, used: NDArray[np.intp]) -> Field:
+    """Describe a field, in whose cross-correlations the `used` antennas take part."""
     with open_subtable(main, "FIELD") as fields:
         name, (direction, frame) = _text(fields, "NAME", number), _phase_centre(fields, number)
         if _moves(fields, number):
@@ -79,8 +81,13 @@ def read_field(main: Table, number: int) -> Field:
         direction, aims = askap_centre(main, direction, offset), ()
     elif offset:  # which others give in the frame of the mount, and do not phase to
         aims = UNKNOWN_AIMS
-    site = site_of(antenna_positions(main))
-    return Field(name, direction, frame, telescope, *antennas, aims, _interval(main, number), site)
+    positions = antenna_positions(main)  # of which most may be blanks, between the numbers in use
+    site = site_of(positions) or (
+        site_of(positions.take(used, 0, mode="clip")) if len(used) else None
+    )
+    return Field(
+        name, direction, frame, telescope, *antennas, aims, dump_length(main, number), site
+    )
 
 
 def uvw_frame(main: Table, number: int) -> J2000:
@@ -90,7 +97,7 @@ def uvw_frame(main: Table, number: int) -> J2000:
         return uvw_axes(*_phase_centre(fields, number), stated)
 
 
-def _interval(main: Table, field: int) -> float:
+def dump_length(main: Table, field: int) -> float:
     """Return the median length of a field's first rows, in seconds."""
     for span in segments(main, _TIMED_ROWS) if "INTERVAL" in main.colnames() else ():
         if (own := read_column(main, "FIELD_ID", span) == field).any():

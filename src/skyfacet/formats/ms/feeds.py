@@ -2,13 +2,16 @@
 
 import math
 import re
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from skyfacet.data.contents import is_on_earth, shared_feed_angle
 from skyfacet.data.directions import direction_at, uvw_axes
 from skyfacet.data.sky import SAME_POINTING, Direction, Site
 from skyfacet.errors import BadInputError
+from skyfacet.formats.archive import Rows
 from skyfacet.formats.ms.pointings import antenna_positions
 from skyfacet.formats.ms.tables import Table, filled, open_subtable, read_column, segments, select
 
@@ -24,15 +27,43 @@ _NOT_STEERED = re.compile(
 """Arrays that are fixed to the ground, though their sets may call their mounts alt-azimuth."""
 
 
-def feed_angle(main: Table, telescope: str, windows: list[int]) -> float | None:
-    """Return the `Contents.feed_angle` of these spectral windows."""
+class Baselines(NamedTuple):
+    """What the cross-correlations of a field use, apart from those that FLAG_ROW flags."""
+
+    antennas: NDArray[np.intp]
+    rows: Rows  # an even spread of them
+
+
+def used_baselines(main: Table, field: int) -> Baselines:
+    antennas, rows = np.empty(0, np.intp), [np.empty(0, np.int64)]
+    for span in segments(main):
+        ends = np.array([read_column(main, end, span) for end in ("ANTENNA1", "ANTENNA2")])
+        used = (read_column(main, "FIELD_ID", span) == field) & (ends[0] != ends[1])
+        used &= ~read_column(main, "FLAG_ROW", span)
+        antennas = np.union1d(antennas, ends[:, used])
+        rows.append(_spread(span.start + np.flatnonzero(used)))
+    return Baselines(antennas, _spread(np.concatenate(rows)))
+
+
+def _spread(rows: Rows) -> Rows:
+    """Choose a few rows. An even step could meet the same baseline in every dump."""
+    chosen = np.random.default_rng(0).choice(rows, min(len(rows), _TRIED_ROWS), replace=False)
+    return np.sort(chosen)
+
+
+def feed_angle(main: Table, telescope: str, windows: list[int], used: Baselines) -> float | None:
+    """Return the `Contents.feed_angle` of these spectral windows, and of the antennas in use."""
     try:
         with open_subtable(main, "ANTENNA") as antennas, open_subtable(main, "FEED") as feeds:
             if _NOT_STEERED.search(telescope) or not (antennas.nrows() and feeds.nrows()):
                 return None
-            if {str(each).strip().lower() for each in antennas.getcol("MOUNT")} != {"alt-az"}:
+            mounts = np.take(antennas.getcol("MOUNT"), used.antennas, mode="clip")
+            if {str(each).strip().lower() for each in mounts} != {"alt-az"}:
                 return None
-            rows = np.flatnonzero(np.isin(feeds.getcol("SPECTRAL_WINDOW_ID"), [-1, *windows]))
+            is_ours = np.isin(feeds.getcol("SPECTRAL_WINDOW_ID"), [-1, *windows])
+            is_used = np.isin(feeds.getcol("ANTENNA_ID"), used.antennas)
+            # Some writers leave that column at one value.
+            rows = np.flatnonzero(is_ours & is_used if (is_ours & is_used).any() else is_ours)
             cells = [feeds.getcell("RECEPTOR_ANGLE", row) for row in rows.tolist()]
             angles = [float(each[0]) if len(each) else None for each in map(np.ravel, cells)]
     except (RuntimeError, ValueError):  # some writers leave a table out, or fill it wrongly
@@ -40,23 +71,20 @@ def feed_angle(main: Table, telescope: str, windows: list[int]) -> float | None:
     return shared_feed_angle(angles)
 
 
-def antennas_share_sky(main: Table, site: Site) -> bool:
-    """Return whether every antenna on the Earth is near enough to take the site's angles."""
-    placed = filter(is_on_earth, antenna_positions(main))
+def antennas_share_sky(main: Table, site: Site, used: Baselines) -> bool:
+    """Return whether every antenna in use is near enough to take the site's angles."""
+    placed = filter(is_on_earth, antenna_positions(main).take(used.antennas, 0, mode="clip"))
     return all(math.dist(each, site) < _SAME_SKY for each in placed)
 
 
-def geometry_gives_uvw(main: Table, field: int, centre: Direction) -> bool:
+def geometry_gives_uvw(main: Table, centre: Direction, used: Baselines) -> bool:
     """Return whether the antennas' positions and the times bear out the UVW of some rows.
 
     Nothing else in an image depends on them, and some converters mirror the positions.
     """
     from erfa import ufunc
 
-    spans = segments(main, _TRIED_ROWS**2)
-    own = (s.start + np.flatnonzero(read_column(main, "FIELD_ID", s) == field) for s in spans)
-    rows, places = next(filter(len, own)), antenna_positions(main)
-    some = select(main, rows[:: len(rows) // _TRIED_ROWS + 1])
+    some, places = select(main, used.rows), antenna_positions(main)
     first, second, times, uvw = map(some.getcol, ("ANTENNA1", "ANTENNA2", "TIME", "UVW"))
     with np.errstate(all="ignore"):  # a flagged row may hold anything
         date, lengths = (2400000.5, times / 86400), np.linalg.norm(uvw, axis=1)

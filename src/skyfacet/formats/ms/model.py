@@ -53,6 +53,7 @@ _ROW_SAMPLES = 4  # a row's number and uvw take as many bytes
 _PIECE_SAMPLES = 2**17
 _COLUMN = "MODEL_DATA"
 _COLUMN_NAME = re.compile(r"(?!SKYFACET_)[A-Za-z]\w{0,63}", re.ASCII)
+_UNPOLARISED = "I", "XX", "YY", "RR", "LL"  # the correlations that such a source has
 _SAME_DIRECTION = 1e-11  # radians
 
 Predicted = tuple[Sampling, NDArray[np.complex64]]
@@ -65,6 +66,8 @@ class Origin(NamedTuple):
     column: str | None = None
     from_sigma: bool = False  # whether the weights came from SIGMA
     left_out: tuple[int, ...] = ()  # the windows that were not read
+    gains: str | None = None  # the H5parm that was applied as it was read
+    clock_offset: float = 0.0  # seconds that were taken from its times
 
 
 UNKNOWN_ORIGIN = Origin()
@@ -129,7 +132,8 @@ def write_model_column(
     """Write predicted chunks, given in any order, to a Measurement Set's MODEL_DATA column.
 
     Both parallel hands get the prediction and cross hands 0. Rows that were not ingested keep
-    what they had. If this fails or is interrupted, an earlier MODEL_DATA stays as it was.
+    what they had, which without a MODEL_DATA is CASA's point of 1 Jy.
+    If this fails or is interrupted, an earlier MODEL_DATA stays as it was.
 
     Returns:
         The name under which the earlier column is kept, if another program wrote it and it is not
@@ -241,7 +245,7 @@ class TargetMeasurementSet:
         self._check_rows_match(sampling, _RowMetadata.read(self._main, sampling.rows))
         # The snapshots of a drift scan agree in all of the above.
         if sampling.times is not None:
-            times = select(self._main, sampling.rows).getcol("TIME")
+            times = select(self._main, sampling.rows).getcol("TIME") - self._origin.clock_offset
             if (np.abs(times - sampling.times) > SAME_TIME).any():
                 raise self._mismatch_error("has other times than")
         if centre := self._origin.centre:
@@ -316,9 +320,11 @@ class TargetMeasurementSet:
         assert self._column
         for rows, setup, ours, model in self.batches(span, parts):
             cells = np.zeros((len(rows), *setup.cell_shape), np.complex64)
+            if self._column == _COLUMN:
+                cells[~ours] = np.isin(setup.correlations, _UNPOLARISED)
             if ours.any() and model is not None:
-                first, second, *_ = setup.hands("I")
-                cells[..., first] = cells[..., second] = model
+                for hand in setup.hands("I")[:2]:
+                    cells[ours, :, hand] = model[ours]
             view = select(self._main, rows)
             kept = np.flatnonzero(~ours)
             if len(kept) and len(kept := kept[filled(view, self._column)[kept]]):

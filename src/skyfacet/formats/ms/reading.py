@@ -20,7 +20,13 @@ from skyfacet.formats.archive import (
 )
 from skyfacet.formats.correlations import Samples
 from skyfacet.formats.ms.description import field_names, identity, read_field, read_setup, uvw_frame
-from skyfacet.formats.ms.feeds import antennas_share_sky, feed_angle, geometry_gives_uvw
+from skyfacet.formats.ms.feeds import (
+    Baselines,
+    antennas_share_sky,
+    feed_angle,
+    geometry_gives_uvw,
+    used_baselines,
+)
 from skyfacet.formats.ms.restoring import require_restored
 from skyfacet.formats.ms.stokes import CellReader, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
@@ -37,6 +43,7 @@ from skyfacet.formats.ms.tables import (
 )
 from skyfacet.formats.ms.tiles import TiledColumn, find_tiled_columns, is_empty
 from skyfacet.formats.sorting import ChunkedFile
+from skyfacet.formats.time_scales import seconds_ahead
 
 _SEARCH_ROWS = 2**14
 _REQUIRED_COLUMNS = [
@@ -79,11 +86,14 @@ class MainTable(VisibilityReader):
             self.row_counts = {key[1]: counts[key] for key in sorted(counts) if key[0] == field}
             self.setups = {key: read_setup(main, key) for key in self.row_counts}
             self._identity, self._frame = identity(main), uvw_frame(main, field)
+            scale = main.getcolkeywords("TIME").get("MEASINFO", {}).get("Ref")
+            self.clock_offset = seconds_ahead(scale, main.getcell("TIME", 0), path)
             self._needed, spectrum = [column, "FLAG"], f"{weights}_SPECTRUM"
             if spectrum in main.colnames() and not is_empty(main, spectrum):
                 self._needed.append(spectrum)
             self._tiles = find_tiled_columns(main, self._needed)
         self._uniform = len(counts) == 1
+        self._used: Baselines | None = None
 
     def identity(self) -> str:
         return self._identity
@@ -120,14 +130,15 @@ class MainTable(VisibilityReader):
 
     def field(self) -> Field:
         with self._open() as main:
-            field = read_field(main, self._field)
+            used = self._used = self._used or used_baselines(main, self._field)
+            field = read_field(main, self._field, used.antennas)
             windows = [each.window.number for each in self.setups.values()]
-            angle = feed_angle(main, field.telescope, windows)
+            angle = feed_angle(main, field.telescope, windows, used)
             if angle is None or not (field.site and frames.is_supported(field.frame)):
                 return field
             centre = frames.to_j2000(field.direction, field.frame).direction
-            is_sound = geometry_gives_uvw(main, self._field, centre)
-            is_sound &= antennas_share_sky(main, field.site)
+            is_sound = geometry_gives_uvw(main, centre, used)
+            is_sound &= antennas_share_sky(main, field.site, used)
             return field._replace(feed_angle=angle) if is_sound else field
 
     def segments(self, setup: int) -> list[range]:
@@ -147,7 +158,7 @@ class MainTable(VisibilityReader):
 
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         with self._open() as main:
-            return read_rows(main, "TIME", rows)
+            return read_rows(main, "TIME", rows) - self.clock_offset
 
     def lengths(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         with self._open() as main:
@@ -156,7 +167,7 @@ class MainTable(VisibilityReader):
 
     def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
         with self._open() as main:
-            return read_labels(main, rows)
+            return read_labels(main, rows, self.clock_offset)
 
     def samples(
         self,

@@ -85,9 +85,10 @@ def read_stokes(
     return out
 
 
-def read_labels(main: Table, rows: Rows) -> NDArray[np.void]:
+def read_labels(main: Table, rows: Rows, clock_offset: float = 0.0) -> NDArray[np.void]:
+    """Read `LABEL` records, with so many seconds taken from each time."""
     labels = np.empty(len(rows), LABEL)
-    labels["time"] = read_rows(main, "TIME", rows)
+    labels["time"] = read_rows(main, "TIME", rows) - clock_offset
     for end, name in enumerate(("ANTENNA1", "ANTENNA2")):
         labels["antennas"][:, end] = read_rows(main, name, rows)
     labels["excluded"] = read_rows(main, "FLAG_ROW", rows) | np.equal(*labels["antennas"].T)

@@ -150,7 +150,16 @@ def filled(view: Table, column: str) -> NDArray[np.bool_]:
         return np.zeros(view.nrows(), bool)
     if not view.isvarcol(column):
         return np.ones(view.nrows(), bool)
-    return np.asarray(view.calc(f"isdefined({column}) && nelements({column}) > 0"), bool)
+    try:
+        return np.asarray(view.calc(f"isdefined({column}) && nelements({column}) > 0"), bool)
+    except RuntimeError as error:  # TaQL knows no unit such as pyuvdata's "uncalib"
+        if "unit" not in str(error).lower():
+            raise
+    is_filled = np.array([view.iscelldefined(column, row) for row in range(view.nrows())], bool)
+    if is_filled.any():
+        shapes = select(view, np.flatnonzero(is_filled)).getcolshapestring(column)
+        is_filled[is_filled] = ["0" not in re.findall(r"\d+", each) for each in shapes]
+    return is_filled
 
 
 def read_cells(view: Table, columns: list[str], out: NDArray) -> NDArray:

@@ -32,6 +32,7 @@ from skyfacet.formats.msv4.partitions import (
     numbered,
     translating_zarr_errors,
 )
+from skyfacet.formats.time_scales import seconds_ahead
 
 _SEGMENT_ROWS = 2**21
 _MAX_SAMPLES = 2**22  # read at once, even if a Zarr chunk must then be decompressed many times
@@ -78,6 +79,9 @@ class ProcessingSet(VisibilityReader):
                 if chosen in fields[key]
             }
             self.setups = self._read_setups()
+            own = partitions[min(self.setups)]
+            scale = own.attributes("time").get("scale")
+            self.clock_offset = seconds_ahead(scale, own.times()[0], path)
             # A set whose visibilities are all 0 is a template for a predict.
             is_empty = not any(each.has_visibilities() for each in partitions)
             for key in self.setups:
@@ -152,7 +156,8 @@ class ProcessingSet(VisibilityReader):
 
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         with translating_zarr_errors(self.path):
-            return self._partitions[setup].times()[self._dumps_and_baselines(setup, rows)[0]]
+            times = self._partitions[setup].times() - self.clock_offset
+        return times[self._dumps_and_baselines(setup, rows)[0]]
 
     def samples(
         self,
@@ -222,7 +227,7 @@ class ProcessingSet(VisibilityReader):
         )
         labels = np.empty(len(rows), LABEL)
         with translating_zarr_errors(self.path):
-            labels["time"] = partition.times()[dumps]
+            labels["time"] = partition.times()[dumps] - self.clock_offset
             ends = (partition.values(f"baseline_antenna{end}_name")[baselines] for end in (1, 2))
             for end, names in enumerate(ends):
                 labels["antennas"][:, end] = _antenna_numbers(names, self._antennas)

@@ -170,6 +170,7 @@ def _last_pass(context: Context, id: str, observation: str) -> LastPass:
         image=plan.layout.image,
         has_model=step.operation.get("model") is not None,
         outliers=describe(run).outliers,
+        scale=step.statistics.get("scale", 1.0) if step.kind == "solve" else 1.0,
         parts=list(map(ChunkPart.from_row, parts)),
         spared=sparing.read(context.store).spared if sparing else (),
         transients=tuple(each.source for each in subtracted),

@@ -6,6 +6,7 @@ from skyfacet.api.schemas import (
     NewPredict,
 )
 from skyfacet.data.selection import Selection
+from skyfacet.data.sky import same_centre
 from skyfacet.planning import ExtraPassWork
 from skyfacet.service.cancelling import kernel_for
 from skyfacet.service.inputs import ImageData
@@ -18,11 +19,18 @@ def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
     observation = builder.context.observations.get(new.observation)
     source = builder.context.source(observation)
     whole = ImageData(observation, source)
-    if centre := builder.centre_for(new.model, observation, new.centre):
+    asked = new.centre
+    if new.as_subtracted:
+        builder.subtracted = new.model
+        given = builder.stored_image(new.model)
+        centres = given.pointing.direction, observation.pointing.direction
+        asked = None if same_centre(*centres, given.geometry) else centres[0]
+    if centre := builder.centre_for(new.model, observation, asked):
         view = View.choose([observation], [source], Selection(centre=centre))
         whole = ImageData(view.observation, view, view.picks)
-    builder.observation = whole.observation
+    builder.observation = replace(whole.observation, selection=new.needed or Selection())
     model = builder.find_model(new.model, flagged=True)
+    builder.observation = whole.observation
     kernel = kernel_for(builder.context.store, model, whole, new.options.accuracy)
     duties = ExtraPassWork(subtracting=True, imaging=False, terms=term_count(model))
     duties = replace(duties, finer_accuracy=kernel.planned)

@@ -1,0 +1,49 @@
+"""Applying again, for an export, the H5parm that corrected a Measurement Set as it was ingested."""
+
+from functools import cache, partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats.archive import ALL_CHANNELS, Rows
+from skyfacet.formats.correlations import SpectralSetup
+from skyfacet.formats.h5parm import H5parm
+from skyfacet.formats.ms.description import antenna_names, dump_length
+from skyfacet.formats.ms.model import TargetMeasurementSet
+from skyfacet.formats.ms.stokes import read_labels
+from skyfacet.formats.ms.tables import Table, read_column, segments
+
+
+class AppliedGains:
+    """The H5parm `text`, opened for one field of a set just as an ingest opens it."""
+
+    def __init__(self, main: Table, target: TargetMeasurementSet, text: str) -> None:
+        assert target.field is not None
+        self._main, start = main, cache(partial(_first_time, main, target.field))
+        data = antenna_names(main), target.frame.direction, start, dump_length(main, target.field)
+        try:
+            self._gains = H5parm(text, *data)
+        except BadInputError as error:
+            raise BadInputError(
+                f"{main.name()} was ingested with the H5parm {text}, which an export applies "
+                "again, but that is gone or has changed: put it back."
+            ) from error
+
+    def factors(
+        self, rows: Rows, setup: SpectralSetup, channels: slice = ALL_CHANNELS
+    ) -> NDArray[np.complex128]:
+        """Return what corrects some rows, as [row, channel, correlation], or 0 where it flags."""
+        labels, frequencies = read_labels(self._main, rows), np.array(setup.window.frequencies)
+        where = labels["time"], frequencies, labels["antennas"]
+        return np.stack(
+            [self._gains.corrections(*where, c, channels) for c in setup.correlations], -1
+        )
+
+
+def _first_time(main: Table, field: int) -> float:
+    own = (
+        read_column(main, "TIME", s)[read_column(main, "FIELD_ID", s) == field]
+        for s in segments(main)
+    )
+    return min(float(each.min()) for each in own if len(each))
