@@ -3,6 +3,7 @@
 import io
 import math
 import re
+from dataclasses import replace
 
 import httpx
 import numpy as np
@@ -15,7 +16,7 @@ from PIL import Image
 from playwright.sync_api import expect
 
 from skyfacet.client import Client, RunOptions
-from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.formats.fits import sky_keywords
 from skyfacet.formats.ms import write_simulation
 from skyfacet.simulate import Simulation
@@ -229,6 +230,26 @@ def test_a_faint_source_is_seen_from_afar_and_lies_where_the_cursor_says(service
             page.mouse.dblclick(x, y)
             x, y = bright_spot(page)
         assert check_cursor(page, x, y, pixels, wcs) == source
+
+
+def test_a_rectangle_of_fine_pixels_is_numbered_and_placed_as_in_its_file(service, tmp_path):
+    square, pixel = np.random.default_rng(0).standard_normal((256, 256), np.float32), 1e-9
+    image = store_image(service.store, "made", 256, 128, lambda y, x: square[y, x], pixel)
+    image = replace(image, geometry=ImageGeometry.rectangle(256, 128, pixel))
+    name_as_result(Runs(service.catalog, service.store), "made", image)
+    service.client.export_image("made", tmp_path / "made.fits")
+    pixels, header = fits.getdata(tmp_path / "made.fits", header=True)
+    with browsing(service.url) as page:
+        page.goto(f"{service.url}/#token={TOKEN}")
+        page.get_by_role("link", name="view").click()
+        await_sky(page)
+        expect(page.locator(".about")).to_contain_text("256 × 128")  # noqa: RUF001
+        frame, wcs = page.locator(".sky").bounding_box(), WCS(header).celestial
+        middle = frame["x"] + frame["width"] / 2, frame["y"] + frame["height"] / 2
+        row, column = check_cursor(page, middle[0] + 90, middle[1] - 60, pixels[0, 0], wcs)
+        shown = page.inner_text("#ra"), page.inner_text("#dec")
+    position = SkyCoord(*shown, unit=(units.hourangle, units.deg), frame="fk5")
+    assert position.separation(wcs.pixel_to_world(column, row)).radian < pixel / 5
 
 
 def test_a_negative_source_is_seen_from_afar_among_the_troughs(service):

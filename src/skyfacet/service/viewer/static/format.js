@@ -53,7 +53,10 @@ function sexagesimal(value, places, period = Infinity) {
   return [...leading.map((part) => `${part}`.padStart(2, "0")), seconds].join(":");
 }
 
-export const rightAscension = (radians) =>
-  sexagesimal(degrees(radians < 0 ? radians + 2 * Math.PI : radians) / 15, 3, 24);
-export const declination = (radians) =>
-  (radians < 0 ? "-" : "+") + sexagesimal(Math.abs(degrees(radians)), 2);
+/** The decimals of an arcsecond that resolve a tenth of a pixel, whose size is in radians. */
+const decimals = (pixel) => Math.max(2, Math.ceil(1 - Math.log10(3600 * degrees(pixel))));
+
+export const rightAscension = (radians, pixel = 1) =>
+  sexagesimal(degrees(radians < 0 ? radians + 2 * Math.PI : radians) / 15, decimals(pixel) + 1, 24);
+export const declination = (radians, pixel = 1) =>
+  (radians < 0 ? "-" : "+") + sexagesimal(Math.abs(degrees(radians)), decimals(pixel));

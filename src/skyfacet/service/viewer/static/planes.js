@@ -4,6 +4,7 @@ import { get } from "./api.js";
 import { h } from "./dom.js";
 import { si, utc } from "./format.js";
 import { Chart, fetchValues } from "./spectrum.js";
+import { inImage } from "./wcs.js";
 
 const MEAN = -1; // in place of a sub-band's number
 const NAME = /^(?:t(\d+)-)?(?:(\d+|MFS)-)?([^:]+)/;
@@ -114,10 +115,7 @@ export class Planes {
 
   /** The viewer counts pixels in the whole square, and a spectrum in the part that files hold. */
   choose(pixel) {
-    const { size, shape } = this.pyramid.geometry;
-    const [height, width] = shape ?? [size, size];
-    const [x, y] = [pixel[0] - ((size - width) >> 1), pixel[1] - ((size - height) >> 1)];
-    if (Math.min(x, y) < 0 || x >= width || y >= height) return;
+    const [x, y] = inImage(this.pyramid.geometry, pixel);
     this.#pixel = { x, y, inSquare: pixel };
     for (const axis of [this.bands, this.times]) axis.forget();
     this.#plot();

@@ -5,6 +5,8 @@
 
 /* global OpenSeadragon */
 
+import { imageWindow, inImage } from "./wcs.js";
+
 const CELLS = "cells";
 const SETTLING = 150; // ms
 const TURNING_KEYS = ["r", "f"]; // north stays up, and east to the left
@@ -107,12 +109,12 @@ export class Sky {
     return { x: centre.x - width / 2, y: this.square - centre.y - height / 2, width, height };
   }
 
-  /** The pixel under a pointer, or null. */
+  /** The square's pixel under a pointer, or null if that is outside the image. */
   pixelAt({ clientX, clientY }) {
     const [frame, box] = [this.element.getBoundingClientRect(), this.box];
     const x = Math.floor(box.x + (clientX - frame.left) / this.magnification);
     const y = Math.floor(box.y + (frame.bottom - clientY) / this.magnification);
-    return Math.min(x, y) >= 0 && Math.max(x, y) < this.pyramid.geometry.size ? [x, y] : null;
+    return inImage(this.pyramid.geometry, [x, y]) && [x, y];
   }
 
   /** The cells on the screen, as pieces of rows. */
@@ -123,8 +125,8 @@ export class Sky {
   }
 
   #layer() {
-    const { size } = this.pyramid.geometry;
-    const clip = new OpenSeadragon.Rect(0, this.square - size, size, size);
+    const { x, y, width, height } = imageWindow(this.pyramid.geometry);
+    const clip = new OpenSeadragon.Rect(x, this.square - y - height, width, height);
     return { tileSource: this.#source(this.pyramid, this.keep), clip };
   }
 

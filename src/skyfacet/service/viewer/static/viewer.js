@@ -6,7 +6,7 @@ import { Planes } from "./planes.js";
 import { Pyramid } from "./pyramid.js";
 import { Sky } from "./sky.js";
 import { COLOURS, CURVES, Stretch, drawHistogram, fittedLimits, sample } from "./stretch.js";
-import { skyPosition } from "./wcs.js";
+import { imageWindow, inImage, skyPosition } from "./wcs.js";
 
 const DWELL = 100; // ms that the cursor rests on a pixel before its value is fetched
 const UNFINISHED = 409;
@@ -127,10 +127,10 @@ function followCursor(readout, sky, unit, report) {
   const read = (pixel) => {
     if (!pixel) return;
     latest = pixel;
-    const position = skyPosition(sky.pyramid, ...pixel);
-    ra.textContent = rightAscension(position[0]);
-    dec.textContent = declination(position[1]);
-    place.textContent = pixel.join(", ");
+    const [position, { geometry }] = [skyPosition(sky.pyramid, ...pixel), sky.pyramid];
+    ra.textContent = rightAscension(position[0], geometry.pixel);
+    dec.textContent = declination(position[1], geometry.pixel);
+    place.textContent = inImage(geometry, pixel).join(", ");
     value.textContent = "…";
     const fetchValue = async () => {
       const found = await sky.pyramid.value(...pixel, sky.keep, sky.signal);
@@ -153,17 +153,21 @@ function drawScaleBar(line, radiansPerPixel) {
 function describe(list, pyramid) {
   const { beam, geometry, pointing } = pyramid;
   const [ra, dec] = skyPosition(pyramid, geometry.size / 2, geometry.size / 2);
+  const { width, height } = imageWindow(geometry);
+  const sides = geometry.shape ? [width, height] : [width];
+  const size = sides.map((side) => side.toLocaleString("en")).join(" × ");
+  const field = sides.map((side) => angle(2 * Math.asin((side * geometry.pixel) / 2)));
   update(
     list,
     facts([
-      ["Size", `${geometry.size.toLocaleString("en")}²`],
+      ["Size", geometry.shape ? size : `${size}²`],
       ["Pixel", angle(geometry.pixel)],
       ...(beam ? [["Beam", `${angle(beam.major)} × ${angle(beam.minor)}`]] : []),
-      ["Field", angle(2 * Math.asin((geometry.size * geometry.pixel) / 2))],
+      ["Field", field.join(" × ")],
       ["Frequency", si(pointing.frequency, "Hz", 4)],
       ["Bandwidth", si(pointing.bandwidth, "Hz")],
-      ["Centre RA", rightAscension(ra)],
-      ["Centre Dec", declination(dec)],
+      ["Centre RA", rightAscension(ra, geometry.pixel)],
+      ["Centre Dec", declination(dec, geometry.pixel)],
     ]),
   );
 }

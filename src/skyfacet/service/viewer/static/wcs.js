@@ -11,3 +11,16 @@ export function skyPosition({ geometry, pointing }, x, y) {
   const turn = 2 * Math.PI;
   return [((ra % turn) + turn) % turn, Math.atan2(north, Math.hypot(l, outwards))];
 }
+
+/** The part of the stored square that the user's image is, and the square's pixel at its corner. */
+export function imageWindow({ size, shape }) {
+  const [height, width] = shape ?? [size, size];
+  return { x: (size - width) / 2, y: (size - height) / 2, width, height };
+}
+
+/** A pixel of the square as the image's files number it, or null if it lies outside the image. */
+export function inImage(geometry, pixel) {
+  const { x, y, width, height } = imageWindow(geometry);
+  const [column, row] = [pixel[0] - x, pixel[1] - y];
+  return Math.min(column, row) >= 0 && column < width && row < height ? [column, row] : null;
+}
