@@ -55,3 +55,9 @@ def test_an_excluded_region_is_refused(tmp_path) -> None:
 def test_a_file_that_windows_saved_gives_the_same_regions(tmp_path) -> None:
     text = "fk5\ncircle(150,-30,1')\n"
     assert read(tmp_path, "\ufeff" + text.replace("\n", "\r\n")) == read(tmp_path, text)
+
+
+def test_a_label_may_be_a_number(tmp_path) -> None:
+    lines = [f"circle(150,-30,1') # text={{{label}}}" for label in (1, 0, 2.5, 1)]
+    found = read(tmp_path, "\n".join(["fk5", *lines]))
+    assert [each.name for each in found] == ["1", "0", "2.5", "1-4"]

@@ -41,7 +41,8 @@ def read_regions(
         if towards.min() <= 0:
             raise BadInputError(f"Region {number} of {path} is over 90 degrees away: remove it.")
         radius += max(map(math.hypot, l - l.mean(), m - m.mean()))
-        name = region.meta.get("text") or getattr(region, "text", "") or f"region-{number}"
+        label = region.meta.get("text", getattr(region, "text", ""))  # a number, if it is like one
+        name = str(label) or f"region-{number}"
         name = f"{name}-{number}" if name in circles else name
         circles[name] = SkyCircle(name, float(l.mean()), float(m.mean()), radius)
     return tuple(circles.values())
