@@ -4,7 +4,7 @@ import os
 import socket
 import threading
 import time
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 from itertools import count
 
 import httpx
@@ -42,6 +42,22 @@ def test_dead_and_paused_nodes_are_passed_over(service):
             assert client.runs() == []
         with Client(url_of(dead), TOKEN, patience=0.2) as client, pytest.raises(UnavailableError):
             client.runs()
+
+
+def test_many_paused_nodes_in_a_row_cost_the_wait_for_one(service):
+    asked = []
+
+    class Recording(httpx.HTTPTransport):
+        def handle_request(self, request):
+            asked.extend([request.url.port] * (request.url.path == "/runs"))
+            return super().handle_request(request)
+
+    with ExitStack() as stack:
+        paused = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(8)]
+        urls = ",".join([*map(url_of, paused), service.url])
+        with Client(urls, TOKEN, transport=Recording()) as client:
+            assert client.runs() == []
+        assert len(set(asked)) < 4
 
 
 @pytest.mark.filterwarnings("ignore")  # of forking beside threads

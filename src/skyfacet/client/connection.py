@@ -62,6 +62,7 @@ QUIET_SECONDS, REMINDER_SECONDS = 10.0, 300.0
 _PIECE = 2**20
 _LOOK_SECONDS = 0.25
 _TRIES_AT_A_FAULT = 8
+_PROBED_NODES = 16
 _CONTROL = re.compile(
     rb"(\\\\)|\\u00[01][0-9a-fA-F]|\\[bfnrt]|\x7f|\xc2[\x80-\x9f]|\xe2\x80[\xa8-\xae]|\xe2\x81[\xa6-\xa9]"
 )
@@ -128,6 +129,7 @@ class Connection:
         self.preferred: Collection[str] = ()
         """URLs that take all transfers for as long as any of them is neither busy nor silent."""
         self._failed: dict[str, float] = {}  # URL -> when it last did
+        self._live = ""  # the URL that answered first after another's silence
         self._unanswered: set[tuple[str, object]] = set()
         """The path and identity of each command that was given up. The next request fences it."""
         self._paces = {method: Pace() for method in ("GET", "PUT")}
@@ -213,6 +215,8 @@ class Connection:
                 if isinstance(error, httpx.ReadTimeout | httpx.WriteTimeout):
                     timeout *= 2
                 self._note_failure(url)
+                if isinstance(error, httpx.TimeoutException):
+                    self._find_live_node(address)
                 raise NoAnswerError(
                     f"The service at {url} does not answer: check that it is running."
                 ) from error
@@ -324,6 +328,27 @@ class Connection:
                 del self._failed[winner]
         return response
 
+    def _find_live_node(self, address: Address) -> None:
+        """Ask several nodes at once for a sign of life, and have the next try go to the quickest.
+
+        Silent nodes come together, as in a lost rack, and waiting for each would use up the time.
+        """
+        others = list({*address.urls, *self._learnt} - self._shunned())
+        if len(others) < 2:
+            return
+
+        def probe(url: str) -> str:
+            if not self._is_alive(_Route(address, url)):
+                raise NoAnswerError(url)
+            return url
+
+        race = HedgedRequest[str, str](probe)
+        for url in random.sample(others, min(len(others), _PROBED_NODES)):
+            race.start(url)
+        if race.wait(time.monotonic() + CONNECT_SECONDS):
+            with suppress(NoAnswerError), self._lock:
+                self._live = race.result()
+
     def _is_alive(self, route: _Route) -> bool:
         """Return whether a node answers at all. It is sent no token, so a refusal will do."""
         with suppress(httpx.RequestError):
@@ -360,7 +385,8 @@ class Connection:
                 sound = [url for url in urls if url not in shunned]
                 if sound := [url for url in sound if url in self.preferred] or sound:
                     return _Route(self._address, sound[next(self._turns) % len(sound)])
-            return _Route(self._address, min(urls, key=lambda url: self._failed.get(url, 0.0)))
+            best = min(urls, key=lambda url: (self._failed.get(url, 0.0), url != self._live))
+            return _Route(self._address, best)
 
     def _note_failure(self, url: str) -> None:
         with self._lock, suppress(UnavailableError):
