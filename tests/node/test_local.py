@@ -1,5 +1,6 @@
 """`skyfacet up`, as a user or a script sees it."""
 
+import os
 import re
 import signal
 import stat
@@ -16,15 +17,20 @@ from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.node.local import temporary_cluster
 from skyfacet.node.processes import in_use
 from skyfacet.node.settings import reserve_port
+from skyfacet.state.backends import open_catalog
+from skyfacet.state.drains import all_drains, request_drain
 from tests.support.clusters import (
     LocalCluster,
     await_end,
     client_environment,
     has_ended,
     listening,
+    local_cluster,
     signal_all,
     tree,
+    wait_for,
 )
+from tests.support.commands import Shell
 
 ASK_THE_HEAD = """
 import sys
@@ -110,3 +116,19 @@ def test_a_port_in_use_is_refused(tmp_path):
         cluster = temporary_cluster(tmp_path, port=taken.getsockname()[1])
         with pytest.raises(BadInputError, match="Cannot listen"), cluster:
             pass
+
+
+def test_a_cluster_for_a_job_works_although_its_only_node_was_left_drained(tmp_path):
+    shell = Shell(tmp_path / "home", tmp_path)
+    shell.run("simulate demo --name obs --streamed --set antennas=8 --set dumps=2")
+    request_drain(catalog := open_catalog(f"sqlite://{tmp_path}/home/catalog.sqlite"), "node0")
+    for other in range(1, 4):
+        request_drain(catalog, f"node{other}")
+    shell.run("invert obs --size 64 --scale 20asec -o image.fits")
+    assert set(all_drains(catalog)) == {"node1", "node2", "node3"}
+
+
+def test_no_worker_has_a_process_group_that_a_raylet_would_kill_by_its_id(tmp_path):
+    with local_cluster(tmp_path, nodes=1) as cluster:
+        worker = wait_for(lambda: cluster.processes("node0", "gridder"), "a gridder")[0]
+        assert os.getpgid(worker.pid) != worker.pid

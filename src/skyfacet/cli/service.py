@@ -119,5 +119,5 @@ class _TemporaryCluster(ExitStack):
                 lock_folder(self._home / _TEMPORARY, "Another command came first.")
             )
             aside("Starting a local cluster for this command; `skyfacet up` keeps one running.")
-            starting.enter_context(temporary_cluster(self._home, nodes=nodes))
+            starting.enter_context(temporary_cluster(self._home, nodes=nodes, must_work=True))
             self.push(starting.pop_all())

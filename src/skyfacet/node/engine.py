@@ -66,6 +66,8 @@ _CONFIG = {
     # Supervisors enforce the memory caps, and must get a turn when every core is busy.
     "memory_monitor_refresh_ms": 0,
     "worker_niceness": 5,
+    # A raylet would kill a dead worker's group by its id, which may be another program's by then.
+    "process_group_cleanup_enabled": 0,
     # Nothing reads these.
     "enable_metrics_collection": 0,
     "enable_timeline": 0,

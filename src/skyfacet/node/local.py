@@ -60,6 +60,7 @@ from skyfacet.node.tls import Tls
 from skyfacet.planning import Plan
 from skyfacet.planning.memory import SLACK
 from skyfacet.state.backends import open_catalog
+from skyfacet.state.drains import all_drains, end_drain
 from skyfacet.state.identity import IdentifiedStore, open_cluster_store
 from skyfacet.state.nodes import LEASE, all_nodes, withdraw
 from skyfacet.state.records import Lease, decode, encode
@@ -99,6 +100,7 @@ class LocalSettings:
     store: str | None = None
     catalog: str | None = None
     tls: Tls | None = None
+    must_work: bool = False  # it was started for a job, so it ends drains that leave it no node
 
 
 def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]], None]) -> None:
@@ -116,6 +118,8 @@ def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]
         stopping = stack.enter_context(adopt_and_kill_descendants())
         catalog, catalog_url = _share_catalog(home, settings.catalog, stack)
         nodes = _divide_machine_among_nodes(home, settings, catalog, catalog_url, stack)
+        if settings.must_work and all_drains(catalog).keys() >= {each.name for each in nodes}:
+            end_drain(catalog, nodes[0].name)
         store = open_cluster_store(nodes[0].store, catalog)
         store.check()  # or no node would ever join
         stack.callback(_outdate_backups, store)
