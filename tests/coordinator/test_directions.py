@@ -1,5 +1,6 @@
 """Applying a chain that has directions to data other than those that it was solved on."""
 
+import math
 from collections.abc import Iterator
 from copy import copy
 from dataclasses import replace
@@ -7,6 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from scipy.ndimage import maximum_filter
 
 from skyfacet import reference
 from skyfacet.client import Client, Refinement
@@ -18,6 +20,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.calibration import SkyCircle
 from skyfacet.science.calibration.chain import towards
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.simulate import Simulation
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
@@ -122,3 +125,40 @@ def test_directions_are_refused_for_another_field(client, chain, tmp_path) -> No
     client.ingest(other, "other")
     with pytest.raises(BadInputError, match="directions in another field"):
         client.invert("other", IMAGE, gains=chain)
+
+
+WIDE, DEEP = replace(IMAGE, size=192), Cleaning(niter=2000, nmiter=3, auto_threshold=3)
+
+
+def restored_beyond_model(client: Client, run: str, prefix: str = "") -> np.ndarray:
+    """Return a restored image less its residual, and 0 anywhere near its model."""
+    image, residual, model = (client.image(run, prefix + e) for e in ("image", "residual", "model"))
+    return np.where(maximum_filter(np.abs(model), 9) > FLUX / 50, 0, image - residual)
+
+
+@pytest.mark.parametrize("north", [0, 30])
+def test_a_wider_clean_restores_and_lists_a_subtracted_source(client, chain, north) -> None:
+    centre = direction_at(0, north * PIXEL, client.observation("sky").pointing.direction)
+    run = client.invert("sky", WIDE, selection=Selection(centre=centre), gains=chain, cleaning=DEEP)
+    added, turn = restored_beyond_model(client, client.wait(run.id).id), math.asin(north * PIXEL)
+    depth = math.sqrt(1 - OUTSIDE.l**2 - OUTSIDE.m**2)
+    place = 96 + (OUTSIDE.m * math.cos(turn) - depth * math.sin(turn)) / PIXEL, 16
+    assert math.dist(np.unravel_index(added.argmax(), added.shape), place) < 0.6
+    assert added.max() == pytest.approx(FLUX, rel=0.1)
+    [row] = (e for e in client.sources(run.id) if math.dist((e["y"], e["x"]), place) < 0.5)
+    assert row["flux"].value == pytest.approx(FLUX, rel=0.05)
+
+
+def test_a_clean_of_another_stokes_parameter_restores_no_source(client, chain) -> None:
+    run = client.wait(client.invert("sky", WIDE, stokes="Q", gains=chain, cleaning=DEEP).id).id
+    assert np.abs(client.image(run)[100:113, 10:23]).max() < FLUX / 20
+
+
+def test_planes_restore_a_subtracted_source_unless_the_continuum_stays_out(client, chain) -> None:
+    settings = {"channels_out": 2, "gains": chain, "cleaning": DEEP}
+    whole = client.wait(client.invert("sky", WIDE, stokes="IQ", **settings).id).id
+    lines = client.wait(client.invert("sky", WIDE, subtract=model_of(PIXELS), **settings).id).id
+    for plane in ("0000-", "0001-"):
+        assert client.image(whole, plane + "I-image")[106, 16] == pytest.approx(FLUX, rel=0.05)
+        assert abs(client.image(whole, plane + "Q-image")[106, 16]) < FLUX / 20
+        assert abs(client.image(lines, plane + "image")[106, 16]) < FLUX / 20

@@ -8,6 +8,7 @@ from itertools import chain
 
 import numpy as np
 
+from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.data.spectra import weight_shares, weighted_bands
 from skyfacet.operations.base import Facet, Input, Job, PassResults, Result
 from skyfacet.operations.invert import fitted_beam
@@ -21,6 +22,7 @@ from skyfacet.operations.survey import (
     residual_statistics,
 )
 from skyfacet.science.calibration.chain import flux_of
+from skyfacet.science.calibration.outside import on_pixels
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.deconvolution import median_noise
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
@@ -49,7 +51,7 @@ class Restore(ResidualOperation):
     MAKES = ("image", "sources")
 
     gains: Input | None = None
-    """Those of the residual. The sources that they subtract beyond the edge are restored too."""
+    """Those of the residual. The sources that they subtract are restored and listed too."""
     rival_model: Input | None = None
     """The model of an image without gains, whose sources this one is compared with."""
     rival_residual: Input | None = None  # of that model, if it is to be restored too
@@ -66,7 +68,7 @@ class Restore(ResidualOperation):
         materials, psf = super().prepare(job, store), self.psf.image(store)
         beams = tuple(fitted_beam(psf.plane(plane), store) for plane in materials.joined)
         gains = self.gains.read(store).gains if self.gains else None
-        outside = _outside_sources(gains, materials) if gains else ()
+        outside = _outside_sources(gains, job.observation.pointing, materials) if gains else ()
         transients = self.residual.read(store).transients
         return replace(materials, band_beams=beams, outside=tuple(outside), transients=transients)
 
@@ -101,8 +103,7 @@ class Restore(ResidualOperation):
     ) -> tuple[list[Ref | None], Ref]:
         materials, pixel = state.materials, facet.job.layout.image.pixel
         side_by_side = facet.job.slots > 1 and facet.job.layout.image.size > LARGEST_CORE
-        placed = (each for each in materials.transients if not each.source.strip)
-        points = [(each.source.l, each.source.m, each.means[0]) for each in placed]
+        points = list(_points_to_list(materials, facet.job.layout.image))
 
         def restore(scene: BoxImages) -> tuple[list[Pixels], bytes]:
             pixels, indices = state.restored(scene), None
@@ -153,14 +154,26 @@ class Restore(ResidualOperation):
         return Result(replace(manifest, transients=materials.transients), statistics)
 
 
-def _outside_sources(gains: StoredGains, materials: CleaningInputs) -> Iterator[tuple[float, ...]]:
+def _outside_sources(
+    gains: StoredGains, data: Pointing, materials: CleaningInputs
+) -> Iterator[tuple[float, ...]]:
+    """Yield what some gains took out of these data, in the form of `CleaningInputs.outside`."""
     residual, spectra = materials.residual, materials.spectra
     bands = spectra.bands if spectra else weighted_bands(residual.band_weights, residual.pointing)
     frequencies = np.array([band.frequency for band in bands])
-    for each in gains.chain.directions if gains.chain else ():
-        if not each.inside:
-            fluxes = flux_of(each, gains.solving.intervals.bands[0], frequencies)
-            yield each.l, each.m, *fluxes.tolist(), float(weight_shares(bands) @ fluxes)
+    for each in gains.chain.outside_for(data) if gains.chain else ():
+        fluxes = flux_of(each, gains.solving.intervals.bands[0], frequencies)
+        yield each.l, each.m, *fluxes.tolist(), float(weight_shares(bands) @ fluxes)
+
+
+def _points_to_list(materials: CleaningInputs, image: ImageGeometry) -> Iterator[tuple[float, ...]]:
+    """Yield the l, m and Jy of each point that an image shows although its model lacks it."""
+    varying = (
+        (e.source.l, e.source.m, e.means[0]) for e in materials.transients if not e.source.strip
+    )
+    for l, m, *fluxes in (*varying, *materials.outside):
+        if place := on_pixels(image, l, m):
+            yield *place, fluxes[-1]
 
 
 def _restored_sub_band(state: FacetBoxes, band: int, pixel: float) -> Pixels:

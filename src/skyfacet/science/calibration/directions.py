@@ -110,6 +110,13 @@ class Chain:
             for each in self.directions
         )
 
+    def outside_for(self, pointing: Pointing) -> tuple[Direction, ...]:
+        """Return the sources that correcting takes out of such data altogether, where they lie.
+
+        They were outside the image of the solve, so no model has them. Another image may.
+        """
+        return tuple(each for each in self.directions_for(pointing) if not each.inside)
+
 
 @dataclass(frozen=True)
 class Strip:

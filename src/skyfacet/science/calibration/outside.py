@@ -56,7 +56,17 @@ def is_off_the_last_pixels(sky: Pursuit, point: PointSource) -> bool:
 
 
 def _beyond(image: ImageGeometry, l: float, m: float) -> Floats:
-    return np.abs([l / image.pixel - 0.5, m / image.pixel + 0.5]) - (image.size - 1) / 2
+    """Return how many pixels a place is past the last that are cleaned, along l and along m."""
+    half_sides = (np.array(image.sides[::-1]) - 1) / 2
+    return np.abs([l / image.pixel - 0.5, m / image.pixel + 0.5]) - half_sides
+
+
+def on_pixels(image: ImageGeometry, l: float, m: float) -> tuple[float, float] | None:
+    """Return the nearest place that pixels can share a point at, or None if it is on no pixel."""
+    if is_outside(image, l, m, rim=0.5):
+        return None
+    l, m = np.array([l, m]) - np.sign([l, m]) * _beyond(image, l, m).clip(0) * image.pixel
+    return float(l), float(m)
 
 
 class Search:

@@ -110,7 +110,7 @@ def cube_workflow(
 
     if stored and new.cleaning:
         builder.warnings.append(_LACKS_THE_MODEL)
-    recipe = trial.recipe
+    recipe = replace(trial.recipe, gains=gains if new.cleaning and not stored else None)
     names = PlaneNames(new.intervals_out, new.channels_out, recipe.products, has_means)
     smoothing = TASK_SECONDS + _SMOOTHING_SECONDS * new.image.size**2
     operation, data = scatter.register(builder, axes, new.image.pixel)

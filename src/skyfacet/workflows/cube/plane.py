@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Tally
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
-from skyfacet.operations import Invert, describe
+from skyfacet.operations import Invert, Restore, describe
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, Operation, Precision, Reduce
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.operations.density import NOTHING_TO_IMAGE, WeighingMemory
@@ -54,6 +54,7 @@ class PlaneRecipe:
     psf: bool = False
     cleaning: Cleaning | None = None
     mask: Input | None = None
+    gains: Input | None = None  # that corrected the samples, if their sources are to be restored
     precision: Precision
     facets: int | None = None
     subgrids: int | None = None
@@ -242,6 +243,8 @@ class _PlaneSteps(StepHistory):
         series: str = "",
         directly: Invert | None = None,
     ) -> StepOutcome:
+        if isinstance(operation, Restore):  # the plane's own passes apply no gains
+            operation = replace(operation, gains=self._recipe.gains)
         described = describe(operation)
         step = Step(name, operation.kind, data.observation, data.plan, described, series=series)
         done = self._work.step(
