@@ -1,13 +1,13 @@
 # A backup could lack what a restored run needed
 
-Scripts: none. State: fixed.
+Scripts: `restored-store-completes-a-run-without-its-image`, `restored-follower-waits-for-ever`. State: fixed.
 
-Found by: an independent review of commit 61a1122a, from what [an earlier page](ceph-backup-aborts-under-a-run.md) admitted.
+Found by: an independent review of commit 61a1122a. [An earlier page](ceph-backup-aborts-under-a-run.md) had admitted the first case.
 
 **How it showed.** A self-calibration let images expire after the catalog's backup, and before the store was copied. Once restored, it failed when it needed one.
-By reading, it could also wait for ever for a workflow that had been swept, or complete with a product that was gone.
+A run that had followed an ingest waited for ever for a workflow that it had swept. And after a store was restored, an invert of four Stokes parameters was marked complete without the two images that it had made since the backup.
 
-**Cause.** The catalog and the store are copied at different moments, and runs delete their own objects in between.
+**Cause.** The catalog and the store are copied at different moments, and runs make and delete their own objects in between. Only the step under way was checked.
 
 **Fix.** Before a restored run goes on, the coordinator looks for every object that its record names, other than checkpoints. If one is gone, then or later, the run is planned afresh from its request, as after an upgrade.
 It keeps those of its finished products that are whole. Holding back deletions during a backup would not have helped a catalog that is restored beside the live store.

@@ -142,7 +142,7 @@ def test_the_catalog_is_rebuilt_from_the_one_disk_that_is_left(tmp_path):
         cluster.servers[0].stop()
         with pytest.raises(UnavailableError, match="--from-disk"):
             etcd_backup.back_up(cluster.members, file)
-        etcd_backup.back_up_disk(cluster.servers[0].directory, cluster.keys, file)
+        etcd_backup.back_up_disk(cluster.servers[0].directory, file)
 
         damaged = tmp_path / "damaged"
         damaged.write_bytes(file.read_bytes()[:-4096])
@@ -152,6 +152,38 @@ def test_the_catalog_is_rebuilt_from_the_one_disk_that_is_left(tmp_path):
 
         restore_and_start(cluster, file)
         assert all(load.acknowledged.keys() <= found for found in receipts(cluster))
+
+
+def test_a_backup_of_a_disk_says_nothing_to_the_members_that_run(tmp_path):
+    with EtcdCluster(tmp_path) as cluster, checked_load(cluster) as load:
+        stopped, *others = cluster.servers
+        for _ in range(20):  # so that its log takes a while to replay
+            load.advance()
+        stopped.kill()
+        load.advance()
+        logs = [each.directory.with_suffix(".log") for each in others]
+        before = [each.read_text().count("established TCP streaming") for each in logs]
+        etcd_backup.back_up_disk(stopped.directory, tmp_path / "backup")
+        assert [each.read_text().count("established TCP streaming") for each in logs] == before
+        stopped.start()
+
+
+def test_a_backup_of_a_full_catalog_is_restored_within_etcds_own_folder(tmp_path):
+    """That folder may be a mount point, which can be neither renamed nor renamed into."""
+    file = tmp_path / "backup"
+    with EtcdCluster(tmp_path, 1) as cluster:
+        [server], [member] = cluster.servers, cluster.members
+        open_catalog(cluster.url).commit({}, {"kept": b""})
+        me = member.call("maintenance/status")["header"]["member_id"]
+        member.call("maintenance/alarm", action="ACTIVATE", alarm="NOSPACE", memberID=me)
+        etcd_backup.back_up(cluster.members, file)
+        server.stop()
+        (server.directory / "set-aside-1").mkdir()
+        folder = server.directory.stat().st_ino
+        restore_and_start(cluster, file)
+        wait_until(lambda: open_catalog(cluster.url).commit({}, {"later": b""}))
+        assert open_catalog(cluster.url).get("kept") and server.directory.stat().st_ino == folder
+        assert len(list(server.directory.glob("replaced-*"))) == 2
 
 
 def test_a_disk_that_is_known_to_be_old_is_backed_up_only_on_request(tmp_path):
@@ -164,9 +196,9 @@ def test_a_disk_that_is_known_to_be_old_is_backed_up_only_on_request(tmp_path):
         wait_until(lambda: Disk.of_etcd(server.directory).record.condemned)
         server.stop()
         with pytest.raises(DamagedError, match="old disk"):
-            etcd_backup.back_up_disk(server.directory, cluster.keys, file)
+            etcd_backup.back_up_disk(server.directory, file)
         assert not file.exists()
-        etcd_backup.back_up_disk(server.directory, cluster.keys, file, trust_disk=True)
+        etcd_backup.back_up_disk(server.directory, file, trust_disk=True)
         assert file.exists()
 
 

@@ -3,12 +3,13 @@
 import msgspec
 import pytest
 
+from skyfacet.errors import UnavailableError
 from skyfacet.site.ceph_losses import needless
 from skyfacet.state.backends import open_store
 from skyfacet.store import find_damage
 from tests.site.test_ceph_disks import assert_all_kept, is_up, put_objects
 from tests.site.test_five_voters import cut_power
-from tests.support.ceph import Ceph
+from tests.support.ceph import Ceph, plain_store
 from tests.support.servers import wait_until
 
 
@@ -58,3 +59,14 @@ def test_an_osd_that_is_being_removed_returns_from_a_power_cut(tmp_path):
             osd.start()
         wait_until(lambda: list(find_damage(open_store(ceph.url), refs)) == [])
         assert is_up(ceph, leaving) and leaving.has_logged("it still holds data")
+
+
+def test_a_small_object_is_acknowledged_on_as_many_copies_as_a_large_one(tmp_path):
+    with Ceph(tmp_path, osds=4, redundancy="4") as ceph:
+        store = plain_store(ceph, timeout=3)
+        wait_until(lambda: store.put("before", b"small") is None)
+        ceph.osds[0].stop()
+        wait_until(lambda: not is_up(ceph, ceph.osds[0]))
+        wait_until(lambda: store.get("before"))
+        with pytest.raises(UnavailableError, match="to hold every copy"):
+            store.put("later", b"small")

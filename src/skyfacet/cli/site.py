@@ -137,7 +137,7 @@ def backup(
 
     found = _open(site)
     if from_disk:
-        etcd_backup.back_up_disk(from_disk / "etcd", found.tls, file, trust_disk=trust_disk)
+        etcd_backup.back_up_disk(from_disk / "etcd", file, trust_disk=trust_disk)
     else:
         etcd_backup.back_up(found.etcd, file)
     print(f"Saved the catalog in {file}.")

@@ -123,8 +123,13 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
         Writers cannot choose its objects' names, and so cannot avoid a group that lacks a copy.
         """
+        return min(self.index_copies + 1, self.places)
+
+    @property
+    def index_copies(self) -> int:
+        """The number of copies on which an entry of the index, or a small object, must be."""
         copies, _, parity = self.redundancy.partition("+")
-        return min(max(int(parity) + 1 if parity else int(copies), SAFE_COPIES + 1), self.places)
+        return max(int(parity) + 1 if parity else int(copies), SAFE_COPIES)
 
     def lack_of_a_spare(self) -> str:
         """A sentence if the site cannot write while a machine or rack is away. Otherwise empty."""
@@ -197,7 +202,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             _make_pool(admin, self.pool, groups, self.width, int(copies) + 1, **code)
         else:
             _make_pool(admin, self.pool, groups, self.width, 2)
-        # Without a spare copy, a higher `min_size` would stop reads too. Writers then check.
+        # A higher `min_size` would stop reads too. Writers check if they need more copies.
         least = min(SAFE_COPIES, self.index_size - 1)
         _make_pool(admin, index, min(self._groups(8), ceph.SHARDS), self.index_size, least)
         pools = ", ".join(f"allow rw pool={pool}" for pool in (self.pool, index))

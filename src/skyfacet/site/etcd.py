@@ -39,6 +39,8 @@ from skyfacet.site.witness import RETRY_SECONDS, Witness, ask
 from skyfacet.system.polling import is_running
 from skyfacet.system.tether import command_that_dies_with_parent
 
+QUOTA_BYTES = 8 * 2**30
+
 SETTINGS = [
     "--logger=zap",
     "--pre-vote",  # a member that returns from a pause or a partition does not depose the leader
@@ -48,7 +50,7 @@ SETTINGS = [
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5m",
     "--snapshot-count=10000",
-    f"--quota-backend-bytes={8 * 2**30}",
+    f"--quota-backend-bytes={QUOTA_BYTES}",
     f"--max-request-bytes={10 * 2**20}",
 ]
 

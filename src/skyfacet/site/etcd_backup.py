@@ -20,10 +20,10 @@ from typing import NamedTuple
 from skyfacet.catalog import delete_all
 from skyfacet.catalog.etcd import EtcdCatalog
 from skyfacet.errors import BadInputError, ConflictError, DamagedError, UnavailableError
-from skyfacet.network.certificates import Keys, sync
+from skyfacet.network.certificates import Authority, sync
 from skyfacet.site import generations
 from skyfacet.site.disks import Disk
-from skyfacet.site.etcd import Member
+from skyfacet.site.etcd import QUOTA_BYTES, Member
 from skyfacet.site.releases import ETCDCTL
 from skyfacet.site.seats import Seats
 from skyfacet.state.nodes import LEADER, LEASE, NODES, ROSTERS
@@ -32,6 +32,8 @@ from skyfacet.state.users import Users
 from skyfacet.store.memory import MemoryStore
 
 _START_SECONDS = 120.0
+_DRAFT = "restoring-"
+_HOST = "127.0.0.1"
 
 
 def back_up(members: Sequence[Member], file: Path) -> None:
@@ -51,7 +53,7 @@ def back_up(members: Sequence[Member], file: Path) -> None:
     sync(file.parent)
 
 
-def back_up_disk(directory: Path, keys: Keys, file: Path, *, trust_disk: bool = False) -> None:
+def back_up_disk(directory: Path, file: Path, *, trust_disk: bool = False) -> None:
     """Save a snapshot of a stopped member's data folder, which is left as it is."""
     disk = Disk.of_etcd(directory)
     if not disk.has_data():
@@ -62,9 +64,9 @@ def back_up_disk(directory: Path, keys: Keys, file: Path, *, trust_disk: bool = 
             "commits: use another member's, or add --trust-disk if nothing newer is left."
         )
     with TemporaryDirectory(dir=file.parent) as scratch:
-        earlier = shutil.ignore_patterns("replaced-*", "set-aside-*")
+        earlier = shutil.ignore_patterns("replaced-*", "set-aside-*", f"{_DRAFT}*")
         copy = Path(shutil.copytree(directory, Path(scratch, "etcd"), ignore=earlier))
-        with _alone(copy, keys, "--force-new-cluster") as member:
+        with _alone(copy, "--force-new-cluster") as member:
             back_up([member], file)
 
 
@@ -78,7 +80,7 @@ def restore(
 ) -> Restored:
     """Make member `index` the only one of a new cluster, which holds the snapshot.
 
-    The others join it when they are started. What was in `directory` is kept beside it.
+    The others join it when they are started. What was in `directory` is kept there for good.
     `generation` is the one that the site's file has had until now.
     """
     me = members[index]
@@ -86,7 +88,8 @@ def restore(
         raise ConflictError(f"Stop `serve` on {', '.join(running)} before restoring.")
     generation = generations.following(generation, Disk.of_etcd(directory).record.generation)
     directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with TemporaryDirectory(dir=directory.parent) as scratch:
+    directory.mkdir(mode=0o700, exist_ok=True)
+    with TemporaryDirectory(prefix=_DRAFT, dir=directory) as scratch:  # which may be a mount point
         draft = Path(scratch, "etcd")
         # A new token gives a new cluster id, by which clients of the old cluster are refused.
         token = f"--initial-cluster-token={secrets.token_hex(16)}"
@@ -94,7 +97,10 @@ def restore(
         _run(
             _tool_for_files(), "snapshot", "restore", file, f"--data-dir={draft}", token, *identity
         )
-        with _alone(draft, me.keys) as member:
+        with _alone(draft) as member:
+            for alarm in member.call("maintenance/alarm").get("alarms", []):
+                if alarm.get("alarm") == "NOSPACE":  # if it comes back, the nodes make room
+                    member.call("maintenance/alarm", action="DEACTIVATE", **alarm)
             catalog = EtcdCatalog([member.client], "skyfacet", member.keys.client_context())
             seats = Seats(member.call, [me.peer_url])
             seats.tidy()  # the backup may be of an earlier restore that was never copied
@@ -104,10 +110,12 @@ def restore(
         disk = Disk.of_etcd(draft)
         disk.note_restore(generation)
         disk.adopt(0)
-        if directory.exists():
-            directory.rename(f"{directory}-before-restore-{time.time_ns()}")
-        draft.rename(directory)
-    sync(directory.parent)
+        replaced = Disk.of_etcd(directory)
+        for folder in (*replaced.predecessors(), *directory.glob(replaced.folder.name)):
+            folder.rename(directory / f"replaced-{time.time_ns()}")
+        disk.folder.rename(replaced.folder)
+    for folder in (directory, directory.parent):
+        sync(folder)
     disk = Disk.of_etcd(directory)
     disk.leave_voucher()
     if os.geteuid() == 0 and (owner := directory.parent.stat()).st_uid != 0:
@@ -126,11 +134,15 @@ def _note_restore(catalog: EtcdCatalog) -> None:
 
 
 @contextmanager
-def _alone(directory: Path, keys: Keys, *options: str) -> Iterator[Member]:
-    """Run etcd on a folder, at ports that no node knows."""
-    with socket.create_server(("127.0.0.1", 0)) as a, socket.create_server(("127.0.0.1", 0)) as b:
-        member = Member("127.0.0.1", a.getsockname()[1], b.getsockname()[1], 0, keys)
-    options = "--log-level=error", *options
+def _alone(directory: Path, *options: str) -> Iterator[Member]:
+    """Run etcd on a scratch folder, at ports that no node knows and with keys that nobody trusts.
+
+    While it replays its log it dials its earlier peers, who would take it for one of them.
+    """
+    keys = Authority.from_secret(secrets.token_bytes(32)).issue(directory.parent / "keys", [_HOST])
+    with socket.create_server((_HOST, 0)) as a, socket.create_server((_HOST, 0)) as b:
+        member = Member(_HOST, a.getsockname()[1], b.getsockname()[1], 0, keys)
+    options = "--log-level=error", f"--quota-backend-bytes={2 * QUOTA_BYTES}", *options
     with (
         TemporaryFile() as words,  # which include a warning even when all goes well
         member.start(directory, [member.peer_url], *options, stderr=words) as server,

@@ -45,7 +45,7 @@ from skyfacet.errors import (
     UnavailableError,
 )
 from skyfacet.store import Bytes, Health, check_key, holds, needs_putting, ref_to
-from skyfacet.store.ceph_maps import SAFE_COPIES, ClusterMap, ClusterMaps
+from skyfacet.store.ceph_maps import ClusterMap, ClusterMaps
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Table
 from skyfacet.store.pacing import LARGE_BYTES, TypicalRequestTime
 from skyfacet.store.rados import Connection
@@ -446,12 +446,12 @@ class CephStore:
         return all(_map_concurrently(confirm, names, _STRIPES_AT_ONCE))
 
     def _confirm_entry(self, session: _Session, known: ClusterMap, key: str) -> None:
-        """Return once enough copies of the index hold an entry that was set since `known`.
+        """Return once an entry that was set since `known` survives as many losses as a stripe.
 
         Ceph sees to that if the index has a spare copy, and so can have a high enough `min_size`.
         """
         pool, shard, deadline = index_pool(self._pool), _shard(key), self._deadline()
-        needed = min(SAFE_COPIES, known.pools[pool]["size"])
+        needed = min(known.copies_to_match(self._pool), known.pools[pool]["size"])
         if known.pools[pool]["min_size"] >= needed:
             return
 

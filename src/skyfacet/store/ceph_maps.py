@@ -40,6 +40,12 @@ class ClusterMap:
     def is_coded(self, pool: str) -> bool:
         return self.pools[pool]["type"] == _CODED
 
+    def copies_to_match(self, pool: str) -> int:
+        """Return how many plain copies survive as many losses as this pool's objects do."""
+        size, least = self.pools[pool]["size"], self.pools[pool]["min_size"]
+        # A code serves with one part more than it needs.
+        return max(size - least + 2 if self.is_coded(pool) else size, SAFE_COPIES)
+
     def is_whole(self, pool: str, name: str) -> bool:
         """Whether a write to this object goes to all the copies or parts that its pool keeps."""
         return self.copies(pool, name) >= self.pools[pool]["size"]
