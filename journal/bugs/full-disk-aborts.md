@@ -21,4 +21,6 @@ That was thought to be the last case, and was not. With "no space left" at each 
 So `formats/ms/aborts.py` gives C++ a handler for termination, which deletes the draft, prints one sentence and exits with 1. Then none of the 154 aborted.
 `test_an_export_that_casacore_would_abort_ends_with_one_sentence` fails without either change.
 
-**The limit.** That handler may not return, so a Python program ends there too. Writing from a child process would spare it, but the rows come through the caller's connection. That was not built.
+**A Python program's own end.** That handler may not return, so until 61a1122a a caller's program ended there too, as an independent review of that commit noted.
+The Python client now writes each set in a child process (`client/apart.py`), which asks the caller for its rows and gains, and whose last sentence is raised as an error. The command still writes by itself, since it would end with that sentence anyway.
+`tests/client/test_apart.py` shows it. It costs a Python export about a second for each set, and a copy of its chunks through a socket. The functions of `skyfacet.formats.ms`, if called directly, still end their process.

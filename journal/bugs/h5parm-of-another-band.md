@@ -12,6 +12,6 @@ Found by: the independent review of commit 111f88ec.
 
 **Test.** `tests/formats/test_applying.py`
 
-**What is left.** Another program's lone solution does not state its band, so it is accepted within a factor of two.
+**What is left.** Another program's lone solution does not state its band, so it is accepted within a factor of two. DP3 applies it at any frequency, and a solution for a band of an octave looks the same, so nothing stricter is right.
 
 **Review.** An independent review found two faults. Solutions at 5 and 22 GHz were each taken as 17 GHz wide, and corrected data at 1 GHz, so the factor of two now bounds every solution. And two bands of which the second was much shorter were refused, so bands that divide a window exactly now cover it. Both have tests in the same file.

@@ -12,4 +12,7 @@ Found by: an independent tester of the clients and connectors.
 
 **Test.** `tests/formats/test_h5parm.py::test_gains_that_do_not_fit_are_refused_before_hdf5_begins`
 
-**Cost.** It needs a spare MiB. Another program that fills the disk during the write can still cause the crash, which harms no earlier file.
+**Cost.** It needs a spare MiB.
+
+**A disk that fills meanwhile.** An independent review of commit 61a1122a noted that another program could take that room, and the crash would then end the caller's Python.
+HDF5 now writes through a file object that hides every failure from it, and the first is raised once it has closed the file. `test_a_disk_that_fills_under_hdf5_is_an_ordinary_error` fails the write at each 1,500 bytes in turn.

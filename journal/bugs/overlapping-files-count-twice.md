@@ -13,7 +13,10 @@ observation and its copy in one run, and copies that had been averaged or shifte
 
 **Test.** `tests/client/test_reuse.py::test_a_copy_with_other_channels_is_refused_whatever_its_values`, `test_a_shifted_copy_is_refused_whatever_its_pointing_and_values`
 
-**Limit.** A copy whose antennas were renamed, or whose times were changed, overlaps nothing.
+**Renamed antennas.** An independent review of commit 61a1122a noted that a copy with other names for its antennas, as a converter may give, was counted twice. Simultaneous observations whose names differ now have their baselines' lengths compared, which no shift of the phase centre changes.
+They are refused if most agree to 1e-6, beyond what chance gives (`test_a_copy_whose_antennas_were_renamed_is_known_by_its_baselines`). That reads up to 2^18 rows of each, for each pair of overlapping windows.
+
+**Limit.** A copy whose times were changed overlaps nothing. One that was renamed and also averaged in time has shorter baselines, and may pass. So may a renamed copy with so many baselines that any length matches one.
 
 ## The earlier fix
 

@@ -1,6 +1,6 @@
 # An export damaged a set that another program had open
 
-Scripts: `files/set-open-elsewhere`. State: fixed.
+Scripts: `files/set-open-elsewhere`. State: partly fixed.
 
 Found by: the independent review of commit 30df955.
 
@@ -13,6 +13,10 @@ Found by: the independent review of commit 30df955.
 **Test.** `tests/formats/test_ms_swap.py::test_a_set_is_whole_after_an_unseen_program_has_outlasted_several_exports`, and the tests around it.
 
 **Limit.** After `--write-flags`, flags that such a program saves go to the superseded files. Those are then kept for good, but are the set's flags only if the program writes its table back.
+An independent review of commit 61a1122a counted that as a loss. `test_flags_that_an_unseen_program_saves_after_added_flags_count` reproduces it. Closing the table keeps the flags, so it takes a program that uses no locks, cannot be seen, saves flags after the export, and is then killed. That case is expected to fail.
+
+No fix was found. The program writes into the files that it opened, so its flags count only if the export's go into the same files. But casacore cannot change those in place and be safe from a kill, which an export promises.
+And each writer would put back whole tiles from its own cache, so either could erase the other's flags for good, where today both sets stay on the disk. `--copy-to` and a plain export leave `FLAG` alone.
 
 ## The earlier fix
 

@@ -18,4 +18,6 @@ If only some fields' weights are read as they stand, the originals of all are wr
 
 **Cost.** None. The columns are now written once, and not once for each field.
 
-**What is left.** Several sets are still written one after another, so a refusal of the second leaves the first one exported, and whole.
+**Several sets.** An independent review of commit 61a1122a noted that a refusal of the second set left the first one exported. No value was lost, but a refusal is to change nothing.
+Every sample of the later sets is now compared with what was ingested before the first is written, so those are read and fetched twice (`tests/client/test_exports.py::test_a_refusal_of_the_second_set_leaves_the_first_as_it_was`).
+For a predict, each set is first checked by a digest of 64 rows and by one chunk, as before. A kill, a full disk, or other coordinates in only a few rows can still leave some sets exported and the rest as they were. Each is whole, and repeating the command finishes them.

@@ -11,7 +11,7 @@ from astropy.io import fits
 
 from skyfacet.api.schemas import RunObservation
 from skyfacet.cli import files
-from skyfacet.client import Client, ingest
+from skyfacet.client import Client, apart, ingest
 from skyfacet.client.primary_beam import beam_named
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import ImageGeometry
@@ -227,7 +227,8 @@ def test_two_fields_of_a_set_are_cleaned_together_and_both_corrected(tmp_path):
             client.export_corrected(run.id, altered, "RESIDUAL_DATA", residual=True)
         with edit(altered) as main:
             assert "RESIDUAL_DATA" not in main.colnames()
-        with mock.patch.object(swap, "_commit", wraps=swap._commit) as commit:
+        in_this_process = mock.patch.object(apart._MAY_END, "is_set", return_value=True)
+        with in_this_process, mock.patch.object(swap, "_commit", wraps=swap._commit) as commit:
             client.export_corrected(run.id, [path, path], "RESIDUAL_DATA", residual=True)
         assert commit.call_count == 1
     with edit(path) as main:

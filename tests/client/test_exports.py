@@ -9,6 +9,7 @@ import pytest
 from casacore.tables import makecoldesc
 
 from skyfacet.client import Client
+from skyfacet.client.corrected import destinations
 from skyfacet.client.ingest import open_files
 from skyfacet.client.models import Model
 from skyfacet.data.selection import Selection
@@ -276,3 +277,23 @@ def test_a_model_need_only_reach_the_channels_that_its_run_selected(client, path
     selection, name = Selection(channels=(0, 2)), ingested(client, path)
     run = done(client, client.invert(name, IMAGE, selection=selection, subtract=model))
     np.testing.assert_allclose(residual_image(client, run, path), client.image(run), atol=1e-5)
+
+
+def test_a_refusal_of_the_second_set_leaves_the_first_as_it_was(client, tmp_path):
+    simulation = Simulation("standin", 1, **SIZES | {"channels": 300})  # so that it has many chunks
+    halves = [tmp_path / f"{each}.ms" for each in range(2)]
+    for half, dumps in zip(halves, (slice(3), slice(3, 6)), strict=True):
+        write_simulation(simulation, half, dumps=dumps)
+    run = done(client, client.solve(name := ingested(client, *halves), sky(simulation)))
+    [*_, second] = destinations(client, [name], halves, "REST", True, False, None).values()
+    tried, last = second[0].correction.ingested.sampling, client.chunk(name, second[0].chunks[0])
+    row, channel = np.argwhere(np.broadcast_to(last.weights, last.sampling.shape))[0]
+    assert last.sampling.rows[row] not in tried.rows  # by which the set is first checked
+    with edit(halves[1]) as main:
+        cell = main.getcell("DATA", number := int(last.sampling.rows[row]))
+        cell[last.sampling.first_channel + channel] += 1
+        main.putcell("DATA", number, cell)
+    with pytest.raises(BadInputError, match=r"1\.ms does not hold"):
+        client.export_corrected(run, halves, "REST")
+    with edit(halves[0]) as main:
+        assert "REST" not in main.colnames()

@@ -463,3 +463,20 @@ def test_a_description_that_is_cut_short_claims_more_and_never_less(whole, monke
     early.merged(late)
     with pytest.raises(BadInputError, match="counted twice"):
         late.merged(one)
+
+
+@pytest.mark.parametrize("is_copy", [True, False])
+def test_a_copy_whose_antennas_were_renamed_is_known_by_its_baselines(service, whole, is_copy):
+    other = part(whole, "b.ms", "ANTENNA1 > 1")
+    with edit(other, "ANTENNA") as antennas:
+        antennas.putcol("NAME", [f"VA{n}" for n in range(antennas.nrows())])
+    with edit(other) as main:  # as by way of UVFITS, or else it is another array
+        main.putcol(
+            "UVW", (main.getcol("UVW") * (1 if is_copy else 1.001)).astype("f4").astype(float)
+        )
+    if is_copy:
+        assert_joined_only_if_independent(service, [whole, other], windows=(0,))
+        return
+    service.add_node()
+    names = [service.client.ingest(each, each.stem).name for each in (whole, other)]
+    assert service.client.invert(names, SIMULATION.image).state == "queued"

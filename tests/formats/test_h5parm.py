@@ -1,7 +1,12 @@
 """Which antennas and channels an H5parm's gains reach."""
 
 import errno
+import os
+import resource
+import subprocess
+import sys
 from dataclasses import replace
+from pathlib import Path
 from types import SimpleNamespace
 
 import h5py
@@ -323,3 +328,24 @@ def test_our_own_lone_solution_is_refused_for_a_neighbouring_band(tmp_path):
     file.check_coverage(CHANNELS[0] + 4e5, used, np.arange(3))
     with pytest.raises(BadInputError, match="1020 to 1023 MHz"):
         file.check_coverage(CHANNELS[1], used, np.arange(3))
+
+
+def write_as_the_disk_fills(folder):
+    """The room is there when it is sought, and gone when HDF5 needs it."""
+    table = GainTable(GainSolveSetup.of(Calibration(), [CONTENTS], Selection()).intervals, row)
+    write_h5parm(whole := Path(folder, "g.h5"), table, CENTRE, CHANNELS, "run")
+    size, os.posix_fallocate = whole.stat().st_size, lambda *_: None
+    whole.unlink()
+    for free in range(100, size, 1500):
+        resource.setrlimit(resource.RLIMIT_FSIZE, (free, resource.RLIM_INFINITY))
+        with pytest.raises(BadInputError, match="free space"):
+            write_h5parm(whole, table, CENTRE, CHANNELS, "run")
+
+
+def test_a_disk_that_fills_under_hdf5_is_an_ordinary_error(tmp_path):
+    code = f"import {__name__} as t; t.write_as_the_disk_fills('{tmp_path}')"
+    ended = subprocess.run(
+        [sys.executable, "-c", code], cwd=Path(__file__).parents[2], capture_output=True, text=True
+    )
+    assert (ended.returncode, ended.stderr) == (0, "")
+    assert not list(tmp_path.iterdir())

@@ -569,3 +569,24 @@ def test_of_two_threads_that_find_a_set_closed_only_one_may_write(tmp_path, monk
     with swap.open_for_swap(path), pytest.raises(BadInputError, match="open in this program"):
         check_model_target(path)
     check_model_target(path)
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "main.close()",
+        pytest.param(
+            "import os; os._exit(0)",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bugs/set-open-elsewhere.md"
+            ),
+        ),
+    ],
+    ids=["closed", "killed"],
+)
+def test_flags_that_an_unseen_program_saves_after_added_flags_count(tmp_path, unseen, ending):
+    path = build(tmp_path / "a.ms", blemished=False)
+    saving = "main.putcol('FLAG', ~main.getcol('FLAG', 0, 40), 0, 40); main.flush(); "
+    with held_open(path, saving + ending):
+        export_both(path, 3, write_flags=True)
+    assert column(path, "FLAG")[:40].all()

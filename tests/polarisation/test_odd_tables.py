@@ -8,6 +8,8 @@ from casacore.tables import makearrcoldesc, makescacoldesc
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import MeasurementSet
+from tests.formats.test_ms_ownership import add_column
+from tests.support import wsclean
 from tests.support.measurement_sets import edit
 from tests.support.polarised_skies import PolarisedSky
 
@@ -91,3 +93,26 @@ def test_positions_are_judged_by_cross_correlations_alone(path):
         main.putcol("ANTENNA2", np.where(are_own, main.getcol("ANTENNA1"), main.getcol("ANTENNA2")))
         main.putcol("UVW", main.getcol("UVW") * ~are_own[:, None])
     assert MeasurementSet(path).contents.feed_angle == SKY.feed_angle
+
+
+TURNED, PLAIN = (["taskname=applycal", f"parang      = {each}"] for each in (True, False))
+SPLIT, COPIED = (["taskname=split", f'datacolumn  = "{each}"'] for each in ("corrected", "data"))
+
+
+@pytest.mark.parametrize(
+    ("messages", "turned"),
+    [
+        (TURNED, ["CORRECTED_DATA"]),
+        (TURNED + PLAIN, []),
+        (["taskname=gaincal", "parang      = True", *PLAIN], []),
+        (TURNED + COPIED, ["CORRECTED_DATA"]),
+        (TURNED + SPLIT + PLAIN, ["DATA", "CORRECTED_DATA"]),
+    ],
+)
+def test_a_column_that_casa_has_turned_cannot_be_turned_again(path, messages, turned):
+    add_column(path, "CORRECTED_DATA", wsclean.column(path, "DATA"))
+    with edit(path, "HISTORY") as history:
+        history.addrows(len(messages))
+        history.putcol("MESSAGE", messages, history.nrows() - len(messages))
+    angles = {e: MeasurementSet(path, e).contents.feed_angle for e in ("DATA", "CORRECTED_DATA")}
+    assert [name for name, angle in angles.items() if angle is None] == turned

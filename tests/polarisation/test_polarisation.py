@@ -3,6 +3,7 @@
 import signal
 from dataclasses import replace
 
+import erfa
 import numpy as np
 import pytest
 from astropy.io import fits
@@ -11,6 +12,7 @@ from skyfacet import reference
 from skyfacet.api.schemas import NewInvert, NewObservation, RunOptions
 from skyfacet.client import Client, Selection
 from skyfacet.client.notebook import Cluster
+from skyfacet.data.directions import direction_at
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, NotFoundError, SkyfacetError
 from skyfacet.formats.recordings import open_chunked_file
@@ -241,3 +243,26 @@ def test_requests_that_lack_q_or_u_are_refused(client, tmp_path):
         client.invert("half.Q", SKY.image, parang=True)
     with pytest.raises(BadInputError, match="turns only Q and U"):
         client.invert("linear", SKY.image, stokes="IV", parang=True)
+
+
+def test_angles_run_from_the_north_at_the_images_centre(client):
+    """An image is centred on a source. A parallel vector keeps its angle to the arc between."""
+    aim, middle = SKY.simulation.pointing.direction, SKY.size // 2
+    source = 2 + np.argmax(np.abs(SKY.x[2:] - middle))
+    y, x = SKY.y[source], SKY.x[source]
+    centre = direction_at((middle - x) * SKY.image.pixel, (y - middle) * SKY.image.pixel, aim)
+    turn = erfa.pas(*centre, *aim) + np.pi - erfa.pas(*aim, *centre)
+
+    def polarisation(place, **asked):
+        run = client.invert("linear", SKY.image, stokes="QU", parang=True, **asked)
+        return complex(*(pixels(client, run, f"{each}-image")[place] for each in "QU"))
+
+    moved = Selection(centre=centre)
+    ratio = polarisation((middle, middle), selection=moved) / polarisation((y, x))
+    assert abs(np.exp(2j * turn) - 1) > 4e-3
+    assert ratio == pytest.approx(np.exp(2j * turn), abs=1e-4)
+    model = client.wait(
+        client.invert("linear.Q", SKY.image, parang=True, cleaning=Cleaning(niter=1)).id
+    )
+    with pytest.raises(BadInputError, match="degrees from this image's: give --centre"):
+        client.invert("linear.Q", SKY.image, parang=True, selection=moved, subtract=model.id)

@@ -144,6 +144,9 @@ def planes_beside(status: RunStatus) -> list[str]:
 
 
 def write_ms(client: Client, run: str, patterns: list[Path], column: str | None) -> None:
+    from skyfacet.client.apart import allow_ending
+
+    allow_ending()
     paths, column = expand_patterns(patterns), column or "MODEL_DATA"
     with progress_bar(f"Writing {column}") as update:
         kept = client.export_to_ms(run, paths, update, column)
@@ -177,8 +180,10 @@ def write_corrected(
     client: Client, run: str, patterns: list[Path], column: str | None, **choices: Any
 ) -> None:
     """Write a run's corrected data. `choices` are those of `Client.export_corrected`."""
+    from skyfacet.client.apart import allow_ending
     from skyfacet.client.corrected import print_reports
 
+    allow_ending()
     column = column or "CORRECTED_DATA"
     reports = client.export_corrected(run, expand_patterns(patterns), column, **choices)
     print_reports(client, run, column, reports, choices.get("peel", True), choices["copy_to"])

@@ -439,6 +439,7 @@ class Client(Jobs):
         Give any of the observation's files, in any order: each takes only its own chunks.
         Returns, for each, the name under which another program's column was kept, if one was.
         """
+        from skyfacet.client.apart import apart
         from skyfacet.client.parallel import reporting
         from skyfacet.client.results import all_predicted, model_targets, require_visibilities
         from skyfacet.formats.ms import write_model_column
@@ -453,7 +454,7 @@ class Client(Jobs):
         chunks = reporting(all_predicted(self, run, indices), total, progress)
         for path, own, origin in targets:
             predicted = ((each.sampling, each.visibilities) for each in islice(chunks, len(own)))
-            kept[path] = write_model_column(path, predicted, column, origin)
+            kept[path] = apart(write_model_column, path, predicted, column, origin)
         return kept
 
     def export_corrected(
@@ -490,7 +491,9 @@ class Client(Jobs):
             ensure_workers: is called before that predict and while it runs, to start a cluster.
         """
         from skyfacet.client import corrected
+        from skyfacet.client.apart import apart
         from skyfacet.formats.ms import write_corrected_column, write_corrected_copy
+        from skyfacet.formats.ms.corrected import check_every_sample
 
         if scale_weights and not copy_to:
             raise BadInputError("Weights are scaled only in a new set: add --copy-to NEW.ms.")
@@ -533,6 +536,8 @@ class Client(Jobs):
             sets = corrected.destinations(
                 api, names, _as_list(paths), column, calibrated, write_flags, copy_to
             )
+            for path, fields in list(sets.items())[1:]:  # so that a refusal finds none written
+                check_every_sample(path, [each.correction for each in fields])
             for path, fields in sets.items():
                 corrections, models = [], []
                 for target in fields:
@@ -550,9 +555,9 @@ class Client(Jobs):
                 given = corrections, pairs if models else None
                 if copy_to:
                     scale = scale_weights is not False
-                    reports[path] = write_corrected_copy(path, copy_to, *given, scale)
+                    reports[path] = apart(write_corrected_copy, path, copy_to, *given, scale)
                 else:
-                    reports[path] = write_corrected_column(path, *given, write_flags)
+                    reports[path] = apart(write_corrected_column, path, *given, write_flags)
         return reports
 
     def export_gains(self, run: str, path: str | Path, product: str | None = None) -> list[Path]:

@@ -179,8 +179,8 @@ def print_reports(
     copy_to: str | Path | None,
 ) -> None:
     """Tell the user what an export of a run's corrected data did to each set."""
-    status = api.status(run)
-    if status.kind == "selfcal" and not status.chief_gains:
+    made = api.status(run).description
+    if made.is_calibrated and not made.gains:
         print("Self-calibration found no gains that were worth applying, so they are all 1.")
     column = "DATA" if copy_to else column
     for path, report in reports.items():
@@ -196,7 +196,7 @@ def print_reports(
             print(f"CASA's flagmanager can restore the earlier flags, as {report.flag_version}.")
         elif report.blanked and not copy_to:
             print("FLAG is unchanged. For CASA, export with --copy-to or --write-flags.")
-    chain = api.gains_info(run).chain if status.chief_gains else None
+    chain = api.gains_info(made.gains).chain if made.gains else None
     outside = sum(not each.inside for each in chain.directions) if chain else 0
     if outside and peel:
         print(

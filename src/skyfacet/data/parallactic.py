@@ -8,6 +8,7 @@ east, which is the parallactic angle plus the receptor's own. For linear and cir
 where Q' and U' are the stored visibilities (Hamaker, Bregman and Sault 1996, A&AS 117, 137).
 """
 
+import math
 from collections.abc import Iterator
 from dataclasses import replace
 
@@ -23,18 +24,26 @@ _MJD_ZERO = 2400000.5
 _SAMPLES_IN_CACHE = 2**14
 
 
+def change_of_north(old: Direction, new: Direction) -> float:
+    """Return the radians by which a position angle grows as it is carried along a great circle."""
+    east = math.remainder(new[0] - old[0], math.tau) / 2
+    mean, half = (new[1] + old[1]) / 2, (new[1] - old[1]) / 2
+    return 2 * math.atan2(math.sin(east) * math.sin(mean), math.cos(east) * math.cos(half))
+
+
 class FeedRotation:
     """How the feeds of one observation turned on the sky, while they pointed at `aim` in J2000.
 
     All antennas are given the angle of the array's middle. UTC is taken for UT1, which errs by less
-    than a second, and aberration and refraction are left out.
+    than a second, and aberration and refraction are left out. Angles run from the north at `north`,
+    or else at `aim`.
     """
 
-    def __init__(self, contents: Contents, aim: Direction) -> None:
+    def __init__(self, contents: Contents, aim: Direction, north: Direction | None = None) -> None:
         from erfa import WGS84, ufunc
 
         assert contents.site and contents.feed_angle is not None
-        self._feed_angle = contents.feed_angle
+        self._feed_angle = contents.feed_angle + change_of_north(aim, north or aim)
         self._longitude, self._latitude, *_ = ufunc.gc2gd(WGS84, contents.site)
         to_date = ufunc.c2i06a(_MJD_ZERO, sum(contents.times) / 2 / 86400)
         self._axes = uvw_axes(aim) @ to_date.T

@@ -4,6 +4,7 @@ In both directions, data = g_p conj(g_q) sky. A reader takes the solution that i
 and in frequency, and a solution of weight 0 is flagged.
 """
 
+import io
 import math
 import os
 import re
@@ -149,11 +150,40 @@ def _is_ours(file: h5py.File) -> bool:
     )
 
 
-def _created(path: Path, room: int) -> h5py.File:
-    """Make sure of the room first, since HDF5 crashes if it cannot write as it closes a file."""
-    with path.open("wb") as trial:
-        os.posix_fallocate(trial.fileno(), 0, room)
-    return h5py.File(path, "w")
+class _FileThatHidesErrors(io.FileIO):
+    """A file that keeps its first failure to itself, since HDF5 crashes on one as it closes."""
+
+    error: OSError | None = None
+
+    def write(self, data: Any) -> int:
+        left = whole = memoryview(data).cast("B")
+        try:
+            while left and not self.error:
+                left = left[super().write(left) :]
+        except OSError as error:
+            self.error = error
+        return len(whole)
+
+    def truncate(self, size: int | None = None) -> int:
+        try:
+            return super().truncate(size)
+        except OSError as error:
+            self.error = self.error or error
+            return size or 0
+
+
+@contextmanager
+def _created(path: Path, room: int) -> Iterator[h5py.File]:
+    """Yield a new file if there is so much room. If a write fails, raise once HDF5 has let go."""
+    with _FileThatHidesErrors(path, "w+") as raw:
+        os.posix_fallocate(raw.fileno(), 0, room)
+        os.ftruncate(raw.fileno(), 0)
+        try:
+            with h5py.File(raw, "w") as file:
+                yield file
+        finally:
+            if raw.error:
+                raise raw.error
 
 
 def named_directions(table: GainTable, centre: Direction) -> dict[str, Direction]:

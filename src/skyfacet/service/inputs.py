@@ -66,7 +66,7 @@ class InvertInputs:
         self._read = {name: (each, context.source(each)) for name, each in found.items()}
         self._members = [found[name] for name in (request.observation, *request.combined)]
         self._sources = [self._read[name][1] for name in (request.observation, *request.combined)]
-        self._turnings = turnings(context, found, request.pointing) if request.parang else {}
+        self._turnings = turnings(context, found, request) if request.parang else {}
         if getattr(request, "cleaning", None) and not request.pointing:
             self._require_one_pointing()
         if not request.selection.centre:

@@ -1,33 +1,57 @@
 """Checking that Q and U can be turned to the sky's frame, and pairing their chunks."""
 
+import math
 from collections.abc import Mapping
+from dataclasses import replace
 from itertools import groupby
 
 import numpy as np
 
-from skyfacet.data.parallactic import FeedRotation
-from skyfacet.data.sky import Direction, partner_name
-from skyfacet.errors import BadInputError
+from skyfacet.api.schemas import PlanRequest
+from skyfacet.data.parallactic import FeedRotation, change_of_north
+from skyfacet.data.sky import Direction, direction_text, partner_name
+from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.service.context import Context
 from skyfacet.state.records import Observation, Turning
 
+_SAME_NORTH = 1e-3  # radians: less than taking one angle for a whole array may cost
+
 
 def turnings(
-    context: Context, found: Mapping[str, Observation], aim: Direction | None
+    context: Context, found: Mapping[str, Observation], request: PlanRequest
 ) -> dict[str, Turning]:
     """Say how each observation of Q or U is turned, by its name, or raise if one cannot be.
 
     Args:
         found: All that a run reads, by name.
-        aim: Where the antennas pointed, if not where the data say.
+        request: That of the run. Its angles run from the north at its image's centre.
     """
     linear = {name: each for name, each in found.items() if each.pointing.stokes in "QU"}
     if not linear:
         raise BadInputError("--parang turns only Q and U: give --stokes with either of them.")
+    north = request.selection.centre or found[request.observation].pointing.direction
+    if model := request.subtract or getattr(request, "continue_from", None):
+        _require_same_north(context, model, north)
+    partners = {name: found.get(partner_name(name) or "", each) for name, each in linear.items()}
     return {
-        name: _turning(context, each, found.get(partner_name(name) or "", each), aim)
+        name: replace(_turning(context, each, partners[name], request.pointing), north=north)
         for name, each in linear.items()
     }
+
+
+def _require_same_north(context: Context, model: str, north: Direction) -> None:
+    """Raise if a run made this model of Q or U for another north. One alone cannot be turned."""
+    try:
+        theirs = context.runs.get(model).observation.turnings.values()
+    except NotFoundError:  # it is an uploaded model
+        return
+    for own in (each.north or each.aim for each in theirs):
+        if (apart := abs(change_of_north(own, north))) > _SAME_NORTH:
+            raise BadInputError(
+                f"The angles of run {model} are from a north that is {math.degrees(apart):.2g} "
+                f"degrees from this image's: give --centre {direction_text(own)}, or clean a "
+                "model about this centre."
+            )
 
 
 def _turning(
@@ -47,8 +71,9 @@ def _turning(
     if contents.feed_angle is None or not contents.site:
         raise BadInputError(
             "--parang needs alt-azimuth dishes at one site with feeds at one angle and positions "
-            f"that fit the UVW, which {own.name} is not recorded to have: if it has them, ingest "
-            "its Measurement Set again under a new name, and otherwise correct it elsewhere."
+            f"that fit the UVW, and data that CASA has not turned already, which {own.name} is not "
+            "recorded to have: if it has them, ingest its Measurement Set again under a new name, "
+            "and otherwise correct it elsewhere, or leave out --parang."
         )
     if own.pointing.mixed_pointings and not aim:
         raise BadInputError(

@@ -1,7 +1,8 @@
 """Refusing to image data together if they overlap in time, baseline and band.
 
 Most pairs share no dump or no channel, which their contents show. The rest may hold different
-baselines, so their rows' labels are compared. No value is looked at: see `data.coverage`.
+baselines, so their rows' labels are compared, and their lengths if the antennas' names differ. No
+value is looked at: see `data.coverage`.
 
 One file may hold a window beside a copy of it. So an observation's own windows are compared too,
 but only if one lies mostly within the other: correlators often make their edges overlap.
@@ -27,7 +28,9 @@ from skyfacet.store import Ref
 
 _MOST_ROWS = 2**25  # that are compared for one run
 _CHUNK_ROWS = 2**10  # reading a chunk costs at least as much as so many
-_ROW = np.dtype([("baseline", "i8"), ("time", "f8")])
+_ROW = np.dtype([("baseline", "i8"), ("time", "f8"), ("length", "f8")])
+_ROWS_OF_STRANGERS = 2**18  # of each of two observations whose antennas share no name
+_SAME_LENGTH = 1e-6  # of a baseline, which allows for single precision
 
 
 class _Member:
@@ -84,6 +87,7 @@ class _Member:
         low, high = np.sort(numbers[sampling.antennas], axis=1).T
         rows = np.empty(len(low), _ROW)
         rows["baseline"], rows["time"] = low << 32 | high, sampling.times
+        rows["length"] = np.linalg.norm(sampling.uvw, axis=1)
         return rows[(self.first <= sampling.times) & (sampling.times <= self.last) & (low != high)]
 
 
@@ -123,8 +127,9 @@ def require_no_shared_samples(context: Context, *runs: tuple[Observation, Select
 def _require_apart(one: _Member, other: _Member, rows_left: int) -> int:
     """Raise unless reading at most so many rows shows no overlap. Return how many are left."""
     seconds = coverage.overlap_seconds(one.length, other.length)
-    if not one.is_simultaneous(other, seconds) or set(one.antennas).isdisjoint(other.antennas):
+    if not one.is_simultaneous(other, seconds):
         return rows_left
+    share_names = not set(one.antennas).isdisjoint(other.antennas)
     by_name = np.unique([*one.antennas, *other.antennas], return_inverse=True)[1]
     numbers = np.split(by_name, [len(one.antennas)])
     for windows, frequencies in _overlapping_windows(one, other, seconds):
@@ -132,7 +137,7 @@ def _require_apart(one: _Member, other: _Member, rows_left: int) -> int:
         first = max(first, start, one.first, other.first) - seconds
         last = min(last, end, one.last, other.last) + seconds
         found = [[np.empty(0, _ROW)], [np.empty(0, _ROW)]]
-        is_complete, share = True, rows_left // 2
+        is_complete, share = True, rows_left // 2 if share_names else _ROWS_OF_STRANGERS
         for side, member in enumerate((one, other)):
             count = 0
             for chunk in member.chunks_with(windows[side], frequencies[side], first, last):
@@ -141,16 +146,18 @@ def _require_apart(one: _Member, other: _Member, rows_left: int) -> int:
                     break
                 found[side].append(member.rows(chunk, numbers[side]))
                 count += max(_CHUNK_ROWS, len(found[side][-1]))
-            rows_left -= count
+            rows_left -= count * share_names
         names = f"{one.name} and {other.name}"
         if one is other:
             names = f"Windows {windows[0]} and {windows[1]} of {one.name}"
-        if _share_a_row(np.concatenate(found[0]), np.concatenate(found[1]), seconds):
+        ours, theirs = map(np.concatenate, found)
+        is_renamed = one.antennas != other.antennas and _share_most_lengths(ours, theirs)
+        if is_renamed or _share_a_row(ours, theirs, seconds):
             raise BadInputError(
                 f"{names} overlap in time, baseline and band, at {frequencies[0] / 1e6:.6g} MHz, "
                 f"so samples may be counted twice: {coverage.ADVICE}."
             )
-        if not is_complete:
+        if share_names and not is_complete:
             raise BadInputError(
                 f"{names} overlap in time and band, and have too many rows to show that no sample "
                 f"is counted twice: {coverage.ADVICE}."
@@ -182,6 +189,24 @@ def _share_a_row(one: NDArray[np.void], other: NDArray[np.void], seconds: float)
     rows, changes_side = rows[order], np.diff(order >= len(one))
     is_near = (np.diff(rows["baseline"]) == 0) & (np.diff(rows["time"]) <= seconds)
     return bool((changes_side & is_near).any())
+
+
+def _share_most_lengths(one: NDArray[np.void], other: NDArray[np.void]) -> bool:
+    """Return whether most baselines of either have the length of one of the other's.
+
+    That recognises an array whose antennas were renamed, whatever its phase centre. So that chance
+    does not count, lengths that are slightly wrong must fail the same test.
+    """
+    lengths = (
+        each["length"][np.unique(each["baseline"], return_index=True)[1]] for each in (one, other)
+    )
+    few, many = sorted((np.sort(each[each > 0]) for each in lengths), key=len)
+
+    def matches(factor: float) -> int:
+        low, high = (many.searchsorted(few * (factor + e)) for e in (-_SAME_LENGTH, _SAME_LENGTH))
+        return int(np.count_nonzero(high > low))
+
+    return 2 * (matches(1) - matches(1 + 4 * _SAME_LENGTH)) > len(few)
 
 
 def require_no_copies(context: Context, observations: Sequence[Observation]) -> None:

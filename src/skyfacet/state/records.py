@@ -173,6 +173,7 @@ class Turning:
     aim: Direction  # of the antennas
     offsets: tuple[tuple[int, int], ...] = ()
     """Ascending indices of chunks, each with what is added from there on to give the partner's."""
+    north: Direction | None = None  # whose north the angles run from. In format 4 it was `aim`'s
 
 
 @dataclass(frozen=True)

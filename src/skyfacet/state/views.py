@@ -252,8 +252,8 @@ class View(ChunkSource):
     def _rotations(self) -> dict[int, FeedRotation]:
         """By member. Samples of tables are only planned from, and their chunks do not pair up."""
         turnings = self.observation.turnings if self.stands_for == 1 else {}
-        aims = {self._numbers[name]: each.aim for name, each in turnings.items()}
-        return {k: FeedRotation(self._sources[k].contents, aim) for k, aim in aims.items()}
+        own = {self._numbers[name]: each for name, each in turnings.items()}
+        return {k: FeedRotation(self._sources[k].contents, t.aim, t.north) for k, t in own.items()}
 
     @cached_property
     def _shifted_footprint_pages(self) -> list[NDArray[np.void]]:

@@ -21,8 +21,16 @@ from skyfacet.formats.ms.correcting import (
 from skyfacet.formats.ms.flag_versions import check_flag_versions, save_flag_version
 from skyfacet.formats.ms.model import Predicted, TargetMeasurementSet
 from skyfacet.formats.ms.ownership import kept_name, mark_as_ours, name_if_kept
-from skyfacet.formats.ms.swap import Columns, Draft, check_swap, open_for_swap, replacing_columns
+from skyfacet.formats.ms.swap import (
+    Columns,
+    Draft,
+    check_swap,
+    open_for_swap,
+    replacing_columns,
+    scratch_folder,
+)
 from skyfacet.formats.ms.tables import Table, read_cells, select
+from skyfacet.formats.output import reporting_write_errors
 
 
 def check_correction(path: str | Path, correction: Correction, write_flags: bool = False) -> None:
@@ -30,6 +38,16 @@ def check_correction(path: str | Path, correction: Correction, write_flags: bool
     with open_for_swap(Path(path)) as main:
         kept = name_if_kept(main, correction.column)
         check_swap(main, *_checked_swap(main, correction, kept, write_flags))
+
+
+def check_every_sample(path: str | Path, corrections: Sequence[Correction]) -> None:
+    """Raise unless a set that has passed `check_correction` still has all that was ingested."""
+    with (
+        open_for_swap(Path(path)) as main,
+        reporting_write_errors(path),
+        scratch_folder(main) as scratch,
+    ):
+        Corrector(main, corrections, corrections[0].column, scratch)
 
 
 def write_corrected_column(

@@ -4,7 +4,6 @@ Some programs that shift a phase centre overwrite every direction of the field.
 """
 
 import math
-import re
 from contextlib import suppress
 
 import numpy as np
@@ -12,11 +11,11 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import Direction
 from skyfacet.formats.archive import Aim
+from skyfacet.formats.ms.history import casa_tasks
 from skyfacet.formats.ms.tables import Table, filled, open_subtable, read_column, segments, select
 from skyfacet.formats.pointings import USED_DIRECTIONS, aims_away_from, is_zenith, usable_direction
 
 _READ_ROWS = 2**12
-_SHIFTING_TASK = re.compile(r"taskname\s*=\s*phaseshift")
 UNKNOWN_AIMS: tuple[Aim, ...] = (((1.0, 1.0), "unknown"),)
 
 
@@ -31,7 +30,8 @@ def recorded_aims(main: Table, field: int, centre: Direction) -> tuple[Aim, ...]
         times, aims = np.empty(0), ()
     found = aims_away_from(centre, times, aims, antenna_positions(main)) if aims else None
     if found is None:
-        return UNKNOWN_AIMS if _was_shifted(main) else ()
+        was_shifted = any(each["taskname"] == "phaseshift" for each in casa_tasks(main))
+        return UNKNOWN_AIMS if was_shifted else ()
     return found
 
 
@@ -75,13 +75,3 @@ def antenna_positions(main: Table) -> NDArray[np.float64]:
         if count := antennas.nrows():
             return np.asarray(antennas.getcol("POSITION"), float).reshape(count, 3)
     return np.zeros((1, 3))
-
-
-def _was_shifted(main: Table) -> bool:
-    """Return whether the set's history says that CASA has moved its phase centre."""
-    try:
-        with open_subtable(main, "HISTORY") as history:
-            messages = history.getcol("MESSAGE") if history.nrows() else []
-    except (RuntimeError, UnicodeDecodeError):
-        return False
-    return any(map(_SHIFTING_TASK.match, messages))

@@ -27,6 +27,7 @@ from skyfacet.formats.ms.feeds import (
     geometry_gives_uvw,
     used_baselines,
 )
+from skyfacet.formats.ms.history import was_turned
 from skyfacet.formats.ms.restoring import require_restored
 from skyfacet.formats.ms.stokes import CellReader, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
@@ -139,6 +140,7 @@ class MainTable(VisibilityReader):
             centre = frames.to_j2000(field.direction, field.frame).direction
             is_sound = geometry_gives_uvw(main, centre, used)
             is_sound &= antennas_share_sky(main, field.site, used)
+            is_sound &= not was_turned(main, self.column)  # or its feeds no longer turn on the sky
             return field._replace(feed_angle=angle) if is_sound else field
 
     def segments(self, setup: int) -> list[range]:

@@ -1,0 +1,39 @@
+"""What CASA's tasks have done to a Measurement Set, as its HISTORY records them.
+
+Each task writes a line `taskname=NAME`, and then one such as `parang = True` for each argument.
+"""
+
+from skyfacet.formats.ms.tables import Table, open_subtable
+
+Task = dict[str, str]
+
+_COPYING = "split", "mstransform", "oldsplit", "hanningsmooth", "cvel2", "phaseshift", "uvcontsub"
+
+
+def casa_tasks(main: Table) -> list[Task]:
+    """List the arguments of each task, oldest first, with its name as `taskname`."""
+    try:
+        with open_subtable(main, "HISTORY") as history:
+            messages = history.getcol("MESSAGE") if history.nrows() else []
+    except (RuntimeError, UnicodeDecodeError):
+        return []
+    tasks = list[Task]()
+    for key, _, value in (each.partition("=") for each in messages):
+        if key.strip() == "taskname":
+            tasks.append({})
+        if tasks:
+            tasks[-1].setdefault(key.strip(), value.strip().strip("\"'"))
+    return tasks
+
+
+def was_turned(main: Table, column: str) -> bool:
+    """Return whether `applycal` is recorded to have taken the parallactic angle out of a column."""
+    in_data = in_corrected = False
+    for task in casa_tasks(main):
+        if task["taskname"] == "applycal":
+            in_corrected = task.get("parang") == "True"
+        elif task["taskname"] == "clearcal":
+            in_corrected = False
+        elif task["taskname"] in _COPYING and task.get("datacolumn", "").lower() == "corrected":
+            in_data, in_corrected = in_data or in_corrected, False
+    return in_data or (in_corrected and column == "CORRECTED_DATA")
