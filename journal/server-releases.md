@@ -22,7 +22,7 @@ Reading had foreseen one of Ceph's five faults.
 
 Our first fix for the flag set both names in the environment, so as to need no version. The source of 3.6 showed that it refuses to start with both.
 
-Allowing `aes` keeps a site as secure as it was on Ceph 16, and less so than Ceph 20.2.4 would be by default. To use the newer kind, `site keys` and the replacing of keys must make it, and every node needs a client that has it. That was not built.
+Allowing only `aes` kept a site as secure as it was on Ceph 16, and less so than Ceph 20.2.4 would be by default. [The newer kind is now used](bugs/nodes-key-can-forge-an-admins.md) for tickets and for the nodes.
 
 ## Tests on Ceph 20.2.4 and etcd 3.5.30
 

@@ -120,7 +120,8 @@ def secrets_of(monitor: Server) -> set[bytes]:
         for found in re.finditer(rb"(?s)\x04\0\0\0auth(.{4})", entry):
             start = found.end() + int.from_bytes(found[1], "little") + 4
             values.append(entry[start:][: int.from_bytes(entry[start - 4 : start], "little")])
-    return {key for each in values for key in re.findall(rb"(?s)\x01\0.{8}\x10\0(.{16})", each)}
+    kinds = rb"(?s)\x01\0.{8}\x10\0(.{16})", rb"(?s)\x02\0.{8}\x20\0(.{32})"
+    return {key for each in values for kind in kinds for key in re.findall(kind, each)}
 
 
 def test_no_secret_that_signed_a_ticket_outlives_the_steps(tmp_path):

@@ -555,18 +555,9 @@ def _write_first_map(site: CephSite, keys: Keys) -> None:
     members = zip(site.monitors, site.monitor_addresses, strict=True)
     words = [("--addv", bucket_name(host), f"[{mon_host([at])}]") for host, at in members]
     options = "--create", "--clobber", f"--fsid={ceph_keys.first_cluster_id(keys)}"
-    _run("monmaptool", *options, *_ciphers(), *(word for member in words for word in member), "map")
-
-
-def _ciphers() -> list[str]:
-    """Return the flags that make a new cluster take the site's keys, if this Ceph needs any.
-
-    Ceph 20.2.4 would take only a newer kind of key, which no earlier client can use. docs/ceph.md
-    says what the older kind lacks.
-    """
-    usage = subprocess.run(["monmaptool", "--help"], capture_output=True, text=True).stdout
-    flags = "--auth-allowed-ciphers", "--auth-preferred-cipher", "--auth-service-cipher"
-    return [f"{flag}=aes" for flag in flags if flag in usage]
+    ciphers = ceph_keys.CIPHERS.items() if ceph_keys.has_sound_kind() else ()
+    flags = [f"--{name.replace('_', '-')}={value}" for name, value in ciphers]
+    _run("monmaptool", *options, *flags, *(word for member in words for word in member), "map")
 
 
 def _make_osd(admin: Connection, data: Path, site: CephSite) -> None:

@@ -4,7 +4,9 @@ import base64
 import hashlib
 import re
 import secrets
+import shutil
 import struct
+import subprocess
 import uuid
 from pathlib import Path
 
@@ -12,7 +14,17 @@ from skyfacet.network.certificates import Keys, write_private
 
 USER = "skyfacet"
 
-_AES = 1
+AES, AES256K = 1, 2
+"""The kinds of key. Under the first alone, any key's holder can forge an administrator's ticket."""
+
+SECRET_BYTES = {AES: 16, AES256K: 32}
+
+CIPHERS = {
+    "auth_allowed_ciphers": "aes,aes256k",
+    "auth_service_cipher": "aes256k",
+    "auth_preferred_cipher": "aes256k",
+}
+"""For the monitors' map. The administrator's keys stay of the kind that every release takes."""
 
 
 def admin_keyring(keys: Keys) -> Path:
@@ -33,7 +45,20 @@ def complete(keys: Keys) -> None:
         text += section("client.admin", new_secret(), **everything)
         write_private(admin_keyring(keys), text.encode())
     if not node_keyring(keys).exists():
-        write_private(node_keyring(keys), section(f"client.{USER}", new_secret()).encode())
+        secret = new_secret(AES256K if has_sound_kind() else AES)
+        write_private(node_keyring(keys), section(f"client.{USER}", secret).encode())
+
+
+def has_sound_kind() -> bool:
+    """Whether this machine has a release of Ceph that knows `AES256K`."""
+    if not shutil.which("ceph-authtool"):
+        return False
+    usage = subprocess.run(["ceph-authtool", "--help"], capture_output=True, text=True)
+    return "--key-type" in usage.stdout + usage.stderr
+
+
+def is_node_key_sound(keys: Keys) -> bool:
+    return base64.b64decode(first_secret(node_keyring(keys).read_text()))[0] == AES256K
 
 
 def monitor_keyring(keys: Keys) -> str:
@@ -65,13 +90,13 @@ def _section_of(keys: Keys, entity: str) -> str:
     return "".join(each for each in sections if each.startswith(f"[{entity}]"))
 
 
-def new_secret() -> str:
-    return base64.b64encode(encode_secret(secrets.token_bytes(16))).decode()
+def new_secret(kind: int = AES) -> str:
+    return base64.b64encode(encode_secret(kind, secrets.token_bytes(SECRET_BYTES[kind]))).decode()
 
 
-def encode_secret(secret: bytes) -> bytes:
-    """A key as Ceph encodes one: its type, a time of creation, its length, and its bytes."""
-    return struct.pack("<HIIH", _AES, 0, 0, len(secret)) + secret
+def encode_secret(kind: int, secret: bytes) -> bytes:
+    """A key as Ceph encodes one: its kind, a time of creation, its length, and its bytes."""
+    return struct.pack("<HIIH", kind, 0, 0, len(secret)) + secret
 
 
 def section(entity: str, secret: str, **caps: str) -> str:

@@ -119,10 +119,13 @@ class _Copier:
 
     def secret(self, name: bytes) -> None:
         """Replace a key of any type and length, since a thief may have planted it."""
-        secret = int.from_bytes(self._take(struct.unpack("<10xH", self._take(12))[0])[:16])
+        kind, length = struct.unpack("<H8xH", self._take(12))
+        kind = kind if kind in ceph_keys.SECRET_BYTES else ceph_keys.AES
+        size = ceph_keys.SECRET_BYTES[kind]
+        secret = int.from_bytes(self._take(length)[:size])
         for seed in self._seeds:
-            secret ^= int.from_bytes(hmac.digest(seed, name, "sha256")[:16])
-        self._copy += ceph_keys.encode_secret(secret.to_bytes(16))
+            secret ^= int.from_bytes(hmac.digest(seed, name, "sha256")[:size])
+        self._copy += ceph_keys.encode_secret(kind, secret.to_bytes(size))
 
     def pending_secret(self, name: bytes) -> None:
         """Replace a user's second key, if it has one. Ceph accepts that as it does the first."""

@@ -185,6 +185,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def prepare(self, keys: Keys) -> None:
         """Make the racks, the two pools and the nodes' user, or bring them up to date."""
         admin = _wait_for(lambda: self._take_charge(keys), "Ceph's monitors have no quorum")
+        _use_sound_keys(admin, keys)
         # Ceph refuses a pool with far more placement groups than the OSDs that it has can take.
         enough = max(self.width, math.ceil(len(self.osds) / 2))
         _wait_for(
@@ -286,6 +287,12 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             admin.close_when_unused()
             if pool_sizes(admin).get(ceph.index_pool(self.pool), math.inf) < self.index_size:
                 found.append("The store's index has no spare copy: run `skyfacet site prepare`.")
+            cipher = _cipher_of_tickets(admin)
+            if cipher and not (cipher == "aes256k" and ceph_keys.is_node_key_sound(keys)):
+                found.append(
+                    "This Ceph has a safer kind of key than the nodes use: replace theirs, as "
+                    "'Security' in docs/ceph.md says."
+                )
         return list(filter(None, found))
 
     def _take_charge(self, keys: Keys) -> Connection:
@@ -322,6 +329,33 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             return ceph_racks.is_arranged(admin, self.rack_buckets)
 
         _wait_for(is_done, "Ceph has not taken the racks")
+
+
+def _cipher_of_tickets(admin: Connection) -> str:
+    """Return its name, or nothing if these monitors have only one."""
+    return admin.monitor_command("mon dump").get("auth_service_cipher", {}).get("name", "")
+
+
+def _use_sound_keys(admin: Connection, keys: Keys) -> None:
+    """Have a cluster that was founded on the older kind of key go over to the newer, if it can."""
+    cipher = _cipher_of_tickets(admin)
+    if cipher == "aes" and len(admin.monitor_command("versions")["overall"]) == 1:
+        for name, value in ceph_keys.CIPHERS.items():
+            _wait_for(partial(_set_in_map, admin, name, value), "Ceph has not taken its ciphers")
+    elif cipher != "aes256k" and ceph_keys.is_node_key_sound(keys):
+        raise BadInputError(
+            f"Some of Ceph's daemons are too old for {ceph_keys.node_keyring(keys)}: delete it, "
+            "and run `skyfacet site keys` on a machine that has their release."
+        )
+
+
+def _set_in_map(admin: Connection, name: str, value: str) -> bool:
+    """Return whether it is set. The monitors answer before their map has changed."""
+    found = admin.monitor_command("mon dump")[name]
+    names = {each["name"] for each in (found if isinstance(found, list) else [found])}
+    if not (is_set := names == set(value.split(","))):
+        admin.monitor_command("mon set", name=name, value=value)
+    return is_set
 
 
 def _make_pool(
