@@ -82,6 +82,31 @@ def test_a_faint_source_at_the_rim_of_a_wide_band_is_corrected_as_a_bright_one_i
     assert true == pytest.approx(index, abs=0.25)
 
 
+@pytest.mark.parametrize("index", [-1.5, 0.5])
+def test_a_source_keeps_its_flux_out_to_where_the_image_is_blank(index):
+    hertz, shares, beam = np.linspace(0.975e9, 1.625e9, 8), np.full(8, 1 / 8), AiryBeam(13.5)
+    spectrum, places = (hertz[:, None] / 1.3e9) ** index, np.arange(120, 170)
+    apparent = spectrum * beam(places * 1e-4, 0, hertz[:, None])
+    found = spectral_indices(apparent, hertz, shares, 1.3e9, 1e-4)
+    image = ImageGeometry(400, 1e-4)
+    correction = BeamCorrection(beam, image, CENTRE, CENTRE, hertz, shares, 1.3e9, noise=1e-4)
+    where = np.full(len(places), 200), 200 + places
+
+    power, true = correction.of_points(*where, found, apparent.mean(axis=0))
+
+    assert found.min() < -10 and np.nanmin(power) < 0.07
+    assert np.nanmax(abs(apparent.mean(axis=0) / power / spectrum.mean() - 1)) < 0.005
+    assert np.nanmax(abs(true - index)) < 0.02
+    stopped, unknown = (correction.of_points(*where, 0 * found + x)[0] for x in (-8, np.nan))
+    np.testing.assert_array_equal(stopped, unknown)  # as 61a1122a's fits did
+
+
+def test_spectra_that_change_sign_do_not_stop_the_fit():
+    spectra = np.random.default_rng(0).normal(0.3, size=(8, 20_000))
+    found = spectral_indices(spectra, np.geomspace(1e8, 3e9, 8), np.full(8, 1 / 8), 1e9, 1e-6)
+    assert np.isfinite(found).all()
+
+
 def test_a_cube_is_interpolated_in_frequency_and_keeps_east_to_the_left(tmp_path):
     degrees, airy = 0.02 * (np.arange(201) - 100), AiryBeam(13.5)
     l, m = np.radians(np.meshgrid(-degrees, degrees))

@@ -34,6 +34,8 @@ USUAL_INDEX = -0.7
 """The spectral index that is assumed for a pixel which is too faint to have one measured."""
 
 _INDEX_RANGE = -2.5, 1.5
+_INDEX_ROUNDS = 4
+_GIVEN_UP = 8.0  # the index, of either sign, at which fits stopped short up to 61a1122a
 _GRID = 257  # points across the image at which the beam is evaluated
 _ROTATIONS = 8
 _MEERKAT_BANDS = {"UHF": (0.52e9, 1.1e9), "L": (0.85e9, 1.72e9)}
@@ -282,19 +284,31 @@ class BeamCorrection:
         powers = np.array([band.ev(y, x) for band in self._bands]).clip(1e-6)
         true = np.full(len(y), np.nan)
         if len(self._in_bands) > 1 and len(y):
-            # The beam's share of an index is what the same fit finds for a usual source behind it.
-            # That must be as faint, since the fit follows less of a faint source's curvature.
-            shares = self._in_bands.sum(axis=1)
-            means = self._in_bands / shares[:, None]
-            usual = (self._frequencies[:, None] / self._reference) ** USUAL_INDEX
-            apparent = means @ (powers * usual)
-            noise = self._noise * (shares @ apparent) / np.where(np.isnan(indices), np.inf, pixels)
-            arguments = means @ self._frequencies, shares, self._reference, noise
-            true = indices - spectral_indices(apparent, *arguments) + USUAL_INDEX
+            known = np.isfinite(indices) & (np.abs(indices) != _GIVEN_UP)
+            faintness = self._noise / np.broadcast_to(pixels, known.shape)[known]
+            true[known] = self._true_indices(powers[:, known], indices[known], faintness)
         assumed = np.nan_to_num(true, nan=USUAL_INDEX).clip(*_INDEX_RANGE)
         power = (self._band_weights(assumed) * powers).sum(axis=0)
         blank = np.where((self._usual.ev(y, x) < FAINTEST_BEAM) | self._is_unknown(y, x), np.nan, 1)
         return power * blank, true * blank
+
+    def _true_indices(
+        self, powers: Floats, seen: NDArray[np.floating], faintness: Floats
+    ) -> Floats:
+        """Find the power laws for which, behind [frequency, point] powers, the fit gives `seen`.
+
+        Each is tried with its pixel's noise over its brightness, since the fit follows less of a
+        faint source's curvature.
+        """
+        shares, true = self._in_bands.sum(axis=1), np.full(len(seen), USUAL_INDEX)
+        means = self._in_bands / shares[:, None]
+        for _ in range(_INDEX_ROUNDS):
+            tried = true.clip(*_INDEX_RANGE)
+            apparent = means @ (powers * (self._frequencies[:, None] / self._reference) ** tried)
+            noise = faintness * (shares @ apparent)
+            arguments = means @ self._frequencies, shares, self._reference, noise
+            true = tried + seen - spectral_indices(apparent, *arguments)
+        return true
 
     def _is_unknown(self, y: NDArray[np.number], x: NDArray[np.number]) -> NDArray[np.bool_]:
         """Return whether each place is next to a point at which the beam is not known."""

@@ -7,8 +7,9 @@ FAINTEST_INDEX = 10.0
 """The least brightness of either sign, in sigmas, at which a pixel gets an index. Over a band of 2
 to 1 the error there is about 0.5."""
 
-_ROUNDS = 8
-_LARGEST_STEP = 1.0
+_ROUNDS = 32  # of which each may step by 1, and a primary beam's rim has indices of -15
+_LARGEST_STEP, _SETTLED = 1.0, 1e-5
+_DAMPING = 1e-13  # so that a fit which runs off into one sub-band can still be solved
 _CURVATURE_RANGE = 1.0  # a prior, which matters only if the sub-bands lie in two tight groups
 _PRECISION = 1e-3  # of a bright pixel, which even a high signal to noise does not better
 
@@ -39,9 +40,15 @@ def spectral_indices(
     data, fit = (brightness / means).T, np.zeros((len(means), 3))
     prior = np.zeros((len(means), 3, 3)) + 1e-12 * np.eye(3)
     prior[:, 2, 2] = (np.hypot(noise / means, _PRECISION) / _CURVATURE_RANGE) ** 2
+    moving = np.arange(len(means))
     for _ in range(_ROUNDS):
-        model = np.exp(fit @ design.T)
-        normal = np.einsum("pb,bi,bj->pij", shares * model**2, design, design) + prior
-        slope = (shares * model * (data - model)) @ design - np.einsum("pij,pj->pi", prior, fit)
-        fit += np.linalg.solve(normal, slope[..., None])[..., 0].clip(-_LARGEST_STEP, _LARGEST_STEP)
+        model = np.exp(fit[moving] @ design.T)
+        normal = np.einsum("pb,bi,bj->pij", shares * model**2, design, design) + prior[moving]
+        slope = (shares * model * (data[moving] - model)) @ design
+        slope -= np.einsum("pij,pj->pi", prior[moving], fit[moving])
+        normal += _DAMPING * np.einsum("pii->p", normal)[:, None, None] * np.eye(3)
+        step = np.linalg.solve(normal, slope[..., None])[..., 0]
+        fit[moving] += step.clip(-_LARGEST_STEP, _LARGEST_STEP)
+        if not len(moving := moving[np.abs(step).max(axis=1) > _SETTLED]):
+            break
     return fit[:, 1]
