@@ -17,7 +17,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.beam_cube import read_beam_cube
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.deconvolution.spectral_index import spectral_indices
-from skyfacet.science.primary_beam import AiryBeam, BeamCorrection, MeerkatBeam
+from skyfacet.science.primary_beam import AiryBeam, BeamCorrection, MeerkatBeam, SampledBeam
 from skyfacet.science.weighting import NATURAL
 from skyfacet.simulate import Simulation
 from tests.support.clusters import local_cluster
@@ -85,7 +85,7 @@ def test_a_faint_source_at_the_rim_of_a_wide_band_is_corrected_as_a_bright_one_i
 @pytest.mark.parametrize("index", [-1.5, 0.5])
 def test_a_source_keeps_its_flux_out_to_where_the_image_is_blank(index):
     hertz, shares, beam = np.linspace(0.975e9, 1.625e9, 8), np.full(8, 1 / 8), AiryBeam(13.5)
-    spectrum, places = (hertz[:, None] / 1.3e9) ** index, np.arange(120, 170)
+    spectrum, places = (hertz[:, None] / 1.3e9) ** index, np.arange(120, 185)
     apparent = spectrum * beam(places * 1e-4, 0, hertz[:, None])
     found = spectral_indices(apparent, hertz, shares, 1.3e9, 1e-4)
     image = ImageGeometry(400, 1e-4)
@@ -94,7 +94,7 @@ def test_a_source_keeps_its_flux_out_to_where_the_image_is_blank(index):
 
     power, true = correction.of_points(*where, found, apparent.mean(axis=0))
 
-    assert found.min() < -10 and np.nanmin(power) < 0.07
+    assert found.min() < -10 and np.isnan(power[-1]) and np.isfinite(power[:40]).all()
     assert np.nanmax(abs(apparent.mean(axis=0) / power / spectrum.mean() - 1)) < 0.005
     assert np.nanmax(abs(true - index)) < 0.02
     stopped, unknown = (correction.of_points(*where, 0 * found + x)[0] for x in (-8, np.nan))
@@ -223,6 +223,20 @@ def test_a_picture_of_the_beam_is_never_shifted_twice(tmp_path, shift, is_centre
     cube = cube.about(aim, [aim if is_centred_elsewhere else CENTRE])
     ratios = mean_power(cube, aim) / mean_power(AiryBeam(13.5), aim)
     assert np.isfinite(ratios).mean() > 0.5 and np.nanmax(np.abs(ratios - 1)) < 0.005
+
+
+@pytest.mark.parametrize(("declination", "pixel"), [(-1.4, 2e-4), (-0.5, 4e-3)])
+def test_a_picture_of_the_beam_lies_where_its_coordinates_say(declination, pixel):
+    centre, offsets = (1.0, declination), (np.arange(128) - 64) * pixel
+    aim = 1.0 + 30 * pixel / np.cos(declination), declination + 10 * pixel
+    picture = np.exp(-((offsets + 30 * pixel) ** 2 + 2 * offsets[:, None] ** 2) / (50 * pixel) ** 2)
+    band = np.array([1e9]), np.ones(1), 1e9
+    beam = SampledBeam(picture[None], band[0], -offsets, offsets, centre).about(aim, [centre])
+
+    correction = BeamCorrection(beam, ImageGeometry(128, pixel), centre, aim, *band)
+
+    power, _ = correction.of_region(0, 0, np.full((128, 128), np.nan))
+    np.testing.assert_allclose(power[picture > 0.06], picture[picture > 0.06], rtol=1e-5)
 
 
 @pytest.mark.parametrize(

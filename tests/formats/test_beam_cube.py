@@ -68,6 +68,13 @@ REFUSED = {
         [("AZIMUTH", DEGREES), ("ZENANGLE", DEGREES), FREQ],
     ),
     "exchanged axes": ("regrid", power(), [*SKY[::-1], FREQ]),
+    "half the power": ("scale each plane", power() / 2),
+    "a fading band": ("scale each plane", power() * np.linspace(1, 0.8, 4)[:, None, None]),
+    "half a picture": (
+        "scale each plane",
+        power() / 2,
+        [("RA---SIN", DEGREES), ("DEC--SIN", DEGREES), FREQ],
+    ),
     "unlabelled per cent": ("BUNIT", 100 * power()),
     "unlabelled decibels": ("BUNIT", 10 * np.log10(power())),
 }

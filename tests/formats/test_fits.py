@@ -5,6 +5,7 @@ import tracemalloc
 
 import numpy as np
 import pytest
+from astropy import units
 from astropy.io import fits
 from astropy.wcs import WCS
 
@@ -342,3 +343,13 @@ def test_sub_bands_have_one_frame_and_those_of_wsclean_have_that_of_the_data(pat
         fits.delval(rewrite(each, SPECSYS=frame), "WSCIMGWG")
     with pytest.raises(BadInputError, match="in LSRK, and those of"):
         model_named(prefix)
+
+
+def test_an_array_is_a_model_by_its_unit_and_its_mask():
+    hidden, everything = PIXELS < 0, (slice(None),) * 2
+    masked = np.ma.array(np.where(hidden, 7, PIXELS), mask=hidden)
+    for given in masked, 1e3 * PIXELS.clip(0) * units.mJy, PIXELS.clip(0) * units.Jy / units.pix:
+        found = Model.from_array(given, 1e-4).read(*everything)
+        assert type(found) is np.ndarray and found == pytest.approx(PIXELS.clip(0))
+    with pytest.raises(BadInputError, match="is in Jy / beam"):
+        Model.from_array(PIXELS * units.Jy / units.beam, 1e-4)

@@ -58,10 +58,12 @@ class Model:
 
         Args:
             pixels: [y, x] in Jy/pixel. With `reference`, [term, y, x]: the model at a frequency f
-                is then the sum over k of pixels[k] (f / reference - 1)^k.
+                is then the sum over k of pixels[k] (f / reference - 1)^k. A quantity is converted,
+                and masked pixels have no sky.
             pixel: A pixel's width, with a unit or in radians.
             reference: The reference frequency, with a unit or in Hz.
         """
+        pixels = _plain_janskys(pixels)
         if pixels.ndim != 2 + (reference is not None) or np.iscomplexobj(pixels):
             raise BadInputError(
                 "Give the model as a real [y, x] array, or as [term, y, x] with a "
@@ -246,6 +248,21 @@ def _read_terms(model: Model, y: slice, x: slice) -> list[NDArray[np.floating] |
     if pixels.shape != shape:
         raise BadInputError(f"The model gave {pixels.shape} pixels for a region of {shape}.")
     return list(pixels) if model.terms else [pixels]
+
+
+def _plain_janskys(pixels: NDArray[np.floating]) -> NDArray[np.floating]:
+    """Return an array that may have a unit or a mask as a plain one in Jy/pixel."""
+    if unit := getattr(pixels, "unit", None):
+        from astropy import units
+
+        for janskys in units.Jy, units.Jy / units.pix, units.one:
+            if unit.is_equivalent(janskys):
+                break
+        else:
+            raise BadInputError(f"The model is in {unit}: give one in Jy/pixel.")
+        pixels = units.Quantity(pixels, subok=True).to_value(janskys)
+    mask = getattr(pixels, "mask", False)
+    return np.where(mask, 0, np.asarray(pixels)) if np.any(mask) else np.asarray(pixels)
 
 
 def _require_finite(pixels: NDArray[np.floating]) -> None:

@@ -16,6 +16,7 @@ from skyfacet.science.primary_beam import Floats, SampledBeam
 _SQUARE = 1e-6  # radians by which axes may be turned, as rounding leaves them
 _FLAT_SKY = 0.1  # radians, within which the usual projections agree to half a per cent
 _POWERS = -0.01, 1.2  # a measured beam has noise, and a squint puts its peak off the centre
+_NEARLY_ONE = 0.05
 _CELESTIAL = "RA", "DEC"
 _OFFSETS = ("L", "M"), ("X", "Y")
 _PART_OF_A_VOLTAGE = re.compile(r".*[-_.](re|im|real|imag)\.fits", re.IGNORECASE)
@@ -47,7 +48,24 @@ def read_beam_cube(path: str | Path) -> SampledBeam:
     reference = (east, north) if _sky_names(axes) == _CELESTIAL else None
     powers = _powers(path, header, planes)
     order = order[(powers[order] > 0).any(axis=(1, 2))]  # an imager leaves a flagged channel blank
-    return SampledBeam(powers[order], frequencies[order], ls, ms, reference)
+    beam = SampledBeam(powers[order], frequencies[order], ls, ms, reference)
+    _require_unit_power(path, beam)
+    return beam
+
+
+def _require_unit_power(path: str | Path, beam: SampledBeam) -> None:
+    """Raise unless each plane is 1 at its origin, or at its peak, which a squint may have moved.
+
+    An imager's picture that rises towards its edge lacks the pointing, and so cannot be judged.
+    """
+    for plane, hertz in zip(np.nan_to_num(beam.powers), beam.frequencies, strict=True):
+        peak, centre = plane.max(), beam(np.zeros(1), np.zeros(1), hertz)[0]
+        has_pointing = not beam.reference or plane[1:-1, 1:-1].max(initial=0) == peak
+        if has_pointing and not any(abs(each - 1) <= _NEARLY_ONE for each in (peak, centre)):
+            raise BadInputError(
+                f"{path} peaks at {peak:.3g} at {hertz / 1e6:.6g} MHz, as a beam's power does not: "
+                "scale each plane to 1 at the centre."
+            )
 
 
 def _sky_names(axes: Axes) -> tuple[str, ...]:

@@ -10,7 +10,7 @@ gives the same average of the true sky, with the same restoring beam. See docs/s
 
 import re
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import scipy
@@ -128,6 +128,9 @@ class SampledBeam:
     ls: Floats  # radians east of the pointing, in either order
     ms: Floats  # radians north of it
     reference: Direction | None = None  # where l = m = 0 lies on the sky, if the grid says
+    turn: Floats | None = (
+        None  # from the pointing's `sky_axes` to those, if `ls` and `ms` are there
+    )
 
     def __call__(self, l: Floats, m: Floats, frequency: float) -> Floats:
         place = np.interp(frequency, self.frequencies, np.arange(len(self.frequencies)))
@@ -137,15 +140,19 @@ class SampledBeam:
             at = scipy.interpolate.RegularGridInterpolator(
                 (self.ms, self.ls), self.powers[plane], "linear", False
             )
-            power = at((_onto(self.ms, m * scale), _onto(self.ls, l * scale)))
+            east, north = l * scale, m * scale
+            if self.turn is not None:
+                towards = np.sqrt(np.maximum(1 - east**2 - north**2, 0))
+                east, north, _ = (a * east + b * north + c * towards for a, b, c in self.turn)
+            power = at((_onto(self.ms, north), _onto(self.ls, east)))
             share = (1 - abs(place - plane)) * np.isfinite(power)  # the other plane may reach
             total, shares = total + share * np.nan_to_num(power), shares + share
         return np.divide(total, shares, out=np.full_like(total, np.nan), where=shares > 0)
 
     def about(self, pointing: Direction, centres: Sequence[Direction]) -> "SampledBeam":
-        """Return the beam with its coordinates counted from the pointing.
+        """Return the beam as one that is asked for offsets from the pointing.
 
-        They already are, unless it is an imager's picture of a field that is centred elsewhere. Its
+        It already is, unless it is an imager's picture of a field that is centred elsewhere. Its
         peak is then nearer to where its coordinates put the pointing than to its reference pixel.
         A picture around one of the `centres`, of the data or the image, need not hold the pointing.
         """
@@ -155,12 +162,13 @@ class SampledBeam:
         row, column = np.unravel_index(np.nanargmax(planes[-1]), planes[-1].shape)
         peak = complex(self.ls[column], self.ms[row])
         step = max(abs(each[1] - each[0]) for each in (self.ls, self.ms))
-        l, m, n = sky_axes(*self.reference) @ sky_axes(*pointing)[2]
+        turn = sky_axes(*self.reference) @ sky_axes(*pointing).T
+        l, m, n = turn[:, 2]
         is_field = min(separation(self.reference, each) for each in centres) <= step
         if (n > 0 and abs(peak - complex(l, m)) < abs(peak)) or (
             is_field and abs(peak) > 1.5 * step
         ):
-            return SampledBeam(self.powers, self.frequencies, self.ls - l, self.ms - m)
+            return replace(self, turn=turn)
         return self
 
 
