@@ -128,7 +128,7 @@ def test_a_line_keeps_its_place_and_flux_over_two_nights(cluster, client, tmp_pa
         assert abs(np.average(middles, weights=spectrum) - line) < 0.01 * STEP
 
 
-@pytest.mark.parametrize(("count", "scheme"), [(40, "natural"), (3, "uniform")])
+@pytest.mark.parametrize(("count", "scheme"), [(40, "natural"), (3, "uniform"), (39, "uniform")])
 def test_a_plane_is_the_sum_of_samples_weighted_by_their_overlaps(client, count, scheme):
     nights = [
         (f"up-{count}", JULY, random_blocks(count), "TOPOCENT"),
@@ -148,7 +148,8 @@ def test_a_plane_is_the_sum_of_samples_weighted_by_their_overlaps(client, count,
             for factor, (uvw, band, values, weights) in zip(factors, blocks, strict=True):
                 low = np.maximum(factor * (band - STEP / 2), middle - width / 2)
                 high = np.minimum(factor * (band + STEP / 2), middle + width / 2)
-                shares, used = (high - low) / (factor * STEP), high > low
+                shares = (high - low) / (factor * STEP)
+                used = shares > 1e-7  # or uniform weights would raise a rounding error to 1
                 shared.append((uvw, band[used], values[:, used], (weights * shares)[:, used]))
         truth = image_of(weighted([each for each in shared if len(each[1])], scheme))
         assert reference.error(client.image(run.id, f"{plane:04}-image"), truth) <= 1e-6
