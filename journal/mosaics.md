@@ -40,7 +40,7 @@ That cannot mend a clean that has run away. On one sky three of the seven had co
 Those skies had restoring beams of a twentieth of the primary beam, which is far coarser than a large array's. With baselines 1.6 times as long, the worst errors in a narrow band were 1.3 and 1.9%. Nothing in the product changed, and `-pb.fits` divides in the same way.
 
 **One source missed 3%.** In a band of 50%, at 12% of the beam, the fitted peak was 2.5% too high and the summed flux 7.8%. An independent review traced such errors to [the correction of faint pixels](bugs/faint-sources-at-the-rim.md), which is mended.
-That took one sky's worst error at the rim from 4.8% to 2.0%. Two new skies of seven pointings, with seeds 666 and 667, then had 2.1% and 5.4%. So the aim of 3% is still missed, by two sources whose peaks are as wrong as their sums. That was not traced.
+That took one sky's worst error at the rim from 4.8% to 2.0%. Two new skies of seven pointings, with seeds 666 and 667, then had 2.1% and 5.4%. So the aim of 3% is still missed, by two sources whose peaks are as wrong as their sums. That was [traced later](bugs/mosaic-rim-in-a-wide-band.md), to a fit that stopped at an index of -8.
 
 The simulated pointings see nothing beyond the main lobe, so these figures leave out the sidelobes of sources that no image holds.
 

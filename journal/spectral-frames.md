@@ -38,6 +38,11 @@ A row does not say which observation it is of, so its time decides. Observations
 Two nights 81 days apart, each of ten hours, with channels of 0.85 km/s and a line with a sigma of 0.7 channels that casacore placed: the centroid was within 0.01 channels, in the whole cube and in single dumps,
 and the flux within 0.1%. `tests/cubes/test_frames.py` repeats that.
 
+## Uniform weights
+
+A review found a plane with uniform weights 200% from its own direct sum, and doubted that sum. With planes of one channel ours was 10% off too, and the fault was the sum's.
+At the middle dump a channel overlaps the next plane by a rounding error, and uniform weights raise that to 1 wherever the plane's own channel is flagged. Shares under 1e-7 are none in the product. With the same rule the two agree to 1e-6, which the tests now hold.
+
 ## Not done
 
 Dynamic spectra are not aligned. The shift is that of the image's centre, for every pixel. Files of several nights that were ingested as one observation, each with its own tuning, are aligned,

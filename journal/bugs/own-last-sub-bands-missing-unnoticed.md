@@ -1,10 +1,10 @@
 # Skyfacet's own series of models could lack its end
 
-Script: `own-last-sub-bands-missing-unnoticed`. State: fixed.
+Scripts: `own-last-sub-bands-missing-unnoticed`, `own-planes-of-two-runs-join-one-model`. State: fixed.
 
 Found by: an independent review of commit 61a1122a.
 
-**How it showed.** Of six planes' files, the last two were absent. `predict --model six` exited 0, with 4.5 times the error in the last channel.
+**How it showed.** Of six planes' files, the last two were absent. `predict --model six` exited 0, with 4.5 times the error in the last channel. After Ctrl-C in a second clean to the same name, it took planes of both runs.
 
 **Cause.** The length of a series, and the run that wrote it, were read only from WSClean's command. So the last planes of an earlier, longer run were taken in too.
 
