@@ -235,3 +235,13 @@ def test_two_fields_of_a_set_are_cleaned_together_and_both_corrected(tmp_path):
         changed = (main.getcol("RESIDUAL_DATA") != data).any(axis=(1, 2))
     assert changed[second].all()
     assert changed[~second].all()
+
+
+def test_an_observation_of_sigma_is_not_taken_for_one_of_weight(service, tmp_path, monkeypatch):
+    """An earlier version gave both one name, and a large file may give both one fingerprint."""
+    monkeypatch.setattr(ingest, "fingerprint_of", lambda _: "same")
+    monkeypatch.setattr(ingest, "version_of", lambda _: "same")
+    write_simulation(Simulation("faint", 1, **SIZES), tmp_path / "obs.ms")
+    [first] = files.observation_names(["obs.ms"], None, None, weights="SIGMA")
+    assert files.observation_names(["obs.ms"], None, None, weights="SIGMA") == [first]
+    assert files.observation_names(["obs.ms"], None, None, preferred=[first]) != [first]

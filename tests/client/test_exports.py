@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from itertools import count
+from unittest import mock
 
 import h5py
 import numpy as np
@@ -14,7 +15,7 @@ from skyfacet.client.ingest import open_files
 from skyfacet.client.models import Model
 from skyfacet.data.selection import Selection
 from skyfacet.data.spectra import ModelPlanes
-from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.calibration import Calibration, Refinement
 from skyfacet.science.deconvolution import Cleaning
@@ -297,3 +298,28 @@ def test_a_refusal_of_the_second_set_leaves_the_first_as_it_was(client, tmp_path
         client.export_corrected(run, halves, "REST")
     with edit(halves[0]) as main:
         assert "REST" not in main.colnames()
+
+
+@pytest.mark.parametrize("refined", [True, False])
+def test_an_h5parm_is_the_same_once_its_observation_is_deleted(client, tmp_path, refined):
+    simulation = Simulation("standin", 1, **SIZES | {"channels": 40}, gain_phase=20, delay=1)
+    write_simulation(simulation, path := tmp_path / "obs.ms")
+    name, selection = ingested(client, path), Selection(channels=(3, 38), dumps=(2, 5))
+    solving = {"selection": selection, "refinements": [Refinement()] * refined}
+    run = done(client, client.solve(name, sky(simulation), **solving))
+
+    def tables():
+        with h5py.File(client.export_gains(run, tmp_path / "g.h5")[0]) as file:
+            return {name: each[()] for name, each in file["sol000/phase000"].items()}
+
+    def as_of_format_4(*arguments):
+        info = Client.gains_info(client, *arguments)
+        solving = replace(info.solving, channels=(), unsolved_dumps=())
+        return info.model_copy(update={"solving": solving})
+
+    with mock.patch.object(client, "gains_info", as_of_format_4):
+        before = tables()
+        client.delete_observation(client.observation(name))
+        with pytest.raises(NotFoundError, match="needs the channels of the deleted"):
+            tables()
+    np.testing.assert_equal(tables(), before)

@@ -480,3 +480,14 @@ def test_a_copy_whose_antennas_were_renamed_is_known_by_its_baselines(service, w
     service.add_node()
     names = [service.client.ingest(each, each.stem).name for each in (whole, other)]
     assert service.client.invert(names, SIMULATION.image).state == "queued"
+
+
+def test_a_version_changes_with_the_source_of_the_weights(whole):
+    with edit(whole) as main:  # so that the two differ only in a row that is not probed
+        for name in {"WEIGHT_SPECTRUM"}.intersection(main.colnames()):
+            main.removecols(name)
+        for name in ("WEIGHT", "SIGMA"):
+            main.putcol(name, np.ones_like(main.getcol(name)))
+        main.putcell("SIGMA", 1, 100 * main.getcell("SIGMA", 1))
+    one, other = (open_chunked_file(whole, weights=each) for each in ("WEIGHT", "SIGMA"))
+    assert one.fingerprint == other.fingerprint and one.version() != other.version()

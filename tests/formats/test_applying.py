@@ -84,3 +84,21 @@ def test_the_last_band_may_be_shorter_as_dp3_leaves_it(path, channels):
 def test_solutions_for_two_distant_bands_do_not_hold_for_a_third(path):
     with pytest.raises(BadInputError, match="no solution near"):
         factors(path, write_gains(path, [5e9, 22e9]))
+
+
+@pytest.mark.parametrize("solved_days", [[0], [0, 14]])
+def test_gains_do_not_reach_another_night_of_the_same_set(path, solved_days):
+    gains, times = write_gains(path), 5e9 + np.add.outer(86400 * np.array(solved_days), [0, 20, 40])
+    with h5py.File(gains, "r+") as file:
+        table = file["sol000/amplitude000"]
+        axes, values = table["val"].attrs["AXES"], table["val"][()].repeat(times.size, axis=0)
+        del table["time"], table["val"], table["weight"]
+        table.update(time=times.ravel(), val=values, weight=np.ones(values.shape))
+        table["val"].attrs["AXES"] = axes
+    with edit(path) as main:
+        main.putcol("TIME", main.getcol("TIME") + 7 * 86400 * (np.arange(40) >= 20))
+    with pytest.raises(BadInputError, match="another day than some"):
+        open_chunked_file(path, gains=gains)
+    first = Selection(times=(5e9, 5e9 + 100))
+    for chunk in all_chunks(open_chunked_file(path, gains=gains, wanted=first)):
+        np.testing.assert_array_equal(chunk.weights.any(axis=1), chunk.sampling.rows < 20)

@@ -406,3 +406,13 @@ def test_atomic_times_are_converted_to_utc(tmp_path):
         array[:], array.attrs["scale"], array.attrs["format"] = 1.7e9, scale, "unix"
         starts.append(all_chunks(open_chunked_file(path))[0].sampling.times[0])
     assert starts[0] - starts[1] == 37
+
+
+def test_a_fields_own_name_wins_over_anothers_stored_name(tmp_path):
+    path = write_as_xarray_ms(tmp_path / "a.zarr", [("NGC_1", 0.1)], [("NGC_1_2", 0.2)])
+    for partition in path.glob("a_partition_*"):
+        zarr.open_group(partition).attrs["xradio_version"] = "1.3.0"
+    found = [
+        open_chunked_file(path, field=e).pointing.declination for e in ("NGC", "NGC_1", "NGC_1_2")
+    ]
+    assert found == [0.1, 0.2, 0.2]

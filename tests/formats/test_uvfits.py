@@ -207,3 +207,13 @@ def test_atomic_times_are_converted_to_utc(tmp_path):
     stated = open_chunked_file(path).contents.dumps
     fits.setval(path, "TIMSYS", value="IAT", extname="AIPS AN")
     assert open_chunked_file(path).contents.dumps == tuple(each - 20 for each in stated)  # in 1982
+
+
+def test_the_frame_is_that_which_radesys_names(tmp_path):
+    write_by_hand(path := tmp_path / "a.uvfits", equinox=2016.0)
+    fits.setval(path, "RADESYS", value="icrs")
+    assert open_chunked_file(path).pointing.frame == "ICRS"
+    fits.setval(path, "EPOCH", value=2000.0)
+    fits.setval(path, "RADESYS", value="galactic")
+    with pytest.raises(BadInputError, match="in the GALACTIC frame"):
+        open_chunked_file(path)

@@ -185,6 +185,20 @@ def _has_the_samples(client: Client, name: str, files: Sequence[ChunkedFile]) ->
     return True
 
 
+def _has_the_same_weights(
+    client: Client, observation: ObservationInfo, name: str, files: Sequence[ChunkedFile]
+) -> bool:
+    """Tell WEIGHT from SIGMA, for which earlier versions gave a file's ingests the one `name`."""
+    try:
+        read = client.ingest_progress(observation).deliveries
+    except DamagedError:  # which comparing them mends, if they are the same
+        with suppress(DamagedError):
+            return _has_the_samples(client, name, files)
+        return False
+    from_sigma = files[0].description.files[0].from_sigma
+    return all(file.from_sigma == from_sigma for each in read for file in each.files)
+
+
 def _reuse(client: Client, name: str, files: Sequence[ChunkedFile]) -> str:
     _remark(f"Using the observation {name}, which was ingested earlier.")
     siblings = (_observation(client, stokes_name(name, each)) for each in files[0].stokes)
@@ -243,9 +257,14 @@ def _ingest_once(files: Sequence[ChunkedFile], preferred: Sequence[str]) -> str:
         user = client.users.me().name
         ours = client.owner if user == CLUSTER.name else user, fingerprint_of(files)
         digest = checksum(user.encode(), (version_of(files) or secrets.token_hex()).encode())
+
+        def is_ours(one: ObservationInfo, name: str) -> bool:
+            is_named_so = (one.owner, one.fingerprint) == ours
+            return is_named_so and _has_the_same_weights(client, one, name, files)
+
         for name in preferred:
             own = _observation(client, name)
-            if not own or (own.owner, own.fingerprint) != ours or own.state != "sealed":
+            if not own or not is_ours(own, name) or own.state != "sealed":
                 continue
             if name == f"{stem}-{digest[:10]}" or _has_the_samples(client, name, files):
                 return _reuse(client, name, files)
@@ -253,7 +272,7 @@ def _ingest_once(files: Sequence[ChunkedFile], preferred: Sequence[str]) -> str:
         while True:
             name = f"{stem}-{digest[:10]}"
             found = {each: _observation(client, each) for each in stokes_sibling_names(name)}
-            is_taken = any(one and (one.owner, one.fingerprint) != ours for one in found.values())
+            is_taken = any(one and not is_ours(one, name) for one in found.values())
             if is_taken or name in _REUSED.beyond_mending:
                 digest = checksum(digest.encode())
                 continue

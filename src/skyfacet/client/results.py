@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.api.schemas import GainsInfo
+from skyfacet.api.schemas import GainsInfo, RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
 from skyfacet.data.chunks import Chunk
@@ -227,21 +227,10 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
     from skyfacet.formats.h5parm import regions_beside, write_h5parm, write_regions
 
     info, status = api.gains_info(run, product), api.status(run)
-    made, pinned = status.description, api.pinned(status.observations)
-    table, channels = fetch_gain_table(api, run, info), list[NDArray[np.float64]]()
-    dumps = list[float]()
-    for observation in status.observations:
-        try:
-            contents = pinned.contents(observation.name)
-        except NotFoundError:  # the gains outlive their observation
-            if made.selection.dumps or made.selection.times:
-                dumps += _times_beside(table.intervals.times, len(status.observations) > 1)
-        else:
-            channels += [np.array(own.frequencies) for own in contents.windows]
-            dumps += contents.dumps
+    table, channels = fetch_gain_table(api, run, info), list(map(np.array, info.solving.channels))
+    dumps = list(info.solving.unsolved_dumps)
     if not channels:
-        known = np.union1d(table.frequencies, np.ravel(table.solved_spans))
-        channels = [known[table.was_solved(known)]]
+        channels, dumps = _axes_of_earlier_gains(api, status, table)
     regions = regions_beside(path) if table.directions else None
     offsets = [each.pointing.clock_offset for each in status.observations]
     if max(offsets) > min(offsets):
@@ -252,10 +241,39 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
     write_h5parm(path, table, info.direction, channels, run, dumps, offsets[0])
     if not regions:
         return [path]
-    image, farthest = made.image, max(max(abs(d.l), abs(d.m)) for d in table.directions)
+    image = status.description.image
+    farthest = max(max(abs(d.l), abs(d.m)) for d in table.directions)
     reach = 0.51 * image.size * image.pixel if image else min(1.2 * farthest, 0.7)
     write_regions(regions, table, info.direction, reach, run, info.frame)
     return [path, regions]
+
+
+def _axes_of_earlier_gains(
+    api: Api, run: RunStatus, table: GainTable
+) -> tuple[list[NDArray[np.float64]], list[float]]:
+    """Find the channels of each window, and the dumps, for gains of format 4 or earlier.
+
+    If the observation has gone, only plain gains of all its channels can be placed.
+    """
+    selection, pinned = run.description.selection, api.pinned(run.observations)
+    channels, dumps = list[NDArray[np.float64]](), list[float]()
+    for observation in run.observations:
+        try:
+            contents = pinned.contents(observation.name)
+        except NotFoundError:
+            is_cut = selection.windows is not None or selection.channels or selection.frequencies
+            if is_cut or isinstance(table, ChainTable):
+                raise NotFoundError(
+                    f"An earlier version made run {run.id}, whose H5parm needs the channels of the "
+                    f"deleted {observation.name}: ingest that again under its name, or write Zarr."
+                ) from None
+            if selection.dumps or selection.times:
+                dumps += _times_beside(table.intervals.times, len(run.observations) > 1)
+        else:
+            channels += [np.array(own.frequencies) for own in contents.windows]
+            dumps += contents.dumps
+    known = np.union1d(table.frequencies, np.ravel(table.solved_spans))
+    return channels or [known[table.was_solved(known)]], dumps
 
 
 def _times_beside(intervals: Sequence[Span], between: bool) -> list[float]:

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.selection import Selection
+from skyfacet.data.selection import ALL_TIMES, Selection
 from skyfacet.data.sky import STOKES, Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
@@ -26,7 +26,7 @@ _PIECE_SAMPLES = 2**17
 class WithGains(VisibilityReader):
     """A reader that divides each correlation of another reader by its two feeds' gains.
 
-    A sample that the H5parm does not cover is refused if its channel is `wanted`. Otherwise it
+    A sample that the H5parm does not cover is refused if it is `wanted`. Otherwise it
     gets weight 0, as does one with a flagged gain. Other weights stay as they are, as they do when
     a run applies gains.
     """
@@ -118,7 +118,8 @@ class WithGains(VisibilityReader):
 
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         times = self._file.times(setup, rows)
-        self._gains.check_times(times.min() + self.clock_offset, times.max() + self.clock_offset)
+        first, last = self._wanted.times or ALL_TIMES
+        self._gains.check_times(times[(first <= times) & (times <= last)] + self.clock_offset)
         return times
 
     def lengths(self, setup: int, rows: Rows) -> NDArray[np.float64]:

@@ -378,14 +378,24 @@ class H5parm:
             ).among(map(tuple, self._windows.tolist()))
             self._known = np.asarray(solutions.get(_KNOWN, ()))
 
-    def check_times(self, first: float, last: float) -> None:
-        """Raise if the solutions are over a day from this range of times, in MJD seconds.
+    def check_times(self, times: Floats) -> None:
+        """Raise unless every table has solutions near each of these times, in MJD seconds."""
+        if not self._are_near(np.unique(times)).all():
+            raise self._refusal(
+                "was solved on another day than some of these data",
+                "give gains for them, or leave them out with --time-range",
+            )
+
+    def _are_near(self, times: Floats) -> NDArray[np.bool_]:
+        """Return which times are within a day of a solution, or within half their usual step.
 
         A table of one time, such as a bandpass, holds for any.
         """
-        for times in (each.times for each in self._terms if len(each.times) > 1):
-            if first > times.max() + _DAY or last < times.min() - _DAY:
-                raise self._refusal("was solved on another day", "give gains for these data")
+        are_near = np.ones(len(times), bool)
+        for axis in (np.sort(each.times) for each in self._terms if len(each.times) > 1):
+            reach = max(_DAY, 0.501 * float(np.median(np.diff(axis))))
+            are_near &= np.abs(axis[_nearest(axis, times)] - times) <= reach
+        return are_near
 
     def check_coverage(
         self, window: Floats, used: NDArray[np.bool_], antennas: NDArray[np.integer]
@@ -462,6 +472,7 @@ class H5parm:
         has_gains = (covered & self._limits.allow(frequencies.tolist()))[channels] & is_known
         first, frequencies = frequencies[0], frequencies[channels]
         total = np.full((len(times), len(frequencies)), has_gains, np.complex128)
+        total[~self._are_near(times)] = 0
         for term in self._terms:
             hand = term.feeds.index(_FEEDS[feed]) if term.feeds else 0
             rows = _nearest(term.times, times, self._times_in_dp3)

@@ -149,11 +149,9 @@ class ChunkedFile:
         """
         stamps = self._archive.stamps()
         frame = self.pointing.spectral_frame.removeprefix(TOPOCENTRIC)  # as in earlier versions
-        return (
-            None
-            if stamps is None
-            else repr((self.fingerprint, self._archive.column, stamps)) + frame
-        )
+        weights = "SIGMA" * self._archive.from_sigma  # whose stamps may be those of WEIGHT
+        own = repr((self.fingerprint, self._archive.column, stamps)) + frame + weights
+        return None if stamps is None else own
 
     def stage(self, spread: Spread = map, wanted: range | None = None) -> Iterator[Bundles]:
         """Prepare the file's chunks for reading, and yield them a batch at a time.

@@ -191,8 +191,11 @@ class UvFits(VisibilityReader):
             aim = (source["RAOBS"], source["DECOBS"]) if "RAOBS" in source.array.names else (0, 0)
         direction = math.radians(degrees[0]), math.radians(degrees[1])
         telescope, frame = str(header.get("TELESCOP", "")).strip(), _frame_name(equinox)
-        if frame == "J2000" and str(header.get("RADESYS", "")).strip().upper() == "ICRS":
-            frame = "ICRS"
+        system = str(header.get("RADESYS") or "").strip().upper()
+        is_equatorial = not system or frames.is_supported(system) or system.startswith("FK4")
+        # ICRS has no equinox, but may give an epoch in its place.
+        if not is_equatorial or (system == "ICRS" and frame != "B1950"):
+            frame = system
         antennas, stated = self._read_antennas(hdus), hdus["AIPS AN"].header
         scale = stated.get("TIMSYS") or stated.get("TIMESYS")
         self.clock_offset = seconds_ahead(scale, self.times(0, np.zeros(1, int))[0], self.path)

@@ -99,8 +99,10 @@ class ProcessingSet(VisibilityReader):
     ) -> tuple[Named, str]:
         """Choose among each partition's fields. Return the field, and its name without any id."""
         known = numbered(chain(*fields), self._has_ids)
-        named = [number for each, (number, _) in known.items() if each.name == str(wanted)]
         names = dict(known.values())
+        # A stored name ends in the field's id, and so may be what another field is really called.
+        named = [number for number, name in names.items() if name == str(wanted)]
+        named = named or [number for each, (number, _) in known.items() if each.name == str(wanted)]
         if not (self._has_ids or named) and len(set(names.values())) == len(names) > 1:
             raise BadInputError(
                 f"{self.path} has several fields, and does not record their numbers: "

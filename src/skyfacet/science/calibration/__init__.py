@@ -6,9 +6,9 @@ See docs/calibration.md.
 import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from enum import IntEnum
-from itertools import compress, pairwise
+from itertools import compress, groupby, pairwise
 from typing import Annotated, Literal, Self
 
 from skyfacet.data.contents import Contents
@@ -244,6 +244,10 @@ class GainSolveSetup:
     weight_scale: float = 1.0  # by which the solve multiplies every weight: see `weight_scale_for`
     whole_windows: tuple[Span, ...] = ()
     """The whole span of every window, if any was left out or trimmed."""
+    channels: tuple[tuple[float, ...], ...] = field(default=(), compare=False, repr=False)
+    """Hz, of every window of the data, which its gains may outlive. Format 4 did not keep them."""
+    unsolved_dumps: tuple[float, ...] = field(default=(), compare=False, repr=False)
+    """Likewise, the first and the last of each run of dumps that lie in no interval."""
 
     @classmethod
     def of(
@@ -272,6 +276,9 @@ class GainSolveSetup:
             raise _too_many_intervals_error()
         bins, windows = _bandpass_bins(contents, selection), _selected_spans(contents, selection)
         solving = cls(calibration, intervals, bins=bins, windows=windows)
+        channels = tuple(dict.fromkeys(own.frequencies for e in contents for own in e.windows))
+        dumps = _unsolved_dumps(contents, intervals.times)
+        solving = replace(solving, channels=channels, unsolved_dumps=dumps)
         return solving.limited(contents, selection).with_coverage((e, selection) for e in contents)
 
     def with_coverage(self, data: Iterable[tuple[Contents, Selection]]) -> Self:
@@ -489,6 +496,13 @@ def _time_intervals(
             spans.append((first, last))
             begun = middle
     return tuple(spans)
+
+
+def _unsolved_dumps(contents: Sequence[Contents], intervals: Sequence[Span]) -> tuple[float, ...]:
+    starts, dumps = [first for first, _ in intervals], {t for each in contents for t in each.dumps}
+    unsolved = (time for time in sorted(dumps) if not _all_within_spans([time], intervals))
+    runs = (list(run) for _, run in groupby(unsolved, lambda time: bisect_left(starts, time)))
+    return tuple(end for run in runs for end in (run[0], run[-1]))
 
 
 def _even_times(seconds: float, contents: Sequence[Contents]) -> tuple[Span, ...]:
