@@ -12,6 +12,7 @@ from skyfacet.client import Client, Selection
 from skyfacet.client.client import RunEndedError
 from skyfacet.client.notebook import Cluster
 from skyfacet.errors import BadInputError, ConflictError, ForbiddenError
+from skyfacet.science.deconvolution import Cleaning
 from tests.support.clusters import local_cluster, wait_for
 from tests.support.commands import Shell
 from tests.support.survey_skies import PIXEL, SurveySky
@@ -68,13 +69,28 @@ def test_the_exported_noise_of_a_deep_clean_is_the_thermal_noise(client, runs, t
     assert abs(np.mean(ratios) - 1) < 0.025, ratios  # or 3 to 4% low
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_the_catalogues_noise_after_a_deep_clean_is_the_thermal_noise(client, runs):
     ratios = []
     for run, field in zip(runs, SKY.fields, strict=True):
         thermal = field.noise / math.sqrt(len(field.uvw) * len(SKY.hertz))
         ratios.append(np.median(client.sources(run)["noise"].value) / thermal)
     assert abs(np.mean(ratios) - 1) < 0.025, ratios
+
+
+def test_a_clean_that_fits_the_noise_lowers_no_estimate_of_it(client, runs, tmp_path):
+    field, first = SKY.fields[0], client.status(runs[0])
+    name, image = first.observations[0].name, client.manifest(first.id).image.geometry
+    deep = Cleaning(niter=100_000, nmiter=10, auto_threshold=1)
+    run = client.wait(client.invert(name, image, cleaning=deep).id)
+    thermal = field.noise / math.sqrt(len(field.uvw) * len(SKY.hertz))
+    assert run.steps[-1].statistics["noise"] < 0.7 * thermal
+
+    [path] = client.export(run.id, tmp_path / "a.fits", ["noise"])
+    assert np.median(fits.getdata(path)) == pytest.approx(thermal, rel=0.05)
+    assert np.median(client.sources(run.id)["noise"].value) == pytest.approx(thermal, rel=0.05)
+    mosaics = (client.wait(client.mosaic([each, runs[1]]).id) for each in (run.id, first.id))
+    weights = [client.image(each.id, "weight").sum() for each in mosaics]
+    assert weights[0] == pytest.approx(weights[1], rel=0.1)
 
 
 def test_faint_sources_at_the_rim_of_a_wide_band_are_not_brightened(client, tmp_path):

@@ -16,6 +16,7 @@ from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Part, Piece
 from skyfacet.science.deconvolution.minor_cycles import Pixels
+from skyfacet.science.noise_map import noise_in
 from skyfacet.science.primary_beam import (
     BeamCorrection,
     PrimaryBeam,
@@ -76,7 +77,7 @@ class BeamCorrected:
             info.sub_bands or info.band_weights,
             terms.reference if terms else None,
             by_sub_band=bool(info.sub_bands),
-            noise=status.steps[-1].statistics.get("noise", 0.0),
+            noise=noise_in(status.steps[-1].statistics),
         )
 
     def label(self, indices: bool = False) -> ImageMetadata:

@@ -24,7 +24,7 @@ from skyfacet.formats.fits import sky_keywords
 from skyfacet.formats.output import ImageMetadata, Part, Piece, check_destination, image_format
 from skyfacet.formats.sources import write_catalogue
 from skyfacet.science.deconvolution.minor_cycles import boxes
-from skyfacet.science.noise_map import NoiseMap
+from skyfacet.science.noise_map import NoiseMap, least_noise_in
 
 _DERIVED = ("noise", "beam", "pb", "alpha-pb", "catalogue")
 """The products that are worked out from what a cleaned run has stored."""
@@ -70,12 +70,14 @@ def part_around(image: RemoteImage, centre: SkyCoord | Direction | None, size: W
     return rows, columns
 
 
-def noise_pieces(image: RemoteImage, residual: RemoteImage, part: Part | None) -> Iterator[Piece]:
+def noise_pieces(
+    image: RemoteImage, residual: RemoteImage, least: float, part: Part | None
+) -> Iterator[Piece]:
     """Yield the map of a restored image's noise in Jy/beam, as measured in its residual."""
     geometry, tile, beam = image.info.geometry, residual.info.tile, image.info.beam
     assert beam
     part, width = part or geometry.window, math.sqrt(beam.major * beam.minor) / geometry.pixel
-    noise = NoiseMap(geometry.window, part, tile, width)
+    noise = NoiseMap(geometry.window, part, tile, width, least)
     for top, left, pixels in residual.pieces(noise.extent):
         restored = image.read(range(top, top + len(pixels)), range(left, left + pixels.shape[1]))
         noise.measure(top, left, pixels, np.abs(restored - pixels))
@@ -96,6 +98,7 @@ class Products:
         self._is_cleaned = last.kind == "restored" and not status.planes
         if self._is_cleaned:  # self-calibration may have made the PSF again
             self._stored = spectral_products(api, run) | {"psf": last.psf or "psf"}
+        self._least_noise = least_noise_in(each.statistics for each in status.steps)
         usual = ["image", *["dirty"] * ("dirty" in status.products), "model", "residual"]
         self._offered, self._steps = [*usual, *self._stored, *_DERIVED], status.products
 
@@ -160,7 +163,7 @@ class Products:
             return partial(image.pieces, part), image.label()
         if name == "noise":
             residual = RemoteImage(self._api, self._run, "residual")
-            return partial(noise_pieces, image, residual, part), image.label()
+            return partial(noise_pieces, image, residual, self._least_noise, part), image.label()
         corrected = self._corrected()
         if corrected is None:
             raise BadInputError(

@@ -33,6 +33,7 @@ from skyfacet.science.deconvolution.restoring import (
     restore_sub_band,
     with_points,
 )
+from skyfacet.science.noise_map import LEAST_NOISE, CleaningDepth, least_noise
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.store import Ref, Store
 
@@ -59,6 +60,9 @@ class Restore(ResidualOperation):
     rival_ghosts: float = 0.0  # Jy/beam, below which one may have been made by errors of gain
     given_model: Input | None = None
     """The user's model, with whose peaks both images are compared."""
+    rounds: tuple[CleaningDepth, ...] = ()  # that have made the model
+    thermal_noise: float | None = None  # Jy/beam, of the residual
+    goes_on: bool = False  # from a model that the run was given
 
     @property
     def planes(self) -> int:
@@ -95,13 +99,19 @@ class Restore(ResidualOperation):
         sums, peaks = zip(*(each for _, each in own.map_boxes(compare)), strict=True)
         return own, found._replace(compared=sums, model_peaks=tuple(chain(*peaks)))
 
-    def decide(self, job: Job, materials: CleaningInputs, reports: list[FacetStatistics]) -> float:
-        return median_noise(box_statistics(reports))
+    def decide(
+        self, job: Job, materials: CleaningInputs, reports: list[FacetStatistics]
+    ) -> tuple[float, float]:
+        """Return the image's noise, and the least that it has anywhere."""
+        left = median_noise(box_statistics(reports))
+        least = least_noise(self.rounds, left, self.thermal_noise, self.goes_on)
+        return max(left, least), least
 
     def finish(
-        self, facet: Facet, state: FacetBoxes, orders: float
+        self, facet: Facet, state: FacetBoxes, orders: tuple[float, float]
     ) -> tuple[list[Ref | None], Ref]:
         materials, pixel = state.materials, facet.job.layout.image.pixel
+        noise, least = orders
         side_by_side = facet.job.slots > 1 and facet.job.layout.image.size > LARGEST_CORE
         points = list(_points_to_list(materials, facet.job.layout.image))
 
@@ -110,11 +120,11 @@ class Restore(ResidualOperation):
             add_wings = partial(state.add_far_wings, scene, materials.beam)
             add_wings(pixels)
             if isinstance(scene, JoinedBoxImages):
-                indices = index_map(scene, pixels, materials.beam, pixel, orders, add_wings)
+                indices = index_map(scene, pixels, materials.beam, pixel, noise, add_wings)
             cores = [x[scene.box.inner].copy() for x in (pixels, indices) if x is not None]
             model = with_points(scene.model, scene.box.whole, points, facet.job.layout.image)
             flat = BoxImages(scene.box, scene.residual, model, None, scene.beam)
-            find = partial(find_sources, flat, pixels, orders, indices, materials.beam, pixel)
+            find = partial(find_sources, flat, pixels, noise, indices, materials.beam, pixel, least)
             # It is mostly Python, so threads would take turns.
             return cores, (in_child(facet, find, math.inf) if side_by_side else find()).tobytes()
 
@@ -143,6 +153,7 @@ class Restore(ResidualOperation):
             has_index=bool(beams),
         )
         statistics = residual_statistics(gathered.job, gathered.reports)
+        statistics[LEAST_NOISE] = self.decide(gathered.job, materials, gathered.reports)[1]
         if self.rival_model:
             sums = (sums for each in gathered.reports for sums in each.compared)
             statistics |= SourceSums.shares(sums)

@@ -90,6 +90,13 @@ def smoothed_peak(
     return float(np.sum(psf(around, around) * kernel[used, used], dtype=float))
 
 
+def smoothed_noise(own: Beam, wanted: Beam) -> float:
+    """Return the factor by which `smoothed` changes noise that is correlated as the beam `own`."""
+    before, after = _squared_widths(own), _squared_widths(wanted)
+    areas = [math.sqrt(np.linalg.det(each)) for each in (before, after, 2 * after - before)]
+    return areas[1] / math.sqrt(areas[0] * areas[2])
+
+
 def _squared_widths(beam: Beam) -> NDArray[np.float64]:
     """Return the matrix along (north, east) that adds when beams are convolved."""
     cos, sin = math.cos(beam.angle), math.sin(beam.angle)

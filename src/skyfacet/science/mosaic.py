@@ -20,7 +20,12 @@ from numpy.typing import ArrayLike, NDArray
 from scipy import fft
 
 from skyfacet.data.sky import SMALLEST_IMAGE, Beam, Direction, ImageGeometry
-from skyfacet.science.common_beam import smoothing_kernel, smoothing_width, transformed
+from skyfacet.science.common_beam import (
+    smoothed_noise,
+    smoothing_kernel,
+    smoothing_width,
+    transformed,
+)
 from skyfacet.science.noise_map import NoiseMap
 from skyfacet.science.primary_beam import BeamCorrection, sky_axes
 
@@ -104,6 +109,7 @@ class PointingImages:
     residual_gains: tuple[float, float] = (1.0, 1.0)
     """The factors of the smoothed residual that keep the height of a point with the PSF's shape:
     that which the image has already, and that for the mosaic's beam."""
+    least_noise: float = 0.0  # at the residual's beam: see `noise_map.least_noise`
 
 
 class MosaicTile:
@@ -172,7 +178,8 @@ def _behind_usual_beam(pointing: PointingImages, y: slice, x: slice) -> Pixels:
 def _noise(pointing: PointingImages, region: Region, beam: Beam) -> Pixels:
     geometry = pointing.grid.geometry
     width = min(math.sqrt(beam.major * beam.minor) / geometry.pixel, _WIDEST_CELL_BEAM)
-    noise = NoiseMap(geometry.window, region, geometry.size, width)
+    least = pointing.least_noise * smoothed_noise(pointing.residual_beam, beam)
+    noise = NoiseMap(geometry.window, region, geometry.size, width, least)
     y, x = noise.extent
     pixels = _smoothed_region(pointing.residual, (y, x), geometry, pointing.residual_beam, beam)
     is_comparable = pointing.residual_beam == pointing.beam  # unless a cube has been smoothed

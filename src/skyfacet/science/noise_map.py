@@ -1,7 +1,13 @@
-"""A map of an image's noise: measured in cells of its residual, and interpolated between them."""
+"""A map of an image's noise: measured in cells of its residual, and interpolated between them.
+
+A component that is fitted to noise lowers the residual everywhere, through its sidelobes. So after
+a deep clean no cell is taken to be quieter than `least_noise`, which does not rest on the residual.
+"""
 
 import math
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import pairwise, product
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,7 +17,74 @@ from skyfacet.science.deconvolution.minor_cycles import robust_deviation
 CELL_BEAMS = 20
 """The side of the square in which the local noise is measured, in widths of the beam."""
 
+LEAST_NOISE = "least_noise"
+"""The statistic of a restored image that `least_noise` gives."""
+
 _UNTOUCHED = 0.01  # of the noise
+_DEEP = 3.0  # times the noise: a clean that goes below it fits enough peaks to lower the noise
+
+
+class CleaningDepth(NamedTuple):
+    """The noise that a round of minor cycles began with, and its threshold, in Jy/beam."""
+
+    noise: float
+    threshold: float
+
+
+def least_noise(
+    rounds: Sequence[CleaningDepth], left: float, thermal: float | None, goes_on: bool = False
+) -> float:
+    """Return the noise that an image has at the least, or 0 if its residual can be believed.
+
+    That is the thermal noise. But sky that the model lacks can raise an estimate of that, so it is
+    taken as no more than the noise from before the clean went deep. With no estimate, it is the
+    noise that the residual had when it last went through that depth.
+
+    Args:
+        rounds: Those of the clean, in order.
+        left: The noise of the last residual.
+        thermal: As differences between the visibilities give it.
+        goes_on: Whether the clean began with a model, which may have been deep already.
+    """
+    noises = [*(each.noise for each in rounds), left]
+    deep = [n for n, each in enumerate(rounds) if each.threshold < _DEEP * noises[n + 1]]
+    if thermal and goes_on:
+        return thermal
+    if not deep:
+        return 0.0
+    if thermal:
+        return min(thermal, noises[deep[0]])
+    first = max(each for each in deep if each - 1 not in deep)
+    before, after = noises[first : first + 2]
+    above = rounds[first - 1].threshold - _DEEP * before if first else math.inf
+    below = _DEEP * after - rounds[first].threshold
+    return after + (before - after) * below / (above + below)
+
+
+def least_noise_in(statistics: Iterable[Mapping[str, float]]) -> float:
+    """Find `least_noise` in the statistics of an image's steps. Format 4 has only the thermal."""
+    known = {name: value for each in statistics for name, value in each.items()}
+    return known.get(LEAST_NOISE, known.get("thermal_noise", 0.0))
+
+
+def noise_in(statistics: Mapping[str, float]) -> float:
+    """Return the noise by which a restored image's sources and spectral indices were chosen."""
+    return max(statistics.get("noise", 0.0), statistics.get(LEAST_NOISE, 0.0))
+
+
+def local_noise(
+    residual: NDArray[np.floating], restored: NDArray[np.floating] | None, least: float
+) -> float:
+    """Measure the noise in a cell of a residual, and return no less than `least`.
+
+    Cleaning takes the most noise from under its model. So given how much was `restored` to each
+    pixel, those with the most are left out, up to half of the cell.
+    """
+    noise = robust_deviation(cell := residual.astype(np.float32))
+    if restored is not None and restored.max() > _UNTOUCHED * noise:
+        limit = max(float(np.median(restored)), _UNTOUCHED * noise)
+        noise = robust_deviation(cell[restored <= limit])
+    return max(noise, least)
 
 
 class NoiseCells:
@@ -62,9 +135,15 @@ class NoiseMap:
     """The noise in a part of an image, once all the residual in its `extent` has been measured."""
 
     def __init__(
-        self, whole: tuple[slice, slice], part: tuple[slice, slice], tile: int, beam: float
+        self,
+        whole: tuple[slice, slice],
+        part: tuple[slice, slice],
+        tile: int,
+        beam: float,
+        least: float,
     ) -> None:
-        """The arguments are those of `NoiseCells`, along y and x."""
+        """The arguments are those of `NoiseCells`, along y and x, and the image's `least_noise`."""
+        self._least = least
         rows, columns = (NoiseCells(*each, tile, beam) for each in zip(whole, part, strict=True))
         self._rows, self._columns, self.extent = rows, columns, (rows.extent, columns.extent)
         self._noise = np.empty((len(rows.cells), len(columns.cells)), np.float32)
@@ -78,18 +157,13 @@ class NoiseMap:
     ) -> None:
         """Measure the cells in what one tile has of the extent, given its first row and column.
 
-        A deep clean takes noise into its model. So given how much was `restored` to each pixel,
-        those with the most are left out, up to half of a cell.
+        `restored` is as for `local_noise`.
         """
         height, width = pixels.shape
         cells = product(self._rows.within(top, height), self._columns.within(left, width))
         for (row, y), (column, x) in cells:
-            noise = robust_deviation(cell := pixels[y, x].astype(np.float32))
-            if restored is not None and (own := restored[y, x]).max() > _UNTOUCHED * noise:
-                noise = robust_deviation(
-                    cell[own <= max(float(np.median(own)), _UNTOUCHED * noise)]
-                )
-            self._noise[row, column] = noise
+            own = None if restored is None else restored[y, x]
+            self._noise[row, column] = local_noise(pixels[y, x], own, self._least)
 
     def of_region(self, y: slice, x: slice) -> NDArray[np.float32]:
         return self._rows.interpolate(self._columns.interpolate(self._noise.T, x).T, y)

@@ -14,7 +14,9 @@ from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.planning import WorkerResources, task_plan
 from skyfacet.planning.memory import MIB, PROCESS_BYTES, SLACK
+from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.mosaic import SkyGrid, enclosing, middle_of
+from skyfacet.science.noise_map import least_noise_in, noise_in
 from skyfacet.service.context import Context
 from skyfacet.service.description import describe
 from skyfacet.service.inputs import frames_differ_in
@@ -268,12 +270,13 @@ def _joined(builder: WorkflowBuilder, found: _Imaged, beam: str, grid: SkyGrid) 
         Input(None, found.result),
         residual,
         terms.reference if terms else None,
-        status.steps[-1].statistics.get("noise", 0.0),
+        noise_in(status.steps[-1].statistics),
         known[0] if known else "none",
         aim or status.observations[0].pointing.aim,
         grid_of(found.image).bounds_in(grid).tolist(),
         psf,
         found.made.continuum_order is not None,
+        least_noise_in(each.statistics for each in status.steps) if residual else 0.0,
     )
 
 
@@ -300,7 +303,7 @@ def _tile(
         if needed <= SLACK * resources.gridder_memory:
             return tile, needed
         tile = 2 * math.ceil(tile / 4)
-    raise BadInputError(
+    raise TooLittleMemoryError(
         f"A tile of this mosaic needs {math.ceil(needed / SLACK / MIB):,} MiB: raise the nodes' "
         "--gridder-memory, or make the images with more --facets."
     )

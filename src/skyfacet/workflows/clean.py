@@ -8,6 +8,7 @@ from skyfacet.operations.base import Dataset, Input, Operation
 from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.science.deconvolution import MAX_ITERATIONS, Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor, chance_peak
+from skyfacet.science.noise_map import CleaningDepth
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.store import Ref
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow, finer_of
@@ -134,6 +135,11 @@ class Cleaner(Generic[C]):
         candidate = self.ready_to_clean(candidate, None)
         gains, cleaning = gains_of(candidate.residual), self.settings.cleaning
         restore = Restore(**self._images(candidate), cleaning=cleaning, gains=gains, **rival)
+        found = [each.statistics for each in candidate.rounds if each.statistics["iterations"]]
+        rounds = (CleaningDepth(e["noise"], e.get("threshold", 0.0)) for e in found)
+        thermal = candidate.residual.statistics.get("thermal_noise")
+        goes_on = bool(self.settings.model)
+        restore = replace(restore, rounds=tuple(rounds), thermal_noise=thermal, goes_on=goes_on)
         candidate = self.run(candidate, name, restore, self._cleaning_dataset(candidate))
         last = next(each for each in reversed(self.history.outcomes) if each.kind == "model")
         if last in candidate.rounds and not last.data.thin and self.has_diverged(candidate, last):

@@ -29,6 +29,7 @@ from skyfacet.operations.base import (
 )
 from skyfacet.science.common_beam import common_beam, smoothed_peak, transformed
 from skyfacet.science.mosaic import MosaicTile, PointingImages, SkyGrid
+from skyfacet.science.noise_map import least_noise_in
 from skyfacet.science.primary_beam import BeamCorrection, beam_called
 from skyfacet.state.artifacts import Manifest, Receipt, StoredImage
 from skyfacet.state.images import Region, overlaps, read_region
@@ -60,6 +61,7 @@ class JoinedRun:
     bounds: list[list[float]]  # in the mosaic: see `SkyGrid.bounds_in`
     psf: Input | None = None  # of a single image
     is_fitted: bool = False  # its images lack a continuum that any residuals still have
+    least_noise: float = 0.0  # Jy/beam, of a single image
 
 
 @dataclass(frozen=True)
@@ -77,6 +79,7 @@ class _Field:
     image: StoredImage
     residual: StoredImage
     residual_gains: tuple[float, float] = (1.0, 1.0)  # see `PointingImages`
+    least_noise: float = 0.0  # likewise
 
 
 @dataclass(frozen=True)
@@ -160,9 +163,9 @@ class ChooseBeams(_MosaicTasks):
         find = partial(_images_of, unit.store, unit.index)
         found = unit.threads.map(find, runs, unit.cached(self._records))
         psfs = []
-        for number, (manifest, residual, psf) in enumerate(found):
+        for number, (manifest, residual, psf, least) in enumerate(found):
             if (image := manifest.image) and image.beam:  # which a plane without data lacks
-                fields.append(_Field(number, image, residual or image))
+                fields.append(_Field(number, image, residual or image, least_noise=least))
                 psfs.append(psf)
                 beams.append(transformed(image.beam, grid_of(image).distortion_in(self.grid)))
                 weight += manifest.counted[0].gridded_weight
@@ -187,14 +190,22 @@ class ChooseBeams(_MosaicTasks):
 
 def _images_of(
     store: Store, plane: int, run: JoinedRun, records: list[Ref]
-) -> tuple[Manifest, StoredImage | None, StoredImage | None]:
-    """Return the manifest of a run's image of one plane, any residual at its beam, and its PSF."""
+) -> tuple[Manifest, StoredImage | None, StoredImage | None, float]:
+    """Return the manifest of a run's image of one plane, any residual at its beam, its PSF, and the
+    least noise that it has.
+    """
     if not records:
         residual, psf = (x.image(store).plane(0) if x else None for x in (run.residual, run.psf))
-        return run.result.read(store), residual, psf
-    images = read_plane(store, records[plane]).images
+        return run.result.read(store), residual, psf, run.least_noise
+    images = (record := read_plane(store, records[plane])).images
     residual, psf = (images[x].image if x in images else None for x in ("residual", "psf"))
-    return images["image"], replace(residual, beam=psf.beam) if residual and psf else None, psf
+    residual = replace(residual, beam=psf.beam) if residual and psf else None
+    return (
+        images["image"],
+        residual,
+        psf,
+        least_noise_in(record.statistics.values()) if residual else 0.0,
+    )
 
 
 def _with_gains(
@@ -298,6 +309,7 @@ def _opened(
         partial(read_region, store, image.plane(image.planes - 1)) if image.has_index else None,
         correction,
         field.residual_gains,
+        field.least_noise,
     )
 
 

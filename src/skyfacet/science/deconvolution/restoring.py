@@ -23,12 +23,11 @@ from skyfacet.science.deconvolution.minor_cycles import (
     Region,
     boxes,
     relative_slices,
-    robust_deviation,
 )
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.science.deconvolution.spectral_index import FAINTEST_INDEX, spectral_indices
 from skyfacet.science.deconvolution.subpixel import FAINTEST, bright_patches
-from skyfacet.science.noise_map import CELL_BEAMS
+from skyfacet.science.noise_map import CELL_BEAMS, local_noise
 
 _REACH = 3  # widths of the beam, where it is 1e-11
 _FITS_AT_ONCE = 8192  # pixels
@@ -252,6 +251,7 @@ def find_sources(
     indices: Pixels | None = None,
     beam: Beam | None = None,
     pixel: float = 1.0,
+    least_noise: float = 0.0,
 ) -> NDArray[np.void]:
     """Find the sources in a box, by joining components within about a beam of each other.
 
@@ -259,6 +259,7 @@ def find_sources(
     whose core has its peak. Its flux is that of its components, and what cleaning has left at that
     peak. Its spectral index is that of `indices` there. Each is also fitted with a Gaussian, for
     which `beam` is the restoring one, on pixels of `pixel` radians. By default it is round.
+    Its errors follow from the noise around it, or from the image's `least_noise`.
     """
     beam = beam or Beam(scene.beam * pixel, scene.beam * pixel, 0)
     beam = Beam(beam.major / pixel, beam.minor / pixel, beam.angle)
@@ -280,12 +281,19 @@ def find_sources(
                 )
                 index = np.nan if indices is None else indices[*place]
                 summary = *(middle + corner), flux, peak, width, index, island_flux, len(listed)
-                found.append((*summary, *_noise_and_fit(scene, source, middle, width, beam)))
+                fit = _noise_and_fit(scene, restored, source, middle, width, beam, least_noise)
+                found.append((*summary, *fit))
     return np.array(found, SOURCE)
 
 
 def _noise_and_fit(
-    scene: BoxImages, source: SourcePixels, middle: NDArray[np.float64], width: float, beam: Beam
+    scene: BoxImages,
+    restored: Pixels,
+    source: SourcePixels,
+    middle: NDArray[np.float64],
+    width: float,
+    beam: Beam,
+    least_noise: float,
 ) -> tuple[float, ...]:
     """Return the columns of `SOURCE` from `noise` on, given a beam in pixels.
 
@@ -301,7 +309,9 @@ def _noise_and_fit(
 
     middle = middle.clip(0, np.subtract(scene.residual.shape, 1))
     area, extent = beam.major * beam.minor, math.hypot(width, beam.major)
-    noise = robust_deviation(scene.residual[around(CELL_BEAMS / 2 * math.sqrt(area))])
+    cell = around(CELL_BEAMS / 2 * math.sqrt(area))
+    residual = scene.residual[cell]
+    noise = local_noise(residual, np.abs(restored[cell] - residual), least_noise)
     region = around(max(_FIT_REACH * extent, 3))
     corner = np.array([side.start for side in region])
     own = np.zeros_like(scene.residual[region])
