@@ -143,8 +143,16 @@ def test_an_accepted_run_that_would_refold_is_planned_with_a_warning(service, co
     assert not run.lacks_plan and "It would refold." in run.warnings
 
 
-def test_it_waits_and_says_why_if_the_cluster_has_shrunk_meanwhile(service, context):
+def test_it_is_planned_for_the_cluster_that_accepted_it_whichever_nodes_are_away(service, context):
     service.client.submit("run", INVERT)
+    direct = admission.build_submission(context, "run", INVERT).run
+    service.add_node(memory=2**20)
+    assert planned(context, "run").step.plan == direct.step.plan
+
+
+def test_one_of_format_4_waits_and_says_why_if_the_cluster_has_shrunk_meanwhile(service, context):
+    made = admission.quick_submission(context, "run", INVERT)
+    context.runs.submit(replace(made, run=replace(made.run, accepted_by=())))
     service.add_node(memory=2**20)
     assert planned(context, "run").provisional
     assert "at least" in service.client.status("run").live.waiting_for

@@ -137,7 +137,14 @@ def test_it_begins_again_once_for_each_upgrade(old):
     assert old.run.products == [f"{'earlier-' * n}{name}" for n in (2, 1) for name in products]
 
 
+def test_it_is_planned_for_the_nodes_that_accepted_it_whichever_are_back(old):
+    first = old.run.steps[0].plan
+    old.service.add_node(memory=2**20)
+    assert old.begin_again() and old.run.step.plan == first
+
+
 def test_it_waits_while_the_nodes_that_are_back_lack_the_memory(old):
+    old.rewrite(accepted_by=())  # as in format 4
     old.service.add_node(memory=2**20)
     assert not old.begin_again() and old.run.state == "running"
     assert "memory" in old.runs.live(old.id).waiting_for

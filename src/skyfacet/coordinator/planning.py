@@ -20,6 +20,7 @@ from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import BATCH, Run
 from skyfacet.state.runs import Refusal, Submission
 from skyfacet.store import Ref
+from skyfacet.system.killable import ChildDiedError
 from skyfacet.workers.errands import PLAN_SECONDS, MakePlans
 from skyfacet.workflows import complete_step
 
@@ -28,6 +29,9 @@ log = logging.getLogger(__name__)
 POLL_SECONDS = 0.25
 NODES_TRIED = 3  # before a rest, if planning raises an error on each
 REST_FOR_EACH_SECOND = 2  # of a try that came to nothing
+SAME_ERRORS = 3  # tries in a row, each on those nodes, after which an error is the run's own
+
+_OF_A_NODE = OSError, MemoryError, ImportError, RuntimeError, ChildDiedError
 
 
 def _refusal_of(run: Run) -> str:
@@ -46,6 +50,7 @@ class RunPlanner:
     def __init__(self, context: PassContext, may_go_on: Callable[[str], bool]) -> None:
         """`may_go_on` says whether a run is not paused, and the cluster has gridders."""
         self._errands, self._now, self._may_go_on = context.errands, context.clock.now, may_go_on
+        self._errors: dict[str, tuple[str, int]] = {}  # by run: the latest, and how often it came
 
     async def advance(self, fenced: FencedRun) -> None:
         """Take a run that `lacks_plan` one commit further, or else rest before its next try."""
@@ -62,7 +67,9 @@ class RunPlanner:
             made = await self._errands.run(MakePlans(run), PLAN_SECONDS + PATIENCE, NODES_TRIED)
         except Exception as error:  # which may be those nodes' alone
             log.warning("Run %s was not planned: %r", run.id, error, extra={"run": run.id})
-            made = Refusal(describe_error(error), may_pass=True)
+            made = self._refusal_for(run.id, error)
+        else:
+            self._errors.pop(run.id, None)
         rest = max(RETRY_SECONDS, REST_FOR_EACH_SECOND * (self._now() - began))
         await self._await_turn(run.id)
         match made:
@@ -78,6 +85,15 @@ class RunPlanner:
             case Refusal(sentence):
                 await retry_until_available(fenced.fail, _refusal_of(run) + sentence)
         return None
+
+    def _refusal_for(self, id: str, error: Exception) -> Refusal:
+        """Let a run wait for sick nodes, but fail if its planning keeps raising the same error."""
+        sentence, (before, count) = describe_error(error), self._errors.pop(id, ("", 0))
+        count = 1 + count * (sentence == before)
+        if count >= SAME_ERRORS and not isinstance(error, _OF_A_NODE):
+            return Refusal(f"The run cannot be planned. {sentence}", may_pass=False)
+        self._errors[id] = sentence, count
+        return Refusal(sentence, may_pass=True)
 
     async def _end_held_step(self, fenced: FencedRun) -> None:
         if not await retry_until_available(fenced.start):

@@ -21,7 +21,7 @@ from skyfacet.api.schemas import (
     SelfcalPlanRequest,
 )
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, capacity
 from skyfacet.planning.parts import (
     LastTable,
@@ -30,8 +30,14 @@ from skyfacet.planning.parts import (
 )
 from skyfacet.planning.planner import too_little_memory_error
 from skyfacet.planning.request import TooLittleMemoryError
+from skyfacet.service.clusters import Cluster, as_recorded, present_cluster
 from skyfacet.service.context import Context
-from skyfacet.service.following import early_submission, is_early, with_next_batch
+from skyfacet.service.following import (
+    early_submission,
+    is_early,
+    require_room_for_image,
+    with_next_batch,
+)
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.mosaic import mosaic_workflow
 from skyfacet.service.quotas import (
@@ -47,10 +53,8 @@ from skyfacet.service.sampling import SampledContext, on_a_sample_if_vast
 from skyfacet.service.workflows import build_workflow
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.service.workflows.cube_costs import cube_figures
-from skyfacet.state.drains import all_drains
-from skyfacet.state.nodes import all_nodes, live_nodes
 from skyfacet.state.observations import copy_bytes
-from skyfacet.state.records import Node, Observation, Provenance, Run, Step
+from skyfacet.state.records import Observation, Provenance, Run, Step
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.users import User
@@ -62,8 +66,6 @@ from skyfacet.workflows.selfcal.storage import needed_room
 
 _MANY_PARTS = 1000
 _MAX_REPLANS = 4
-_FEW_NODES, _MOST_LEFT_OUT = 0.1, 0.34
-"""The share of the workers that any plan may be too large for, and one that fits no other way."""
 
 _CUT_CHUNKS = (
     "Some chunks span so much of the uv plane that each pass reads them many times: "
@@ -114,14 +116,17 @@ def _submit_regrouping(
 
 def quick_submission(context: Context, id: str, new: NewRun) -> Submission:
     """Check a request, and plan its run, or only a sample of its chunks if they are many."""
-    if isinstance(new, NewInvert | NewSelfcal) and is_early(context, new):
-        return early_submission(_builder_for(context, id, new, is_accepted=False), new)
 
     def build(context: Context) -> Submission:
         made = build_submission(context, id, new)
         return context.provisional(made) if isinstance(context, SampledContext) else made
 
-    return on_a_sample_if_vast(context, new, build)
+    if not (isinstance(new, NewInvert | NewSelfcal) and is_early(context, new)):
+        return on_a_sample_if_vast(context, new, build)
+    cluster = present_cluster(context.catalog)
+    made = early_submission(_builder_for(context, id, new, cluster), new)
+    require_room_for_image(new, cluster)
+    return replace(made, run=replace(made.run, accepted_by=as_recorded(cluster)))
 
 
 def check_fit(context: Context, request: PlanRequest) -> None:
@@ -129,8 +134,10 @@ def check_fit(context: Context, request: PlanRequest) -> None:
     on_a_sample_if_vast(context, request, partial(forecast, request=request))
 
 
-def _builder_for(context: Context, id: str, new: NewRun, is_accepted: bool) -> WorkflowBuilder:
-    plan_for = partial(plan_pass, context, new.options, is_accepted=is_accepted)
+def _builder_for(
+    context: Context, id: str, new: NewRun, cluster: Cluster, is_accepted: bool = False
+) -> WorkflowBuilder:
+    plan_for = partial(plan_pass, cluster, new.options, is_accepted=is_accepted)
 
     def planner(*arguments: Any) -> tuple[Plan, WorkerResources]:
         plan, resources = plan_for(*arguments)
@@ -145,30 +152,54 @@ def _builder_for(context: Context, id: str, new: NewRun, is_accepted: bool) -> W
 
 
 def build_submission(
-    context: Context, id: str, new: NewRun, is_accepted: bool = False
+    context: Context,
+    id: str,
+    new: NewRun,
+    cluster: Cluster = (),
+    may_flatten: bool = True,
+    is_accepted: bool = False,
 ) -> Submission:
-    """Check a request and plan its run. This stores nothing."""
-    builder = _builder_for(context, id, new, is_accepted)
-    workflow: Workflow
-    if isinstance(new, NewRegroup):
-        observation, resources = (
-            context.observations.get(new.observation),
-            _resources(_known_nodes(context)),
-        )
-        workflow = regrouping_workflow(context, new, observation, resources, builder.documents)
-    elif isinstance(new, NewMosaic):
-        workflow, observation = mosaic_workflow(builder, new, _resources(_known_nodes(context)))
-    else:
+    """Check a request and plan its run, for this cluster or the present one. This stores nothing.
+
+    All of a run's plans are for one set of workers. A clean's model is made flat only if no set has
+    room for its spectrum, and then only if it `may_flatten`.
+    """
+    cluster, refusals = cluster or present_cluster(context.catalog), {}
+    *better, last = cluster
+    tries = [*((each, False) for each in better), (last, may_flatten)]
+    if may_flatten and getattr(new, "cleaning", None):
+        tries += [(each, True) for each in better]
+    for workers, flattens in tries:
+        builder = _builder_for(context, id, new, (workers,), is_accepted)
+        builder.may_flatten = flattens
         try:
-            workflow, observation = build_workflow(builder, new), builder.observation
-        except TooLittleMemoryError as refusal:
-            raise _refusal_of_whole_run(context, new, refusal) from None
-    return _submission(builder, new, workflow, observation)
+            made = _submission(builder, new, *_workflow_for(builder, new, workers))
+        except BadInputError as refusal:
+            refusals[workers] = refusal
+        else:
+            return replace(made, run=replace(made.run, accepted_by=as_recorded(cluster)))
+    if isinstance(error := refusals[last], TooLittleMemoryError):
+        raise _refusal_of_whole_run(context, new, error, last)
+    raise error
 
 
-def batch_submission(context: Context, run: Run, new: NewInvert, flow: Follow) -> Submission:
+def _workflow_for(
+    builder: WorkflowBuilder, new: NewRun, workers: WorkerResources
+) -> tuple[Workflow, Observation]:
+    if isinstance(new, NewMosaic):
+        return mosaic_workflow(builder, new, workers)
+    if not isinstance(new, NewRegroup):
+        return build_workflow(builder, new), builder.observation
+    context = builder.context
+    observation = context.observations.get(new.observation)
+    return regrouping_workflow(context, new, observation, workers, builder.documents), observation
+
+
+def batch_submission(
+    context: Context, run: Run, new: NewInvert, flow: Follow, cluster: Cluster
+) -> Submission:
     """Cut and plan the next batch of a run that follows an ingest."""
-    builder = _builder_for(context, run.id, new, is_accepted=True)
+    builder = _builder_for(context, run.id, new, cluster, is_accepted=True)
     flow = with_next_batch(builder, run, new, flow)
     return _submission(builder, new, flow, builder.observation, run.steps[:-1])
 
@@ -206,25 +237,28 @@ def _dish(context: Context, observation: Observation) -> float:
 
 
 def _refusal_of_whole_run(
-    context: Context, new: NewRun, first: TooLittleMemoryError
+    context: Context, new: NewRun, first: TooLittleMemoryError, given: WorkerResources
 ) -> BadInputError:
     """Return a refusal that asks for enough memory for all of a run's plans, and not for one."""
-    given, enough, images = _resources(_known_nodes(context)), first.enough, []
+    if first.enough is None or isinstance(new, NewRegroup | NewMosaic):
+        return first
+    enough, images = first.enough, []
 
     def planner(
         source: ChunkSource, image: ImageGeometry, duties: ExtraPassWork | None, facets: int | None
     ) -> tuple[Plan, WorkerResources]:
         images.append((image, duties or ExtraPassWork()))
-        return plan_pass(context, new.options, source, image, duties, facets, enough)
+        return plan_pass((enough,), new.options, source, image, duties, facets)
 
-    assert not isinstance(new, NewRegroup | NewMosaic)
     for _ in range(_MAX_REPLANS):
         try:
             build_workflow(WorkflowBuilder(context, "plan", planner), new)
             break
         except TooLittleMemoryError as refusal:
+            if refusal.enough is None:
+                return first
             enough = refusal.enough
-    if enough is None or enough == first.enough:
+    if enough == first.enough:
         return first
     image, duties = images[-1]
     return too_little_memory_error(image, given, enough, duties)
@@ -243,7 +277,9 @@ def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
     request = request.model_copy(update={"selection": replace(request.selection, independent=True)})
     observation, chunks, _ = InvertInputs(context, request, bool(request.selection)).whole
     image, duties = request.image, duties_of(request)
-    plan, resources = plan_pass(context, request.options, chunks, image, duties)
+    plan, resources = plan_pass(
+        present_cluster(context.catalog), request.options, chunks, image, duties
+    )
     source = capacity.source_of(observation.streamed, context.store.remote)
     figures = plan.summary()
     each = observation.chunk_bytes / max(observation.accepted.visibilities, 1)
@@ -253,9 +289,10 @@ def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
 
 def forecast_cube(context: Context, new: NewInvert) -> dict[str, float]:
     """Plan a run of many planes without running it, and estimate its size and time."""
-    builder = WorkflowBuilder(context, "plan", partial(plan_pass, context, new.options))
-    workflow, cluster = build_workflow(builder, new), _resources(_known_nodes(context))
-    figures = cube_figures(workflow, builder.documents, cluster, context.store.remote)
+    cluster = present_cluster(context.catalog)
+    builder = WorkflowBuilder(context, "plan", partial(plan_pass, cluster, new.options))
+    workflow = build_workflow(builder, new)
+    figures = cube_figures(workflow, builder.documents, cluster[-1], context.store.remote)
     return {"planes": new.plane_count} | figures
 
 
@@ -267,12 +304,9 @@ def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str,
         cores = affordable_cores(memory, request.cores_per_node)
         resources = WorkerResources(nodes * cores, nodes, *memory_caps(memory, cores))
     else:
-        resources = _resources(_known_nodes(context))
+        resources = present_cluster(context.catalog)[-1]
 
-    def planner(*arguments: Any) -> tuple[Plan, WorkerResources]:
-        source, image, duties, facets = arguments
-        return plan_pass(context, new.options, source, image, duties, facets, resources)
-
+    planner = partial(plan_pass, (resources,), new.options)
     stored = (
         capacity.VISIBILITY_BYTES
         * InvertInputs(context, new).whole.observation.accepted.visibilities
@@ -301,27 +335,23 @@ def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str,
 
 
 def plan_pass(
-    context: Context,
+    cluster: Cluster,
     wishes: RunOptions,
     source: ChunkSource,
     image: ImageGeometry,
     duties: ExtraPassWork | None,
     facets: int | None = None,
-    cluster: WorkerResources | None = None,
     is_spare: bool = False,
     last: LastTable | None = None,
     is_accepted: bool = False,
 ) -> tuple[Plan, WorkerResources]:
-    """Plan a pass for the live nodes, or failing that, for all the nodes that may come back.
+    """Plan a pass for the first of a cluster's sets of workers that it fits.
 
-    Who is here changes by the second, which is no ground for a final refusal. A predict neither
-    images nor solves, and may have no `duties` at all. It alone fills flagged rows.
+    A predict neither images nor solves, and may have no `duties` at all. It alone fills flagged
+    rows.
     """
     weights_only = partial(source.chunk, visibilities=False)
     chunk = weights_only if duties and (duties.imaging or duties.needs) else None
-    drained = all_drains(context.catalog)
-    live = [n for n in live_nodes(context.catalog) if n.can_work and n.name not in drained]
-    known = [] if cluster else _known_nodes(context)
     options = PlanOptions(
         wishes.accuracy, facets or wishes.facets, wishes.subgrids, duties or ExtraPassWork()
     )
@@ -333,41 +363,10 @@ def plan_pass(
         pages, readers = source.footprint_pages(), (source.sampling, chunk, source.footprint_pages)
         return plan_with_parts(image, pages, resources, options, *readers, last), resources
 
-    if cluster:
-        return plan_for(cluster)
-    choices = [
-        _resources(nodes, left_out)
-        for nodes in (live or known, known)
-        for left_out in (_FEW_NODES, _MOST_LEFT_OUT)
-    ]
-    for resources in dict.fromkeys(each for each in choices if each != choices[-1]):
+    for resources in cluster[:-1]:
         with suppress(BadInputError):
             return plan_for(resources)
-    return plan_for(choices[-1])
-
-
-def _known_nodes(context: Context) -> list[Node]:
-    known = [node for node in all_nodes(context.catalog) if node.cores]
-    if not known:
-        raise UnavailableError("No node with cores has joined the cluster yet: start one.")
-    return known
-
-
-def _resources(nodes: list[Node], left_out: float = _MOST_LEFT_OUT) -> WorkerResources:
-    """Return the workers and memory that these nodes offer to a plan.
-
-    The smallest workers of each kind do not count, up to the share `left_out` of them. The
-    coordinator gives those only the work that they have room for.
-    """
-    gridders = sorted(node.gridder_memory for node in nodes for _ in range(node.cores))
-    hosts = sorted(node.facet_memory for node in nodes)
-    gridder, host = (caps[int(left_out * len(caps))] for caps in (gridders, hosts))
-    return WorkerResources(
-        gridders=len(gridders) - gridders.index(gridder),
-        facet_workers=len(hosts) - hosts.index(host),
-        gridder_memory=gridder,
-        facet_memory=host,
-    )
+    return plan_for(cluster[-1])
 
 
 def _require_same_request(run: Run, new: NewRun) -> Run:

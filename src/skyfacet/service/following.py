@@ -5,16 +5,20 @@ and plans the next batch. A run that cannot work in batches, or has had none by 
 planned like any other provisional run: see `planning`.
 """
 
+from contextlib import suppress
 from dataclasses import replace
 
 import numpy as np
 
 from skyfacet import __version__
 from skyfacet.api.schemas import NewInvert, NewSelfcal
+from skyfacet.data.chunks import footprints
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Precision
-from skyfacet.planning import Plan
+from skyfacet.operations.cleaning_memory import for_cleaning
+from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.tasks import task_plan
+from skyfacet.service.clusters import Cluster
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
@@ -26,6 +30,7 @@ from skyfacet.workflows import new_submission
 from skyfacet.workflows.following import Batch, Follow, joined
 
 _BATCHES_SHARE = 0.98  # of the run's progress; the rest is for their mean
+_PLANE_PIXEL_BYTES = 12  # the least that a gridder needs: a plane's sums, and its image
 
 _WAITS = (
     "Only a plain dirty image with natural weights is made in batches, so this run waits for the "
@@ -68,6 +73,32 @@ def early_submission(builder: WorkflowBuilder, new: NewInvert | NewSelfcal) -> S
     run, warnings = submission.run, () if in_batches else (_WAITS,)
     agenda = replace(run.agenda, warnings=warnings)  # so that they end with the wait
     return replace(submission, run=replace(run, agenda=agenda, warnings=warnings))
+
+
+def require_room_for_image(new: NewInvert | NewSelfcal, cluster: Cluster) -> None:
+    """Raise unless the workers could make the image of even one sample.
+
+    A run that may have its planes made by single gridders need only fit either way.
+    """
+    may_be_cube = isinstance(new, NewInvert) and bool(
+        new.plane_count > 1 or new.subtract or new.cube
+    )
+    largest = max(each.gridder_memory for each in cluster)
+    if may_be_cube and _PLANE_PIXEL_BYTES * new.image.size**2 < largest:
+        return None
+    duties = replace(duties_of(new), subtracting=bool(new.cleaning), keeping=bool(new.cleaning))
+    options = PlanOptions(new.options.accuracy, new.options.facets, new.options.subgrids, duties)
+    one_sample = footprints(np.zeros((1, 3)), [np.ones(1)])
+
+    def require_room(workers: WorkerResources) -> None:
+        plan = make_plan(new.image, one_sample, workers, options)
+        if new.cleaning:
+            for_cleaning(plan, workers, multiscale=False, largest_tile=0)
+
+    for workers in cluster[:-1]:
+        with suppress(BadInputError):
+            return require_room(workers)
+    return require_room(cluster[-1])
 
 
 def _is_plain(new: NewInvert | NewSelfcal) -> bool:

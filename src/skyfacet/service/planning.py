@@ -27,10 +27,12 @@ from skyfacet.planning.parts import TooManyPartsError
 from skyfacet.planning.planner import GridderMemoryError
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.service.admission import batch_submission, build_submission, plan_pass
+from skyfacet.service.clusters import Cluster, accepting_cluster, present_cluster
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.service.quotas import Usage, receipt_bytes
 from skyfacet.service.spares import SpareOrder
+from skyfacet.service.workflows.clean import NO_ROOM_FOR_SPECTRA
 from skyfacet.state.backends import NODE_CATALOG, NODE_STORE, open_catalog
 from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.records import Run, decode
@@ -80,7 +82,7 @@ def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
             if context.observations.is_gone(each):
                 return Refusal(abandonment(each), may_pass=False)
         is_gone = run.lacks_objects and isinstance(error, MissingObjectError)  # its input too
-        return Refusal(str(error), not is_gone and _may_pass(context, new, error))
+        return Refusal(str(error), not is_gone and _may_pass(context, run, new, error))
     _store(context, submission.documents)
     return replace(submission, documents={})
 
@@ -92,7 +94,7 @@ def _follow(context: Context, run: Run, new: NewRun) -> Submission:
     assert isinstance(flow, Follow)
     if flow.batches or any(each.state == "open" for each in found):
         assert isinstance(new, NewInvert)
-        return batch_submission(context, run, new, flow)
+        return batch_submission(context, run, new, flow, _any_cluster(context, run))
     submission = _build(context, run, new)
     more = max(submission.run.stored_bytes - run.stored_bytes, 0)  # than it was accepted with
     owner = context.users.find(run.owner) or CLUSTER
@@ -101,34 +103,66 @@ def _follow(context: Context, run: Run, new: NewRun) -> Submission:
 
 
 def _build(context: Context, run: Run, new: NewRun) -> Submission:
-    """An accepted run is not refused for being slow, as with many parts or much refolding."""
+    """Plan a run for the cluster that accepted it, or failing that, for the present one."""
+    accepted = accepting_cluster(run)
     try:
-        return build_submission(context, run.id, new)
+        made = _build_for(context, run, new, accepted)
+    except (TooLittleMemoryError, TooManyPartsError):
+        if not accepted or (present := present_cluster(context.catalog)) == accepted:
+            raise
+        made = _build_for(context, run, new, present)
+    if run.provisional:
+        made.require_room_to_grow()
+    return made
+
+
+def _build_for(context: Context, run: Run, new: NewRun, cluster: Cluster) -> Submission:
+    """An accepted run is not refused for being slow, as with many parts or much refolding.
+
+    One that has been planned before keeps its model's spectrum.
+    """
+    may_flatten = run.provisional or NO_ROOM_FOR_SPECTRA in run.warnings
+    build = partial(build_submission, context, run.id, new, cluster, may_flatten)
+    try:
+        return build()
     except (TooLittleMemoryError, TooManyPartsError) as refusal:
         if not run.provisional or isinstance(refusal, GridderMemoryError):
             raise
         try:
-            slow = build_submission(context, run.id, new, is_accepted=True)
+            slow = build(is_accepted=True)
         except TooLittleMemoryError:
             raise refusal from None
         return replace(slow, run=replace(slow.run, warnings=(*slow.run.warnings, str(refusal))))
 
 
-def _may_pass(context: Context, new: NewRun, error: SkyfacetError) -> bool:
-    """Tell whether a refusal is for want of a node, of an object, or of a parent's cycle."""
+def _any_cluster(context: Context, run: Run) -> Cluster:
+    """Return the workers for a pass whose result is the same on any: the present ones first."""
+    return tuple(dict.fromkeys((*present_cluster(context.catalog), *accepting_cluster(run))))
+
+
+def _may_pass(context: Context, run: Run, new: NewRun, error: SkyfacetError) -> bool:
+    """Tell whether a refusal is for want of a node, of an object, or of a parent's cycle.
+
+    No absent node would help a run that does not fit the cluster which accepted it. But format 4
+    did not record that, and a run that begins again has fitted once.
+    """
     if isinstance(error, ConflictError) and isinstance(new, NewSelfcal) and new.parent:
         return new.parent.run in context.runs.waiting()
-    return isinstance(
-        error, TooLittleMemoryError | TooManyPartsError | SuspectObjectError | DamagedError
-    )
+    if isinstance(error, TooLittleMemoryError | TooManyPartsError):
+        return not run.accepted_by or (run.must_begin_again and not run.provisional)
+    return isinstance(error, SuspectObjectError | DamagedError)
 
 
 def _with_spare(context: Context, run: Run, ref: Ref) -> Ref:
     order, documents = decode(SpareOrder, read(context.store, ref)), RunDocuments(run.id)
     wishes = RunOptions.model_validate(run.provenance.settings["options"])
     source = open_source(context.store, order.observation)
-    planner = partial(plan_pass, context, wishes, source, is_spare=True, last={})
-    workflow = workflow_of(context.store, run).with_spare(ref, order.fulfil(planner, documents))
+    planner = partial(plan_pass, _any_cluster(context, run), wishes, source)
+    quick, slow = partial(planner, is_spare=True, last={}), partial(planner, is_accepted=True)
+    assert run.held
+    excess = run.held.statistics.get("accuracy", 0.0) / wishes.accuracy
+    finer = order.fulfil(quick, documents, excess, slow)
+    workflow = workflow_of(context.store, run).with_spare(ref, finer)
     revised = register_workflow(workflow, documents)
     _store(context, documents.contents)
     return revised

@@ -6,6 +6,7 @@ Few runs need one. So a run stores only an order, which says what the plan must 
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from itertools import product
 from typing import Any, Self
 
 import msgspec
@@ -19,7 +20,10 @@ from skyfacet.planning.request import OperationMemory
 from skyfacet.state.records import Observation
 from skyfacet.workflows.base import RunDocuments
 
-_FINER_ACCURACIES = min(FINE_KERNELS), max(FINE_KERNELS), FINEST_ACCURACY
+_FINER_ACCURACIES = *sorted(FINE_KERNELS), FINEST_ACCURACY
+_MARGIN = 2  # by which a kernel is finer than the first plan's error calls for
+
+_Planner = Callable[..., tuple[Plan, Any]]
 
 
 def finer_kernels(kernel: float) -> list[float]:
@@ -46,18 +50,30 @@ class SpareOrder:
         return cls(data.observation, data.thin, data.precision, image, bare, needs)
 
     def fulfil(
-        self, planner: Callable[..., tuple[Plan, Any]], documents: RunDocuments
+        self,
+        planner: _Planner,
+        documents: RunDocuments,
+        excess: float = 1.0,
+        slow_planner: _Planner | None = None,
     ) -> Dataset | None:
         """Return the data with the finest plan that there is room for, if there is any.
 
-        `planner` is a `builder.Planner` that has been given the data's chunks.
+        Args:
+            planner: A `builder.Planner` that has been given the data's chunks.
+            documents: To which the plan is added.
+            excess: By how many times the first plan has missed its accuracy.
+            slow_planner: One that allows much refolding, which is tried before a kernel that is
+                too coarse for that.
         """
         kinds = {kind.__name__: kind for kind in OperationMemory.__subclasses__()}
         needs = (msgspec.convert(fields, kinds[name]) for name, fields in self.needs.items())
-        duties = self.duties.needing(*needs)
-        for kernel in finer_kernels(self.precision.kernel):
+        duties, kernels = self.duties.needing(*needs), finer_kernels(self.precision.kernel)
+        enough = [e for e in kernels if e * excess * _MARGIN <= self.precision.kernel]
+        enough = enough or kernels[:1]
+        sure = product([planner, slow_planner or planner], enough)
+        for plan_for, kernel in (*sure, *product([planner], kernels[len(enough) :])):
             with suppress(BadInputError, MemoryError):
-                plan = planner(self.image, replace(duties, finer_accuracy=kernel), None)[0]
+                plan = plan_for(self.image, replace(duties, finer_accuracy=kernel), None)[0]
                 data = documents.dataset(self.observation, plan, thin=self.thin)
                 return replace(data, precision=replace(self.precision, kernel=kernel))
         return None

@@ -375,6 +375,7 @@ class Run:
     rules: str = ""  # likewise: see `rules`. Those before format 5 did not say.
     provisional: bool = False  # its workflow and plans are of a sample, and are never carried out
     held: HeldResult | None = None
+    accepted_by: tuple[tuple[int, ...], ...] = ()  # the workers: see `service.clusters`
     lacks_objects: bool = False  # its record was restored, and names what it has since deleted
 
     @property

@@ -10,6 +10,7 @@ import numpy as np
 
 from skyfacet.api.schemas import (
     NewInvert,
+    NewPredict,
     NewSelfcal,
     NewSolve,
     PlanRequest,
@@ -114,6 +115,9 @@ class WorkflowBuilder:
     subtracted: str | None = None
     """Likewise, the model that it subtracts. Of a run that has one, that is its continuum."""
 
+    may_flatten = True
+    """Whether a clean may do without a spectrum, if the workers have no room for one."""
+
     def __init__(self, context: Context, run: str, planner: Planner, longer: float = 1.0) -> None:
         """`longer` is only for forecasts: it leaves room for so many times the dumps."""
         self.longer = longer
@@ -143,13 +147,13 @@ class WorkflowBuilder:
 
     def imaged(
         self,
-        new: NewInvert | NewSelfcal | NewSolve,
+        new: NewInvert | NewPredict | NewSelfcal | NewSolve,
         portion: ImageData,
         plan: Plan,
         duties: ExtraPassWork,
         thin: bool = False,
     ) -> Dataset:
-        """Register data whose image bounds its error, with an order for a plan that is finer."""
+        """Register data whose result bounds its error, with an order for a plan that is finer."""
         wanted = new.options.accuracy
         precision = Precision(wanted, min(wanted, duties.finer_accuracy), None, *self.model_errors)
         data = self.documents.dataset(portion.observation, plan, portion.picks, thin)

@@ -17,7 +17,7 @@ from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.workflows import Clean
 
-_NO_ROOM_FOR_SPECTRA = (
+NO_ROOM_FOR_SPECTRA = (
     "The model has a flat spectrum, since the cluster lacks the memory for sub-bands. Bright "
     "sources may be ringed: give the workers more memory, or try --spectral-terms 2."
 )
@@ -61,10 +61,11 @@ def clean_workflow(
     try:
         duties, plan, on_facets = plans_for(edges)
     except BadInputError:
-        if not edges or any(each.spectral_terms or each.sub_bands for each in cleanings):
+        is_asked = any(each.spectral_terms or each.sub_bands for each in cleanings)
+        if is_asked or not (edges and builder.may_flatten):
             raise
         duties, plan, on_facets = plans_for(edges := ())
-        builder.warnings.append(_NO_ROOM_FOR_SPECTRA)
+        builder.warnings.append(NO_ROOM_FOR_SPECTRA)
     workflow = Clean(
         data=builder.imaged(new, inputs.whole, plan, duties),
         cleaning_plan=builder.documents.add("plan", on_facets.encode()),

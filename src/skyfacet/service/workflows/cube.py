@@ -338,13 +338,13 @@ def scratch_bytes(whole: ImageData, pixel: float = 0.0) -> int:
     return round(whole.source.stands_for * size)
 
 
-def _too_large(new: NewInvert, resources: WorkerResources) -> BadInputError:
+def _too_large(new: NewInvert, resources: WorkerResources) -> TooLittleMemoryError:
     what, otherwise = "Each of these planes", "give each plane a run of its own"
     if new.plane_count == 1 and new.cleaning:
         what, otherwise = "A clean with --subtract", "go on from the model with --continue"
     elif new.plane_count == 1:
         what, otherwise = "An image less a model with other pixels", "take the model's pixels"
-    return BadInputError(
+    return TooLittleMemoryError(
         f"{what} is made by one gridder, and needs more than its "
         f"{resources.gridder_memory // MIB:,} MiB: raise the nodes' --gridder-memory, ask for a "
         f"smaller image, or {otherwise}."
