@@ -14,7 +14,8 @@ from skyfacet.science.amplitudes import amplitudes_of
 from skyfacet.store import Ref
 from skyfacet.workflows import Image
 from skyfacet.workflows.image import Band
-from tests.support.cancelling import BAND, IMAGE, beside_a_source
+from tests.support.cancelling import BAND, IMAGE, beside_a_source, in_the_nulls
+from tests.support.cancelling_cases import Sky
 from tests.support.samples import Samples, band, geometry, noise
 from tests.support.workflows import WHOLE, Stepped
 
@@ -54,6 +55,44 @@ def test_the_difference_of_neighbouring_pixels_on_short_baselines(channels):
     model[pixels] = 1, -2, 1
     true = samples.visibilities_of(pixels, model[pixels])
     assert reference.error(samples.predict(model), true) <= 1e-6
+
+
+def error_of_a_model(samples: Samples, model: np.ndarray) -> float:
+    pixels = np.nonzero(model)
+    return reference.error(samples.predict(model), samples.visibilities_of(pixels, model[pixels]))
+
+
+@pytest.mark.parametrize("first", [0, 255])
+def test_opposite_neighbours_in_a_corner_or_across_a_seam(first):
+    samples = Samples.scattered(geometry(1024, 2), 40, band(512, 0.1), reach=0.002, w_depth=1e-4)
+    model = np.zeros((1024, 1024))
+    model[0, first : first + 2] = 1, -1
+    assert error_of_a_model(samples, model) <= 1e-6
+
+
+def test_the_finest_kernel_holds_down_to_a_hundred_thousandth_of_the_input():
+    samples = Samples.scattered(geometry(96, 5), 300, band(4), reach=1e-7, w_depth=1e-6)
+    model = np.zeros((96, 96))
+    model[[0, 95], [0, 95]] = 1, -1
+    assert 2e-5 < np.abs(samples.visibilities_of(np.nonzero(model), [1, -1])).max() < 1e-4
+    assert error_of_a_model(samples, model) <= 1e-6
+
+
+def test_a_sample_at_the_foot_of_a_peak_that_lies_far_from_the_origin():
+    samples = Samples.scattered(geometry(512, 2), 3000, BAND, w_depth=0.01)
+    turns = samples.uvw * samples.image.pixel
+    turns = turns[np.hypot(np.abs(turns[:, 0]) - 0.25, turns[:, 1]) > 0.05]
+    turns[7] = 0.25, 0.0165, 0
+    samples = replace(samples, uvw=turns / samples.image.pixel)
+    y, x = np.indices((512, 512))
+    model = np.exp(-((y - 256) ** 2 + (x - 256) ** 2) / 4000) * np.cos(np.pi * x / 2)
+    model[300, 200] += 60
+    true = Sky(samples, model[None], "ripple").visibilities()
+    assert reference.error(samples.predict(model), true) <= 1e-6
+
+
+def test_a_predict_that_its_forecast_misjudges_is_caught_by_its_own_result():
+    assert error_of_a_model(*in_the_nulls()) <= 1e-6
 
 
 def test_ordinary_images_and_predicts_are_planned_once_and_as_ever(monkeypatch):

@@ -14,7 +14,6 @@ from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.planning import PlanOptions, WorkerResources, make_plan
 from skyfacet.simulate import Simulation
 from skyfacet.transform import FacetAccumulator, Subgrid, Unit, cut_contributions
-from skyfacet.transform.layout import MARGIN_QUANTA
 
 FACET = 5
 SUBGRID_CORNER = 25, -60  # roughly, in bins
@@ -79,7 +78,7 @@ def draw() -> None:
     image, spectrum, all_bins = invert()
     index = int(np.argmin([math.dist(bins_of(s)[::2], SUBGRID_CORNER) for s in unit.subgrids]))
     subgrid, subgrid_image = unit.subgrids[index], images[index]
-    margin = MARGIN_QUANTA * layout.quantum
+    margin = layout.margin_quanta * layout.quantum
 
     samplings = map(simulation.sampling, range(simulation.chunk_count))
     to_bins = (

@@ -15,9 +15,9 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.cancelling import KernelChoice, Probes
-from skyfacet.planning.faceting import accuracy_on_offer
+from skyfacet.planning.faceting import FINE_KERNELS, accuracy_on_offer
 from skyfacet.planning.strays import trim_outlier_rows
-from skyfacet.science.amplitudes import amplitudes_of, image_error
+from skyfacet.science.amplitudes import amplitudes_of, image_error, sums_of_prediction
 from skyfacet.transform import (
     FacetAccumulator,
     FacetModel,
@@ -145,10 +145,27 @@ def predict(
         math.prod(whole.shape),
         lambda own: (pieces[i].sampling(whole) for i in own),
     )
-    excess = probes.excess(probes.block_sums(model, 0, 0)) if bounded else 0.0
-    kernel = KernelChoice.of(options.accuracy, excess)
-    _warn_if_missed(kernel, options)
-    plan = _plan(footprints, image, options, memory, kernel.planned)
+
+    def by_kernel(accuracy: float) -> NDArray[np.complex64]:
+        return _predict(model, whole, pieces, _plan(footprints, image, options, memory, accuracy))
+
+    if not bounded:
+        return by_kernel(options.accuracy)
+    choice = probes.kernel_for(probes.sums(model, 0, 0), options.accuracy)
+    assert choice.error
+    for kernel in dict.fromkeys([min(choice.planned, options.kernel_accuracy), min(FINE_KERNELS)]):
+        out = by_kernel(kernel)
+        error = choice.error.times(kernel)
+        reached = error.relative_to(sums_of_prediction(out), int(np.count_nonzero(out)))
+        if reached <= options.accuracy:
+            break
+    _warn_if_missed(KernelChoice(kernel, reached), options)
+    return out
+
+
+def _predict(
+    model: NDArray[np.floating], whole: Sampling, pieces: list["_ChunkSlices"], plan: Plan
+) -> NDArray[np.complex64]:
     layout = plan.layout
     facets = [
         FacetModel(layout, facet, model[layout.facet_region(facet)], plan.slots)

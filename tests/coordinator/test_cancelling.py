@@ -2,26 +2,25 @@
 
 import time
 from dataclasses import replace
-from itertools import islice
 
 import numpy as np
 import pytest
 
 from skyfacet import reference
-from skyfacet.api.schemas import MAX_CHUNKS_AT_ONCE, NewObservation, Parent
+from skyfacet.api.schemas import Parent
 from skyfacet.cli.outputs import write_image
 from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model
-from skyfacet.data.chunks import Chunk, Sampling
-from skyfacet.data.contents import Contents, Window
-from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.calibration.selfcal import Cycle
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.state.backends import open_store
 from skyfacet.state.runs import Runs
-from tests.support.cancelling import BAND, beside_a_source
+from tests.support.cancelling import BAND, beside_a_source, in_the_nulls, push
+from tests.support.cancelling_cases import true_image as true_of_all
+from tests.support.cancelling_runs import run_case
 from tests.support.clusters import local_cluster
 from tests.support.samples import Samples, band, geometry, noise
 
@@ -42,22 +41,6 @@ def client(cluster):
 
 def runs_of(cluster) -> Runs:
     return Runs(cluster.catalog, open_store(str(cluster.home / "store")))
-
-
-def push(client, name, samples, values, weights, chunks=8):
-    hertz, rows = tuple(samples.frequencies.tolist()), len(samples.uvw)
-    contents = Contents((Window(0, hertz, (1.0,) * len(hertz)),), (1, 1), (1,), tuple("abcdefgh"))
-    pointing = Pointing(1, 0, np.mean(hertz), np.ptp(hertz) + 1)
-    new = NewObservation(owner=client.owner, pointing=pointing, fingerprint=name, contents=contents)
-    pairs = np.transpose(np.triu_indices(8, 1))
-    labels = {"times": np.ones(rows), "antennas": np.resize(pairs, (rows, 2))}
-    sampling = Sampling(samples.uvw, samples.frequencies, np.arange(rows), **labels)
-    whole = Chunk(sampling, values.astype(np.complex64), weights.astype(np.float32))
-    pieces = map(whole.take, np.array_split(sampling.rows, chunks))
-    observation, numbered = client.open(name, new), enumerate(pieces)
-    while batch := dict(islice(numbered, MAX_CHUNKS_AT_ONCE)):
-        client.put_chunks(observation, batch)
-    client.seal(observation, chunks)
 
 
 @pytest.mark.parametrize(("width", "fine", "reachable"), [(0.3, 0, 1), (4, 1, 1), (7, 1, 0)])
@@ -101,6 +84,65 @@ def test_a_short_baseline_is_allowed_for_whichever_chunk_it_hides_in(client):
     own = Samples(image, chunk.sampling.uvw, BAND)
     true = own.visibilities_of((y.ravel(), x.ravel()), pixels.ravel())
     assert reference.error(chunk.visibilities, true) <= 1e-6
+
+
+def test_no_chunk_is_read_from_a_predict_that_proves_too_coarse(cluster, client):
+    samples, pixels = in_the_nulls()
+    push(client, "nulls", samples, np.zeros(samples.shape), np.ones(samples.shape), chunks=40)
+    runs, seen = runs_of(cluster), []
+
+    id = client.predict("nulls", Model.from_array(pixels, samples.image.pixel)).id
+
+    while (run := runs.get(id)).state in ("queued", "running"):
+        seen.append(run.reported_progress)
+        is_readable = run.progress or runs.predicted(run)
+        assert not is_readable or runs.get(id).steps_done
+        time.sleep(0.002)
+    assert ([step.name for step in run.steps], seen) == (
+        ["coarse-predict", "predict"],
+        sorted(seen),
+    )
+    assert (run.warnings, client.verify(id), client.manifest(id).accuracy) == ((), [], 1e-6)
+    assert run.agenda.held_bytes == 8 * 600
+    found = np.zeros(samples.shape, complex)
+    for chunk in client.visibilities(id):
+        found[chunk.sampling.rows] = chunk.visibilities
+    assert reference.error(found, samples.visibilities_of(np.nonzero(pixels), [1, 1])) <= 1e-6
+
+
+def test_a_cubes_mean_has_what_rounding_took_from_planes_that_cancel(client):
+    samples = Samples.scattered(IMAGE, 200, band(40, 1e-4), w_depth=0.1)
+    spectrum = np.linspace(-1, 1, 40) + 1e-3
+    values = (samples.visibilities_of(([3], [7]), [1.0]) * spectrum).astype(np.complex64)
+    push(client, "flipping", samples, values, weights := np.ones(samples.shape))
+
+    run = client.wait(client.invert("flipping", IMAGE, channels_out=10).id)
+
+    assert (run.steps[-1].name, run.warnings) == ("finer-means", [])
+    true = true_of_all(samples, values, weights)
+    assert reference.error(client.image(run.id, "MFS-image"), true) <= 1e-6
+
+
+def test_a_residual_is_right_though_only_the_rows_in_its_models_nulls_have_weight(client):
+    samples, pixels = Samples.scattered(IMAGE, 3000, BAND, w_depth=0.1), np.zeros((128, 128))
+    pixels[[0, 127], [0, 127]] = 1
+    model = samples.visibilities_of(np.nonzero(pixels), [1, 1])
+    weights = 1.0 * (np.abs(model) < 0.03)
+    push(client, "in-nulls", samples, model, weights)
+
+    run = client.wait(
+        client.invert("in-nulls", IMAGE, subtract=Model.from_array(pixels, IMAGE.pixel)).id
+    )
+
+    true = true_of_all(samples, model.astype(np.complex64) - model, weights)
+    scale = np.abs(true_of_all(samples, model, weights)).max()
+    assert np.abs(client.image(run.id) - true).max() <= 1e-6 * scale
+
+
+@pytest.mark.parametrize("first", [0, 8, 16])
+def test_random_runs_that_partly_cancel(client, first):
+    outcomes = [run_case(client, seed) for seed in range(first, first + 8)]
+    assert not [each for each in outcomes if each.is_miss]
 
 
 def true_image(samples, values, weights):

@@ -10,8 +10,8 @@ from skyfacet.service import admission, sampling
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.state.users import CLUSTER
-from tests.coordinator.test_cancelling import push, true_image
-from tests.support.cancelling import beside_a_source
+from tests.coordinator.test_cancelling import true_image
+from tests.support.cancelling import beside_a_source, push
 from tests.support.clusters import await_end, local_cluster, tree, wait_for
 
 

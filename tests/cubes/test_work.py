@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import StoreFullError
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.science.deconvolution import Cleaning
@@ -153,3 +154,9 @@ def test_a_plane_does_without_the_saves_that_the_store_refuses(plane, monkeypatc
 
     plane.store.put = refuse_work
     assert plane.pixels(plane.make(SAVING)) == right
+
+
+@pytest.mark.parametrize("mebibytes", range(1000, 3000, 200))
+def test_more_memory_never_refuses_a_plane_for_its_finest_kernel(mebibytes):
+    image = ImageGeometry(3072, 1e-5)
+    replace(SAVING, image=image, gridder_bytes=mebibytes * 2**20).require_room()

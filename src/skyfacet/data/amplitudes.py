@@ -1,4 +1,4 @@
-"""The sums by which an invert bounds its own error. `science.amplitudes` makes them."""
+"""The sums by which a pass bounds its own error. `science.amplitudes` makes them."""
 
 import math
 from dataclasses import dataclass, field
@@ -18,6 +18,35 @@ class ImageError(NamedTuple):
         """Return the whole error as a share of the image's largest absolute value, up to 1."""
         error = self.steady + self.random
         return error and error / max(peak, error)
+
+
+@dataclass(frozen=True)
+class PredictedSums:
+    """How large some predicted visibilities are. More of them can only raise both figures."""
+
+    peak: float = 0.0  # Jy: one of the largest amplitudes
+    power: float = 0.0  # sum |V|^2
+
+    def __add__(self, other: Self) -> "PredictedSums":
+        return PredictedSums(max(self.peak, other.peak), self.power + other.power)
+
+
+@dataclass(frozen=True)
+class PredictionError:
+    """Estimates of the errors of a model's visibilities, in Jy, whatever their values are."""
+
+    peak: float = 0.0
+    rms: float = 0.0
+
+    def times(self, factor: float) -> "PredictionError":
+        return PredictionError(factor * self.peak, factor * self.rms)
+
+    def relative_to(self, sums: PredictedSums, samples: float) -> float:
+        """Return the relative error, up to 1, of so many samples, some of which have these sums."""
+        if not samples:
+            return 0.0
+        pairs = (self.peak, sums.peak), (self.rms, math.sqrt(sums.power / samples))
+        return max(error and error / max(size, error) for error, size in pairs)
 
 
 @dataclass(frozen=True)

@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.catalog import Catalog
+from skyfacet.data.amplitudes import PredictedSums
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.listed import ListedSource
 from skyfacet.data.spectra import TaylorTerms
@@ -123,7 +124,7 @@ class PassResults:
     job: Job
     store: Store
     parts: list[Any]  # what each facet's `finish` returned
-    reports: list[Any]  # each facet's, from `survey`
+    reports: list[Any]  # each facet's, from `survey`; or the `PredictedSums` of a map
     counted: tuple[Tally, ...] = ()  # by each facet of a reduction, or in all by a map
     materials: Any = None  # what `PerFacet.prepare` returned
     sub_band_parts: Sequence[Sequence[Any]] = ()  # [sub-band][facet], of those that were shards
@@ -432,6 +433,7 @@ class Map(Operation):
 
     model: Input
     accuracy: float = FINEST_ACCURACY  # which bounds the error of storing them in fewer bytes
+    first_chunk: int | None = None  # whose units go first, since `may_be_read` needs them
 
     def shards(self, facets: int, terms: TaylorTerms | None, copies: int) -> Shards:
         return Shards(facets, terms=_term_count(terms), has_sums=False, copies=copies)
@@ -443,6 +445,13 @@ class Map(Operation):
 
         This runs on a gridder, and may change the arrays in place.
         """
+
+    def may_be_read(self, job: Job, written: Tally, sums: PredictedSums) -> bool:
+        """Tell whether the units that are written so far let any chunk of the pass be read.
+
+        Until they do, no receipt is committed. If they never do, the step ends without chunks.
+        """
+        return True
 
 
 @dataclass(frozen=True)

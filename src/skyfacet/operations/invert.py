@@ -335,7 +335,9 @@ class ImageSums:
             is_written = first.tile and not self._invert.band_edges
             return (first.tile if is_written else write(mean),), mean
         if not self._invert.band_edges:
-            pixels = self._bands[0].finish(float(tally.gridded_weight or 1))
+            precision = self._invert.precision
+            real = np.float64 if precision and precision.keeps_remainder else np.float32
+            pixels = self._bands[0].finish(float(tally.gridded_weight or 1), real)
             return (write(pixels),), pixels
         bands = imaged_bands(self._invert.band_edges, tally.band_sums)
         whole, tiles = np.zeros(self._bands[0].shape), list[Ref | None]()

@@ -3,7 +3,9 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from skyfacet.operations.base import Dataset, Map, PassResults, Result, Visibilities
+from skyfacet.data.amplitudes import PredictedSums, PredictionError
+from skyfacet.data.chunks import Tally
+from skyfacet.operations.base import Dataset, Job, Map, PassResults, Result, Visibilities
 from skyfacet.state.records import VISIBILITY_BYTES
 
 
@@ -11,13 +13,16 @@ from skyfacet.state.records import VISIBILITY_BYTES
 class Predict(Map):
     """The operation that predicts V = sum I exp(+i phase) for every sample, from a model in
     Jy/pixel.
+
+    Its error in Jy is known beforehand, and the size of its result is not. So it is checked by the
+    visibilities that it has made.
     """
 
     KIND = "predict"
 
-    reached: float | None = (
-        None  # its relative error, which is `accuracy` unless it all but cancels
-    )
+    error: PredictionError | None = None  # with its plan's kernel, if the model could be read
+    is_last_try: bool = True  # otherwise no chunk is read until they are known to be accurate
+    reached: float | None = None  # without an `error`: the relative one, if that is known
 
     def result_bytes(self, data: Dataset) -> int:
         return VISIBILITY_BYTES * data.observation.accepted.visibilities
@@ -25,5 +30,17 @@ class Predict(Map):
     def produce(self, predicted: Iterator[Visibilities]) -> Iterator[Visibilities]:
         return predicted
 
+    def may_be_read(self, job: Job, written: Tally, sums: PredictedSums) -> bool:
+        return self.is_last_try or self._accuracy(job, written, sums) == self.accuracy
+
     def result(self, gathered: PassResults) -> Result:
-        return Result(gathered.manifest(accuracy=self.reached), {})
+        accuracy = self._accuracy(gathered.job, gathered.counted[0], gathered.reports[0])
+        statistics = {"accuracy": accuracy} if accuracy else {}
+        return Result(gathered.manifest(accuracy=accuracy), statistics)
+
+    def _accuracy(self, job: Job, written: Tally, sums: PredictedSums) -> float | None:
+        """Return the accuracy that the result has, even if all that is still to come is 0."""
+        if not self.error:
+            return self.reached
+        samples = job.observation.accepted.visibilities - written.off_grid
+        return max(self.error.relative_to(sums, samples), self.accuracy)

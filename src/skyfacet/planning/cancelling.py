@@ -1,34 +1,56 @@
-"""Finding out, before a predict begins, whether its result will all but cancel.
+"""Estimating, before a predict begins, its error in Jy and the size of its result.
 
 A predicted sample errs by a share of the model's spectrum in the cells around it, and not of its
-own value. The two are alike unless the baselines resolve the model out. So both are summed directly
-for a few samples, and the plan takes a finer kernel if they differ too much.
+own value. So both are summed directly for a few samples, and the plan takes a finer kernel if they
+differ too much. Two sizes of the model itself stand for what those samples cannot show:
+
+- Its rms over the whole uv plane. Neighbouring pixels do not err alike, least of all across a
+  facet's edge, so their errors are left where their visibilities cancel.
+- The peak of its brightest region, anywhere in that plane. A sample may lie at the foot of that.
+
+The shares are measured in journal/checked-predicts.md.
 """
 
+import math
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import pairwise, product
 from typing import Any, Self
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
+from skyfacet.data.amplitudes import PredictedSums, PredictionError
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.errors import BadInputError
 from skyfacet.planning.faceting import accuracy_on_offer
+from skyfacet.transform.units import MODEL_OVERFLOWS
 
-_ERROR_SHARE = 0.2  # of a kernel's accuracy times the nearby spectrum
-_LEAKED_SHARE = 2e-3  # of the same times a model's flux: four times what was seen
+_PEAK_SHARE, _RMS_SHARE = 0.5, 0.3  # of a kernel's accuracy times the model's size
+_IMAGED_SHARE = 0.15  # the same in an image, of the model's rms
+_NEARBY_IN_RMS = 0.5  # of the highest amplitude that a sample's kernel reaches
+_UNPROBED_SHARE = 0.02  # of the samples, which may lie at a peak although no probe does
+_HIGHEST_SCATTER = 4.0  # standard deviations, by which the brightest of many samples stands out
+_PEAK_MARGIN, _RMS_MARGIN = 1.2, 2.5  # so that a sixth of a predict's samples should prove it
+_REGION = 6  # blocks across
+_FEW_PIXELS = 8  # whose phases all but agree somewhere
+_BRIGHTEST = 1e60  # Jy: beyond single precision, however much of it cancels
+_UNKNOWN = 1e6  # the excess that is taken where the probes tell nothing
+_SLIGHT = 1e-16  # an accuracy at which no relative error comes to its limit of 1
 _TYPICAL_SAMPLES = 48
 _INNER_CHUNKS = 32
 _RANKED_CHUNKS = _INNER_CHUNKS + _TYPICAL_SAMPLES + 1  # so that one of them goes unread
 _INNER_SAMPLES = 16
 _FEWEST_PROBES = 8  # in a mean, since one alone may lie in a null
+_FEWEST_BASELINES = 6  # likewise, in an image or in a snapshot of it
 _BLOCKS = 32  # across the image, and so the cells across the neighbourhood of a sample
 _KERNEL_REACH = 3  # cells, beyond which only rays and the kernel's tails reach
 _LEAST_REACHED = 0.1
-_SHIFTS = np.array([(8, 0), (0, 8), (6, 6), (6, -6)])  # cells
-_SHIFT_REACHED = 0.5
+_DIRECTIONS = np.array([(1, 0), (0, 1), (1, 1), (1, -1)])
+_HIDDEN_SHARE = 0.5
 
 
 @dataclass(frozen=True)
@@ -37,7 +59,9 @@ class KernelChoice:
 
     planned: float
     reached: float | None  # if it is known
-    floor: float = 0.0  # Jy/beam: an image's error, if the kernel is too coarse for long baselines
+    floor: float = 0.0  # Jy/beam: an image's error, if the kernel is too coarse for some baselines
+    error: PredictionError | None = None  # of a prediction, for a kernel whose accuracy is 1
+    brightest_chunk: int | None = None  # if few others can show that a prediction is accurate
 
     @classmethod
     def of(cls, accuracy: float, excess: float) -> Self:
@@ -48,21 +72,61 @@ class KernelChoice:
 
 
 @dataclass(frozen=True)
+class WeightProfile:
+    """A chunk's mean weights in each row and in each channel, over the mean of all the data's."""
+
+    rows: NDArray[np.float64]
+    channels: NDArray[np.float64]
+
+
+@dataclass(frozen=True)
+class ModelSums:
+    """Sums over the pixels of each block of a model. They add up over its tiles and its terms.
+
+    Attributes:
+        blocks: [block along y, block along x, probe], their visibilities.
+        peaks: [frequency, block along y, block along x], their highest in the whole uv plane.
+        rms: [probe], that of the whole model's amplitudes in that plane.
+    """
+
+    blocks: NDArray[np.complex128]
+    peaks: NDArray[np.float64]
+    rms: NDArray[np.float64]
+
+    def __add__(self, other: Self) -> "ModelSums":
+        rms = np.hypot(self.rms, other.rms)
+        return ModelSums(self.blocks + other.blocks, self.peaks + other.peaks, rms)
+
+    def as_term(self, factors: NDArray[np.float64], in_band: NDArray[np.float64]) -> "ModelSums":
+        """Multiply by a spectrum's [probe] factors, and by those across the whole band."""
+        peaks = self.peaks * np.abs(in_band)[:, None, None]
+        return ModelSums(self.blocks * factors, peaks, self.rms * np.abs(factors))
+
+    @property
+    def brightest_region(self) -> float:
+        regions = sliding_window_view(self.peaks, (_REGION, _REGION), (1, 2))
+        return float(regions.sum(axis=(3, 4)).max())
+
+
+@dataclass(frozen=True)
 class Probes:
     """A few on-grid samples that stand for all: some at random, and some of the shortest.
 
     Attributes:
         points: [probe, 3], their (u, v, w) in wavelengths.
         frequencies: [probe], in Hz.
-        counts: [probe], how many samples each stands for. The last few probes stand for none.
-            They lie beside the shortest sample, to show a model that cancels within one block,
-            or as near the origin as a shorter one may lie in a chunk that was not read.
+        chunks: [probe], the index of each one's chunk.
+        counts: [probe], how many samples each stands for. The last few may stand for none.
+            They lie as near the origin as a sample may, in a chunk that was not read.
+        are_scarce: Whether they have found weight on too few baselines to stand for an image's.
     """
 
     image: ImageGeometry
     points: NDArray[np.float64]
     frequencies: NDArray[np.float64]
     counts: NDArray[np.float64]
+    chunks: NDArray[np.int64]
+    are_scarce: bool
 
     @classmethod
     def choose(
@@ -71,6 +135,7 @@ class Probes:
         pages: Iterable[NDArray[np.void]],
         total: int,
         samplings: Callable[[list[int]], Iterable[Sampling | None]],
+        weights: Callable[[list[int]], Iterable[WeightProfile | None]] | None = None,
     ) -> Self:
         """Choose the same probes every time.
 
@@ -79,97 +144,126 @@ class Probes:
             pages: Every chunk's `FOOTPRINT`, in order.
             total: The visibilities of all the chunks.
             samplings: Reads the coordinates of some chunks, or gives None for a damaged one.
+            weights: Likewise, if the samples count by their weights.
         """
         typical, nearest = _chunks_to_probe(pages, total)
         wanted, found, shortest = sorted({*typical, *list(nearest)[:_INNER_CHUNKS]}), [], []
         unread = next((radius for chunk, radius in nearest.items() if chunk not in wanted), np.inf)
+        baselines, chosen = defaultdict[object, float](float), sorted(typical)
+        profiles = dict(zip(chosen, weights(chosen), strict=True)) if weights else {}
         for index, where in zip(wanted, samplings(wanted), strict=True):
             if where is None:
                 continue
             for place in typical.get(index, ()):
-                row, channel = divmod(place % np.prod(where.shape), where.shape[1])
-                found.append(
-                    [*where.uvw[row], where.frequencies[channel], total / _TYPICAL_SAMPLES]
-                )
+                row, channel, weight = _sample_at(place, where.shape, profiles.get(index))
+                count = weight * total / _TYPICAL_SAMPLES
+                found.append([*where.uvw[row], where.frequencies[channel], count, index])
+                pair = (index, row) if where.antennas is None else tuple(where.antennas[row])
+                baselines[pair] += weight
             rows = np.abs(where.uvw[:, :2]).max(axis=1).argsort()[: _INNER_SAMPLES**2]
-            shortest += [[*uvw, where.frequencies.min(), 1] for uvw in where.uvw[rows].tolist()]
+            lowest = where.frequencies.min()
+            shortest += [[*uvw, lowest, index] for uvw in where.uvw[rows].tolist()]
         shortest.sort(key=lambda each: max(abs(each[0]), abs(each[1])) * each[3])
         ranks = np.unique(np.geomspace(1, len(shortest) or 1, _INNER_SAMPLES).astype(int))
         ranks = ranks[: len(shortest)]
         for rank, count in zip(ranks, np.diff(ranks, prepend=0), strict=True):
-            found.append([*shortest[rank - 1][:4], count])
-        table = np.reshape(found, (-1, 5))
+            found.append([*shortest[rank - 1][:4], count, shortest[rank - 1][4]])
+        table = np.reshape(found, (-1, 6))
         points = table[:, :3] * table[:, 3:4] / SPEED_OF_LIGHT
         on_grid = np.abs(points[:, :2]).max(axis=1) * image.pixel < 0.5
         table = np.c_[points, table[:, 3:]][on_grid]
-        if len(table):
-            beside = np.tile(table[np.abs(table[:, :2]).max(axis=1).argmin()], (len(_SHIFTS), 1))
-            outwards = np.where(np.sum(beside[:, :2] * _SHIFTS, axis=1) < 0, -1, 1)[:, None]
-            beside[:, :2] += outwards * _SHIFTS / (image.size * image.pixel)
-            if unread < np.abs(table[:, :2]).max(axis=1).min():
-                hidden = beside.copy()
-                hidden[:, :3] = np.c_[unread * np.sign(_SHIFTS), np.zeros(len(_SHIFTS))]
-                beside = np.r_[beside, hidden]
-            beside[:, 4] = 0
-            table = np.r_[table, beside]
-        return cls(image, table[:, :3], table[:, 3], table[:, 4])
+        if len(table) and unread < (radii := np.abs(table[:, :2]).max(axis=1)).min():
+            hidden = np.zeros((len(_DIRECTIONS), 6))
+            hidden[:, :2], hidden[:, 3] = unread * _DIRECTIONS, table[radii.argmin(), 3]
+            table = np.r_[table, hidden]
+        columns = table[:, :3], table[:, 3], table[:, 4], table[:, 5].astype(np.int64)
+        return cls(image, *columns, _are_scarce(list(baselines.values())))
 
-    def block_sums(self, pixels: NDArray[np.floating[Any]], y: int, x: int) -> NDArray[Any]:
-        """Return the visibilities of a part of the model, apart for each block of the image.
+    def sums(self, pixels: NDArray[np.floating[Any]], y: int, x: int) -> ModelSums:
+        """Sum a part of the model.
 
         Args:
             pixels: [y, x], which may overhang the image.
             y, x: The place of its first pixel.
-
-        Returns:
-            [block along y, block along x, probe].
         """
-        size = self.image.size
-        out = np.zeros((_BLOCKS, _BLOCKS, len(self.points)), complex)
+        size, count = self.image.size, len(self.points)
+        blocks, peaks = np.zeros((_BLOCKS, _BLOCKS, count), complex), np.zeros((_BLOCKS, _BLOCKS))
         pixels = pixels[: size - y, : size - x]
         scale = max(float(pixels.max(initial=0)), -float(pixels.min(initial=0)))
-        if not (scale and out.size):
-            return out
-        real = np.float32 if pixels.dtype == np.float32 and 1e-20 < scale < 1e20 else np.float64
+        if not scale:
+            return ModelSums(blocks, peaks[None], np.zeros(count))
+        if scale > _BRIGHTEST:
+            raise BadInputError(MODEL_OVERFLOWS)
+        real = np.float32 if pixels.dtype == np.float32 and 1e-12 < scale < 1e12 else np.float64
         up = self._fringes(1, y + np.arange(pixels.shape[0]) - size / 2)
         across = self._fringes(0, size / 2 - x - np.arange(pixels.shape[1]))
         across = across.view(np.float64).astype(real)
-        edges = np.arange(_BLOCKS + 1) * size // _BLOCKS
-        rows = (edges - y).clip(0, len(up))
-        used = np.flatnonzero(np.diff(rows))
-        for block, (start, stop) in enumerate(pairwise((edges - x).clip(0, len(across)))):
-            if start < stop:
-                sums = (pixels[:, start:stop] @ across[start:stop]).astype(float).view(complex)
-                out[used, block] = np.add.reduceat(sums * up, rows[used])
-        return out
+        edges, power = np.arange(_BLOCKS + 1) * size // _BLOCKS, 0.0
+        rows, columns = _blocks_of(edges - y, len(up)), _blocks_of(edges - x, len(across))
+        for (i, own_rows), (j, own_columns) in product(rows, columns):
+            if (block := pixels[own_rows, own_columns]).any():
+                block = block.astype(real)
+                sums = (block @ across[own_columns]).astype(float).view(complex)
+                blocks[i, j], peaks[i, j] = np.sum(sums * up[own_rows], axis=0), _peak_of(block)
+                power += float(np.vdot(block, block))
+        return ModelSums(blocks, peaks[None], np.full(count, math.sqrt(power)))
 
-    def excess(self, block_sums: NDArray[Any]) -> float:
-        """Estimate by how many times a predict would miss the accuracy of its kernel.
+    def kernel_for(self, sums: ModelSums, accuracy: float, is_imaged: bool = False) -> KernelChoice:
+        """Choose the kernel that should predict a model to an accuracy.
 
-        It is the larger ratio, in the two norms by which errors are measured. `block_sums` are
-        those of the whole model.
+        Args:
+            sums: Those of the whole model.
+            accuracy: The relative error that is wanted.
+            is_imaged: Whether the prediction goes into an image, which may leave samples out.
         """
-        if not block_sums.any():
-            return 0.0
-        own, nearby = _own_and_nearby(block_sums)
-        in_norm = np.sqrt(self.counts @ nearby**2 / (self.counts @ own**2))
-        real = self.counts > 0
-        highest = max(nearby[real].max(), _SHIFT_REACHED * own[~real].max())
-        return _ERROR_SHARE * float(max(in_norm, highest / own[real].max()))
+        peak, real = sums.brightest_region, self.counts > 0
+        unknown = _UNKNOWN if is_imaged and peak and self.are_scarce else 0.0
+        if not real.any():
+            return KernelChoice(
+                KernelChoice.of(accuracy, unknown).planned, accuracy, error=_error_of(peak, peak)
+            )
+        own, nearby = _own_and_nearby(sums.blocks)
+        sizes = np.max([own, _NEARBY_IN_RMS * nearby, sums.rms], axis=0)
+        total = float(self.counts.sum())
+        rms = max(math.sqrt(self.counts @ sizes**2 / total), math.sqrt(_UNPROBED_SHARE) * peak)
+        peak = max(peak, rms, nearby[real].max(), _HIDDEN_SHARE * own.max())
+        error = _error_of(peak, rms)
+        usual, brightest = self._usual_peak(own), int(np.argmax(own * real))
+        expected = PredictedSums(max(own[brightest], usual), float(self.counts @ own**2))
+        excess = _excess(error, expected, total)
+        ample = PredictionError(_PEAK_MARGIN * error.peak, _RMS_MARGIN * error.rms)
+        at_worst = max(_RMS_SHARE * self._worst_ratio(sizes, own), unknown) if is_imaged else 0.0
+        planned = KernelChoice.of(accuracy, max(_excess(ample, expected, total), at_worst)).planned
+        floor = (
+            planned * _IMAGED_SHARE * float(sums.rms.max())
+            if planned * at_worst > accuracy
+            else 0.0
+        )
+        chunk = int(self.chunks[brightest]) if planned * ample.peak > accuracy * usual else None
+        return KernelChoice(planned, KernelChoice.of(accuracy, excess).reached, floor, error, chunk)
 
-    def excess_without_the_shortest(self, block_sums: NDArray[Any]) -> float:
-        """Estimate the most by which an image could miss, if it lacks all samples within a radius.
+    def _usual_peak(self, own: NDArray[np.float64]) -> float:
+        """Return an amplitude that many samples should reach, by the spread of the probes' own."""
+        mean = np.average(own, weights=self.counts)
+        spread = math.sqrt(np.average((own - mean) ** 2, weights=self.counts))
+        rarity = math.sqrt(2 * math.log(max(self.counts.sum() / len(own), 1)))
+        return float(mean + min(rarity, _HIGHEST_SCATTER) * min(spread, mean))
+
+    def _worst_ratio(self, sizes: NDArray[np.float64], own: NDArray[np.float64]) -> float:
+        """Return the greatest ratio of two norms, over all samples within a radius or beyond it.
 
         Flags, gains, weights, uv limits and sub-bands can each take away those that see the model.
+        Where short baselines see little of it, their image cancels by that factor once more.
         """
-        if not block_sums.any():
-            return 0.0
-        inwards = np.argsort(-np.hypot(*self.points[:, :2].T))
-        inwards = inwards[self.counts[inwards] > 0]
-        own, nearby = (
-            np.cumsum((self.counts * each**2)[inwards]) for each in _own_and_nearby(block_sums)
+        outwards = np.argsort(np.hypot(*self.points[:, :2].T))
+        outwards = outwards[self.counts[outwards] > 0]
+        above, below = (
+            np.cumsum((self.counts * each**2)[np.array([outwards, outwards[::-1]])], axis=1)
+            for each in (sizes, own)
         )
-        return _ERROR_SHARE * float(np.sqrt(nearby / own)[_FEWEST_PROBES:].max(initial=0))
+        ratios = np.divide(above, below, out=np.zeros_like(above), where=below > 0)
+        ratios[0] **= 2
+        return math.sqrt(ratios[:, min(_FEWEST_PROBES, len(outwards) - 1) :].max())
 
     def _fringes(self, axis: int, offsets: NDArray[np.floating[Any]]) -> NDArray[np.complex128]:
         """Return [pixel, probe] phasors along one axis.
@@ -182,19 +276,59 @@ class Probes:
         return np.exp(2j * np.pi * turns)
 
 
-def leaked_flux(block_sums: NDArray[Any], kernel_accuracy: float) -> float:
-    """Return a model's error in an image of the baselines that do not see it, in Jy/beam."""
-    return _LEAKED_SHARE * kernel_accuracy * float(np.abs(block_sums).sum(axis=(0, 1)).max())
+def _sample_at(
+    place: int, shape: tuple[int, int], profile: WeightProfile | None
+) -> tuple[int, int, float]:
+    """Return the row and channel at a place in a chunk, and the chunk's mean weight.
+
+    With a profile, the places are spread by weight.
+    """
+    row, channel = divmod(place % math.prod(shape), shape[1])
+    if profile is None or not profile.rows.any():
+        return row, channel, float(profile is None)
+    row, channel = (
+        int(np.searchsorted(each.cumsum(), (at + 0.5) * each.mean()))
+        for at, each in ((row, profile.rows), (channel, profile.channels))
+    )
+    return row, channel, float(profile.rows.mean())
+
+
+def _are_scarce(weights: list[float]) -> bool:
+    """Tell whether the typical probes' weights, by baseline, are too little or on too few."""
+    total = sum(weights)
+    squares = sum(each**2 for each in weights)
+    return total < _TYPICAL_SAMPLES / 4 or total**2 < _FEWEST_BASELINES * squares
+
+
+def _error_of(peak: float, rms: float) -> PredictionError:
+    return PredictionError(_PEAK_SHARE * float(peak), _RMS_SHARE * float(rms))
+
+
+def _excess(error: PredictionError, expected: PredictedSums, samples: float) -> float:
+    """Return by how many times a predict would miss the accuracy of its kernel."""
+    return float(error.times(_SLIGHT).relative_to(expected, samples)) / _SLIGHT
+
+
+def _blocks_of(edges: NDArray[np.int64], length: int) -> list[tuple[int, slice]]:
+    """List the blocks that reach some pixels along one axis, each with those pixels."""
+    ends = enumerate(pairwise(edges.clip(0, length).tolist()))
+    return [(block, slice(start, stop)) for block, (start, stop) in ends if start < stop]
+
+
+def _peak_of(pixels: NDArray[np.floating[Any]]) -> float:
+    """Return about the highest amplitude of some pixels' spectrum."""
+    if pixels.min() >= 0 or pixels.max() <= 0 or np.count_nonzero(pixels) <= _FEW_PIXELS:
+        return float(np.abs(pixels).sum())
+    return float(np.abs(np.fft.rfft2(pixels)).max())
 
 
 def _own_and_nearby(block_sums: NDArray[Any]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Return each probe's amplitude, and the highest that its kernel reaches, on one scale."""
+    """Return each probe's amplitude, and the highest that its kernel reaches."""
     spectra = np.abs(np.fft.fft2(block_sums, axes=(0, 1)))
     cells = np.abs(np.fft.fftfreq(_BLOCKS, 1 / _BLOCKS))
     reached = (_KERNEL_REACH / np.maximum.outer(cells, cells).clip(_KERNEL_REACH)) ** 2
-    spectra /= spectra.max()
     nearby = (spectra * reached.clip(_LEAST_REACHED)[..., None]).max(axis=(0, 1))
-    return spectra[0, 0] + np.finfo(float).eps, nearby
+    return spectra[0, 0] + np.finfo(float).eps * spectra.max(), nearby
 
 
 def _chunks_to_probe(

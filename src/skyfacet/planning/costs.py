@@ -12,7 +12,7 @@ import numpy as np
 from skyfacet.planning import shapes
 from skyfacet.planning.boxes import Floats, UvBoundingBoxes
 from skyfacet.transform._native import BLOCK, GROUP
-from skyfacet.transform.layout import PADDED_QUANTA, Layout
+from skyfacet.transform.layout import Layout
 from skyfacet.transform.units import VOLUME_SHARE
 
 
@@ -158,7 +158,7 @@ class CostModel:
             layer_points=layers * image,
             reached_cells=layers * reached * cells * ~merged,
             image_points=towers.count * repeats * image,
-            exchanged_bins=contributions * PADDED_QUANTA**2 * orders.prod(axis=0),
+            exchanged_bins=contributions * layout.padded_quanta**2 * orders.prod(axis=0),
             contributions=contributions,
         )
 

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 from functools import cache
 from itertools import count
+from typing import NamedTuple
 
 from skyfacet.data.sky import ImageGeometry, field_too_wide
 from skyfacet.errors import BadInputError
@@ -20,13 +21,27 @@ MAX_FACETS_PER_AXIS = 32
 SUPPORTS: tuple[tuple[int, int], ...] = ((GROUP, GROUP), (WIDEST, GROUP), (WIDEST, GROUP + 1))
 """The kernels on offer, as their taps along u and v and their taps along w."""
 
-FINE_KERNELS = {1e-8: 2.5, 2.5e-9: 3.0, 2e-10: 4.0}
-"""The oversamplings for results that all but cancel, by the accuracy that each stands for.
 
-Each accuracy is eight times its kernel's worst error, about as for an ordinary kernel.
+class FineKernel(NamedTuple):
+    """The grid and the facets' window with which the widest kernel reaches a fine accuracy."""
+
+    oversampling: float
+    w_oversampling: float
+    window_bins: int  # a wider window leaks less, but magnifies rounding by more
+    margin_quanta: int  # unless the facets have more padding
+
+
+FINE_KERNELS = {
+    1e-8: FineKernel(2.5, 2.5, 19, 1),
+    2.5e-9: FineKernel(3.0, 3.0, 19, 1),
+    2e-11: FineKernel(4.0, 10.0, 21, 2),
+}
+"""The kernels for results that all but cancel, by the accuracy that each stands for.
+
+As with an ordinary kernel, a source in a corner errs by up to about a quarter of that accuracy.
+See journal/checked-predicts.md.
 """
 
-_FINE_WINDOW_BINS = 19  # a wider window leaks less, but magnifies rounding by more
 _UNNOTICED = 6.0  # an image's peak of noise in rms, over the faintest source noticed in a sample's
 _LONG_PASS = 10**9  # visibilities, beyond which a fifth more time is too much
 _TINY_FACET = 32  # pixels
@@ -52,10 +67,14 @@ def candidate_facetings(
             f"ask for {FINEST_ACCURACY:g} to {COARSEST_ACCURACY:g}."
         )
     accuracy = max(options.kernel_accuracy, FINEST_ACCURACY)
+    fine = FINE_KERNELS.get(accuracy_on_offer(options.kernel_accuracy))
+    usable = _usable_facetings(image, accuracy, fine.margin_quanta if fine else 1)
     if options.facets is not None:
-        yield _with_facet_count(image, options.facets, accuracy)
+        asked = _with_facet_count(image, options.facets, accuracy)
+        # More padding may reach past the horizon, unless the facets are more than were asked for.
+        enough = (each for each in usable if each.facet_count >= asked.facet_count)
+        yield next(enough, usable[-1]) if usable[0].margin_quanta > 1 else asked
         return
-    usable = _usable_facetings(image, accuracy)
     preferred = [faceting for faceting in usable if _has_enough_facets(faceting, resources)]
     yield from preferred or [min(usable, key=lambda faceting: faceting.max_direction_cosine)]
 
@@ -107,16 +126,16 @@ def accuracy_on_offer(wanted: float) -> float:
     return max((each for each in FINE_KERNELS if each <= wanted), default=min(FINE_KERNELS))
 
 
-def _with_fine_kernel(faceting: Faceting, oversampling: float) -> Faceting:
-    """Return the same facets with the widest kernels, on a grid so fine along all three axes."""
+def _with_fine_kernel(faceting: Faceting, kernel: FineKernel) -> Faceting:
+    """Return the same facets with the widest kernels, on a finer grid."""
     across, up = SUPPORTS[-1]
     return replace(
         faceting,
         support=across,
         w_support=up,
-        period=int(fast_size(oversampling * FACET_QUANTA * faceting.facets_per_axis)),
-        w_oversampling=oversampling,
-        window_bins=_FINE_WINDOW_BINS,
+        period=int(fast_size(kernel.oversampling * FACET_QUANTA * faceting.facets_per_axis)),
+        w_oversampling=kernel.w_oversampling,
+        window_bins=kernel.window_bins,
         fine=True,
     )
 
@@ -137,9 +156,9 @@ def _with_facet_count(image: ImageGeometry, facets: int, accuracy: float) -> Fac
     return faceting
 
 
-def _usable_facetings(image: ImageGeometry, accuracy: float) -> list[Faceting]:
+def _usable_facetings(image: ImageGeometry, accuracy: float, margin: int = 1) -> list[Faceting]:
     sides = range(2, MAX_FACETS_PER_AXIS + 1)
-    usable = [found for side in sides if (found := _cut_into_facets(image, side, accuracy))]
+    usable = [found for side in sides if (found := _cut_into_facets(image, side, accuracy, margin))]
     if not usable:
         raise field_too_wide(image.size)
     return usable
@@ -160,7 +179,9 @@ def _has_enough_facets(faceting: Faceting, resources: WorkerResources) -> bool:
     return shared_out and faceting.facet_size <= LARGEST_FACET and gentle
 
 
-def _cut_into_facets(image: ImageGeometry, side: int, accuracy: float) -> Faceting | None:
+def _cut_into_facets(
+    image: ImageGeometry, side: int, accuracy: float, margin: int = 1
+) -> Faceting | None:
     """Cut the image into `side` by `side` facets at this accuracy, or return None if it
     cannot be.
     """
@@ -177,6 +198,7 @@ def _cut_into_facets(image: ImageGeometry, side: int, accuracy: float) -> Faceti
             w_oversampling=_oversampling(GROUP, _W_KERNEL_SHARE * allowed),
             window_bins=math.ceil(5.5 - 0.71 * math.log(allowed)),
             format_version=FORMAT_VERSION,
+            margin_quanta=margin,
         )
         if (
             side - 1

@@ -23,7 +23,7 @@ from skyfacet.planning.estimates import trial_image_bytes
 from skyfacet.planning.groups import ChunkGroups
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import PlanOptions, WorkerResources
-from skyfacet.transform.layout import PADDED_QUANTA, Faceting, Layout
+from skyfacet.transform.layout import Faceting, Layout
 
 # Shares of what a gridder has to work in.
 _IMAGE_SHARE, _VAST_IMAGE_SHARE = 0.12, 0.4
@@ -168,7 +168,9 @@ class GridderMemory:
         unused = free - self._scratch(layout, images, terms) - least
         if layout.image.size >= VAST_IMAGE and self._model_terms:
             # Its outer chunks are so broad that each would otherwise be a unit by itself.
-            in_messages = memory.MESSAGE_COPIES * (PADDED_QUANTA / layout.covered_quanta) ** 2
+            in_messages = (
+                memory.MESSAGE_COPIES * (layout.padded_quanta / layout.covered_quanta) ** 2
+            )
             affordable = images + unused / 2 / (1 + in_messages)  # as `lone` is only a sample
             images = max(images, min(_VAST_IMAGE_SHARE * self.room, affordable))
         free = max(free - self._scratch(layout, images, terms), least)

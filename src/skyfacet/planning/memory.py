@@ -13,7 +13,7 @@ from skyfacet.planning.boxes import Floats, UvBoundingBoxes
 from skyfacet.planning.request import ExtraPassWork, LargestChunk, WorkerResources
 from skyfacet.transform._native import BLOCK
 from skyfacet.transform.facets import BLOCK_POINTS
-from skyfacet.transform.layout import PADDED_QUANTA, Faceting, Layout, fast_size
+from skyfacet.transform.layout import Faceting, Layout, fast_size
 from skyfacet.transform.methods import MAX_STEPS_PER_CHANNEL
 from skyfacet.transform.rows import MAX_JOINED_SAMPLES
 from skyfacet.transform.towers import largest_tower, scratch_bytes
@@ -111,7 +111,7 @@ def credit_bytes(layout: Layout, unit_image_bytes: float, unit_term_bytes: float
     That is room for all of one subgrid's, or for all of a unit's to one facet.
     """
     of_subgrid = layout.contribution_bytes(largest_tower(layout)[0]) * layout.facet_count
-    of_unit = unit_image_bytes * (PADDED_QUANTA / layout.covered_quanta) ** 2
+    of_unit = unit_image_bytes * (layout.padded_quanta / layout.covered_quanta) ** 2
     return max(16 * MIB, of_subgrid, math.ceil(of_unit + unit_term_bytes))
 
 

@@ -1,11 +1,14 @@
 """The predict pass: one receipt for every unit. Facets only serve, so they hold no work."""
 
-from collections.abc import Iterable
+import heapq
+import math
+from collections.abc import Callable, Iterable
 from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.amplitudes import PredictedSums
 from skyfacet.data.chunks import Tally
 from skyfacet.planning import Plan
 from skyfacet.planning.shards import Shards
@@ -19,7 +22,10 @@ DENSE_UNITS_END = 0.85
 
 
 class PredictSchedule(Schedule):
-    """The state machine of a predict: which units to hand out, and which receipts to commit."""
+    """The state machine of a predict: which units to hand out, and which receipts to commit.
+
+    Receipts are withheld until `may_be_read` holds for the units that have been written.
+    """
 
     def __init__(
         self,
@@ -28,24 +34,26 @@ class PredictSchedule(Schedule):
         now: float,
         store_is_the_limit: bool = False,
         shards: Shards | None = None,
+        may_be_read: Callable[[Tally, PredictedSums], bool] | None = None,
     ) -> None:
         self._store_is_the_limit = store_is_the_limit
+        self._may_be_read = may_be_read or (lambda *_: True)
         super().__init__(plan, now, shards)
-        self.tally = Tally()
-        """The total of the chunks whose receipts have been committed."""
+        self.tally, self.sums = Tally(), PredictedSums()
+        """The totals of the chunks that have been written."""
+        self.withheld: dict[int, Receipt] = {}
         self.uncommitted: dict[int, Receipt] = {}
         self._shares = plan.costs / plan.costs.sum()
         self._written = np.zeros(plan.unit_count, bool)
         for unit, receipt in committed:
-            self._written[unit] = True
-            self.tally += receipt.tally
+            self._count(unit, receipt)
         self._unwritten = int((~self._written).sum())
         self._committed_share = float(self._shares[self._written].sum())
         self._enqueue(np.flatnonzero(~self._written).tolist())
 
     @property
     def fraction_processed(self) -> float:
-        return self.durable_fraction_with(self.uncommitted)
+        return self.durable_fraction_with([*self.uncommitted, *self.withheld])
 
     def processed_units_mask(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
         return self._written[units]
@@ -60,7 +68,22 @@ class PredictSchedule(Schedule):
 
     @property
     def can_suspend_without_loss(self) -> bool:
-        return not (self.running or self.uncommitted or self.all_written)
+        return not (self.running or self.uncommitted or self.withheld or self.all_written)
+
+    @property
+    def has_unsavable_work(self) -> bool:
+        return bool(self.withheld)
+
+    def _count(self, unit: int, receipt: Receipt) -> None:
+        self._written[unit] = True
+        self.tally += receipt.tally
+        self.sums += receipt.sums or PredictedSums()
+
+    def hand_out_first(self, chunk: int) -> None:
+        """Put the units that hold a chunk before all others."""
+        places = np.flatnonzero(self.plan.chunks == chunk)
+        for unit in (self.plan.edges.searchsorted(places, side="right") - 1).tolist():
+            heapq.heappush(self._pending, (-math.inf, unit))
 
     def _needs_computing(self, unit: int) -> bool:
         return not self._written[unit]
@@ -87,6 +110,8 @@ class PredictSchedule(Schedule):
         return turns
 
     def _withholds_units(self, now: float) -> bool:
+        if self.withheld:  # only more units can save those, so it goes on even if it should stop
+            return self.lacks_model or now < self.paused_until
         return self.lacks_model or super()._withholds_units(now)
 
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
@@ -100,9 +125,13 @@ class PredictSchedule(Schedule):
         self.counts.update(result.read)
         if not self._record_success(attempt, result.spent, now):
             return
-        self._written[attempt.unit] = True
+        self._count(attempt.unit, receipt)
         self._unwritten -= 1
-        self.uncommitted[attempt.unit] = receipt
+        self.withheld[attempt.unit] = receipt
+        # A receipt that an earlier coordinator has committed shows that it held then.
+        if self._committed_share or self._may_be_read(self.tally, self.sums):
+            self.uncommitted |= self.withheld
+            self.withheld.clear()
         self.counts["visibilities"] += receipt.tally.visibilities
         self.counts["contributions"] += result.contributions
         self.pace.starve(result.spent.awaiting_facets)
@@ -126,7 +155,7 @@ class PredictSchedule(Schedule):
     def on_receipts_committed(self, batch: dict[int, Receipt]) -> None:
         self._committed_share = self.durable_fraction_with(batch)
         for unit in batch:
-            self.tally += self.uncommitted.pop(unit).tally
+            del self.uncommitted[unit]
 
     def on_facet_loaded(self, incarnation: FacetIncarnation) -> None:
         if self.facets.is_current(incarnation):

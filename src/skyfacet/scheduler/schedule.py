@@ -175,6 +175,11 @@ class Schedule(ABC):
         """Whether the pass could be suspended now, and lose nothing."""
 
     @property
+    def has_unsavable_work(self) -> bool:
+        """Whether it has work that it cannot save without going on for a while."""
+        return bool(self.cleaning_cores)
+
+    @property
     def fraction_added_by_facet(self) -> list[float]:
         """The fraction of the pass that each facet has added, or an empty list if facets add
         nothing.

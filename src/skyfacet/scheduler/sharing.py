@@ -34,7 +34,7 @@ class _Timers:
     """How long one run has been active, and overdue to stop, through all its steps, in seconds."""
 
     active: float = 0.0
-    overdue: float = 0.0  # spent on minor cycles since it was asked to stop
+    overdue: float = 0.0  # spent on work that it cannot save, since it was asked to stop
     grace: float = CLEANING_GRACE_SECONDS
 
 
@@ -149,7 +149,7 @@ class ClusterSharingPolicy:
         """Advance an active run's timers, and return whether to suspend it now."""
         timers = self._timers[run]
         timers.active += elapsed
-        lingers = schedule.winding_down and schedule.cleaning_cores
+        lingers = schedule.winding_down and schedule.has_unsavable_work
         timers.overdue = timers.overdue + elapsed if lingers else 0.0
         if timers.overdue > timers.grace:
             timers.overdue, timers.grace = 0.0, 2 * timers.grace

@@ -13,9 +13,10 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.amplitudes import Amplitudes, Evidence, ImageError
+from skyfacet.data.amplitudes import Amplitudes, Evidence, ImageError, PredictedSums
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.transform._native import sum_of_squares
 from skyfacet.transform.kernel import Kernel
 
 _CHUNKS = 128  # that a pass measures, however many it has
@@ -57,6 +58,14 @@ def amplitudes_of(chunk: Chunk, pixel: float, visibilities: int) -> Amplitudes |
     if share := max(fringes.share, pairs.share):
         return Amplitudes(*sums, source=share * total)
     return Amplitudes(*sums, rest=total, fringes=fringes, pairs=pairs)
+
+
+def sums_of_prediction(values: NDArray[np.complex64]) -> PredictedSums:
+    """Measure a chunk's predicted visibilities."""
+    flat = np.ascontiguousarray(values).ravel()
+    parts = flat.view(np.float32)  # whose extremes are far quicker to find than any amplitude's
+    peak = max(abs(complex(flat[place // 2])) for place in (parts.argmin(), parts.argmax()))
+    return PredictedSums(peak, sum_of_squares(parts))
 
 
 def image_error(

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, is_dataclass, replace
 from typing import Literal, NamedTuple, Self
 
+from skyfacet.data.amplitudes import PredictedSums
 from skyfacet.data.chunks import Tally
 from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
@@ -143,6 +144,7 @@ class Receipt:
     tally: Tally
     index: Ref | None = None  # a `ChunkIndex`, whose chunks alone may be read, or a `PlaneRecord`
     report: str = ""  # in place of chunks, what a `Rewrite` has to say of its unit, as JSON
+    sums: PredictedSums | None = None  # of its chunks' visibilities
 
 
 @dataclass(frozen=True)

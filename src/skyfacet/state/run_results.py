@@ -208,7 +208,7 @@ class RunResults(RunRecords):
         except (ConflictError, DamagedError) as error:
             yield str(error)
             return
-        if "visibilities" in step.makes:
+        if "visibilities" in step.makes and not run.has_expired(step.name):
             tally = sum((receipt.tally for _, receipt in self.receipts(run, step)), Tally())
             manifest = replace(manifest, counted=(tally,))
         for problem in count_mismatches(

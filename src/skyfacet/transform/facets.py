@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.transform import _native
-from skyfacet.transform.layout import MARGIN_QUANTA, Layout, Subgrid
+from skyfacet.transform.layout import Layout, Subgrid
 
 Array = NDArray[np.complex128]
 
@@ -32,7 +32,7 @@ class _Axis:
         self.pixels = np.arange(pixels.start, pixels.stop)
         self.bins = bins
         period = layout.padded_size
-        margin = MARGIN_QUANTA * layout.quantum
+        margin = layout.margin_quanta * layout.quantum
         kept = slice(margin, margin + len(self.pixels))
         first_bin = bins.start * np.arange(kept.start, kept.stop) % period / period
         unwindow = _native.phasors(first_bin) / layout.facet_window(period)[kept]
@@ -138,11 +138,11 @@ class FacetAccumulator(_Facet):
             self._fold_oldest()
         return self._pixels
 
-    def finish(self, gridded_weight: float) -> NDArray[np.float32]:
+    def finish(self, gridded_weight: float, dtype: type = np.float32) -> NDArray[Any]:
         """Return the finished facet in Jy/beam, corrected for the kernel and divided by
         the weight.
         """
-        out = np.empty(self.shape, np.float32)
+        out: NDArray[Any] = np.empty(self.shape, dtype)
         self._apply_grid_correction(self.current_pixels(), out, 1 / gridded_weight)
         return out
 

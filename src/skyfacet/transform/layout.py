@@ -1,17 +1,18 @@
 """The geometry that gridders and facets share. The planner chooses it; see docs/transform.md.
 
 Every length on the image is a whole number of one `quantum` of pixels: a facet is 4 quanta, a
-padded facet 6, and the period of the grid's transform `period` quanta. A subgrid of `order` j
-samples the image j times in each quantum, so its samples fall on the edge of every padded facet
-whatever j is, and each subgrid may have a size of its own.
+padded facet 6 (8 for the finest kernel), and the period of the grid's transform `period` quanta.
+A subgrid of `order` j samples the image j times in each quantum, so its samples fall on the edge of
+every padded facet whatever j is, and each subgrid may have a size of its own.
 
 With X and Y in pixels from the middle of the facets, a sample at (a, b, t), in cells of u and v
 and layers of w, adds to the image in proportion to
 
     exp(2 pi i ((a X + b Y) / cells + t z(X, Y)))
 
-A contribution has 6 j bins. Each subgrid takes the smallest order that holds its own samples, with
-a margin on each side for half the window's main lobe, half the kernel, and the smear of its tower.
+A contribution has j bins for each quantum of a padded facet. Each subgrid takes the smallest order
+that holds its own samples, with a margin on each side for half the window's main lobe, half the
+kernel, and the smear of its tower.
 """
 
 import math
@@ -31,8 +32,6 @@ FORMAT_VERSION = 3
 an upgrade, and pixels summed under one kernel would be silently wrong under another."""
 
 FACET_QUANTA = 4
-MARGIN_QUANTA = 1
-PADDED_QUANTA = FACET_QUANTA + 2 * MARGIN_QUANTA
 
 MARGIN_CELLS = 32
 MARGIN_SLABS = 24
@@ -65,14 +64,11 @@ def _kaiser_bessel_window(bins: int, points: int) -> NDArray[np.float64]:
 
 @dataclass(frozen=True)
 class FourierBinRange:
-    """A subgrid's range of Fourier bins along one axis: 6 * order of them, from `first_bin` on."""
+    """A subgrid's range of Fourier bins along one axis, from `first_bin` on."""
 
     first_bin: int
     order: int
-
-    @property
-    def bins(self) -> int:
-        return PADDED_QUANTA * self.order
+    bins: int  # `order` for each quantum of a padded facet
 
 
 @dataclass(frozen=True)
@@ -100,6 +96,8 @@ class Faceting:
     format_version: int  # of the code that planned it
     fine: bool = field(default=False, kw_only=True)
     """Whether it serves a result that all but cancels. Rays are then too coarse to be used."""
+    margin_quanta: int = field(default=1, kw_only=True)
+    """The padding on each side of a facet. With more, the window magnifies rounding by less."""
 
     def check_format_version(self) -> None:
         if self.format_version != FORMAT_VERSION:
@@ -116,13 +114,17 @@ class Faceting:
         return FACET_QUANTA * self.quantum
 
     @property
+    def padded_quanta(self) -> int:
+        return FACET_QUANTA + 2 * self.margin_quanta
+
+    @property
     def padded_size(self) -> int:
-        return PADDED_QUANTA * self.quantum
+        return self.padded_quanta * self.quantum
 
     @property
     def covered_quanta(self) -> int:
         """The width of all the facets and their outer padding, in units of `quantum` pixels."""
-        return FACET_QUANTA * self.facets_per_axis + 2 * MARGIN_QUANTA
+        return FACET_QUANTA * self.facets_per_axis + 2 * self.margin_quanta
 
     @property
     def grid_cells_across(self) -> int:
@@ -167,7 +169,7 @@ class Faceting:
     @property
     def max_direction_cosine(self) -> float:
         """The greatest |l| or |m| in the padding of any facet."""
-        last = 2 * self.centre_pixel + MARGIN_QUANTA * self.quantum
+        last = 2 * self.centre_pixel + self.margin_quanta * self.quantum
         return (last - self.image.size // 2) * self.image.pixel
 
     @property
@@ -204,7 +206,7 @@ class Faceting:
         """Return the cells by which samples spread in a contribution, `slabs` away from their
         w-plane.
         """
-        from_window = self.window_bins / 2 * self.period / PADDED_QUANTA
+        from_window = self.window_bins / 2 * self.period / self.padded_quanta
         return (
             self.support / 2
             + (np.asarray(slabs) + self.w_support / 2) * self.uv_spread_per_w_layer
@@ -218,8 +220,9 @@ class Faceting:
         order = int(
             fast_size((high - low + 2 * self.contribution_spread_cells(slabs) + 2) / self.period)
         )
-        middle = (low + high) / 2 * PADDED_QUANTA / self.period
-        return FourierBinRange(round(middle - (PADDED_QUANTA * order - 1) / 2), order)
+        middle = (low + high) / 2 * self.padded_quanta / self.period
+        bins = self.padded_quanta * order
+        return FourierBinRange(round(middle - (bins - 1) / 2), order, bins)
 
     def image_shape(self, subgrid: Subgrid) -> tuple[int, int]:
         return self.covered_quanta * subgrid.y.order, self.covered_quanta * subgrid.x.order
@@ -272,7 +275,7 @@ class Layout(Faceting):
         reach.
         """
         bleed = self.contribution_spread_cells(self.plane_slabs / 2 + MARGIN_SLABS) + MARGIN_CELLS
-        scale = PADDED_QUANTA / self.period
+        scale = self.padded_quanta / self.period
         first = math.floor((self.low[axis] - bleed) * scale)
         stop = math.ceil((self.high[axis] + 1 + bleed) * scale) + 1
         return range(first, min(stop, first + self.padded_size))

@@ -5,6 +5,7 @@ This suits rows of few channels, and rows whose channels lie many cells apart.
 
 import math
 from collections.abc import Iterator
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -74,7 +75,7 @@ class PointRows:
         self,
         band: SubBand,
         stores: NDArray[np.float64],
-        out: NDArray[np.complex64],
+        out: NDArray[Any],
         reference: float,
     ) -> None:
         """Copy these rows' degridded values into a chunk's [row, channel]: the adjoint of `load`.
@@ -86,7 +87,10 @@ class PointRows:
             for _, term in blocks[-2::-1]:
                 values = values * (band.waves[channels] / reference - 1)
                 values += term
-            _native.narrow(values, self._rows, out[:, channels])
+            if out.dtype == np.complex64:
+                _native.narrow(values, self._rows, out[:, channels])
+            else:
+                out[self._rows, channels] = values[:, 0] + 1j * values[:, 1]
 
     def _blocks(
         self, band: SubBand, store: NDArray[np.float64]

@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from fractions import Fraction
 from itertools import islice
-from typing import Literal
+from typing import Any, Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -45,6 +45,7 @@ Direction = Literal["invert", "predict", "subtract", "both"]
 Allocator = Callable[[tuple[int, int]], NDArray[np.complex64]]
 
 DEFAULT_MEMORY = 2**30
+MODEL_OVERFLOWS = "The model's visibilities overflow: give a model in Jy/pixel."
 
 VOLUME_SHARE = 0.3
 """Of the memory for a unit's rays, what is kept for the cells that one tower's lattices reach."""
@@ -100,7 +101,7 @@ class Unit:
         terms: TaylorTerms | None = None,
     ) -> None:
         layout.check_format_version()
-        self._workspace, self._check = workspace or Workspace(), check
+        self._workspace, self._check, self._is_fine = workspace or Workspace(), check, layout.fine
         self._terms, self._term_count = terms, terms.count if terms else 1
         memory //= self._term_count
         skip, timed = direction != "predict", bool(terms and terms.alignment)
@@ -307,11 +308,11 @@ class Unit:
         band.restore_order(visibilities, out)
         # Finite pixels can add up to more than single precision holds.
         if not _native.all_finite(out.view(np.float32)):
-            raise BadInputError("The model's visibilities overflow: give a model in Jy/pixel.")
+            raise BadInputError(MODEL_OVERFLOWS)
         return out
 
     def _copy_polynomial(
-        self, index: int, band: SubBand, stores: NDArray[np.float64], out: NDArray[np.complex64]
+        self, index: int, band: SubBand, stores: NDArray[np.float64], out: NDArray[Any]
     ) -> None:
         """Fill [row, ascending channel] with the ordinary polynomial whose terms are `stores`."""
         rows, reference = self._sets[index], self._reference
@@ -325,12 +326,18 @@ class Unit:
     def _sum_terms(
         self, index: int, band: SubBand, terms: TaylorTerms, out: NDArray[np.complex64]
     ) -> None:
-        """Fill [row, ascending channel] with a spectrum of any form, one term at a time."""
-        own, out[:] = np.empty_like(out), 0
+        """Fill [row, ascending channel] with a spectrum of any form, one term at a time.
+
+        Terms may cancel, so a fine kernel's are added in double precision.
+        """
+        total = np.empty(out.shape, complex) if self._is_fine else out
+        own, total[:] = np.empty_like(total), 0
         for term, factors in term_factors(terms, band.waves * SPEED_OF_LIGHT, band.times):
             self._copy_polynomial(index, band, self._stores[term : term + 1], own)
             own *= factors
-            out += own
+            total += own
+        with np.errstate(over="ignore"):  # which the caller refuses
+            out[:] = total
 
 
 def _planes_reached(layout: Layout, sets: Sequence[RowSet]) -> range:

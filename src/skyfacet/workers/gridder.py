@@ -16,6 +16,7 @@ from functools import partial
 from itertools import chain
 from typing import Any, ClassVar, TypeVar
 
+from skyfacet.data.amplitudes import PredictedSums
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.parts import ChunkOrPart, chunk_index, counts_as_chunk
 from skyfacet.operations.base import (
@@ -40,6 +41,7 @@ from skyfacet.scheduler.messages import (
     WorkAbandonedError,
     WorkerHoldings,
 )
+from skyfacet.science.amplitudes import sums_of_prediction
 from skyfacet.state import packing
 from skyfacet.state.artifacts import ChunkIndex, Receipt
 from skyfacet.state.records import encode
@@ -76,6 +78,7 @@ class _PendingWrites:
 
     objects: list[Future[WrittenChunksObject]]
     tally: Tally
+    sums: PredictedSums
     index_key: str
 
 
@@ -311,11 +314,13 @@ class Gridder(WorkerActor[_State]):
                 indices = list(map(chunk_index, chunks))
                 writer = UnitWriter(self._behind, partial(_predicted_key, job, indices[0]))
                 arrays = unit.predict(model.images(), turn.waiting()(writer.next_chunk_array))
+                sums = PredictedSums()
                 for cycles, values in zip(bandwidths, operation.produce(arrays), strict=True):
                     check()
                     if summed:
                         sky = job.listed, job.observation.pointing, job.layout.image.pixel
                         add_sources(values, summed.popleft(), *sky, check)
+                    sums += sums_of_prediction(values)
                     # A local disk that keeps up takes all the bytes for less than packing costs.
                     if self._store.remote or self._behind.store_is_behind():
                         share = packing.faintest_share(values) if job.terms or job.listed else 1.0
@@ -329,7 +334,7 @@ class Gridder(WorkerActor[_State]):
                 del unit, arrays  # the next unit needs its memory
             tally = replace(tally, chunks=sum(map(counts_as_chunk, chunks)))
             index_key = _predicted_key(job, indices[0], "indices")
-            state.writing[attempt] = _PendingWrites(writer.objects, tally, index_key)
+            state.writing[attempt] = _PendingWrites(writer.objects, tally, sums, index_key)
             contributions, read = subgrids * job.layout.facet_count, state.reader.take_counts()
             result = UnitPredictedReport(spent, contributions, model.pulls, read, model.missed)
             return state.keep_result(attempt, result)
@@ -343,7 +348,7 @@ class Gridder(WorkerActor[_State]):
             raise WorkAbandonedError
         refs, ranges = zip(*self._behind.all_or_none(writes.objects), strict=True)
         index = encode(ChunkIndex(refs, tuple(chain(*ranges))))
-        return Receipt(writes.tally, write(self._store, writes.index_key, index))
+        return Receipt(writes.tally, write(self._store, writes.index_key, index), sums=writes.sums)
 
     def rewrite(
         self, job: Job, attempt: int, released: Released, members: list[ChunkOrPart]

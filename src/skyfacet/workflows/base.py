@@ -18,7 +18,7 @@ from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneNames
 from skyfacet.errors import ConflictError
 from skyfacet.operations import Average, Invert, describe
-from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Operation, PerFacet, Reduce
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Map, Operation, PerFacet, Reduce
 from skyfacet.planning import Plan
 from skyfacet.state.artifacts import Manifest, StoredGains, StoredImage, refs_in
 from skyfacet.state.records import Agenda, Forecast, Observation, Step, encode
@@ -26,7 +26,7 @@ from skyfacet.state.runs import document_ref, folders_of
 from skyfacet.store import Ref
 
 COARSE = "coarse-"
-"""What is put before the name of an image that has to be made again with a finer kernel."""
+"""What is put before the name of a result that has to be made again with a finer kernel."""
 
 _NOT_YET = Ref("", 0, "")
 _OTHER_VERSION = "Another version of Skyfacet began this run: submit it again."
@@ -68,8 +68,11 @@ class StepOutcome:
 
     @property
     def is_coarse(self) -> bool:
-        """Whether its image missed the wanted accuracy, so that the next step makes it again."""
+        """Whether its result missed the wanted accuracy, so that the next step makes it again."""
         return self.name.startswith(COARSE)
+
+    def drop_as_coarse(self) -> None:
+        self.name, self.discarded, self.expired = COARSE + self.name, True, True
 
     @property
     def statistics(self) -> dict[str, float]:
@@ -95,6 +98,8 @@ class StepOutcome:
 
     @property
     def stored_bytes(self) -> int:
+        if self.is_coarse and isinstance(self.operation, Map):
+            return 0
         freed = PIXEL_BYTES * self.data.pixels * self.operation.planes if self.expired else 0
         return self.operation.result_bytes(self.data) - freed
 
@@ -136,7 +141,7 @@ class StepHistory:
         if not (finer := finer_of(data)):
             self.warn_of_accuracy(f"The product {name}", reached)
             return outcome
-        outcome.name, outcome.discarded, outcome.expired = COARSE + name, True, True
+        outcome.drop_as_coarse()
         again = replace(directly or operation, precision=finer.precision)
         return self.run(name, again, finer, series)
 

@@ -4,6 +4,7 @@ A pass is a thin shell, which carries out what its schedule decides. None knows 
 """
 
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 from skyfacet.coordinator.passes.base import Pass, PassContext, retry_until_available
@@ -48,9 +49,11 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
     model = await retry_until_available(source.image, store) if source else None
     job = replace(job, terms=model.terms, listed=model.listed) if model else job
     if isinstance(operation, Map | Rewrite):
-        now = context.clock.now()
+        now, check = context.clock.now(), None
+        if isinstance(operation, Map):
+            check = partial(operation.may_be_read, job)
         schedule = await retry_until_available(
-            lambda: PredictSchedule(plan, runs.receipts(run), now, store.remote, job.shards)
+            lambda: PredictSchedule(plan, runs.receipts(run), now, store.remote, job.shards, check)
         )
         if model:
             return MapPass(context, fenced, job, schedule, runs, model)

@@ -131,6 +131,16 @@ class MapPass(ReceiptPass[Map]):
     ) -> None:
         super().__init__(context, fenced, job, schedule, runs)
         self._model = model
+        if self.operation.first_chunk is not None:
+            schedule.hand_out_first(self.operation.first_chunk)
+
+    async def run(self) -> None:
+        """Also delete what was withheld, once the step has ended and no successor can name it."""
+        await super().run()
+        for receipt in self.schedule.withheld.values():
+            with suppress(DamagedError):  # the sweep will find them
+                objects = await retry_until_available(predicted_objects, receipt, self._store)
+                await self._discard(objects)
 
     async def _compute_unit(self, attempt: UnitAttempt) -> None:
         if attempt.adopted:
@@ -183,4 +193,4 @@ class MapPass(ReceiptPass[Map]):
         self.schedule.on_facet_loaded(incarnation)
 
     def _gather_results(self) -> PassResults:
-        return PassResults(self.job, self._store, [], [], (self.schedule.tally,))
+        return PassResults(self.job, self._store, [], [self.schedule.sums], (self.schedule.tally,))

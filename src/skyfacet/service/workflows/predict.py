@@ -35,8 +35,11 @@ def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
     duties = ExtraPassWork(subtracting=True, imaging=False, terms=term_count(model))
     duties = replace(duties, finer_accuracy=kernel.planned)
     is_plain = not model.terms and kernel.planned == new.options.accuracy
-    data = builder.dataset(whole, model.geometry, None if is_plain else duties)
-    stored = builder.documents.image("model", model)
+    plan = builder.planner(whole.source, model.geometry, None if is_plain else duties, None)[0]
     return Prediction(
-        data=data, model=stored, accuracy=new.options.accuracy, reached=kernel.reached
+        data=builder.imaged(new, whole, plan, duties),
+        model=builder.documents.image("model", model),
+        accuracy=new.options.accuracy,
+        error=kernel.error,
+        brightest_chunk=kernel.brightest_chunk,
     )

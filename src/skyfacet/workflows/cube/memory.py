@@ -35,6 +35,7 @@ _LIST_COPIES = 4  # while they are being sorted, when there is no transform
 _SUM_BYTES = 8  # and as many for a model
 _PASSING_BYTES = 8  # of a model that is being read, while there are no spectra
 _SPECTRUM_BYTES = 40  # of one w-plane of the whole uv plane, with facets that overhang
+_FINEST_SPECTRA = 16 / 9  # times that, for the finest kernel, whose facets have more padding
 
 _AMPLE_SLOTS, _AMPLE_FOR_UNITS = 16, 640 * memory.MIB
 _FEWEST_IMAGES = 4  # that are worth holding
@@ -159,7 +160,7 @@ class PlaneMemory:
     def _tallest_chunk(self) -> float:
         """As a share of the whole grid's height."""
         share = self._for_spectra / self._whole_spectra
-        return math.inf if share >= 1 else share / _CHUNKS_IN_STRIP
+        return math.inf if share >= _FINEST_SPECTRA else share / _CHUNKS_IN_STRIP
 
     @property
     def _whole_spectra(self) -> int:

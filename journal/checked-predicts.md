@@ -1,0 +1,59 @@
+# Checking a predict by its own result
+
+A kernel's error is a share of its input, and the promise of 1e-6 is a share of the result. A predict chose its kernel from a forecast of both, at 64 samples, and nothing checked it.
+[A pair of opposite sources missed by 16 times](bugs/predict-of-opposite-sources-misses-silently.md). An invert can look at its image and make it again, but a predict's chunks may be read as soon as they are written.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Bound the error by the sum of the model's pixels | It is a proof, but for a dense model of 8,192 pixels it is 6,500 times the result. Ordinary predicts would take the finest kernel. Not built. |
+| Compare each unit with a direct sum | It needs the whole model on each gridder. Not built. |
+| Measure the spectrum around each sample in its subgrid | A subgrid holds one w-plane, so the peak at the origin would have to be widened by the tower's smear, and would raise false alarms. Not built. |
+| Publish each unit that is accurate by itself, and repeat the others | A finer plan has other units, so chunks that had been read would vanish for a while. Not built. |
+| Estimate the error in Jy beforehand, and measure the result's size | Chosen. |
+
+## The check
+
+A result's peak and its sum of squares can only grow as units are added. So once those of the written units are large enough beside the error, the whole is accurate even if all the rest is 0.
+Until then the coordinator commits no receipt. If the pass ends first, nothing could be read, so it is dropped and repeated like a coarse image.
+
+The kernel is chosen with a margin, so that a sixth of the samples should be enough. For a point or a dense model it is about a tenth. If only a few short baselines can show the peak, the unit of the brightest probe goes first.
+A pass that is asked to stop goes on until it can save its work, or until a grace has run out which doubles each time. The finest kernel withholds nothing, since there is no better one to wait for, and its run warns by what it has measured.
+
+## The error in Jy
+
+1,481 models of `tests/support/cancelling_cases.py`, of up to 1,100 pixels, were predicted with each kernel. The table has the worst error, less the result's own rounding, as a share of the kernel's accuracy times a size of the model.
+"Near" is the highest amplitude that a probe's kernel reaches, "rms" the model's over the whole uv plane, and "region" the peak of its brightest 6 by 6 blocks anywhere in that plane.
+
+| error | against the greatest of | 1e-6 | 3e-7 | 1e-8 | 2.5e-9 | 2e-11 | share used |
+|---|---|---|---|---|---|---|---|
+| peak | rms, region | 0.49 | 0.60 | 0.28 | 0.28 | 0.33 | |
+| peak | rms, region, near | 0.18 | 0.13 | 0.12 | 0.28 | 0.21 | 0.5 |
+| rms | rms, own, near / 2, region / 7 | 0.25 | 0.16 | 0.09 | 0.15 | 0.22 | 0.3 |
+
+A mean over the neighbourhood, in place of its highest amplitude, was tried for the rms. Lattices of sources then reached 0.42. These shares are measured and not proved, so the error is still an estimate. The size of the result no longer is.
+
+## The finest kernel
+
+It was believed to err by 1e-11 of the input, which had been measured on smooth models in the middle of the image. For sources in the corners it was 2e-10. These are the worst errors of 43 such cases, as shares of the sum of the pixels:
+
+| oversampling along u and v | along w | window | padding | worst |
+|---|---|---|---|---|
+| 4 | 4 | 19 | 1.5 times | 1.5e-10 |
+| 4 | 12 | 19 | 1.5 | 1.3e-10 |
+| 6 | 12 | 19 | 1.5 | 1.2e-10 |
+| 4 | 12 | 23 | 1.5 | 1.2e-9 |
+| 4 | 8 | 22 | 2 | 5.1e-12 |
+| 4 | 12 | 22 | 2 | 3.6e-12 |
+| 5 | 12 | 22 | 2 | 8.9e-12 |
+
+The first guess was the cubics that give the taps along w, but finer layers gained nothing by themselves. The limit was the window, which magnifies the rounding of doubles at a facet's corner. With facets padded to twice their width it falls far less.
+The finest kernel now has 4, 10, 21 and 2. Its worst relative error among the 1,481 models was 3.7e-7 wherever the largest visibility was over 1e-5 of the input.
+
+More padding made cubes of some sizes be refused by gridders with more memory than others that took them, since their strips allowed for the usual spectra only. They now allow for both.
+
+## Residuals
+
+A residual is judged by its model's dirty image, which no pass makes, and a cube's planes are cut from data that were subtracted once. So these still rest on the forecast, which was made safer in three ways.
+Its probes are drawn by weight. If they find weight on under six baselines, which may all lie in nulls, it takes the finest kernel. And if short baselines see little of a model, their image is taken to cancel by that factor once more, as a dipole's does.
