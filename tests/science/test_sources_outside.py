@@ -1,13 +1,23 @@
 """Sources outside the image, lines and flares, in the runs that find them and in their branches."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from skyfacet.api.schemas import Parent
 from skyfacet.data.sky import ImageGeometry
+from skyfacet.errors import BadInputError
 from skyfacet.science.calibration.outside import on_pixels
+from skyfacet.science.calibration.selfcal import Strategy, default_cycles
+from skyfacet.state.runs import Runs
+from skyfacet.workflows.selfcal.surveying import HAS_TRANSIENTS
+from tests.support.inline_runs import Finished
 from tests.support.random_skies import NOISE, PIXEL, Case, Source
 
 INSIDE = Source(5, 10, 1.0), Source(-12, 7, 0.6), Source(13, -14, 0.4)
+APART = Source(5, 10, 1.0), Source(-40, 27, 0.6), Source(33, -34, 0.4)
+OUTSIDE = Source(90, 20, 3.0)
 
 
 @pytest.mark.parametrize(
@@ -26,3 +36,64 @@ def test_a_point_on_the_last_pixel_is_listed_whole_and_one_beyond_it_is_not():
     np.testing.assert_allclose(on_pixels(image, 32.4e-4, 15.3e-4), (32e-4, 15e-4))
     np.testing.assert_allclose(on_pixels(image, -31.4e-4, -16.3e-4), (-31e-4, -16e-4))
     assert on_pixels(image, 0, 15.6e-4) is on_pixels(image, -31.6e-4, 0) is None
+
+
+def branching(monkeypatch, case: Case):
+    """Self-calibrate a case, and return a function that goes on from one of its cycles."""
+    parent = replace(case.service.unfinished("image", **case.request), state="complete")
+    monkeypatch.setattr(Runs, "get", lambda *_: parent)
+
+    def branch(cycle: int, count: int, bands: int = 1, **request) -> Finished:
+        cycles = [
+            replace(each, calibration=replace(each.calibration, bands=bands))
+            for each in default_cycles(count, cycle)
+        ]
+        origin = Parent(run=parent.id, cycle=cycle)
+        return case.service.selfcal(**case.request, parent=origin, cycles=cycles, **request)
+
+    return branch
+
+
+def directions_of(case: Case, run: Finished) -> list[str]:
+    gains = run.history.latest("image").operation.gains
+    return [each.name for each in case.service.gains(gains).directions]
+
+
+@pytest.mark.parametrize("varying", [{"dump": 9}, {"channel": 3}])
+def test_a_branch_takes_over_its_parents_line_or_flare(monkeypatch, varying):
+    case = Case(3, (*INSIDE, Source(30, -25, 0.4, **varying)), degrees=20, channels=16, dumps=24)
+    branch = branching(monkeypatch, case)
+    for run in branch(1, 1), branch(3, 0), branch(2, 1, bands=2):
+        assert HAS_TRANSIENTS in run.history.warnings
+        assert run.image[39, 94] == pytest.approx(0.4, rel=0.02) and not run.model[39, 94]
+        assert case.errors(run).image < 1.6
+
+
+def test_a_branch_keeps_only_the_directions_that_its_settings_ask_for(monkeypatch):
+    case = Case(2, (*APART, OUTSIDE), degrees=30)
+    branch = branching(monkeypatch, case)
+    kept = directions_of(case, branch(2, 0))
+    assert len(kept) > 2 and "outside-1" in kept
+    fewer = branch(2, 1, strategy=Strategy(directions=1))
+    assert len(names := directions_of(case, fewer)) == 2 and "outside-1" in names
+    assert case.errors(fewer).image < 1.5
+
+    whole = branch(2, 0, strategy=Strategy(directions=0, outside=False))
+    assert directions_of(case, whole) == [] and case.errors(whole).image > 10
+
+    with pytest.raises(BadInputError, match="which plain solves cannot"):
+        branch(2, 1, bands=2)
+    case.service.workflow(
+        **case.request,
+        parent=Parent(run="run", cycle=2),
+        cycles=[replace(default_cycles()[-1], refined=False)],
+        strategy=Strategy(outside=False),
+    )
+
+
+def test_no_cycle_finds_sources_that_a_later_plain_solve_would_drop():
+    case, cycles = Case(2, INSIDE), default_cycles(4)
+    cycles[2] = replace(cycles[2], refined=False)
+    stages = case.service.workflow(**case.request, cycles=cycles).stages
+    refinements = [each.solver.refinement for each in stages]
+    assert [each and each.search for each in refinements] == [False, False, None, True]

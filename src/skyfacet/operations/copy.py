@@ -1,24 +1,26 @@
 """Copy: one artifact of another run, so that a branch outlives the run that it began from."""
 
 from dataclasses import dataclass, replace
-from typing import Any
+from typing import Any, Literal
 
 from skyfacet.operations.base import Dataset, Facet, Input, Job, PassResults, PerFacet, Result
+from skyfacet.science.calibration.directions import SurveyedSky
 from skyfacet.state.artifacts import ArtifactKind, Manifest
 from skyfacet.store import Ref, Store, read
 
 
 @dataclass(frozen=True, kw_only=True)
 class Copy(PerFacet):
-    """The operation that copies another run's image, density or gains into this run.
+    """The operation that copies another run's image, density, gains or survey into this run.
 
-    They are dealt out among the facets in turn.
+    Their tiles are dealt out among the facets in turn.
     """
 
     original: Input
-    artifact: ArtifactKind
+    artifact: ArtifactKind | Literal["surveyed"]
     original_kind: str
     size: int  # bytes
+    without: tuple[str, ...] = ()  # the names of the directions that gains lose
 
     @property
     def kind(self) -> str:
@@ -26,22 +28,28 @@ class Copy(PerFacet):
 
     @property
     def makes(self) -> tuple[ArtifactKind, ...]:
-        return (self.artifact,)
+        return () if self.artifact == "surveyed" else (self.artifact,)
 
     def result_bytes(self, data: Dataset) -> int:
         return self.size
 
     def prepare(self, job: Job, store: Store) -> Any:
-        return getattr(self.original.read(store), self.artifact)
+        found = getattr(self.original.read(store), self.artifact)
+        return replace(found, chain=found.chain.without(self.without)) if self.without else found
 
     def finish(self, facet: Facet, state: Any, orders: None) -> list[Ref | None]:
+        if isinstance(state, SurveyedSky):
+            return []
         own = state.tiles[facet.index :: facet.job.layout.facet_count]
         return [tile and facet.write("copies", read(facet.store, tile)) for tile in own]
 
     def result(self, gathered: PassResults) -> Result:
-        tiles, original = list(gathered.materials.tiles), self.original.read(gathered.store)
+        found, original = gathered.materials, self.original.read(gathered.store)
+        manifest = Manifest(original.accepted, original.counted, accuracy=original.accuracy)
+        if isinstance(found, SurveyedSky):
+            return Result(replace(manifest, surveyed=found), found.counts)
+        tiles = list(found.tiles)
         for facet, copies in enumerate(gathered.parts):
             tiles[facet :: len(gathered.parts)] = copies
-        copy: dict[str, Any] = {self.artifact: replace(gathered.materials, tiles=tuple(tiles))}
-        manifest = Manifest(original.accepted, original.counted, accuracy=original.accuracy, **copy)
-        return Result(manifest, {})
+        copy: dict[str, Any] = {self.artifact: replace(found, tiles=tuple(tiles))}
+        return Result(replace(manifest, **copy), {})

@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, replace
-from itertools import count
+from itertools import compress, count
 from typing import Any, Literal
 
 from skyfacet.data.sky import Pointing
@@ -116,6 +116,12 @@ class Chain:
         They were outside the image of the solve, so no model has them. Another image may.
         """
         return tuple(each for each in self.directions_for(pointing) if not each.inside)
+
+    def without(self, names: Collection[str]) -> Chain:
+        """Return this chain less some directions, whose gains stay unread in its tiles."""
+        kept = [each.name not in names for each in self.directions]
+        directions, columns = compress(self.directions, kept), compress(self.columns, kept)
+        return replace(self, directions=tuple(directions), columns=tuple(columns))
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,9 @@
 
 from contextlib import suppress
 from dataclasses import replace
-from typing import NamedTuple
+from typing import Literal, NamedTuple
+
+import numpy as np
 
 from skyfacet.api.schemas import (
     NewSelfcal,
@@ -13,6 +15,7 @@ from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.science.calibration import (
     safeguards,
 )
+from skyfacet.science.calibration.chain import flux_of
 from skyfacet.science.calibration.selfcal import FEW_OUTLIERS
 from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.state.artifacts import ArtifactKind, StoredGains, StoredImage
@@ -22,7 +25,7 @@ from skyfacet.workflows.base import COARSE
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
 from skyfacet.workflows.selfcal.attempt import SURVEY
 from skyfacet.workflows.selfcal.comparison import has_doubted
-from skyfacet.workflows.selfcal.settings import SURVEYED_SOURCES
+from skyfacet.workflows.selfcal.settings import SURVEYED_SOURCES, SURVEYED_TRANSIENTS
 
 
 class Legacy(NamedTuple):
@@ -110,6 +113,29 @@ def inherited_gains(builder: WorkflowBuilder, parent: Run, series: str) -> Store
     return Input(None, manifest).read(builder.context.store).gains if manifest else None
 
 
+def _unwanted_directions(gains: StoredGains | None, new: NewSelfcal) -> tuple[str, ...]:
+    """Name the directions of a parent's gains that a branch's own settings leave out."""
+    if not (gains and gains.chain):
+        return ()
+    band, named = gains.solving.intervals.bands[0], {each.name for each in new.regions}
+    others = [each for each in gains.chain.directions if each.name not in named]
+    chosen = [each for each in others if each.is_automatic]
+    chosen.sort(key=lambda each: -flux_of(each, band, np.array(band)).mean())
+    outside = [each for each in others if not (each.inside or new.strategy.outside)]
+    return tuple(each.name for each in (*chosen[new.strategy.directions :], *outside))
+
+
+def require_plain_solves_suit(parent: Run, gains: StoredGains | None, new: NewSelfcal) -> None:
+    """Raise if a branch that makes plain solves would take over sources, which those would drop."""
+    chain = gains.chain.without(_unwanted_directions(gains, new)) if gains and gains.chain else None
+    is_subtracting = chain and not all(each.inside for each in chain.directions)
+    if is_subtracting or (new.strategy.outside and _surveyed_sources(parent)):
+        raise BadInputError(
+            f"Run {parent.id} subtracts sources outside its image, which plain solves cannot: "
+            "leave out --bands and refined=false, or give --no-outside to leave them in the data."
+        )
+
+
 def steps_copied_from_parent(
     builder: WorkflowBuilder,
     new: NewSelfcal,
@@ -122,7 +148,7 @@ def steps_copied_from_parent(
     branch.
 
     A density, PSF or dirty image is copied only if the branch would make the same. The model
-    and gains hold whatever its settings are.
+    and gains hold whatever its settings are, but for the directions that those leave out.
     """
     if parent.kind != "selfcal":
         raise BadInputError(f"Run {parent.id} has no cycles: branch from a selfcal run.")
@@ -142,15 +168,20 @@ def steps_copied_from_parent(
             f"`skyfacet settings {parent.id}` shows them."
         )
 
-    def copy(step: Step, artifact: ArtifactKind, kind: str) -> tuple[Copy, Dataset]:
+    def copy(
+        step: Step, artifact: ArtifactKind | Literal["surveyed"], kind: str
+    ) -> tuple[Copy, Dataset]:
         """Build the step that copies one artifact of the parent run, with the original's
         counts.
         """
         assert step.manifest
         original = builder.documents.result(step.manifest)
-        size = 0 if artifact == "gains" else PIXEL_BYTES * data.pixels
+        size = 0 if artifact in ("gains", "surveyed") else PIXEL_BYTES * data.pixels
         observation = replace(data.observation, accepted=step.observation.accepted)
         operation = Copy(original=original, artifact=artifact, original_kind=kind, size=size)
+        if artifact == "gains":
+            stored = original.read(builder.context.store).gains
+            operation = replace(operation, without=_unwanted_directions(stored, new))
         return operation, replace(data, observation=observation, thin=step.thin)
 
     if (model := _last_model(parent, series)) is None:
@@ -164,6 +195,8 @@ def steps_copied_from_parent(
         copies[SURVEYED_SOURCES] = copy(sources, "gains", "survey")
     earlier = workflow_of(builder.context.store, parent)
     assert isinstance(earlier, SelfCalibrate)
+    if new.strategy.outside and (found := _last_transients(parent, series, earlier.follows_flares)):
+        copies[SURVEYED_TRANSIENTS] = copy(found, "surveyed", "survey")
     same = {"density": before.weighting == new.weighting}
     same["psf"] = (
         same["density"]
@@ -185,8 +218,19 @@ def _surveyed_sources(run: Run) -> Step | None:
     """Return the step that subtracts a run's surveyed sources, unless they proved to be false."""
     steps = {each.name: each for each in run.accepted_steps}
     sources, again = steps.get(SURVEYED_SOURCES), steps.get(SURVEY)
-    were_false = again and not again.statistics["outside_sources"]
+    were_false = again and "uncorrected" in again.inputs and not again.statistics["outside_sources"]
     return sources if sources and not (sources.series or were_false) else None
+
+
+def _last_transients(run: Run, series: str, follows_flares: bool) -> Step | None:
+    """Return the step whose lines and flares a run was subtracting at the end of a cycle."""
+    steps = _back_from(run, series)
+    for step in steps:
+        if follows_flares and step.series and "transients" in step.statistics:
+            return step if step.statistics["transients"] else None
+        if step.kind == "image":
+            return next((each for each in steps if each.name == step.inputs.get("survey")), None)
+    return None
 
 
 def _back_from(run: Run, series: str) -> list[Step]:

@@ -38,6 +38,7 @@ from skyfacet.service.workflows.branch import (
     inherited_model,
     legacy_of,
     needed_finer,
+    require_plain_solves_suit,
     steps_copied_from_parent,
 )
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
@@ -120,6 +121,9 @@ def selfcal_workflow(
         else {}
     )
     refines = all(each.solver.refinement for each in stages)
+    if parent and not refines:
+        require_plain_solves_suit(parent, inherited, new)
+    surveys = bool(comparison) and refines and new.strategy.outside
     has_room = (max_reads or math.inf) >= READS_WITH_DIRTY
     whole_dirty = bool(thinned) and (has_room or "dirty" in copies)
     if parent and ("dirty" if whole_dirty or not thinned else THIN_DIRTY) in copies:
@@ -134,7 +138,8 @@ def selfcal_workflow(
         max_reads=max_reads,
         judges_sample=is_firm and bool(thinned),
         comparison=comparison,
-        surveys=bool(comparison) and refines and new.strategy.outside and not parent,
+        surveys=surveys and not parent,
+        inherits_survey=surveys and bool(parent),
         anchored=bool(model) or legacy.anchored,
         screened=bool(parent and not stages and has_screened(parent, new.strategy.outliers)),
         branch=str(first - 1) if parent else None,
@@ -175,9 +180,10 @@ def _stages(
 ) -> tuple[list[SelfcalStage], ExtraPassWork]:
     """Give each cycle its solvers, and find the work that one plan for all must have room for.
 
-    A chain of gains has one band, so once any table has several, no later cycle refines.
+    A chain of gains has one band, so once any table has several, no later cycle refines. A
+    plain table has no directions, so no cycle before one searches for sources outside the image.
     """
-    refinement = Refinement(True, new.strategy.directions, tuple(new.regions), new.strategy.outside)
+    wanted = Refinement(True, new.strategy.directions, tuple(new.regions), new.strategy.outside)
     one_band = not inherited or len(inherited.solving.intervals.bands) == 1
     stages, plain, chain = list[SelfcalStage](), list[GainSolveSetup](), None
     if inherited and inherited.chain:
@@ -199,6 +205,9 @@ def _stages(
                 )
             times = solving.intervals.times * math.ceil(builder.longer)
             intervals = replace(solving.intervals, times=times)
+            later = new.cycles[number - first :]
+            stays = all(each.refined and each.calibration.bands == 1 for each in later)
+            refinement = wanted if stays else replace(wanted, search=False)
             size = ChainSize.of(intervals, [refinement], known)
             chain = max(chain or size, size, key=lambda each: each.table_bytes)
             solver = builder.solver(solving)

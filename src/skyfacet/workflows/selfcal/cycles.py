@@ -197,7 +197,7 @@ def _with_faint_flares(imager: Imager, attempt: Attempt, major_cycle: MajorCycle
     settings, stage, solve = imager.settings, major_cycle.stage, attempt.last
     is_new = "may_flare" in solve.statistics and not (attempt.survey or attempt.screened)
     goes_on = attempt.in_cycle and (attempt.stages or not major_cycle.is_last)
-    if not (is_new and goes_on and settings.surveys):
+    if not (is_new and goes_on and settings.follows_flares):
         return attempt
     if not _has_passes(imager, attempt, stage, 1):
         return attempt

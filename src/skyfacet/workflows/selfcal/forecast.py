@@ -8,7 +8,7 @@ from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, UNCALIBRATED
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.workflows.forecast import Forecaster
 from skyfacet.workflows.selfcal.attempt import Attempt, Verdict
-from skyfacet.workflows.selfcal.settings import SURVEYED_SOURCES, SelfcalSettings, SelfcalStage
+from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
 
 SURE_READS, CHANCE_OF_ANOTHER_READ = 2, 0.5
 """After thinned cycles, runs have read all the data two to four times: see journal/schedule.md."""
@@ -21,8 +21,9 @@ def forecast_selfcal(settings: SelfcalSettings, ahead: Forecaster, attempt: Atte
     for name, data in settings.dirty_images.items():
         ahead.expect("thin-psf" if data.thin else "psf", Psf(band_edges=ahead.band_edges), data)
         ahead.expect(name, Invert(band_edges=ahead.band_edges), data)
-    if sources := settings.copies.get(SURVEYED_SOURCES):
-        ahead.expect(SURVEYED_SOURCES, *sources)
+    for name, (copy, data) in settings.copies.items():
+        if copy.kind == "survey":
+            ahead.expect(name, copy, data)
     for name, (copy, data) in settings.copies.items():
         if copy.kind in ("model", "solve"):
             ahead.expect(name, copy, data, settings.branch or "")

@@ -12,6 +12,9 @@ from skyfacet.workflows.clean import Clean
 SURVEYED_SOURCES = "survey-sources"
 """The step whose gains of 1 subtract the sources that the survey found outside the image."""
 
+SURVEYED_TRANSIENTS = "survey-transients"
+"""The step of a branch that copies the lines and flares which its parent was subtracting."""
+
 FULL_READS = 3
 """The reads of all the data that thinned cycles leave room for: two solve, and one applies."""
 
@@ -45,6 +48,7 @@ class SelfcalSettings(Clean):
     comparison: SelfcalStage | None = None
     """The solve that follows a clean without gains. Without one, no comparison is made."""
     surveys: bool = False  # it first looks for sky that the model's pixels cannot hold
+    inherits_survey: bool = False  # it would, but is a branch, and goes on from what was found
     anchored: bool = False  # a model that the user gave, and not the data, says where the sky is
     screened: bool = False  # the outliers of its parent's last model are known to hold no source
     branch: str | None = None  # the series of another run that this one goes on from
@@ -66,6 +70,11 @@ class SelfcalSettings(Clean):
     def compares(self) -> bool:
         """Whether the gains must prove themselves better than cleaning alone."""
         return bool(self.comparison) or self.unjudged
+
+    @property
+    def follows_flares(self) -> bool:
+        """Whether it seeks the faint flares that its solves hint at, and subtracts them."""
+        return self.surveys or self.inherits_survey
 
     @property
     def dirty_images(self) -> dict[str, Dataset]:

@@ -114,7 +114,7 @@ def image_and_solve(
 def accept(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
     """Apply the last step's gains if they are good, or else give the next solve more data."""
     step, found, stage = attempt.last, attempt.last.statistics, major_cycle.stage
-    if "transients" in found and imager.settings.surveys:  # it has measured a faint flare
+    if "transients" in found and imager.settings.follows_flares:  # it has measured a faint flare
         attempt = replace(attempt, survey=step.result if found["transients"] else None)
     usable = has_enough_unflagged_gains(found)
     only_starts = bool(stage.solver.refinement) and "change" not in found  # and finds no delays

@@ -15,7 +15,12 @@ from skyfacet.science.calibration.safeguards import (
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
 from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle
 from skyfacet.workflows.selfcal.imaging import Imager
-from skyfacet.workflows.selfcal.settings import FULL_READS, SURVEYED_SOURCES, SelfcalStage
+from skyfacet.workflows.selfcal.settings import (
+    FULL_READS,
+    SURVEYED_SOURCES,
+    SURVEYED_TRANSIENTS,
+    SelfcalStage,
+)
 
 HAS_TRANSIENTS = (
     "The sky seems to have a spectral line or a flare. The image and the catalogue have that "
@@ -30,11 +35,8 @@ HAS_STRIP = (
 
 def with_surveyed_sky(imager: Imager, dirty: Attempt) -> Attempt:
     """Use what the dirty image's survey found: solve against it, and survey the corrected data."""
-    if copy := imager.settings.copies.get(SURVEYED_SOURCES):  # a branch has its parent's findings
-        attempt = imager.run(dirty, SURVEYED_SOURCES, *copy)
-        return replace(attempt, gains=attempt.last.result, outside=attempt.last.result)
     if not imager.settings.surveys:
-        return dirty
+        return _with_parents_findings(imager, dirty)
     stage, sky = dirty.stages[0], dirty.last.result
     data, attempt = imager.data_for(dirty, stage), _with_findings(imager, dirty, "")
     attempt = replace(attempt, outside=attempt.gains)
@@ -59,8 +61,9 @@ def with_surveyed_sky(imager: Imager, dirty: Attempt) -> Attempt:
 
 def with_transients_measured(imager: Imager, attempt: Attempt) -> Attempt:
     """Measure any lines and flares again before a cycle, as better gains now show them."""
-    stage = attempt.stages[0]
-    if not (attempt.survey and attempt.rounds and _has_reads(imager, attempt, stage, 1)):
+    stage, has_cleaned = attempt.stages[0], attempt.rounds or imager.settings.branch
+    can_survey = attempt.survey and has_cleaned and stage.solver.refinement  # which has one band
+    if not (can_survey and _has_reads(imager, attempt, stage, 1)):
         return attempt
     return _measured_again(imager, attempt, stage, stage.series)
 
@@ -75,6 +78,17 @@ def with_transients_told(imager: Imager, restored: Attempt) -> Attempt:
     strips = found.get("unplaced_transients")
     told = restored.warn(HAS_STRIP) if strips else restored
     return told if strips and strips == found["transients"] else told.warn(HAS_TRANSIENTS)
+
+
+def _with_parents_findings(imager: Imager, attempt: Attempt) -> Attempt:
+    copies = imager.settings.copies
+    if SURVEYED_SOURCES in copies:
+        attempt = imager.run(attempt, SURVEYED_SOURCES, *copies[SURVEYED_SOURCES])
+        attempt = replace(attempt, gains=attempt.last.result, outside=attempt.last.result)
+    if SURVEYED_TRANSIENTS in copies:
+        attempt = imager.run(attempt, SURVEYED_TRANSIENTS, *copies[SURVEYED_TRANSIENTS])
+        attempt = replace(attempt, survey=attempt.last.result)
+    return attempt
 
 
 def _figures_of_survey(imager: Imager, attempt: Attempt) -> Figures:
