@@ -1,13 +1,16 @@
 """Sources outside the image, lines and flares, in the runs that find them and in their branches."""
 
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pytest
 
 from skyfacet.api.schemas import Parent
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
+from skyfacet.science.calibration.chain import flux_of
+from skyfacet.science.calibration.extrapolation import with_only_sure_terms
 from skyfacet.science.calibration.outside import on_pixels
 from skyfacet.science.calibration.selfcal import Strategy, default_cycles
 from skyfacet.state.runs import Runs
@@ -97,3 +100,39 @@ def test_no_cycle_finds_sources_that_a_later_plain_solve_would_drop():
     stages = case.service.workflow(**case.request, cycles=cycles).stages
     refinements = [each.solver.refinement for each in stages]
     assert [each and each.search for each in refinements] == [False, False, None, True]
+
+
+@dataclass(frozen=True)
+class Steep(Case):
+    """A case whose source outside has a spectral index, as a primary beam gives it."""
+
+    index: float = 0.0
+
+    def _visibilities(self, source, uvw, frequencies, dumps):
+        flat = super()._visibilities(source, uvw, frequencies, dumps)
+        return flat * (frequencies / frequencies.mean()) ** (self.index * (source.x > 64))
+
+
+@pytest.mark.parametrize(
+    ("degrees", "index", "lines"), [(30, 0, "0:20~31"), (30, -8, "0:0~13"), (0, -3, "0:20~31")]
+)
+def test_a_source_outside_keeps_its_spectrum_in_line_channels_at_an_end(degrees, index, lines):
+    band = 1.4e9, 1.42e9
+    case = Steep(4, (*APART, OUTSIDE), degrees=degrees, channels=32, band=band, index=index)
+    run = case.service.selfcal(**case.request, selection=Selection(line_channels=lines))
+    frequencies = np.linspace(*band, 32)
+    for step in run.history.outcomes:
+        if step.name == "survey-sources" or step is run.history.latest("image"):
+            table = case.service.gains(getattr(step.operation, "gains", None) or step.result)
+            [source] = (each for each in table.directions if not each.inside)
+            shares = flux_of(source, band, frequencies) / frequencies**index
+            assert np.ptp(shares) < 0.03 * shares.mean()
+
+
+def test_a_spectrum_keeps_every_term_that_is_measured_or_that_spans_its_band():
+    true = np.array([3, -1, 0.5, 0.2, 1e-5, -1e-5])
+    whole, part = (np.vander(np.linspace(-1, end, 40), 6, True) for end in (1, 0.2))
+    assert (with_only_sure_terms(true, whole.T @ whole, 1.0) == true).all()
+    fitted = with_only_sure_terms(true, part.T @ part, 1e-6)
+    np.testing.assert_allclose(fitted, true, atol=1e-4)
+    assert not fitted[4:].any()

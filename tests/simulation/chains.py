@@ -99,7 +99,10 @@ def errors_of_pass(
         own = (flux_of(each, old.band, old.bins.middles) for each in directions if not each.inside)
         return np.concatenate([[1], *own])
 
-    spectra = list(map(refine_spectrum, old.directions, sums.slow.spectra))
+    spectra = [
+        refine_spectrum(*each, sums.slow.levels)
+        for each in zip(old.directions, sums.slow.spectra, strict=True)
+    ]
     residual = reference.invert_blocks(blocks, data.image.size, data.image.pixel)
     # A residual's error is relative to itself or to its model's image, whichever is larger.
     subtracted = reference.invert_blocks(models, data.image.size, data.image.pixel)

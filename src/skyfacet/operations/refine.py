@@ -562,7 +562,7 @@ class _FacetSums:
         """Return the known sources outside the image with better spectra, and then any new ones."""
         refinement, known = self._refinement, self._table.directions
         pairs = zip(known, slow.spectra, strict=True)
-        sources = [refine_spectrum(each, sums) for each, sums in pairs if not each.inside]
+        sources = [refine_spectrum(e, sums, slow.levels) for e, sums in pairs if not e.inside]
         if refinement.searches:
             image, band = self._facet.job.layout.image, self._table.band
             wanted = known, refinement.chain.solved, refinement.new_regions

@@ -6,6 +6,7 @@ sidelobes of a source inside the image do not pass for sources outside, nor the 
 
 import math
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 
 import numpy as np
 
@@ -127,6 +128,11 @@ class Search:
             self.outside[place] = Direction(each.name, point.l, point.m, (point,))
         self.others = list(map(self._sky.refit, self.others))
 
+    def sources(self) -> list[Direction]:
+        """Return the new sources outside, as they are to be subtracted from every channel."""
+        whole = self._sky.for_whole_band
+        return [replace(each, points=tuple(map(whole, each.points))) for each in self.outside]
+
     def _take(self, peak: Peak) -> PointSource | None:
         """Subtract the point that makes a peak, unless it is neither in the image nor a source."""
         sky = self._sky
@@ -213,7 +219,7 @@ def find_outside_sources(
             break
     if search.outside:
         search.refit()
-    return search.outside
+    return search.sources()
 
 
 def apparent_flux(

@@ -24,6 +24,7 @@ from skyfacet.science.calibration.chain import (
     towards,
 )
 from skyfacet.science.calibration.directions import PointSource
+from skyfacet.science.calibration.extrapolation import with_only_sure_terms
 from skyfacet.science.calibration.patches import cosines_of
 from skyfacet.science.calibration.samples import (
     SEARCH_PIXELS,
@@ -152,6 +153,14 @@ class Pursuit:
         point = self.fit(point.l, point.m, self.image.pixel) or point
         self.subtract(point)
         return point
+
+    def for_whole_band(self, point: PointSource) -> PointSource:
+        """Give a subtracted point a spectrum that also holds where the sample has no channels."""
+        weights, seen = np.bincount(self._channels, self.weights), self.seen_at(point.l, point.m)
+        variance = float(np.sum((self.weights * seen) ** 2, dtype=float) / (weights.sum() or 1))
+        normal = self._powers.T * weights @ self._powers
+        spectrum = with_only_sure_terms(np.array(point.spectrum), normal, variance)
+        return PointSource(point.l, point.m, tuple(spectrum.tolist()))
 
     def without_sidelobes(self, peaks: list[Peak], point: PointSource) -> list[Peak]:
         """Return some peaks as they would have been had a point been subtracted before."""

@@ -57,7 +57,7 @@ def survey(
     least = _ABOVE_WHAT_IS_LEFT * max((each.height for each in sky.peaks(NEAR, 0)), default=0)
     return SurveyedSky(
         sky.band,
-        tuple(each for each in search.outside if sky.flux_of(each.points[0]) > least),
+        tuple(each for each in search.sources() if sky.flux_of(each.points[0]) > least),
         tuple(each for each in search.others if not is_outside(sky.image, each.l, each.m)),
         tuple(each for each in varying if max(each.fluxes) > least),
     )

@@ -15,6 +15,8 @@ from skyfacet.science.calibration.chain import (
     fast_basis,
 )
 from skyfacet.science.calibration.directions import Direction
+from skyfacet.science.calibration.extrapolation import with_only_sure_terms
+from skyfacet.science.calibration.loudness import mean_levels
 from skyfacet.science.calibration.refinement.bandpass import smooth_part
 
 
@@ -38,13 +40,17 @@ def following_gains(
     return replace(source, points=(replace(point, spectrum=tuple(spectrum.tolist())),))
 
 
-def refine_spectrum(direction: Direction, sums: Floats) -> Direction:
-    """Improve the spectrum of a source outside the image, from its row of `SlowSums.spectra`."""
+def refine_spectrum(direction: Direction, sums: Floats, levels: Floats) -> Direction:
+    """Improve the spectrum of a source outside the image.
+
+    `sums` is its row of `SlowSums.spectra`, and `levels` are `SlowSums.levels`.
+    """
     if direction.inside:
         return direction
     powers = np.arange(SPECTRUM_TERMS)
     normal = sums[SPECTRUM_TERMS:][powers[:, None] + powers]
     change = lstsq(normal, sums[:SPECTRUM_TERMS], rcond=1e-7)
     [point] = direction.points
-    spectrum = tuple((point.spectrum + change).tolist())
+    variance = mean_levels(levels.sum(axis=0))[0] ** 2 / math.log(4)  # from a median size
+    spectrum = tuple(with_only_sure_terms(point.spectrum + change, normal, variance).tolist())
     return replace(direction, points=(replace(point, spectrum=spectrum),))
