@@ -21,7 +21,7 @@ from skyfacet.science.calibration import (
 )
 from skyfacet.science.calibration.chain import BandpassBins, flux_of
 from skyfacet.science.calibration.gain_table import ChainTable, chain_dtype
-from skyfacet.state.gains import open_gains
+from skyfacet.state.gains import open_gains, read_shown_tile
 from skyfacet.state.records import SimulationSpec
 from skyfacet.system.killable import StoppedError
 from skyfacet.workers.facet import WorkerFacet
@@ -682,3 +682,33 @@ def test_refining_takes_back_the_flags_of_antennas_whose_delays_wrap(
     )
     is_hardest = refinement.model_moves and (antennas, noise) == (7, 5)
     assert before.mean() > 0.4 and after.mean() < (0.06 if is_hardest else 0.03)
+
+
+@pytest.mark.parametrize(("fewest", "flagged"), [(None, []), (3, [23]), (4, [22, 23])])
+def test_a_refinement_counts_baselines_and_not_rows(fewest, flagged) -> None:
+    """Antenna 23 has two baselines, and 22 has four, of which one is to 23."""
+    cluster = cluster_of(facets=4, units=3, noise=0.01, gain_phase=10)
+    for place, chunk in enumerate(cluster.chunks):
+        low, high = np.sort(chunk.sampling.antennas, axis=1).T
+        kept = np.where(high == 23, np.isin(low, (0, 22)), (high < 22) | (low < 3))
+        cluster.chunks[place] = replace(chunk, weights=chunk.weights * kept[:, None])
+    calibration = Calibration("amplitude", seconds=1e9, min_baselines=fewest)
+    gains = refined(cluster, CHAIN, CHAIN, calibration=calibration, restarts=True)
+    flags = cluster.gains(gains).row(0)["flag"]
+    assert np.flatnonzero(flags).tolist() == flagged
+    assert (flags[flagged] == Flag.FEW_BASELINES).all()
+
+
+def test_a_chain_is_shown_with_its_reference_at_phase_zero_and_corrects_alike() -> None:
+    cluster = cluster_of(noise=0.1, **ERRORS)
+    calibration = replace(AMPLITUDES, reference=cluster.simulation.contents.antennas[5])
+    result = refined(cluster, *[Refinement(directions=2)] * 3, calibration=calibration)
+    stored = result.read(cluster.store).gains
+    shown = open_gains(cluster.store, stored, read_tile=read_shown_tile)
+    axes = np.array(cluster.simulation.contents.dumps), cluster.simulation.frequencies
+    for direction in (None, 0, 1):
+        ours, solved = shown.evaluate(*axes, direction), values_of(cluster, result, direction)
+        assert np.abs(np.angle(ours[..., 5])).max() < 1e-5 < np.angle(solved[..., 5]).std() - 0.1
+        np.testing.assert_allclose(
+            ours * ours[..., :1].conj(), solved * solved[..., :1].conj(), atol=1e-5
+        )

@@ -48,6 +48,7 @@ from skyfacet.science.calibration.antenna_sums import (
     weights_beside,
 )
 from skyfacet.science.calibration.chain import BandpassBins, Floats, flux_of
+from skyfacet.science.calibration.connections import Connections, Marks
 from skyfacet.science.calibration.directions import Chain, Direction, SurveyedSky, Transient
 from skyfacet.science.calibration.faint_flares import may_hold_a_flare, measured_again
 from skyfacet.science.calibration.faint_lines import as_figures, find_faint_lines
@@ -116,6 +117,7 @@ class _Terms(NamedTuple):
     fast: FastTerms
     slow: SparseFloats  # its share of them
     sample: Samples | None = None
+    marks: Marks = np.empty(0, np.int64)
 
 
 class _RefinedShard(NamedTuple):
@@ -378,15 +380,17 @@ class _UnitSums:
     def terms(self) -> tuple[Callable[[int], Any], list[int]]:
         fast, intervals = self._sums.fast_terms(), self._refinement.solving.intervals
         count, terms, slow = self._refinement.job.layout.facet_count, [], self._sums.slow.flat
+        marks = self._sums.marks()
         for facet, share in enumerate(shares_of(len(slow), count, self._refinement.shares_sums)):
             own = _times_of(blocks_of_shard(intervals, facet, count))
             first, stop = np.multiply([own.start, own.stop], len(intervals.antennas))
             part = slice(*fast.solutions.searchsorted([first, stop]))
             own_fast = FastTerms(fast.solutions[part] - first, fast.sums[part])
-            terms.append(_Terms(own_fast, SparseFloats.of(slow[share])))
+            own_marks = Connections.within(marks, own, len(intervals.antennas))
+            terms.append(_Terms(own_fast, SparseFloats.of(slow[share]), marks=own_marks))
         sample = np.concatenate(self._samples)
         terms[-1] = terms[-1]._replace(sample=sample)
-        sizes = [sum(array.nbytes for array in (*each.fast, *each.slow)) for each in terms]
+        sizes = [sum(array.nbytes for array in (*e.fast, *e.slow, e.marks)) for e in terms]
         sizes[-1] += sample.nbytes
         return terms.__getitem__, sizes
 
@@ -424,7 +428,7 @@ def _times_of(blocks: list[range]) -> range:
 
 
 class _FacetSums:
-    """One facet's running sums. A checkpoint holds the fast sums, the slow ones and the sample."""
+    """One facet's running sums. A checkpoint holds them all, and then the sample."""
 
     def __init__(self, refinement: ChainRefinement, facet: Facet, sums: Floats | None) -> None:
         self._refinement, self._facet, self._table = refinement, facet, refinement.table
@@ -436,10 +440,13 @@ class _FacetSums:
         self._slow_shape = antennas, len(refinement.solved_bins), directions
         shares = shares_of(SlowSums(*self._slow_shape).flat.size, count, refinement.shares_sums)
         self._share = np.zeros(shares[facet.index].stop - shares[facet.index].start)
+        self._fewest = refinement.solving.calibration.min_baselines
+        self._connections = Connections(_times_of(self._blocks if self._fewest else []), antennas)
         sample = None
         if sums is not None:
-            ends = np.cumsum([self._fast.size, self._share.size])
-            fast, self._share[:], sample = np.split(sums.ravel(), ends)
+            ends = np.cumsum([self._fast.size, self._share.size, self._connections.saved_size])
+            fast, self._share[:], connections, sample = np.split(sums.ravel(), ends)
+            self._connections.load(connections)
             self._fast[:] = fast.reshape(self._fast.shape)
         self._reservoir = Reservoir(facet.job.layout.image, sample)
 
@@ -447,11 +454,12 @@ class _FacetSums:
         terms: _Terms = contributions[-1]
         self._fast.reshape(-1, self._fast.shape[-1])[terms.fast.solutions] += terms.fast.in_full()
         terms.slow.add_to(self._share)
+        self._connections.add(terms.marks)
         if terms.sample is not None:
             self._reservoir.add(terms.sample)
 
     def snapshot(self) -> Floats:
-        parts = self._fast.ravel(), self._share, self._reservoir.saved()
+        parts = self._fast.ravel(), self._share, self._connections.saved(), self._reservoir.saved()
         return np.concatenate(parts)[None]
 
     def finish(self, tally: Tally) -> _RefinedShard:
@@ -543,6 +551,7 @@ class _FacetSums:
                 share_of_power(self._refinement.flares, times.mean(axis=1), power),
                 settings.first_model,
                 settings.is_late,
+                lacking=self._connections.lacking(block, self._fewest) if self._fewest else False,
             )
         return *refined, flares
 

@@ -16,6 +16,7 @@ from skyfacet.science.calibration import (
     SolutionIntervals,
 )
 from skyfacet.science.calibration.antenna_sums import blocks_of_shard, columns_for, time_blocks
+from skyfacet.science.calibration.connections import bits_per_interval
 from skyfacet.science.calibration.gain_table import BLOCK_ROWS, BLOCK_SAMPLES, chain_dtype
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES
 from skyfacet.state.gains import CHAIN_CACHE_BYTES
@@ -75,6 +76,7 @@ class RefiningMemory(OperationMemory):
     """The memory for refining a chain, besides that for applying it."""
 
     chain: ChainSize
+    counts_baselines: bool = False  # for which it keeps `Connections`
 
     def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
         outbox = 4 * (self._slow_bytes + self._has_small_sums * self._fast_bytes)
@@ -82,19 +84,21 @@ class RefiningMemory(OperationMemory):
         return outbox + along_rows + 4 * self.chain.intervals.solutions
 
     def term_bytes(self, chunk: LargestChunk) -> int:
-        return 0 if self._has_small_sums else 2 * (8 + self._solution_bytes)  # for two antennas
+        sums = 0 if self._has_small_sums else 2 * (8 + self._solution_bytes)  # for two antennas
+        return sums + 24 * self.counts_baselines  # a mark, and two copies while they are sorted
 
     def term_bytes_for_one_facet(self, facets: int) -> float:
         """A unit has at most one sum for each of the facet's solutions."""
         intervals = self.chain.intervals
         blocks = time_blocks(intervals)
         times = math.ceil(len(blocks) / facets) * max(map(len, blocks))
-        return times * len(intervals.antennas) * (8 + self._solution_bytes) + self._slow_bytes
+        each = len(intervals.antennas) * (8 + self._solution_bytes) + 8 * self._baselines
+        return times * each + self._slow_bytes
 
     def shard_bytes(self, facets: int) -> int:
         intervals = self.chain.intervals
         times = sum(map(len, blocks_of_shard(intervals, 0, facets)))
-        each = 2 * self._fast_bytes // len(intervals)
+        each = 2 * self._fast_bytes // len(intervals) + self._baselines // 2
         return (times + len(time_blocks(intervals)) // facets) * each
 
     def finishing_bytes(self) -> int:
@@ -103,9 +107,15 @@ class RefiningMemory(OperationMemory):
         solutions = len(time_blocks(intervals)[-1]) * len(intervals.antennas)
         fitting = solutions * (4000 + 500 * directions) + 12 * self._slow_bytes
         fitting += solutions * 2 * self._solution_bytes  # a copy of its sums, without flares
+        fitting += 10 * self._baselines
         searching = bool(directions) * SearchingMemory().finishing_bytes()
         old = min(self.chain.table_bytes, 2 * solutions * chain_dtype(directions).itemsize)
         return INTERVAL_AXES_BYTES + max(fitting, searching) + old
+
+    @property
+    def _baselines(self) -> int:
+        """Those that are counted in each interval."""
+        return self.counts_baselines * bits_per_interval(len(self.chain.intervals.antennas))
 
     @property
     def _solution_bytes(self) -> int:

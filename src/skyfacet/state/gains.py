@@ -1,6 +1,7 @@
 """A table of gains as small tiles, so that a gridder reads only those that its chunks fall in."""
 
 from bisect import bisect_right
+from collections.abc import Callable
 from dataclasses import replace
 from functools import lru_cache
 from itertools import accumulate
@@ -22,6 +23,7 @@ from skyfacet.science.calibration.gain_table import (
     chain_dtype,
     solution_dtype,
 )
+from skyfacet.science.calibration.referring import referred
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.migration import flag_overflowed_gains
 from skyfacet.state.records import EARLIER, Run
@@ -96,6 +98,12 @@ def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.
     return solutions.reshape(-1, len(stored.solving.intervals.antennas))
 
 
+def read_shown_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.void]:
+    """Read one tile as users see it, in which any antenna that they named has a phase of 0."""
+    tile, is_named = read_gain_tile(store, stored, index), stored.solving.calibration.reference
+    return referred(tile, stored.solving.reference) if stored.chain and is_named else tile
+
+
 def _written_dtype(chain: Chain) -> np.dtype[np.void]:
     return chain_dtype(len(chain.offsets) - 1, bool(chain.levels))
 
@@ -119,7 +127,12 @@ def _read_chain_tile(store: Store, stored: StoredGains, chain: Chain, index: int
     return solutions.reshape(-1, antennas)
 
 
-def open_gains(store: Store, stored: StoredGains, data: Pointing | None = None) -> GainTable:
+def open_gains(
+    store: Store,
+    stored: StoredGains,
+    data: Pointing | None = None,
+    read_tile: Callable[[Store, StoredGains, int], NDArray] = read_gain_tile,
+) -> GainTable:
     """Open a stored table of gains, whose tiles are read on demand and cached.
 
     `data` describes what it is to correct, if that may not be what it was solved on.
@@ -133,7 +146,7 @@ def open_gains(store: Store, stored: StoredGains, data: Pointing | None = None) 
 
     @lru_cache(room // refs[0].size)
     def tile(index: int) -> NDArray[np.void]:
-        return read_gain_tile(store, stored, index)
+        return read_tile(store, stored, index)
 
     def row(interval: int) -> NDArray[np.void]:
         index = bisect_right(starts, interval) - 1
@@ -141,7 +154,7 @@ def open_gains(store: Store, stored: StoredGains, data: Pointing | None = None) 
 
     if not chain:
         return GainTable(intervals, row)
-    bandpass = _read_chain_tile(store, stored, chain, len(refs))
+    bandpass = read_tile(store, stored, len(refs))
     directions = chain.directions_for(data) if data else chain.directions
     bins = BandpassBins(stored.solving.bins)
     return ChainTable(intervals, row, bins, bandpass, directions, chain.levels)

@@ -42,10 +42,14 @@ class Calibration:
     ] = 0.0
     bands: Annotated[int, Option("Solve in this many parts of the band.")] = 1
     reference: Annotated[
-        str | None, Option("The antenna of phase 0. Default: the first.", metavar="ANTENNA")
+        str | None,
+        Option("The antenna of phase 0. Default: the first, or a chain's mean.", metavar="ANTENNA"),
     ] = None
     min_snr: Annotated[float, Option("Flag solutions of lower signal to noise.")] = 3.0
-    min_baselines: Annotated[int, Option("Flag antennas that have fewer baselines.")] = 4
+    min_baselines: Annotated[
+        int | None,
+        Option("Flag antennas that have fewer baselines. Default: 4, or in a chain any."),
+    ] = None
     min_uv: Annotated[
         float, Option("Solve without shorter baselines, such as 2klambda.", wavelengths, "UV")
     ] = 0.0
@@ -70,7 +74,7 @@ class Calibration:
             )
         if self.bands < 1:
             raise BadInputError("Solve in at least one band.")
-        if self.min_baselines < 2:
+        if self.min_baselines is not None and self.min_baselines < 2:
             raise BadInputError("An antenna's gain needs at least 2 baselines: ask for more.")
 
 

@@ -28,6 +28,7 @@ from skyfacet.science.calibration.chain import (
     Floats,
     band_position,
 )
+from skyfacet.science.calibration.connections import Marks, marks_of
 from skyfacet.science.calibration.gain_sums import IntervalLocator, scaled_weights, tapered_weights
 from skyfacet.science.calibration.gain_table import ChainTable, same_rows
 from skyfacet.science.calibration.loudness import LENGTHS, LEVEL_SUMS
@@ -233,6 +234,7 @@ class UnitAntennaSums:
         self.slow = SlowSums(self._antennas, len(bins), len(table.directions))
         self._open: dict[int, _OpenRows] = {}
         self._bundle: int | None = None
+        self._marks = [np.empty(0, np.int64)]
         self._fast = _SparseSums(solving.intervals.solutions, columns_for(len(table.directions)))
 
     def begin_chunk(self, bundle: int | None) -> None:
@@ -304,6 +306,11 @@ class UnitAntennaSums:
         self._close_all_rows()
         return self._fast.terms()
 
+    def marks(self) -> Marks:
+        """Return the baselines that have had data, if the solve counts them."""
+        self._close_all_rows()
+        return np.unique(np.concatenate(self._marks))
+
     def _close_all_rows(self) -> None:
         while self._open:
             self._close_rows(self._open.popitem()[1])
@@ -334,6 +341,8 @@ class UnitAntennaSums:
         times = self._locator.times(sampling)
         heard = (times >= 0) & (weight + each.heard > 0) & np.not_equal(*sampling.antennas.T)
         wanted = heard & (weight > 0)
+        if self._solving.calibration.min_baselines:
+            self._marks.append(marks_of(times[wanted], sampling.antennas[wanted], self._antennas))
         sums = np.zeros((len(times), columns_for(len(self._table.directions))))
         parts = parts_of(sums)
         parts[..., :SCATTER] = each.parts.swapaxes(0, 1)

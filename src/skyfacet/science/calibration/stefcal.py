@@ -20,6 +20,7 @@ from skyfacet.science.calibration.centring import PhaseSlopeSums, fit_phase_slop
 from skyfacet.science.calibration.gain_sums import BaselineSums
 from skyfacet.science.calibration.gain_table import solution_dtype
 
+_BASELINES = 4  # that an antenna needs, unless the user says otherwise
 MAX_ITERATIONS = 1000
 SETTLED = 1e-9  # a relative step that ends the iteration
 CONVERGED = 1e-5  # and one that is good enough, if it does not end
@@ -95,7 +96,7 @@ def solve(
     """
     if calibration.balanced:
         sums = _cap_baseline_weights(sums)
-    flags, baselines = _flag_poorly_connected(sums, calibration.min_baselines)
+    flags, baselines = flag_poorly_connected(sums.power, calibration.min_baselines or _BASELINES)
     used = flags == Flag.GOOD
     gains, steps = _iterate(sums, used, calibration.mode == "phase")
     misfit = _Misfit(sums)
@@ -158,12 +159,13 @@ def _cap_baseline_weights(sums: BaselineSums) -> BaselineSums:
     return sums.weighted(_safe_divide(np.minimum(sums.power, np.median(present)), sums.power))
 
 
-def _flag_poorly_connected(sums: BaselineSums, fewest: int) -> tuple[NDArray[np.uint8], float]:
+def flag_poorly_connected(power: NDArray, fewest: int) -> tuple[NDArray[np.uint8], float]:
     """Flag antennas until all the rest have enough baselines among them.
 
+    `power` is packed as in `BaselineSums`, and is 0 for a baseline that has no data.
     Returns each antenna's flag, and the number of baselines that remain.
     """
-    present = (sums.power > 0).astype(float)
+    present = (power > 0).astype(float)
     counts = _real_packed_matvec(present, np.ones(math.isqrt(2 * len(present))))
     flags = np.where(counts, Flag.GOOD, Flag.NO_DATA).astype(np.uint8)
     while (lacking := (flags == Flag.GOOD) & (counts < fewest)).any():

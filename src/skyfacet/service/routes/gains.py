@@ -13,7 +13,7 @@ from skyfacet.api.schemas import GainsInfo, Identifier, Index, ResponseBody
 from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, Download
-from skyfacet.state.gains import gains_of, open_gains, read_gain_tile
+from skyfacet.state.gains import gains_of, open_gains, read_shown_tile
 from skyfacet.state.migration import setup_of
 from skyfacet.store import Bytes
 
@@ -58,7 +58,8 @@ async def get_phases(context: Shared, id: Identifier, product: Table = None) -> 
 
 
 def _phases(context: Context, id: str, product: str | None) -> PhasePicture:
-    table = open_gains(context.store, gains_of(context.runs, context.runs.get(id), product)[1])
+    _, stored = gains_of(context.runs, context.runs.get(id), product)
+    table = open_gains(context.store, stored, read_tile=read_shown_tile)
     spans, frequency = table.intervals.times, table.frequencies[len(table.frequencies) // 2]
     times = np.mean(spans, axis=1)[:: math.ceil(len(spans) / _DRAWN)]
     gains = table.evaluate(times, np.array([frequency]))[:, 0].T
@@ -84,7 +85,7 @@ def get_gain_tile(
         raise NotFoundError(f"These gains have tiles 0 to {len(gains.tiles) - 1}, not {index}.")
 
     def contents() -> list[Bytes]:
-        tile = read_gain_tile(context.store, gains, index)
+        tile = read_shown_tile(context.store, gains, index)
         names = [name for name in tile.dtype.names or () if levels or name != "levels"]
         return [(repack_fields(tile[names]) if names else tile).tobytes()]
 

@@ -219,7 +219,8 @@ def _stages(
         stages.append(SelfcalStage(str(number), cycle, solver, starter if refines else None))
     duties = duties_of(new).needing(CorrectingMemory(), chain)
     if chain and any(each.solver.refinement for each in stages):
-        duties = replace(duties, refining=True).needing(RefiningMemory(chain))
+        counts = any(each.calibration.min_baselines for each in new.cycles)
+        duties = replace(duties, refining=True).needing(RefiningMemory(chain, counts))
     if new.strategy.outliers:
         duties = duties.needing(SearchingMemory())
     if plain:

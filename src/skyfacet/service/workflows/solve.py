@@ -40,7 +40,8 @@ def solve_workflow(builder: WorkflowBuilder, new: NewSolve) -> Calibrate:
     if new.refinements:
         size = ChainSize.of(solving.intervals, new.refinements, known)
         duties = replace(duties, refining=True)
-        duties = duties.needing(CorrectingMemory(), size, RefiningMemory(size))
+        refining = RefiningMemory(size, counts_baselines=bool(new.calibration.min_baselines))
+        duties = duties.needing(CorrectingMemory(), size, refining)
         refiners = [
             replace(solver, refinement=each, table_bytes=size.table_bytes)
             for each in new.refinements

@@ -68,6 +68,8 @@ def refine_fast_terms(
     flaring: Floats | float = 0.0,
     first_model: bool = False,
     is_late: bool = False,
+    *,
+    lacking: NDArray[np.bool_] | bool = False,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -89,6 +91,7 @@ def refine_fast_terms(
         flaring: [interval], the share of surveyed flares' power that exceeds the steady sky's.
         first_model: As for `turning_offset`.
         is_late: As in `Refinement`.
+        lacking: [interval, antenna], those that have too few baselines.
 
     Returns:
         The new solutions, as [interval, antenna], and their statistics.
@@ -112,6 +115,7 @@ def refine_fast_terms(
         parts[-1], logarithms[0, ..., 0], flags == Flag.GOOD, levels[..., 0]
     )
     flags[drowned] = Flag.GOOD
+    flags[lacking], drowned[lacking] = Flag.FEW_BASELINES, False
     good = (flags == Flag.GOOD) & ~drowned  # the others take the gains of their neighbours
     precisions = [step.precisions * good[..., None, None] for step in steps]
     basis = fast_basis(band, np.linspace(*band, _BAND_SAMPLES))
