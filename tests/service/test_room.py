@@ -7,7 +7,7 @@ import pytest
 
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import StoreFullError
-from skyfacet.service.room import StoreRoom
+from skyfacet.state.room import StoreRoom
 from skyfacet.state.runs import Runs
 from skyfacet.store import Health
 from skyfacet.store.memory import MemoryStore

@@ -12,7 +12,7 @@ from skyfacet.scheduler.placement import is_small
 from skyfacet.scheduler.schedule import ReleaseAttemptOrder, Schedule, UnitAttempt
 
 LONG_UNIT = 2.0
-"""The estimated seconds above which a unit may be cancelled to let a small run in."""
+"""The seconds, planned or seen, above which a unit may be cancelled to let a small run in."""
 
 SHORTER = 4.0  # times, than the longest, that a borrower's units must be
 LENT_SHARE = 0.5
@@ -26,6 +26,9 @@ class Backfill:
         self.lent: set[Worker] = set()
         self._borrowers: set[Schedule] = set()
         self._lenders: set[Schedule] = set()
+        self._longest: dict[Schedule, float] = {}  # seconds of a unit of each
+        self._first: dict[Worker, tuple[float, float]] = {}
+        """When each gridder was given its oldest attempt, and since when that has been oldest."""
         self._credit = math.inf  # gridder-seconds
         self._last = now
 
@@ -41,6 +44,7 @@ class Backfill:
         self._credit += elapsed * (LENT_SHARE * count - len(taken))
         if most := MAX_CREDIT * count:
             self._credit = min(max(self._credit, -most), most)
+        self._time_units(schedules, now)
         self._take_sides(schedules, count)
         units = sum(each.plan.unit_count for each in self._borrowers)
         wanted = min(units, math.ceil(LENT_SHARE * count)) if self._credit > 0 else 0
@@ -54,13 +58,31 @@ class Backfill:
                     ReleaseAttemptOrder(a) for a in lender.attempts_on(gridder) if not a.alone
                 )
 
+    def _time_units(self, schedules: Collection[Schedule], now: float) -> None:
+        """Note how long units really take, since no plan can foresee a deep clean.
+
+        Only a gridder's oldest attempt counts, for the others are waiting behind it.
+        """
+        longest = {each: self._longest.get(each, each.longest_unit) for each in schedules}
+        oldest = dict[Worker, tuple[float, Schedule]]()
+        for each in schedules:
+            for attempt in each.running.values():
+                if attempt.since < oldest.get(attempt.gridder, (math.inf,))[0]:
+                    oldest[attempt.gridder] = attempt.since, each
+        for gridder, (since, each) in oldest.items():
+            if self._first.get(gridder, (None,))[0] != since:
+                self._first[gridder] = since, now
+            longest[each] = max(longest[each], now - self._first[gridder][1])
+        self._first = {gridder: self._first[gridder] for gridder in oldest}
+        self._longest = longest
+
     def _take_sides(self, schedules: Collection[Schedule], gridders: int) -> None:
-        long = {each for each in schedules if each.longest_unit > LONG_UNIT}
-        longest = max((each.longest_unit for each in long), default=0.0)
+        long = {each for each in schedules if self._longest[each] > LONG_UNIT}
+        longest = max(map(self._longest.__getitem__, long), default=0.0)
         self._borrowers = {
             each
             for each in schedules
-            if is_small(each.cost, gridders) and SHORTER * each.longest_unit < longest
+            if is_small(each.cost, gridders) and SHORTER * self._longest[each] < longest
         }
         self._lenders = long - self._borrowers if self._borrowers else set()
 

@@ -146,6 +146,8 @@ class InvertSchedule(Schedule):
         self._saved_at = [now] * facet_count
         self._units_saved = np.zeros(facet_count, int)
         self._saving: dict[FacetIncarnation, float] = {}  # since when
+        self.lacks_room_to_save = False
+        """Whether the store had no room for the last checkpoint that fell due."""
         self._written: set[FacetIncarnation] = set()  # those of them that only await a commit
         self._is_saving_finished = False
         self._resting: dict[Worker, float] = {}  # until when
@@ -185,6 +187,11 @@ class InvertSchedule(Schedule):
     def can_suspend_without_loss(self) -> bool:
         """Whether all work is saved, so that the pass could be suspended at no cost."""
         return self._is_at_rest() and not any(map(self._is_unsaved, self.tiles))
+
+    def _withholds_units(self, now: float) -> bool:
+        if self.lacks_room_to_save:  # only its end can free its memory, even if it should stop
+            return now < self.paused_until
+        return super()._withholds_units(now)
 
     def _is_at_rest(self) -> bool:
         """Tell whether nothing is under way, and all sums are saved.

@@ -48,13 +48,13 @@ from skyfacet.service.quotas import (
     steps_bytes,
 )
 from skyfacet.service.regrouping import regrouping_workflow
-from skyfacet.service.room import unwritten_bytes
 from skyfacet.service.sampling import SampledContext, on_a_sample_if_vast
 from skyfacet.service.workflows import build_workflow
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.service.workflows.cube_costs import cube_figures
 from skyfacet.state.observations import copy_bytes
 from skyfacet.state.records import Observation, Provenance, Run, Step
+from skyfacet.state.room import unwritten_bytes
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.users import User

@@ -11,10 +11,10 @@ from functools import partial
 from skyfacet.api.schemas import BusyError
 from skyfacet.catalog import Catalog
 from skyfacet.errors import ForbiddenError
-from skyfacet.service.room import StoreRoom
 from skyfacet.state.models import Models
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import QueueEntry, Run, encode
+from skyfacet.state.room import StoreRoom
 from skyfacet.state.runs import Runs
 from skyfacet.state.senders import RECORD_BYTES
 from skyfacet.state.users import CLUSTER, User

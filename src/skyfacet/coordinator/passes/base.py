@@ -53,6 +53,7 @@ from skyfacet.scheduler.schedule import (
 from skyfacet.state.commits import DeposedError, FencedRun
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.records import LivePassProgress
+from skyfacet.state.room import CheckpointRoom
 from skyfacet.store import Ref, Store, exists
 from skyfacet.system.killable import ChildDiedError
 from skyfacet.workers.actor import WorkerActor
@@ -140,6 +141,7 @@ class PassContext:
     failures: FailureTable
     store_watch: StoreWatch
     errands: Errands
+    room: CheckpointRoom
     locality: ChunkCacheLocations = field(default_factory=ChunkCacheLocations)
     budgets: dict[str, CommitBudget] = field(default_factory=lambda: defaultdict(CommitBudget))
     """By owner. They outlast passes, or pausing and resuming a run would renew them."""
@@ -157,7 +159,7 @@ class Pass(ABC, Generic[S, O]):
         self._fleet, self._now = context.fleet, context.clock.now
         self._feed, self._feed_all = context.feed, context.feed_all
         self._released, self._hosts = context.released, context.hosts.get(job.run, set())
-        self._store, self._fenced = context.store, fenced
+        self._store, self._fenced, self._room = context.store, fenced, context.room
         self._between_steps = context.between_steps
         self._may_be_repeat = job.run not in self._between_steps
         self._between_steps.discard(job.run)

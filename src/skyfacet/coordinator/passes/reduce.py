@@ -265,13 +265,10 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         return garbage
 
     async def _has_room_for_checkpoint(self, more: int = 0) -> bool:
-        """Tell whether the checkpoints under way, and `more`, leave room for the result, or warn.
+        """Tell whether the checkpoints under way, and `more`, leave room for all results, or warn.
 
         Only the step's end frees them, so it could never end if they took that room.
         """
-        free = None
-        with suppress(UnavailableError):
-            free = (await asyncio.to_thread(self._store.health)).free_bytes
         run, layout = self._fenced.run, self.job.layout
         pixels = layout.facet_count * layout.facet_size**2
         result = self.operation.result_bytes(
@@ -280,7 +277,9 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         known = (copy.size for each in run.checkpoints.values() for copy in each.copies)
         size = max(known, default=2 * result // self.schedule.shards.summing)  # in double precision
         wanted = COPIES * size * (self.schedule.saves_under_way + more) + ROOM_FOR_RESULT * result
-        if free is None or free >= wanted:
+        has_room = await asyncio.to_thread(self._room.allows, run.id, wanted)
+        self.schedule.lacks_room_to_save = not has_room
+        if has_room:
             return True
         async with self._committing:
             if _NO_ROOM not in self._fenced.run.warnings:

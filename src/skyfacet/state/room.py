@@ -1,7 +1,8 @@
 """Keeping room in the store for work that has been accepted, whatever the users' quotas are.
 
-The room that queued runs have yet to fill is not given to anything new. Of the rest, a user who
-is no admin must leave free a share of what they store. So whoever has most is stopped first.
+The room that queued runs have yet to fill is given neither to anything new nor to a checkpoint. Of
+the rest, a user who is no admin must leave free a share of what they store. So whoever has most is
+stopped first.
 Like a quota, this is not exact. It needs a store that tells its free space, which S3 does not.
 """
 
@@ -34,6 +35,37 @@ def unwritten_bytes(run: Run) -> int:
         share = 1 if run.provenance.settings.get("shuffle", True) else 1 / 2  # without scratch
         return round(share * copy_bytes(run.observation) * (1 - run.progress))
     return max(run.stored_bytes - bytes_written(run), 0)
+
+
+def promised_bytes(runs: Runs) -> dict[str, int]:
+    """Return the room that is kept for each run in the queue, by its id."""
+    return {run.id: unwritten_bytes(run) for run in runs.queued() if run.state in ACTIVE}
+
+
+class CheckpointRoom:
+    """The coordinator's view of the same room. Safe to share between threads."""
+
+    def __init__(self, runs: Runs) -> None:
+        self._runs = runs
+        self._promised: dict[str, int] = {}
+        self._queue: dict[str, int] | None = None  # the tickets' versions, when that was read
+        self._expires = 0.0
+        self._reading = threading.Lock()
+
+    def allows(self, run: str, size: float) -> bool:
+        """Tell whether a run may store `size` more bytes, and leave the others their room."""
+        with suppress(UnavailableError):
+            if (free := self._runs.store.health().free_bytes) is not None:
+                return free >= size + self._kept_for_others(run)
+        return True
+
+    def _kept_for_others(self, run: str) -> int:
+        with self._reading, suppress(UnavailableError):
+            queue = self._runs.catalog.versions("queue/")
+            if queue != self._queue or time.monotonic() > self._expires:
+                self._promised, self._queue = promised_bytes(self._runs), queue
+                self._expires = time.monotonic() + MEASURE_SECONDS
+        return sum(kept for id, kept in self._promised.items() if id != run)
 
 
 class StoreRoom:
@@ -78,8 +110,7 @@ class StoreRoom:
             with suppress(UnavailableError):
                 health, spare, needed = self._runs.store.health(), math.inf, 0
                 if health.free_bytes is not None:
-                    queued = (run for run in self._runs.queued() if run.state in ACTIVE)
-                    needed = sum(map(unwritten_bytes, queued))
+                    needed = sum(promised_bytes(self._runs).values())
                     spare = health.free_bytes - needed
                 self._is_needed = needed > 0
                 self._spare, self._used, self._given = spare, health.used_bytes or 0, 0

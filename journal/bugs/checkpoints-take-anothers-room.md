@@ -1,0 +1,17 @@
+# One run's checkpoint took the room that was kept for another, and a run that could not save stopped the cluster
+
+Scripts: `core/checkpoints-take-another-runs-room`, `core/making-way-without-room-stops-the-cluster`. State: fixed.
+
+Found by: an independent review of commit 61a1122a.
+
+**How it showed.** With no fault, an invert and a predict that had both been accepted waited for the store for ever. And a run whose checkpoints did not fit was told to make way for a small one, after which neither moved.
+
+**Cause.** A checkpoint left room only for its own step's result. A run that must stop hands out no more work, and keeps its memory until it has saved.
+
+**Fix.** `state/room.py` has the one account of what is promised to queued runs, which the API and the coordinator both read. A pass whose last checkpoint found no room goes on although it should stop. Throwing its work away was rejected, since a long pass might then never end.
+
+**Test.** `tests/simulation/test_room.py`
+
+**Cost.** Each checkpoint lists the queue, if the store tells its free space. In a nearly full store there are fewer checkpoints, a small run waits for a large one's step, and a paused run may go on to the end of its step.
+
+**What is left.** Two runs that save at the same moment each see the same free space. S3 tells none.
