@@ -215,7 +215,7 @@ class Connection:
                 if isinstance(error, httpx.ReadTimeout | httpx.WriteTimeout):
                     timeout *= 2
                 self._note_failure(url)
-                if isinstance(error, httpx.TimeoutException):
+                if isinstance(error, httpx.TimeoutException) and not manner.spread:
                     self._find_live_node(address)
                 raise NoAnswerError(
                     f"The service at {url} does not answer: check that it is running."
