@@ -10,6 +10,7 @@ from skyfacet import reference
 from skyfacet.api.schemas import NewInvert
 from skyfacet.client.models import Model
 from skyfacet.data.directions import PhaseShift
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
@@ -19,6 +20,7 @@ from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_store
 from skyfacet.state.records import encode
 from skyfacet.state.runs import Runs
+from tests.cubes.test_frames import JULY, push
 from tests.cubes.truth import IMAGE, OPTIONS, SKY, blocks_of, image_of, parts
 from tests.support.commands import Shell
 
@@ -101,3 +103,28 @@ def test_an_earlier_clean_that_subtracted_is_read_as_one_that_continues(
     run = replace(run, format=format, provenance=replace(run.provenance, settings=request))
     new = NewInvert.model_validate(runs.decode(encode(run)).provenance.settings)
     assert {name for name in ("subtract", "continue_from") if getattr(new, name)} == {meant}
+
+
+def miss_in_a_far_window(client, index, noise, seed=0):
+    """Clean a point up to 1.1 GHz, and return its model's error at 1.42, where it has 1 Jy."""
+    band = np.r_[1e9 + 7e6 * np.arange(16), 1.42e9 + 1e5 * np.arange(4)]
+    spectrum, dice = (band / 1.42e9) ** index, np.random.default_rng(seed)
+    blocks = [
+        (uvw, band, spectrum + dice.normal(0, noise, (91, 20, 2)) @ [1, 1j], np.ones((91, 1)))
+        for uvw, *_ in blocks_of()
+    ]
+    push(client, name := f"beyond{noise}-{seed}", JULY, blocks)
+    lines, cleaning = Selection(line_channels="0:16~19"), replace(DEEP, auto_threshold=3)
+    model = client.wait(client.invert(name, IMAGE, selection=lines, cleaning=cleaning).id).id
+    run = client.wait(client.predict(name, model).id).id
+    return abs(client.predicted_chunk(run, 1).visibilities - 1).max()
+
+
+def test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others(client):
+    misses = [miss_in_a_far_window(client, -0.7, 1, seed) for seed in range(3)]
+    assert max(misses) < 0.4  # of which a straight line has 0.07, and its noise 0.13
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_a_model_follows_a_power_law_into_line_channels_far_beyond_the_others(client):
+    assert miss_in_a_far_window(client, -1.5, 0) < 0.04

@@ -217,6 +217,7 @@ def test_bad_requests_are_refused_in_a_sentence(cluster, client, runs, tmp_path)
         "positive angle": (runs, {"pixel": 0.0}),
         "must be even": (runs, {"size": 101}),
         "leave out --cube": (runs, {"cube": True}),
+        "and --rest-frequency": (runs, {"rest_frequency": 1e9}),
         "Give the beam as": (runs, {"primary_beam": "beam.fits"}),
     }
     before = len(client.runs())

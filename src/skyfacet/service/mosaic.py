@@ -1,6 +1,7 @@
 """From a request for a mosaic to its workflow: its runs, checked, and its pixels and tiles."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from itertools import combinations
 
@@ -9,7 +10,7 @@ import numpy as np
 from skyfacet.api.beams import beam_for
 from skyfacet.api.schemas import NewMosaic, RunDescription
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames, PlaneProduct
-from skyfacet.data.sky import SAME_POINTING, SMALLEST_IMAGE, ImageGeometry, separation
+from skyfacet.data.sky import SAME_POINTING, SMALLEST_IMAGE, Direction, ImageGeometry, separation
 from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.planning import WorkerResources, task_plan
@@ -82,9 +83,9 @@ def mosaic_workflow(
     for other in found[1:]:
         _require_alike(first, other, grid.geometry)
     _require_own_data(builder.context, found)
+    if first.axes.count == 1 and (new.cube or new.rest_frequency):
+        raise BadInputError("These runs made single images: leave out --cube and --rest-frequency.")
     if new.cube:
-        if first.axes.count == 1:
-            raise BadInputError("These runs made single images: leave out --cube.")
         first.axes.require_one_file()
     joined = [_joined(builder, each, new.primary_beam, grid) for each in found]
     window = np.transpose([(each.start, each.stop) for each in grid.geometry.window])
@@ -223,21 +224,35 @@ def _require_own_data(context: Context, found: list[_Imaged]) -> None:
                     f"Runs {first} and {run.id} are both of {each.name}, so the same data could "
                     "count twice: make one run of all that you want from it."
                 )
-    read = [(each, own) for each in found for own in each.run.observation.originals]
-    for (one, ours), (other, theirs) in combinations(read, 2):
-        # The beams of a phased array share their times and baselines, but not their noise.
-        aims = one.made.aim or ours.pointing.aim, other.made.aim or theirs.pointing.aim
-        if one is other or separation(*aims) > SAME_POINTING:
-            continue
-        if len({(e.fingerprint, e.accepted, e.pointing.start) for e in (ours, theirs)}) == 1:
-            raise BadInputError(
-                f"Runs {one.run.id} and {other.run.id} are of {ours.name} and {theirs.name}, which "
-                "are the same data, and would count twice: name only one of them."
-            )
-        if _is_stored(context, ours) and _is_stored(context, theirs):
-            require_no_shared_samples(
-                context, (ours, one.made.selection), (theirs, other.made.selection)
-            )
+    for read in _by_aim(found):
+        for (one, ours), (other, theirs) in combinations(read, 2):
+            if one is not other and _identity(ours) == _identity(theirs):
+                raise BadInputError(
+                    f"Runs {one.run.id} and {other.run.id} are of {ours.name} and {theirs.name}, "
+                    "which are the same data, and would count twice: name only one of them."
+                )
+        if read[0][0] is not read[-1][0]:
+            stored = [(own, each.made.selection) for each, own in read if _is_stored(context, own)]
+            require_no_shared_samples(context, stored)
+
+
+def _by_aim(found: list[_Imaged]) -> Iterable[list[tuple[_Imaged, Observation]]]:
+    """Group the observations that runs have imaged by where their antennas pointed.
+
+    Only those are compared: the beams of a phased array share times and baselines, but not noise.
+    """
+    groups = dict[Direction, list[tuple[_Imaged, Observation]]]()
+    for each in found:
+        for own in each.run.observation.originals:
+            if own.pointing.stokes in each.made.stokes:
+                aim = each.made.aim or own.pointing.aim
+                same = next((x for x in groups if separation(x, aim) <= SAME_POINTING), aim)
+                groups.setdefault(same, []).append((each, own))
+    return groups.values()
+
+
+def _identity(observation: Observation) -> tuple[object, ...]:
+    return observation.fingerprint, observation.accepted, observation.pointing.start
 
 
 def _is_stored(context: Context, observation: Observation) -> bool:

@@ -113,15 +113,20 @@ def require_distinct_samples(
             rows_left = _require_apart(one, other, rows_left)
 
 
-def require_no_shared_samples(context: Context, *runs: tuple[Observation, Selection]) -> None:
-    """Raise `BadInputError` if what two runs selected, each from an observation, overlaps."""
-    observations = [each for each, _ in runs]
-    require_no_copies(context, observations)
-    are_simulated = all(each.recipe and not each.made_by for each in observations)
-    are_labelled = all(each.contents or each.streamed for each in observations)
-    if are_labelled and not (are_simulated or any(own.independent for _, own in runs)):
-        one, other = (_Member(each, context.source(each), own) for each, own in runs)
-        _require_apart(one, other, _MOST_ROWS)
+def require_no_shared_samples(
+    context: Context, selected: Sequence[tuple[Observation, Selection]]
+) -> None:
+    """Raise `BadInputError` if any two of these overlap, each with a selection of its own."""
+    require_no_copies(context, [each for each, _ in selected])
+    members = [
+        (_Member(each, context.source(each), own), each.recipe and not each.made_by)
+        for each, own in selected
+        if (each.contents or each.streamed) and not own.independent
+    ]
+    rows_left = _MOST_ROWS
+    for (one, is_simulated), (other, is_too) in combinations(members, 2):
+        if not (is_simulated and is_too):
+            rows_left = _require_apart(one, other, rows_left)
 
 
 def _require_apart(one: _Member, other: _Member, rows_left: int) -> int:

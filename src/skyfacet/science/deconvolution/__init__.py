@@ -19,6 +19,9 @@ MAX_FITTED_TERMS = 8
 _WIDTHS_FOR_MORE_TERMS = (0.04, 0.15, 0.35, 0.7)
 """The widths of a band, over its centre, from which a model gets 2, 3, 4 and 5 terms."""
 
+_MOST_LEVERAGE = 16.0
+"""How many times its mean's noise a polynomial may have, at a line beyond the fitted channels."""
+
 SIDELOBE_MARGIN = 1.5
 """A box cleans no deeper than this many times the sidelobes of sources that it cannot see."""
 
@@ -117,16 +120,39 @@ class Cleaning:
 
 
 def choose_band_edges(
-    cleanings: Sequence[Cleaning], channels: Iterable[float]
+    cleanings: Sequence[Cleaning], channels: Iterable[float], lines: Iterable[float] = ()
 ) -> tuple[float, ...]:
     """Choose the edges in Hz of the sub-bands that serve all these settings, or none for one band.
 
-    `channels` are the frequencies of the data, in Hz.
+    Args:
+        channels: The frequencies in Hz that the model is fitted to.
+        lines: Those that it must hold at too. Any beyond the others may leave room for fewer terms.
     """
-    frequencies = sorted(set(channels))
-    terms = max(each.terms_for(frequencies) for each in cleanings)
+    frequencies, lines = sorted(set(channels)), list(lines)
+    most = _terms_that_reach(frequencies, lines) if lines and frequencies[1:] else MAX_FITTED_TERMS
+    if frequencies:
+        between = (each for each in lines if frequencies[0] < each < frequencies[-1])
+        frequencies = sorted({*frequencies, *between})
+    terms = max(e.spectral_terms or min(e.terms_for(frequencies), most) for e in cleanings)
+    terms = terms if frequencies[1:] else 1
     asked = [each.sub_bands for each in cleanings if each.sub_bands]
     return even_band_edges(frequencies, max(asked, default=2 * terms if terms > 1 else 1))
+
+
+def _terms_that_reach(fitted: Sequence[float], lines: Sequence[float]) -> int:
+    """Return the most terms with which a fit across a band still holds at all of these lines.
+
+    With Legendre's polynomials P, its variance at x is the sum of (2k + 1) P[k](x)^2 times that of
+    its mean, where the band runs from -1 to 1.
+    """
+    low, high = fitted[0], fitted[-1]
+    x = max(abs(2 * each - low - high) for each in lines) / (high - low)
+    before, now, variance = 1.0, x, 1.0
+    for k in range(1, MAX_FITTED_TERMS):
+        if (variance := variance + (2 * k + 1) * now**2) > _MOST_LEVERAGE**2:
+            return k
+        before, now = now, ((2 * k + 1) * x * now - k * before) / (k + 1)
+    return MAX_FITTED_TERMS
 
 
 @dataclass(frozen=True)

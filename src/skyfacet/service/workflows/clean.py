@@ -1,6 +1,7 @@
 """From a request that cleans to its workflow."""
 
 from dataclasses import replace
+from itertools import chain, compress
 
 from skyfacet.api.schemas import (
     NewInvert,
@@ -85,6 +86,10 @@ def _band_edges(
     """Choose the sub-bands that minor cycles join: none, unless the channels are listed."""
     selection, contents = builder.observation.selection, list(filter(None, builder.contents()))
     channels = [middle for each in contents for middle, _ in selection.channels_of(each)]
-    edges = choose_band_edges(cleanings, channels)
-    windows = (window for each in contents for window in each.windows)
+    windows = [window for each in contents for window in each.windows]
+    own = (
+        compress(e.frequencies, selection.continuum(e.number, 0, e.frequencies)) for e in windows
+    )
+    fitted = set(chain(*own))
+    edges = choose_band_edges(cleanings, fitted, set(channels) - fitted)
     return between_blocks(edges, windows, channels) if edges and vast else edges

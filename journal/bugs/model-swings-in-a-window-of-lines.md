@@ -1,0 +1,26 @@
+# A model swung wildly in a window that was all named as lines
+
+State: partly fixed.
+
+Found by: an independent review of commit 61a1122a.
+
+**How it showed.** A window of lines lay above the continuum's, and was wholly given to `--line-channels`. `--subtract` of that clean then took up to 76% too much of a 1 Jy source there, and was wrong by eight times the flux of a fainter one.
+
+**Cause.** The lines' channels widened the band by which the number of terms is chosen, although they have no weight. So three or four terms were fitted to a narrow band, and then carried far beyond it.
+
+**Fix.** The band is that of the channels that are fitted. If lines lie beyond them, only so many terms are kept as leave the polynomial there within 16 times the noise of its mean. Lines within the band, or a `--spectral-terms` that is given, change nothing.
+
+This is the share of each source's flux that is left in the window of lines. One has 1 Jy and an index of -0.7, and the other 0.2 Jy and -1.5. There were 16 antennas and 8 dumps.
+
+| continuum, and lines, in GHz | noise of a sample | before | now |
+|---|---|---|---|
+| 1.0 to 1.19, and 1.42 | 0.02 Jy | -0.01, -0.14 | 0.05, 0.18 |
+| the same | 1 Jy | 0.04, -3.3 | 0.13, 0.26 |
+| 1.3 to 1.33, and 1.6 | 0.3 Jy | -0.25, -7.7 | -0.14, -0.36 |
+| 1.0 to 1.27, and 1.6 | 0.3 Jy | -0.76, 3.8 | 0.10, 0.38 |
+
+**What is left.** The swings have gone, but no polynomial of few terms follows a power law so far, and the quietest case got worse. That would take a model of power laws, which cleaning does not have. `test_a_model_follows_a_power_law_into_line_channels_far_beyond_the_others` is expected to fail.
+
+**Test.** `tests/cubes/test_subtracting.py::test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others`
+
+**Cost.** With fewer terms a bright source is fitted less closely in the continuum.
