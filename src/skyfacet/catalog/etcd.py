@@ -136,7 +136,7 @@ class EtcdCatalog:
         """Find a working member, and refuse a cluster that would keep too few copies."""
         if self._read("range", {"key": _base64_text(UNCOPIED)}, GET_SECONDS).get("kvs"):
             raise UnavailableError(
-                "The catalog has been restored, and most of etcd's members have yet to copy it: "
+                "The catalog has been restored, and some of its members have yet to copy it: "
                 "see `skyfacet site status`."
             )
         self._is_copied = True
