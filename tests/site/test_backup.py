@@ -1,5 +1,6 @@
 """Backing up and restoring the catalog and the store, by the commands in docs/runbook.md."""
 
+import contextvars
 import os
 import re
 import shutil
@@ -11,6 +12,7 @@ import numpy as np
 import pytest
 from astropy.io import fits
 
+from skyfacet.catalog import IS_TENTATIVE
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
 from skyfacet.site import etcd_backup
 from skyfacet.site.disks import Disk
@@ -60,6 +62,10 @@ def test_a_backup_under_load_replaces_even_disks_that_survived(tmp_path):
         assert list(catalog.get_many(["leader", "nodes/a", "runs/1", "runs/2"])) == ["runs/1"]
         with pytest.raises(UnavailableError, match="restored"):
             survivor.commit({}, {"runs/1": b"from a process that outlived the restore"})
+        tentative = contextvars.copy_context()  # which is sent with no read before it
+        tentative.run(IS_TENTATIVE.set, True)
+        with pytest.raises(UnavailableError, match="restored"):
+            tentative.run(survivor.commit, {}, {"runs/1": b"likewise"})
         assert catalog.get("runs/1").value == b"kept"
 
 

@@ -3,8 +3,9 @@
 import msgspec
 import pytest
 
-from skyfacet.errors import UnavailableError
+from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.site.ceph_losses import needless
+from skyfacet.site.description import Site
 from skyfacet.state.backends import open_store
 from skyfacet.store import find_damage
 from tests.site.test_ceph_disks import assert_all_kept, is_up, put_objects
@@ -59,6 +60,19 @@ def test_an_osd_that_is_being_removed_returns_from_a_power_cut(tmp_path):
             osd.start()
         wait_until(lambda: list(find_damage(open_store(ceph.url), refs)) == [])
         assert is_up(ceph, leaving) and leaving.has_logged("it still holds data")
+
+
+def test_no_osd_waits_for_one_that_lost_its_disk_while_it_was_being_removed(tmp_path):
+    with Ceph(tmp_path, osds=4) as ceph:
+        refs, (*kept, host) = put_objects(ceph), ceph.site.osds
+        cut_power(ceph.osds)
+        for osd in ceph.osds[:-1]:
+            osd.start()
+        smaller = msgspec.structs.replace(ceph.site, osds=kept)
+        site = Site(ceph.site.monitors, keys=str(ceph.keys.folder), ceph=smaller)
+        with pytest.raises(BadInputError, match="no server to run"):
+            site.serve(host, tmp_path / "empty", bootstrap=False, trust_disk=False)
+        wait_until(lambda: list(find_damage(open_store(ceph.url), refs)) == [])
 
 
 def test_a_small_object_is_acknowledged_on_as_many_copies_as_a_large_one(tmp_path):

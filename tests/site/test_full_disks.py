@@ -12,7 +12,9 @@ import psutil
 import pytest
 
 from skyfacet.errors import UnavailableError
-from skyfacet.site import etcd_backup, positions
+from skyfacet.network.certificates import Keys
+from skyfacet.site import ceph_keys, etcd_backup, positions
+from skyfacet.site.ceph_rekeying import take_keyring
 from skyfacet.site.disks import Disk
 from skyfacet.site.seats import Seats
 from skyfacet.state.backends import open_catalog
@@ -165,6 +167,19 @@ def test_a_monitor_keeps_a_full_disk_and_replaces_an_unreadable_one(tmp_path):
         monitor.start()
         ceph.wait_until_whole()
         assert disk_of(monitor).record.files != files
+        monitor.kill()
+        (monitor.directory / "data/keyring").write_bytes(b"\xaa" * 100)
+        monitor.start()
+        ceph.wait_until_whole()
+
+
+def test_one_damaged_copy_of_a_monitors_key_is_not_taken_for_an_earlier_key(tmp_path):
+    ceph_keys.complete(keys := Keys(tmp_path))
+    keyring = ceph_keys.monitor_keyring(keys)
+    damaged = keyring.replace(ceph_keys.first_secret(keyring), ceph_keys.new_secret(), 1)
+    (tmp_path / "keyring").write_text(damaged)
+    take_keyring(tmp_path, keyring)  # which has no database to change
+    assert (tmp_path / "keyring").read_text() == keyring
 
 
 def test_a_disk_lacks_room_unless_a_second_copy_would_fit(tmp_path):

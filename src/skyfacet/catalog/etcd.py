@@ -6,6 +6,7 @@ nothing happened, or the first could land after the second was acknowledged.
 
 A cluster that is restored from a backup gives out versions for a second time. It has a new cluster
 id, and a process that has known another id refuses it, so no version from before is ever expected.
+That shows only in an answer, so each commit also expects the name of the last restore.
 """
 
 import ssl
@@ -40,6 +41,9 @@ UNCOPIED = b"site/uncopied"
 """A key outside every namespace. A restored cluster has it until its quorum is a majority of the
 site's members, and never again."""
 
+RESTORE = b"site/restore"
+"""Likewise: a random value that each restore writes."""
+
 
 class EtcdCatalog:
     """A catalog that is kept in an etcd cluster, and fails over between its members."""
@@ -49,7 +53,7 @@ class EtcdCatalog:
     ) -> None:
         self._scheme = "https" if tls else "http"
         self._cluster_id: str | None = None
-        self._is_copied = False
+        self._same_restore: Json | None = None  # the comparison that every commit makes
         self._namespace = f"/{namespace}/"
         self._members = Failover(members, PATIENCE_SECONDS)
         self._http = httpx.Client(
@@ -98,11 +102,11 @@ class EtcdCatalog:
             for key, value in put.items()
         ]
         deletes = [{"request_delete_range": self._range(key)} for key in delete]
-        transaction = {"compare": compare, "success": puts + deletes}
-        if not self._is_copied:
-            self._check_copied()
+        if self._same_restore is None:
+            self._same_restore = self._find_restore()
         elif not IS_TENTATIVE.get():
             self._find_working_member()
+        transaction = {"compare": [*compare, self._same_restore], "success": puts + deletes}
         timeout = GET_SECONDS if IS_TENTATIVE.get() else WORK_SECONDS
         reply = self._members.once(partial(self._post, "txn", transaction, timeout))
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
@@ -132,14 +136,25 @@ class EtcdCatalog:
         """
         self.get("")
 
-    def _check_copied(self) -> None:
-        """Find a working member, and refuse a cluster that would keep too few copies."""
-        if self._read("range", {"key": _base64_text(UNCOPIED)}, GET_SECONDS).get("kvs"):
+    def _find_restore(self) -> Json:
+        """Return a comparison that fails after any later restore. It also finds a working member.
+
+        Raises:
+            UnavailableError: if a commit would be on too few members.
+        """
+        name = {"key": _base64_text(RESTORE)}
+        found = self._read(
+            "range", name | {"range_end": _base64_text(UNCOPIED + b"\0")}, GET_SECONDS
+        )
+        values = {b64decode(each["key"]): each.get("value") for each in found.get("kvs", [])}
+        if UNCOPIED in values:
             raise UnavailableError(
                 "The catalog has been restored, and some of its members have yet to copy it: "
                 "see `skyfacet site status`."
             )
-        self._is_copied = True
+        if RESTORE in values:
+            return name | {"target": "VALUE", "result": "EQUAL", "value": values[RESTORE]}
+        return name | {"target": "MOD", "result": "EQUAL", "mod_revision": 0}
 
     def _read_much(self, method: str, request: Json) -> Json:
         """Make a read that may be large: first with a short timeout, and then with a long one.

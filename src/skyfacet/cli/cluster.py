@@ -127,7 +127,7 @@ def scrub(
     if trust_store:
         is_upgrade = has_earlier_format(opened)
         open_cluster_store(store, opened).mark(trust=True)
-        print("The store is trusted, and every user's tokens are revoked: issue new ones.")
+        print("The store is trusted, and every user's tokens are revoked, so issue new ones.")
         if is_upgrade:
             print("That has upgraded the catalog: start only nodes of this version.")
     found = scrub(opened, open_store_to_read(store, opened), read_all, print)

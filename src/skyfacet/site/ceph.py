@@ -27,6 +27,7 @@ from typing import Annotated
 import msgspec
 import typer
 
+from skyfacet.errors import DamagedError
 from skyfacet.network.certificates import Keys, write_private
 from skyfacet.site import ceph_keys, ceph_rekeying, ceph_rotation, ceph_watch, positions
 from skyfacet.site.ceph_admission import Admission
@@ -275,6 +276,10 @@ class MonitorLauncher:
             ceph_rekeying.take_keyring(self._disk.folder, ceph_keys.monitor_keyring(self._keys))
         except ValueError as error:
             sys.exit(f"This monitor cannot replace its secrets, so it does not start: {error}.")
+        except (DamagedError, subprocess.CalledProcessError) as error:
+            self.witness.wait(f"The disk cannot be read: {error}")
+            self.witness.note_failed_start(1)
+            return
         # A monitor that is not in the map yet would otherwise join it on Ceph's usual ports.
         options = "--mon-data=data", "--keyring=data/keyring", f"--public-addrv=[v2:{self._here}]"
         socket.create_server((self._host, self._site.port)).close()  # a busy port is no bad disk

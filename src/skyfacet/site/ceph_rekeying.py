@@ -21,6 +21,7 @@ from tempfile import NamedTemporaryFile
 
 import msgspec
 
+from skyfacet.errors import DamagedError
 from skyfacet.network.certificates import sync, write_private
 from skyfacet.site import ceph_database, ceph_keys
 
@@ -42,14 +43,19 @@ def take_keyring(folder: Path, keyring: str) -> None:
 
     Raises:
         ValueError: if a value is not understood. Nothing has then been changed.
+        DamagedError: if its keyring no longer shows under which key the secrets were made.
     """
     tool = "ceph-kvstore-tool", "rocksdb", str(folder / "store.db")
     file, plan = folder / "keyring", folder / "rekeying"
     if plan.exists():
         _carry_out(plan, tool)
-    known = file.read_text() if file.exists() else ""
-    seeds = [ceph_keys.first_secret(each).encode() for each in (known or keyring, keyring)]
-    if seeds[0] != seeds[1]:
+    known = file.read_text(errors="replace") if file.exists() else ""
+    present = ceph_keys.first_secret(keyring)
+    if known and present not in known:  # which has its key twice, so that one may be damaged
+        earlier = {*re.findall(r"key = (\S+)", known)}
+        if len(earlier) != 1 or not re.fullmatch(r"[A-Za-z0-9+/]+=*", min(earlier)):
+            raise DamagedError(f"{file} is damaged")
+        seeds = [each.encode() for each in (*earlier, present)]
         log.warning("monitor: The site's keys are new, so every secret on this disk is replaced.")
         changes = [
             (prefix, key, new)

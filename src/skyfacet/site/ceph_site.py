@@ -17,7 +17,7 @@ import msgspec
 
 from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.network.certificates import Keys
-from skyfacet.site import ceph_keys, ceph_racks, ceph_rotation
+from skyfacet.site import ceph_keys, ceph_losses, ceph_racks, ceph_rotation
 from skyfacet.site.etcd import Member
 from skyfacet.site.witness import ask
 from skyfacet.store import ceph
@@ -181,6 +181,18 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             role: ["skyfacet.site.ceph", role, directory / role, *common]
             for role in roles + ["watch"] * bool(roles)
         }
+
+    def give_up_osds_of(self, host: str, keys: Keys) -> None:
+        """End any wait for the OSD that a machine had, now that it has neither disk nor role."""
+        while True:
+            with suppress(OSError):
+                admin = self.connect(keys, 10)
+                admin.close_when_unused()
+                for number, bucket in osd_hosts(admin).items():
+                    if bucket == bucket_name(host):
+                        ceph_losses.give_up(admin, number)
+                return
+            time.sleep(self.period)
 
     def prepare(self, keys: Keys) -> None:
         """Make the racks, the two pools and the nodes' user, or bring them up to date."""

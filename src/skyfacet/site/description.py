@@ -9,8 +9,9 @@ import os
 import socket
 import subprocess
 import sys
+import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import timedelta
@@ -129,6 +130,10 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Keep the servers of `host` running until this process is interrupted."""
         launchers = self.launchers(host, directory.absolute())
         if not launchers:
+            if self._may_have_had_osd(launchers):
+                with self._claim(host):
+                    print(f"Waiting to tell Ceph that {host} has no OSD", file=sys.stderr)
+                    self._give_up_osds_of(host)
             raise BadInputError(f"The site's file gives {host} no server to run.")
         if bootstrap and self.ceph and self.ceph.lack_of_a_spare():
             raise BadInputError(self.ceph.lack_of_a_spare())
@@ -140,6 +145,8 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         claim = self._claim(host)
         directory.mkdir(parents=True, exist_ok=True)
         directory.chmod(0o700)
+        if self._may_have_had_osd(launchers) and not bootstrap:
+            threading.Thread(target=self._give_up_osds_of, args=[host], daemon=True).start()
         servers = {role: Server(role, launcher) for role, launcher in launchers.items()}
         with suppress(KeyboardInterrupt):
             for role in servers.keys() & _WITH_PROVED_DISKS:
@@ -154,6 +161,14 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         # So that etcd's leader hands over, and the witnesses hear each disk's last count.
         _stop([servers[role] for role in servers.keys() & _WITH_PROVED_DISKS])
         claim.close()
+
+    def _may_have_had_osd(self, launchers: Collection[str]) -> bool:
+        """Whether this may be a machine that lost its disk while its OSD was being removed."""
+        return "osd" not in launchers and ceph_keys.admin_keyring(self.tls).exists()
+
+    def _give_up_osds_of(self, host: str) -> None:
+        if self.ceph:
+            self.ceph.give_up_osds_of(host, self.tls)
 
     def _claim(self, host: str) -> socket.socket:
         """Make sure that this is `host`'s only `serve`, for as long as the socket stays open.

@@ -12,12 +12,13 @@ never two. etcd cannot make a removal depend on a count, and any request may arr
 Every launcher may take any of these steps at any time. journal/quorum-of-the-site.md has the rest.
 """
 
+import secrets
 from base64 import b64decode, b64encode
 from collections.abc import Callable, Collection
 from typing import Any, NamedTuple
 
 from skyfacet.catalog import key_range
-from skyfacet.catalog.etcd import UNCOPIED
+from skyfacet.catalog.etcd import RESTORE, UNCOPIED
 
 RETIRED = "unixs://retired:0"
 """A peer URL at which nobody listens."""
@@ -93,7 +94,11 @@ class Seats:
         return True
 
     def close_until_copied(self) -> None:
-        """Keep clients from committing to a restored catalog, which begins with one voter."""
+        """Keep clients from committing to a restored catalog, which begins with one voter.
+
+        Those that knew the catalog before are kept from it for good.
+        """
+        self._call("kv/put", key=_text(RESTORE), value=_text(secrets.token_bytes(16)))
         self._call("kv/put", key=_text(UNCOPIED))
 
     def _evicted(self) -> set[str]:
