@@ -3,3 +3,31 @@
 `benchmarks.changing_skies` draws six kinds of sky, on compact, Y-shaped and cored arrays of up to 64 antennas, four in ten of them with an extended source.
 They have a transmitter, a transmitter beside a line or a flare, a variable source, an absorption line, a limit on reads, or gains that truly share a drift.
 Seeds 0 to 17 were fixed before any change, and every change was judged on them.
+
+## The shared amplitude in time
+
+A source's change is exactly an amplitude that all the antennas share towards it. Each detector of flares had left the next shape out, so this is a constraint (`refinement/shared_amplitudes.py`).
+
+1. Each part of the sky says what shared amplitude it would want in each interval. The common gains take a weighted mean of those curves and of 0. Each counts for as much as another agrees with it, so two steady sources correct a true drift, and one variable source counts for nothing.
+2. A direction still fits what is left, so the run's image has no artefacts of it. Its model is scaled to the mean flux, and not to the mean logarithm.
+3. When the gains leave the run, reading takes that curve out of them. This needs no detection, so it holds for any shape. Only an image of all the times keeps it in.
+4. Large data are fitted in blocks of intervals, between which the same is done by a median.
+
+| tried | what happened |
+|---|---|
+| whole steps for the light curves, since no model can take them too | on an east-west array, whose sources overlap in each dump, a curve swung ever wider: 6, -10, 19 and -59 mJy. Only the handing over from the common gains is now undamped |
+| a vote for the rest of the sky, however faint | it held a remnant of the variable source, and led the gains to take 10% of a ramp. It now needs 1% of a direction's power |
+| steady gains if any part allowed them | a part too noisy to show a drift would overrule all the others. Now two parts must show it, and the steadiest only limits it |
+| deleting the search for a direction's flares | eight flares lost 1 to 24%, where they lose up to 3%, since the model then holds their mean. One beside sources with errors lost 74%. So it stays |
+
+## The shared amplitude in frequency
+
+The sums for the bandpass are not kept for each part of the sky, so no vote is possible. The mean of the antennas' amplitudes is fitted robustly with a polynomial, and with the ripples that their own bandpasses have. Bins that depart from that fit take its value.
+
+| tried | share of their depth that seeds 0, 2, 8 and 15 kept |
+|---|---|
+| nothing | 0.62, 0.69, 0.84, 0.91 |
+| bridging the bins that depart from a polynomial | 0.93, 0.83, 0.85, 0.92 |
+| also shrinking the mean apart from the antennas' own parts | 0.94, 0.81, 0.85, 0.90. The gains took nothing, but the ripple that they share by chance was now left in |
+| **also fitting their ripples to the mean** | 0.96, 0.92, 0.89, 0.90 |
+| also fitting those ripples to each antenna | 0.97, 0.93, 0.90, 0.90, which was not worth changing every bandpass for |

@@ -13,6 +13,7 @@ from skyfacet.data.chunks import Chunk
 from skyfacet.data.contents import Contents
 from skyfacet.data.sky import Beam, Pointing
 from skyfacet.operations import Residual
+from skyfacet.operations.base import Input
 from skyfacet.planning import Plan, PlanOptions, WorkerResources
 from skyfacet.planning.parts import plan_with_parts
 from skyfacet.science.calibration.selfcal import CONTINUUM
@@ -21,6 +22,7 @@ from skyfacet.service.limits import Limits
 from skyfacet.service.workflows import build_workflow
 from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.gains import for_other_runs
 from skyfacet.state.records import Provenance, Run, Step
 from skyfacet.store.memory import MemoryStore
 from skyfacet.workflows import new_submission
@@ -72,6 +74,10 @@ class InlineService(InlineWorkers):
         settings = {each.name: getattr(last.operation, each.name) for each in fields(Residual)}
         for each in run.history.kept_finished_steps:
             settings |= {"model": each.result} if each.series == CONTINUUM else {}
+        if gains := settings["gains"]:
+            manifest = gains.read(self.store)
+            used = for_other_runs(manifest.gains, self.observation.pointing)
+            settings["gains"] = Input(None, self._write(replace(manifest, gains=used)))
         self.run(Kept(**settings | {"survey": None, "outliers": 0.0}))
         return found
 

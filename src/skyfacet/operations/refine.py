@@ -251,7 +251,7 @@ class ChainRefinement:
         offered += [patch for shard in shards for patch in shard.in_regions]
         offered = [patch.scaled(scale) for patch in offered]
         faintest = unit * MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
-        dominant = DOMINANT_SHARE * power**0.5
+        dominant = math.inf if self.solving.calibration.cautious else DOMINANT_SHARE * power**0.5
         directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
         directions += from_outside
         chain = Chain(tuple(directions), tuple(columns), tuple(map(tuple, offsets.tolist())), power)
@@ -282,6 +282,11 @@ class ChainRefinement:
             "directions": len(directions),
             "new_directions": len(directions) - chain.solved,
             "outside_sources": sum(not each.inside for each in directions),
+            "outside_flux": sum(
+                float(flux_of(each, self.table.band, np.linspace(*self.table.band)).mean())
+                for each in directions
+                if not each.inside
+            ),
             **({"may_flare": 1.0} if last.may_flare else {}),
             **({} if last.lines is None else as_figures(last.lines)),
         }
@@ -530,7 +535,8 @@ class _FacetSums:
         inside, sums = [each.inside for each in table.directions], self._sums_of(block)
         freedoms = self._refinement.amplitudes, self._refinement.imaging
         holds_sky = settings.holds_sky and not self._refinement.pools_track
-        cautious = self._refinement.solving.calibration.cautious
+        calibration = self._refinement.solving.calibration
+        cautious = calibration.cautious
         power = self._refinement.chain.typical_power
         with self._turn_to_fit():
             known, elsewhere = self._refinement.hosts.subtracted(block)
@@ -551,6 +557,7 @@ class _FacetSums:
                 share_of_power(self._refinement.flares, times.mean(axis=1), power),
                 settings.first_model,
                 settings.is_late,
+                calibration.normalise and len(time_blocks(self._refinement.solving.intervals)) > 1,
                 lacking=self._connections.lacking(block, self._fewest) if self._fewest else False,
             )
         return *refined, flares

@@ -22,6 +22,7 @@ from skyfacet.science.calibration.gain_table import (
     GainTable,
     chain_dtype,
     solution_dtype,
+    take_out_light_curves,
 )
 from skyfacet.science.calibration.referring import referred
 from skyfacet.state.artifacts import StoredGains
@@ -54,11 +55,20 @@ def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, Sto
         raise NotFoundError(f"Run {run.id} has no gains {name}: choose from {', '.join(tables)}.")
     gains = runs.manifest(run, name).gains
     assert gains
-    if gains.chain:
-        solved = run.observation.pointing
-        chain = replace(gains.chain, centre=solved.direction, stokes=solved.stokes)
-        gains = replace(gains, chain=chain)
-    return name, gains
+    return name, for_other_runs(gains, run.observation.pointing)
+
+
+def for_other_runs(gains: StoredGains, solved: Pointing) -> StoredGains:
+    """Return the gains that a run solved on such data, as anything but its own steps uses them."""
+    if not gains.chain:
+        return gains
+    chain = replace(gains.chain, centre=solved.direction, stokes=solved.stokes)
+    return replace(gains, chain=replace(chain, leaves_changes=gains.solving.calibration.cautious))
+
+
+def for_all_times(gains: StoredGains) -> StoredGains:
+    """Return gains that also take out light curves, which in a mean image are only artefacts."""
+    return replace(gains, chain=gains.chain and replace(gains.chain, leaves_changes=False))
 
 
 def covers(solving: GainSolveSetup, source: WholeSource, selection: Selection) -> bool:
@@ -124,7 +134,10 @@ def _read_chain_tile(store: Store, stored: StoredGains, chain: Chain, index: int
         own = written["directions"][:, columns - 1]
         solutions["directions"] = own - offsets[columns] * good[:, None, None]
     flag_overflowed_gains(solutions)
-    return solutions.reshape(-1, antennas)
+    rows = solutions.reshape(-1, antennas)
+    if chain.solved and chain.leaves_changes:
+        take_out_light_curves(rows, [each.inside for each in chain.directions[: chain.solved]])
+    return rows
 
 
 def open_gains(

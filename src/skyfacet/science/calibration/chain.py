@@ -72,7 +72,7 @@ class BandpassBins:
         self.middles: Floats = self._spans.mean(axis=1)
         counts, own = [len(window) for window in windows], np.arange(len(self._spans))
         ends = np.cumsum(counts, dtype=int)
-        self._windows = np.split(own, ends[:-1])
+        self.windows = np.split(own, ends[:-1])
         self._below = np.maximum(own - 1, np.repeat(ends - counts, counts))
         self._above = np.minimum(own + 1, np.repeat(ends - 1, counts))
 
@@ -92,7 +92,7 @@ class BandpassBins:
         """Interpolate an [antenna, bin] bandpass over the bins that are not `known`, such as a
         line's. Each window stands alone, and its last known bin holds to its edge."""
         out = logarithms.copy()
-        for bins in self._windows:
+        for bins in self.windows:
             ends, gaps = bins[known[bins]], bins[~known[bins]]
             if len(ends) and len(gaps):
                 places = np.interp(self.middles[gaps], self.middles[ends], np.arange(len(ends)))

@@ -79,6 +79,10 @@ class Chain:
     """The shift of the sky that the phases still hold, in radians for each metre of u and v. It is
     None until a table of several blocks has shown one: see `pooled_track`."""
 
+    leaves_changes: bool = False
+    """Whether reading takes out the amplitude that all the antennas share towards a source in the
+    image. That is its light curve, which only an image of all the times is better without."""
+
     @property
     def solved(self) -> int:
         return len(self.columns)

@@ -69,6 +69,14 @@ def chain_dtype(directions: int, levels: bool = True) -> np.dtype[np.void]:
     return np.dtype([*SOLUTION.descr, slopes, *optional])
 
 
+def take_out_light_curves(solutions: NDArray[np.void], inside: Sequence[bool]) -> None:
+    """Take from [interval, antenna] solutions the median amplitude of the directions `inside`."""
+    for row in solutions:
+        if (good := row["flag"] == Flag.GOOD).any():
+            shared = np.median(row["directions"][good].real, axis=0)
+            row["directions"][good] -= shared * np.c_[inside]
+
+
 def logarithms_of(solutions: NDArray[np.void], directions: int) -> NDArray[np.complex64]:
     """Return the coefficients of G and of each E, as [..., 1 + directions, term].
 

@@ -16,6 +16,7 @@ from skyfacet.service.workflows.image import image_workflow
 from skyfacet.service.workflows.predict import predict_workflow
 from skyfacet.service.workflows.selfcal import selfcal_workflow
 from skyfacet.service.workflows.solve import solve_workflow
+from skyfacet.state.gains import for_all_times
 from skyfacet.workflows.base import Workflow
 
 
@@ -35,6 +36,8 @@ def build_workflow(
     if isinstance(new, NewSelfcal):
         return selfcal_workflow(builder, new, inputs)
     found = builder.find_gains(new.gains)
+    if found and new.intervals_out == 1 and not (new.selection.dumps or new.selection.times):
+        found = for_all_times(found)
     gains = builder.documents.gains(found) if found else None
     duties = duties_of(new).needing(builder.chain_size(found))
     if cube := cube_workflow(builder, new, inputs, duties, gains):

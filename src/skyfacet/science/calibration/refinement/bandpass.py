@@ -21,6 +21,7 @@ from skyfacet.science.calibration.refinement.newton import (
     SIGNIFICANT_SIGMAS,
     Complex,
 )
+from skyfacet.science.calibration.refinement.shared_amplitudes import shared_bandpass
 from skyfacet.science.calibration.shrinkage import shrink, times
 
 SMOOTH_TERMS = 5
@@ -48,7 +49,7 @@ def refine_bandpass(
     Whatever a fast term can fit is left to it, since it takes its step from the same residuals.
     With `normalise`, the antennas' common smooth amplitude stays 1, and the sky keeps its spectrum.
     If `cautious`, a bin that holds a line takes the gains of its neighbours. So does one with no
-    data at all.
+    data at all. The amplitude that the antennas share then follows no fainter line either.
     """
     power, present = sums.power, sums.power > 0
     power_of_bins = power.sum(axis=0)
@@ -82,7 +83,11 @@ def refine_bandpass(
     fitted: NDArray = old.real
     if amplitudes:
         smooth = smooth_part(estimate.real, present, bins, band)
-        fitted = shrunk(estimate.real - smooth)
+        fitted = shrunk((estimate - mean).real if cautious else estimate.real - smooth)
+        if cautious:
+            shared = shared_bandpass(mean.real, estimate - mean, precision, bins)
+            smooth = smooth_part(np.broadcast_to(shared, power.shape), present, bins, band)
+            fitted += shared - smooth
         fitted += -smooth_part(fitted, present, bins, band) if normalise else smooth
     new = bins.bridged(fitted + phases, power_of_bins > 0)
     return np.where(is_usable(new[..., None]), new, old).astype(np.complex64)

@@ -27,6 +27,12 @@ from skyfacet.science.calibration.refinement.newton import (
     no_more_than_asked,
     weighted_mean,
 )
+from skyfacet.science.calibration.refinement.shared_amplitudes import (
+    agreed_change,
+    agreed_level,
+    light_curve,
+    shared_change,
+)
 from skyfacet.science.calibration.refinement.sky_shift import (
     DISPLACING_PHASE,
     delay_products,
@@ -68,6 +74,7 @@ def refine_fast_terms(
     flaring: Floats | float = 0.0,
     first_model: bool = False,
     is_late: bool = False,
+    has_neighbours: bool = False,
     *,
     lacking: NDArray[np.bool_] | bool = False,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
@@ -85,12 +92,13 @@ def refine_fast_terms(
         holds_sky: Whether the sky is to stay where the uncalibrated data put it, unless the delays
             or the phases' turning show that to be wrong. The block must hold all the intervals.
         cautious: Whether the sky may have a line or a flare. A part of the image that does then has
-            no gains of its own, and no say in the common ones.
+            no gains of its own, and no say in the common ones. See also `shared_amplitudes`.
         centred: Whether an earlier solve has moved the sky, which then is not pulled back.
         sky_offset: As in `Chain`. It is taken out, and the delays then have no say.
         flaring: [interval], the share of surveyed flares' power that exceeds the steady sky's.
         first_model: As for `turning_offset`.
         is_late: As in `Refinement`.
+        has_neighbours: Whether there are other blocks, over which the amplitudes are normalised.
         lacking: [interval, antenna], those that have too few baselines.
 
     Returns:
@@ -145,7 +153,17 @@ def refine_fast_terms(
         )
     ]
     estimate = _centred(before + change_of_steady(asked, precisions, inside, varying), combined)
-    new = [_shrunk(estimate, combined, None if amplitudes else before)]
+    has_curves = [cautious and amplitudes and each for each in inside]
+    curves = np.zeros((len(logarithms), len(old), 1, len(basis)))  # which the antennas share
+    shared = shared_change(estimate.real, combined) * any(has_curves)
+    new = [_shrunk(estimate - shared, combined, None if amplitudes else before)]
+    if any(has_curves):
+        voters = [0, *(part for part, has in enumerate(has_curves, 1) if has)]
+        votes = [(before + asked[k]).real for k in voters], [precisions[k] for k in voters]
+        curves[0] = agreed_change(*votes, new[0].real)
+        if has_neighbours:
+            curves[0] += agreed_level(*votes) - weighted_mean(new[0].real, combined, (0, 1))
+        new[0] += curves[0]
     if np.any(flaring):
         # A flare's rows are weighted down so as not to rule other intervals, but they measure their
         # own gains best. So those are not shrunk, nor follow directions, which the flare drowns.
@@ -153,12 +171,14 @@ def refine_fast_terms(
         pulls = np.where(good[..., None], before + measured[0] - new[0], 0)
         pulls = pulls if amplitudes else 1j * pulls.imag
         new[0] += np.reshape(flaring, (-1, 1, 1)) * (pulls - weighted_mean(pulls, combined, 1))
-    for own, precision, in_image, was, varies in zip(
-        offered, precisions[1:], inside, logarithms[1:], varying[1:], strict=True
-    ):
-        own = _centred(own + before - new[0], precision)
-        own = _shrunk(own, precision, None if amplitudes or not in_image else was)
-        new.append(was + no_more_than_asked(own * (not varies) - was))
+    for part, (in_image, has_curve) in enumerate(zip(inside, has_curves, strict=True), 1):
+        precision, was = precisions[part], logarithms[part]
+        own = _centred(offered[part - 1] + before - new[0], precision)
+        if has_curve:
+            curves[part] = light_curve(own.real, precision)
+            own -= shared_change(own.real, precision)
+        own = curves[part] + _shrunk(own, precision, None if amplitudes or not in_image else was)
+        new.append(was + no_more_than_asked(own * (not varying[part]) - was))
     hidden = np.zeros(estimate.shape)
     turning = np.zeros(estimate.shape)
     if sky_offset:
@@ -174,6 +194,12 @@ def refine_fast_terms(
     misplaced[outside] += 1j * hidden
     new = list(new + misplaced)
     held_back = (1 - share) * trusted[..., None] * (np.array([before, *logarithms[1:]]) - new)
+    if any(has_curves):  # G hands a light curve over at once, which changes no direction's total
+        shared = shared_change(held_back[0].real, combined)
+        if has_neighbours:
+            shared = weighted_mean(held_back[0].real, combined, 1)
+        held_back[0] -= trusted[..., None] * shared
+        held_back[1:] += trusted[..., None] * shared
     fitted = np.where(good[..., None], new + held_back, np.where(drowned[..., None], new, 0))
     shift = turning * (good | drowned)[..., None]
     if holds_sky and not (centred or recentred or is_late):
@@ -202,6 +228,8 @@ def refine_fast_terms(
     moving = shift_in_phases(fitted[0, ..., 0].imag, shifts[..., 0], good)
     powers = parts[: len(steps), good, columns.POWER.start].sum(axis=1) * [True, *inside]
     whole_power = float(parts[-1, ..., columns.POWER.start].sum())
+    shown = (fitted.real @ basis.mean(axis=1) * good).sum(axis=2) / good.sum(axis=1).clip(1)
+    shown *= np.c_[[False, *has_curves]]
     return solutions, RefinementStatistics(
         solutions=float(((flags != Flag.NO_DATA) & ~drowned).sum()),
         good=float(good.sum()),
@@ -231,6 +259,7 @@ def refine_fast_terms(
         whole_scaled=whole_power * whole.scale,
         median_levels=median_levels(levels),
         varying=float(sum(varying)),
+        light_curves=np.array([shown, np.exp(2 * shown)]) @ good.sum(axis=1),
     )
 
 

@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
+import numpy as np
+
 from skyfacet.data.linear import lstsq
 from skyfacet.science.calibration import GainSummary
 from skyfacet.science.calibration.chain import (
@@ -46,6 +48,7 @@ class RefinementStatistics(NamedTuple):
     whole_scaled: float
     median_levels: Floats  # of this block's residuals, which do not add: see `loudness`
     varying: float  # parts of the image whose brightness varies as that of a line or a flare does
+    light_curves: Floats  # [2, 1 + direction], of their shared log amplitudes a, and of exp(2 a)
     flag_digest: float = 0.0  # equal in two tables only if they take the same samples away
 
     @classmethod
@@ -54,7 +57,12 @@ class RefinementStatistics(NamedTuple):
 
     @property
     def offsets(self) -> Floats:
-        return self.amplitudes / (self.good or 1)
+        """The mean log amplitudes, by which a direction's model keeps its source's mean flux."""
+        offsets = self.amplitudes / (self.good or 1)
+        if self.good:
+            logarithms, powers = self.light_curves / self.good
+            offsets[:, 0] += np.log(powers) / 2 - logarithms
+        return offsets
 
     @property
     def scale(self) -> float:
