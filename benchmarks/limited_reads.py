@@ -93,6 +93,6 @@ if __name__ == "__main__":
     parser.add_argument("--antennas", type=int, default=40)
     parser.add_argument("--dumps", type=int, default=8)
     parser.add_argument("--degrees", type=float, default=25, help="of the errors in phase")
-    parser.add_argument("--max-reads", type=float, default=4.3)
+    parser.add_argument("--max-reads", type=float, default=4.7)
     parser.add_argument("--steps", action="store_true", help="print each step's figures too")
     main(parser.parse_args())

@@ -51,4 +51,4 @@ These are `LineSky`'s faint flares with 24 antennas, 16 dumps and 128 channels f
 
 The search used to demand three whole reads after it, even in runs that would have only two. It no longer does. But a flare needs a search and about four solves, which so few passes cannot hold.
 A run now warns if its limit left a likely flare unsought, or not given back. All twelve of these do, and seed 906004 with 3 reads had no other warning. It can be a false alarm, as for seed 930 of `limited_reads`.
-The expected failure is `test_a_flare_keeps_its_flux_under_the_least_limit_on_reads`. Searching within the solve's own sample would save a pass, and was not tried.
+[Limits of under 6.3 are now refused](bugs/limit-on-reads-costs-answers.md) for these data. Searching within the solve's own sample would save a pass, and was not tried.

@@ -307,7 +307,7 @@ def test_a_plan_follows_the_selection_and_the_cleaning_of_its_job(cluster, tmp_p
     flags = "plan drifting --size 256 --height 128 --scale 28.125asec --json"
     whole = json.loads(shell.run(flags))
     part = json.loads(shell.run(f"{flags} --channel-range 0 2"))
-    split = json.loads(shell.run(f"{flags} --selfcal --max-reads 7 --cycles 2 --sub-bands 3"))
+    split = json.loads(shell.run(f"{flags} --selfcal --cycles 2 --sub-bands 3"))
     assert part["visibilities"] < whole["visibilities"]
     assert split["sub_bands"] == 3
     assert 40 * 4 * 256**2 < split["room_in_store_bytes"] < split["quota_bytes"]

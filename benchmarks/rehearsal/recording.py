@@ -11,7 +11,6 @@ from benchmarks import setting
 from benchmarks.rehearsal.observation import BRIGGS
 from benchmarks.rehearsal.results import RECORDING
 from skyfacet.science.calibration.selfcal import Strategy
-from skyfacet.simulate import PRESETS
 from skyfacet.state.records import SimulationSpec
 from skyfacet.state.sources import simulation_of
 from tests.support.true_sky import TrueSky
@@ -28,7 +27,7 @@ def main() -> None:
     parser = setting.cluster_parser(__doc__)
     parser.set_defaults(nodes=1)
     arguments, simulation = parser.parse_args(), simulation_of(RECIPE)
-    strategy = Strategy(max_reads=Strategy().reads_for(PRESETS["karoo"].channels))
+    strategy = Strategy(max_reads=6.9)  # so it is thinned and judged as large data are
     with setting.scratch(arguments) as home, setting.local_service(arguments, home) as client:
         client.simulate(RECIPE.preset, "night", seed=RECIPE.seed, options=RECIPE.options)
         run = client.selfcal("night", simulation.image, weighting=BRIGGS, strategy=strategy)

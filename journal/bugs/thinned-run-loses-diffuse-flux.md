@@ -1,6 +1,6 @@
 # A thinned self-calibration of few dumps loses a part of the faint diffuse flux
 
-Scripts: none. State: fixed, but for a stated limit.
+Scripts: none. State: fixed.
 
 Found by: the project's trials of self-calibration.
 
@@ -61,3 +61,5 @@ The tests are `tests/science/test_diffuse.py` and `test_a_small_array_keeps_its_
 Such a run now [spends one read on five more thinned passes](../diffuse-flux.md#rounds-in-place-of-a-read). Ten new seeds are within 4.6%, and that test has gained seed 930.
 
 **The limit that remains.** A limit on reads limits the rounds. The worst runs are 7.6% too high with 40 antennas, and 9.4% too low with slight errors of phase. It has not been shown that no schedule could do better.
+
+**Since then** [no run has a limit by default](limit-on-reads-costs-answers.md), and one of 4.3 is refused for these skies. That made the fourth fix needless, and it was removed.

@@ -5,6 +5,7 @@ from functools import cached_property
 import numpy as np
 import pytest
 
+from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import antenna_sums, samples, sparse_flares
 from skyfacet.science.calibration.directions import Transient
 from skyfacet.science.calibration.selfcal import Strategy
@@ -12,7 +13,9 @@ from skyfacet.science.calibration.transients import fluxes_of
 from tests.support.line_skies import LIMITS, LineSky
 from tests.support.random_skies import PIXEL
 
-still_open = pytest.mark.xfail(strict=True, reason="journal/bugs/unfound-flares-lose-flux.md")
+still_open = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/unfound-flares-lose-flux.md"
+)
 
 
 @pytest.fixture
@@ -102,7 +105,6 @@ def test_a_flare_keeps_its_flux_on_few_antennas(seed, host, antennas):
     assert error_of_flux(sky) < LIMITS["flare"]
 
 
-@still_open
 def test_a_flare_keeps_its_flux_beside_sources_with_errors_of_their_own():
     sky = LineSky(902427, flare=True, directions=True, channels=8, host=0)
 
@@ -136,18 +138,11 @@ class WideBandSky(LineSky):
     frequencies = np.linspace(1e9, 1.42e9, 128)  # which can be thinned
 
 
-@pytest.mark.parametrize("max_reads", [3, 4.3])
-def test_under_a_tight_limit_a_flare_is_sought_or_the_run_says_that_it_was_not(max_reads):
-    sky = WideBandSky(906002, flare=True, channels=128, antennas=24, dumps=16)
-    run = sky.service.selfcal(image=sky.image, strategy=Strategy(max_reads=max_reads))
-    assert run.reads <= max_reads
-    if max_reads == 3:
-        assert any("may have a faint flare" in each for each in run.history.warnings)
-    else:
-        assert abs(sky.error_of("flare", sky.service.residuals(run))) < LIMITS["flare"]  # or 20%
-
-
-@pytest.mark.xfail(strict=True, reason="journal/tight-limits.md")
-def test_a_flare_keeps_its_flux_under_the_least_limit_on_reads():
-    sky = WideBandSky(906000, flare=True, channels=128, antennas=24, dumps=16, host=0)
-    assert error_of_flux(sky, strategy=Strategy(max_reads=3)) < LIMITS["flare"]
+@pytest.mark.parametrize(("seed", "host"), [(906002, None), (906000, 0)])
+def test_a_flare_keeps_its_flux_under_the_least_limit_on_reads(seed, host):
+    sky = WideBandSky(seed, flare=True, channels=128, antennas=24, dumps=16, host=host)
+    with pytest.raises(BadInputError, match=r"give --max-reads 6\.3 or more"):
+        sky.service.workflow(image=sky.image, strategy=Strategy(max_reads=6))
+    run = sky.service.selfcal(image=sky.image, strategy=Strategy(max_reads=6.3))
+    assert run.reads <= 6.3
+    assert abs(sky.error_of("flare", sky.service.residuals(run))) < LIMITS["flare"]

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from skyfacet.science.calibration.refinement import sky_shift
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING
 from skyfacet.science.weighting import NATURAL
 from tests.support.random_skies import Case
 
@@ -56,7 +56,7 @@ def test_antennas_with_two_or_three_baselines_keep_their_gains(most):
     assert run.has_gains and case.errors(run).image < most
 
 
-def test_nor_does_interference_lead_to_harm_under_a_limit_on_reads():
+def test_nor_does_interference_lead_to_harm():
     case = replace(Case.random(908400), interference=10)
-    run = case.service.selfcal(**case.request, strategy=Strategy(max_reads=100))
+    run = case.service.selfcal(**case.request)
     assert not case.trial(run).harms

@@ -122,6 +122,23 @@ def test_nor_are_they_in_fewer_channels(channels, sigmas, leakage):
     assert 0.9 < found < 1.25
 
 
+ONLY_STOKES_I = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/interference-counted-as-thermal.md"
+)
+
+
+@ONLY_STOKES_I
+@pytest.mark.parametrize(("channels", "sigmas"), [(4, 100), (16, 3)])
+def test_nor_are_they_without_stokes_v(channels, sigmas):
+    assert estimate_over_truth(channels, 10, sky=sigmas * SIGMA, out=(20, -7)) < 1.25
+
+
+@ONLY_STOKES_I
+@pytest.mark.parametrize("channels", [8, 16])
+def test_smoothing_does_not_hide_the_noise_of_a_few_channels_without_stokes_v(channels):
+    assert estimate_over_truth(channels, 10, smoothed=True) > 0.75
+
+
 def test_hanning_smoothing_does_not_hide_the_noise():
     assert estimate_over_truth(128, 4, smoothed=True) > 0.75
 

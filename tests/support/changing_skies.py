@@ -103,7 +103,7 @@ class ChangingCase(Case):
             case = replace(case, change=change, ripple=dice.choice([0, 0.02, 0.02]))
         if kind == "steady":  # whose gains truly share a change
             return replace(case, drift=0.05, ripple=0.02, amplitude=0.05)
-        return replace(case, max_reads=dice.choice([4.3, 6])) if kind == "limited" else case
+        return replace(case, max_reads=dice.choice([6.3, 10])) if kind == "limited" else case
 
     def _with_transmitter(self, dice: np.random.Generator) -> "ChangingCase":
         dumps, channels = [(8, 1), (self.dumps, 1), (1, self.channels), (3, 8)][dice.integers(4)]

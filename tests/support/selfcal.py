@@ -19,6 +19,7 @@ STEP_FIGURES = {"noise": 1, "rms": 1, "peak": 1, "deepest_negative": -1, "model_
 STEP_FIGURES |= {"iterations": 10, "converged": 0, "times": 60, "flagged_fraction": 0, "snr": 100}
 STEP_FIGURES |= {"phase_rms": 30, "phase_significance": 99, "amplitude_rms": 0}
 STEP_FIGURES |= {"amplitudes_applied": 0, "outliers_sky": 0, "outliers_noise": 0}
+STEP_FIGURES |= {"flux_lost": 0, "flux_invented": 0}
 """The statistics of any step of a run whose data have clear phase errors, for tests of policy."""
 
 

@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 
 from skyfacet.operations.base import Input
-from skyfacet.science.calibration.judge import Evidence, objection
+from skyfacet.science.calibration.judge import Evidence, needs_no_comparison, objection
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, FLAGGED, UNCALIBRATED
 from skyfacet.service.cycles import cycle_infos
 from skyfacet.workflows.selfcal.surveying import HAS_STRIP, HAS_TRANSIENTS
@@ -24,6 +24,7 @@ KINDS = {
 GAUSSIANS = {"cleaning": replace(FINAL_CLEANING, multiscale=True)}
 LINE = {"rejected_fraction": 0.01, "outliers_sky": 20, "outliers_noise": 0.1}
 NO_SKY = {"outliers_sky": 0, "outliers_noise": 0.1}
+COMPARED = {"flux_lost": 0, "flux_invented": 0}
 each_kind = pytest.mark.parametrize("kind", KINDS)
 
 
@@ -73,7 +74,9 @@ def test_a_run_ends_without_gains_if_the_first_major_cycle_of_cleaning_alone_div
 def test_reaching_the_noise_excuses_only_the_ghosts_that_phases_make(degrees, lost, quiet, kept):
     image = {"rms": 0.9, "deepest_negative": -4, "flux_lost": lost}
     solve = {"phase_rms": degrees, "phase_significance": 3}
-    evidence = Evidence(image=image, solve=solve, alone=image | {"rms": 1}, is_quiet=quiet)
+    evidence = Evidence(
+        image=COMPARED | image, solve=solve, alone=image | {"rms": 1}, is_quiet=quiet
+    )
     assert (objection(evidence) is None) == kept
 
 
@@ -83,7 +86,9 @@ def test_reaching_the_noise_excuses_only_the_ghosts_that_phases_make(degrees, lo
 def test_a_rival_does_not_win_by_rounds_that_follow_the_noise(as_deep, quiet, kept):
     image, solve = {"rms": 1.15, "deepest_negative": -4}, {"phase_rms": 4, "phase_significance": 9}
     rivals = {"alone": image | {"rms": 1}, "alone_as_deep": image | {"rms": as_deep}}
-    assert (objection(Evidence(image=image, solve=solve, is_quiet=quiet, **rivals)) is None) == kept
+    assert (
+        objection(Evidence(image=COMPARED | image, solve=solve, is_quiet=quiet, **rivals)) is None
+    ) == kept
 
 
 @each_kind
@@ -155,11 +160,12 @@ def test_beside_a_line_or_a_flare_a_slightly_lower_residual_proves_nothing(rms, 
     ("found", "kept"),
     [
         ({"model_proportion": 0.6, "model_misfit": 9}, True),
-        ({"model_proportion": 0.1, "model_misfit": 0.8}, False),
-        ({"model_misfit": 0.8}, True),
-        ({"model_misfit": 1.2}, False),
+        ({"model_proportion": 0.1, "model_misfit": 0.8, "model_support": 1}, False),
+        ({"model_misfit": 0.8, "model_support": 1}, True),
+        ({"model_misfit": 1.2, "model_support": 1}, False),
+        ({"model_misfit": 0.8, "model_support": -1}, False),
     ],
-    ids=["another scale", "sources vanish", "one source, nearer", "one source, further"],
+    ids=["another scale", "sources vanish", "one source, nearer", "one source, further", "emptier"],
 )
 def test_a_starting_model_excuses_random_phases_only_if_the_image_bears_it_out(found, kept):
     state = finished("starting model", {"rms": 100}, phase_rms=80, rival_misfit=1, **found)
@@ -245,6 +251,7 @@ def test_gains_that_settle_may_not_replace_the_sources_by_one_from_outside(kind,
     """The figures are those of a run of `Case.random(12089)`, whose fluxes were 87% off."""
     found = {"phase_rms": 60, "possible_shift": 17, "change": 0.14, "outside_sources": 1}
     found |= {"sidelobe": 0.1, "flux_lost": 0.22, "flux_invented": 0.47}
+    found |= {"outside_flux": 300, "dynamic_range": 100}
     assert is_cleaning_alone(finished(kind, {"rms": 6}, **found | excuse)) == (not excuse)
 
 
@@ -254,7 +261,10 @@ def test_gains_that_settle_may_not_replace_the_sources_by_one_from_outside(kind,
 def test_a_clean_that_is_still_falling_needs_a_clear_lead_at_the_same_depth(as_deep, last, kept):
     alone, image, fair = ({"rms": each, "deepest_negative": -1} for each in (1, last, as_deep))
     slight = {"phase_rms": 1, "phase_significance": 3}
-    assert bool(objection(Evidence(image=image, solve=slight, alone=alone, as_deep=fair))) != kept
+    assert (
+        bool(objection(Evidence(image=COMPARED | image, solve=slight, alone=alone, as_deep=fair)))
+        != kept
+    )
 
 
 UNPLACED = "unplaced_transients"
@@ -356,7 +366,9 @@ def test_nor_do_they_end_the_cycle_that_follows_cleaning_alone():
 def test_errors_that_only_late_solves_show_are_not_clear_beside_aliases(doubted, outside, kept):
     alone, image = ({"rms": each, "deepest_negative": -1} for each in (1, 0.9))
     solve = {"phase_rms": 20, "phase_significance": 30, "outside_sources": outside}
-    run = Evidence(image=image, solve=solve, alone=alone, varies=True, doubted=bool(doubted))
+    run = Evidence(
+        image=COMPARED | image, solve=solve, alone=alone, varies=True, doubted=bool(doubted)
+    )
     assert bool(objection(run)) != kept
 
 
@@ -369,10 +381,47 @@ def test_a_run_that_keeps_no_gains_still_leaves_out_interference(found, rejects)
     assert bool(state.latest("image").operation.outliers) == rejects
 
 
+def test_gains_are_not_kept_if_their_sources_were_never_compared():
+    alone, image = ({"rms": each, "deepest_negative": -1} for each in (1, 0.1))
+    run = Evidence(image=image, solve={"phase_rms": 20, "phase_significance": 30}, alone=alone)
+    assert objection(run) and not needs_no_comparison(run)
+    assert not needs_no_comparison(replace(run, anchored=True))
+    run = replace(run, image=image | COMPARED)
+    assert not objection(run) and needs_no_comparison(run)
+
+
+@pytest.mark.parametrize(("jy", "kept"), [(30, False), (3000, True)])
+def test_a_source_outside_excuses_only_the_loss_of_its_sidelobes(jy, kept):
+    alone, image = ({"rms": each, "deepest_negative": -4} for each in (6, 1))
+    image |= COMPARED | {"noise": 1, "dynamic_range": 300, "flux_lost": 0.5}
+    solve = {"phase_rms": 5, "phase_significance": 9, "sidelobe": 0.1}
+    solve |= {"outside_sources": 1, "outside_flux": jy}
+    assert (objection(Evidence(image=image, solve=solve, alone=alone)) is None) == kept
+
+
+@pytest.mark.parametrize("limit", [4.3, 5])
+def test_slight_gains_are_not_kept_for_rejecting_interference_under_a_limit_on_reads(limit):
+    state = begun("firm limit", max_reads=limit)
+    while not state.over:
+        is_noisy = UNCALIBRATED in state.operation.inputs.get("residual", "")
+        found = {"rejected_fraction": 0.01, "outliers_noise": 3, "rms": 3 if is_noisy else 1}
+        state = end(state, phase_rms=3, **found)
+    assert "gains" not in state.run.agenda.aliases and reads(state) <= limit
+
+
+def test_a_sample_is_not_judged_just_as_one_round_has_overshot():
+    state, levels = begun("firm limit", max_reads=None), {"3-1": 9, "3-2": 3, "3-3": 4}
+    while not state.over:
+        state = end(state, rms=levels.get(state.name.removeprefix("model-"), 1))
+    assert state.history.has("model-3-4")
+
+
 def test_interference_does_not_excuse_the_loss_of_every_source():
     alone = {"rms": 6, "deepest_negative": -20}
     image = {"rms": 1, "noise": 1, "deepest_negative": -4, "dynamic_range": 4, "flux_lost": 0.6}
-    run = Evidence(image=image, solve={"phase_rms": 0, "phase_significance": 2}, alone=alone)
+    run = Evidence(
+        image=COMPARED | image, solve={"phase_rms": 0, "phase_significance": 2}, alone=alone
+    )
     assert objection(run) == "with gains the sources lost 60% of their brightness"
 
 

@@ -34,6 +34,8 @@ def end(state: Stepped, **found: float) -> Stepped:
     solver = getattr(state.operation, "solver", None)
     refined = REFINED if solver and solver.refinement else {}
     found = {name: value for name, value in found.items() if refined or name not in REFINED}
+    if getattr(state.operation, "given_model", None) and "model_misfit" not in found:
+        found["model_proportion"] = 1
     return state.end(**{"threshold": 1} | refined | found)
 
 
@@ -101,15 +103,6 @@ def test_whatever_is_found_a_firm_limit_on_reads_holds_and_the_image_is_of_all_t
         state = end(state, **data.draw(FINDINGS))
     assert reads(state) <= 4.3
     assert not state.run.step.thin and "psf" in state.run.products
-
-
-@pytest.mark.parametrize(("sixteenths", "degrees", "whole"), [(3, 30, 2), (3, 3, 3), (1, 30, 3)])
-def test_large_errors_spend_a_read_on_a_sample_that_would_lack_passes(sixteenths, degrees, whole):
-    kept = replace(THIN.observation.accepted, visibilities=sixteenths)
-    sample = replace(THIN, observation=replace(THIN.observation, accepted=kept))
-    state = finished(Stepped(workflow(thinned=sample, max_reads=4.3)), phase_rms=degrees)
-    assert sum(e.reads_visibilities and not e.data.thin for e in state.history.outcomes) == whole
-    assert reads(state) <= 4.3
 
 
 @pytest.mark.parametrize("converged", [0, 1])

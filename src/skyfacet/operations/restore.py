@@ -78,7 +78,7 @@ class Restore(ResidualOperation):
 
     def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
         own, found = super().survey(facet, materials)
-        if not (self.rival_model or self.given_model):
+        if not (self.rival_model or self.rival_residual or self.given_model):
             return own, found
         images = (
             each.image(facet.store) if each else None
@@ -154,7 +154,7 @@ class Restore(ResidualOperation):
         )
         statistics = residual_statistics(gathered.job, gathered.reports)
         statistics[LEAST_NOISE] = self.decide(gathered.job, materials, gathered.reports)[1]
-        if self.rival_model:
+        if self.rival_model or self.rival_residual:
             sums = (sums for each in gathered.reports for sums in each.compared)
             statistics |= SourceSums.shares(sums)
         if self.given_model:

@@ -49,8 +49,9 @@ class Evidence:
     doubted: bool = False  # the first solves showed no clear errors
     cycles_came_first: bool = False  # and cleaning alone only afterwards
     cycles_were_noisy: bool = False  # they ended above the noise, even without their outliers
-    is_noisy: bool = False  # the final clean ended by itself, above the noise
+    is_noisy: bool = False  # the final clean ended by itself, and not surely at the noise
     is_quiet: bool = False  # the residual is known to be at the noise
+    lacks_reads: bool = False  # to leave interference out of cleaning alone, as fairness needs
 
     @property
     def lost(self) -> float:
@@ -59,6 +60,10 @@ class Evidence:
     @property
     def invented(self) -> float:
         return self._beyond_moving("flux_invented")
+
+    @property
+    def has_compared_sources(self) -> bool:
+        return {"flux_lost", "flux_invented"} <= self.image.keys()
 
     @property
     def doubt_of_positions(self) -> str | None:
@@ -72,7 +77,7 @@ class Evidence:
         """
         if self.anchored and self.doubt_of_positions:
             return 0.0
-        return max(self.image.get(share, 0) - self.solve.get("shift", 0) * self.centred, 0.0)
+        return max(self.image[share] - self.solve.get("shift", 0) * self.centred, 0.0)
 
     @property
     def rival(self) -> Figures:
@@ -112,6 +117,14 @@ class Evidence:
 
 def _has_gains(run: Evidence) -> str | None:
     return None if run.solve and run.alone else "its last cycle had no gains worth applying"
+
+
+def _sources_were_compared(run: Evidence) -> str | None:
+    if run.lacks_reads:
+        return "--max-reads left too few reads to compare its gains with cleaning alone"
+    if run.has_compared_sources:
+        return None
+    return "its sources could not be compared with those of cleaning alone"
 
 
 def _gains_settle(run: Evidence) -> str | None:
@@ -167,8 +180,8 @@ def _sources_stay_bright(run: Evidence) -> str | None:
     """A halved residual excuses what the errors had added to the sources.
 
     Errors of amplitude may have brightened them, and so may interference, by its own level. Errors
-    of phase scatter a share of each into false peaks, half of which are positive. Any of them may
-    have been an artefact of a source outside.
+    of phase scatter a share of each into false peaks, half of which are positive. Sources outside
+    have added their sidelobes.
 
     With few antennas, cleaning alone can make sources of all the power that phases scatter, and
     leave no residual to halve. So reaching the noise excuses that power, up to the same limit.
@@ -177,14 +190,14 @@ def _sources_stay_bright(run: Evidence) -> str | None:
     if run.is_quiet:
         most = max(most, min(1 - coherence(solve) ** 2, _MAX_FLUX_LOST_TO_ERRORS))
     if run.has_halved(run.image):
-        brightened = min(solve.get("amplitude_rms", 1), _MAX_FLUX_LOST_TO_ERRORS)
+        brightened = min(solve.get("amplitude_rms", 0), _MAX_FLUX_LOST_TO_ERRORS)
         brightest = run.image.get("dynamic_range", 0) * run.image.get("noise", 0)
         by_noise = (
             min(run.rival["rms"] / brightest, _MAX_FLUX_LOST_TO_NOISE) if brightest > 0 else 0
         )
         most = max(most, brightened, by_noise, (1 - coherence(solve)) / 2)
-        has_outside = solve.get("outside_sources") or solve.get("surveyed_sources")
-        most = 1 if has_outside and not phases_look_random(solve) else most
+        if brightest > 0 and not phases_look_random(solve):
+            most = max(most, solve.get("outside_flux", 0) * solve.get("sidelobe", 0) / brightest)
     if run.lost > most:
         return f"with gains the sources lost {run.lost:.0%} of their brightness"
     return None
@@ -199,6 +212,7 @@ def _no_source_is_replaced(run: Evidence) -> str | None:
 
 RULES: dict[str, Callable[[Evidence], str | None]] = {
     "there are gains": _has_gains,
+    "the sources were compared": _sources_were_compared,
     "the gains settle": _gains_settle,
     "the sky stays in place": _sky_stays_in_place,
     "the residual falls": _residual_falls,
@@ -227,7 +241,8 @@ def _has_clear_gains(run: Evidence) -> bool:
     if run.anchored:
         return model_confirms(run.image)
     may_have_moved = run.doubt_of_positions or could_catch_a_far_source(run.solve)
-    return not (run.inherited or may_have_moved) and run.lost < MAX_FLUX_LOST
+    is_measured = run.has_compared_sources and not run.inherited
+    return is_measured and not may_have_moved and run.lost < MAX_FLUX_LOST
 
 
 def _has_several_outside(solve: Figures) -> bool:

@@ -231,10 +231,11 @@ class ModelPeak(NamedTuple):
     def brightest(
         cls, given: NDArray, calibrated: NDArray, uncalibrated: NDArray, inner: tuple[slice, slice]
     ) -> list[Self]:
-        """Return the highest peaks in the `inner` part of three images of one box."""
-        peaks = ((given > 0) & (given == scipy.ndimage.maximum_filter(given, 3)))[inner]
+        """Return the largest peaks of either sign in the `inner` part of three images of a box."""
+        sizes = np.abs(given)
+        peaks = ((sizes > 0) & (sizes == scipy.ndimage.maximum_filter(sizes, 3)))[inner]
         rows = np.transpose([each[inner][peaks] for each in (given, calibrated, uncalibrated)])
-        return [*map(cls._make, rows[np.argsort(-rows[:, 0])[:_MODEL_PEAKS]].tolist())]
+        return [*map(cls._make, rows[np.argsort(-np.abs(rows[:, 0]))[:_MODEL_PEAKS]].tolist())]
 
     @classmethod
     def figures(cls, peaks: Iterable["ModelPeak"], rms: float) -> dict[str, float]:
@@ -243,35 +244,41 @@ class ModelPeak(NamedTuple):
         Gains can put any one bright source on a model's peak, but cannot give it the model's other
         sources too. `model_proportion` is 1 if those are on the same scale as the brightest, and 0
         if they are absent. It is left out if they are too faint to tell beside the image's `rms`.
+        `model_support` is positive if the gains have put light on the model's peaks.
         """
-        rows = np.array(sorted(peaks, reverse=True)[:_MODEL_PEAKS] or [ModelPeak(0, 0, 0)], float)
+        largest = sorted(peaks, key=lambda each: (abs(each.given), each), reverse=True)
+        rows = np.array(largest[:_MODEL_PEAKS] or [ModelPeak(0, 0, 0)], float)
         given, calibrated, uncalibrated = rows.T
         chief = np.arange(len(rows)) == calibrated.argmax()
         expected = given[~chief] * (calibrated.max() / (given[chief].sum() or 1))
         found = {
             "model_misfit": math.dist(calibrated, given),
             "rival_misfit": math.dist(uncalibrated, given),
+            "model_support": float(given @ calibrated - max(given @ uncalibrated, 0)),
         }
         if math.hypot(*expected) > max(_SOURCE_SIGMAS * rms, _ARTEFACTS * calibrated.max()):
             ratio = max(float(calibrated[~chief] @ expected / (expected @ expected)), 0.0)
+            ratio *= bool(given[chief].sum() > 0)
             found["model_proportion"] = ratio if ratio < 1 else 1 / ratio
         return found
 
 
 def model_confirms(image: Figures) -> bool:
-    """Return whether an image has the sources of any model that the user gave, in proportion."""
-    return "model_misfit" not in image or image.get("model_proportion", 0) > _TRUE_PROPORTION
+    """Return whether an image has the sources of the model that the user gave, in proportion."""
+    return image.get("model_proportion", 0) > _TRUE_PROPORTION
 
 
 def model_vouches(image: Figures) -> bool:
     """Return whether the user's model speaks for gains that move the sky, or that may.
 
     The image must have the model's sources in rough proportion, on any scale. Failing that, it must
-    be nearer to the model than the image without gains is, and twice as near if it is seen to lack
-    those sources. See `ModelPeak`.
+    be brighter on them than the image without gains is, and nearer to the model: twice as near if
+    it is seen to lack those sources. See `ModelPeak`.
     """
-    if model_confirms(image) or image.get("model_proportion", 0) > _ROUGH_PROPORTION:
+    if image.get("model_proportion", 0) > _ROUGH_PROPORTION:
         return True
+    if not image.get("model_support", 0) > 0:
+        return False
     return image["model_misfit"] * (1 + ("model_proportion" in image)) < image["rival_misfit"]
 
 

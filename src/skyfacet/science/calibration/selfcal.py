@@ -47,13 +47,13 @@ FINAL_CLEANING = Cleaning(mgain=0.95, auto_threshold=1, auto_mask=5)
 """The settings of the final clean, which data that need no gains get alone."""
 
 SMALL_OBSERVATION = 10**11
-"""The most visibilities that have no default limit on reads, which would cost diffuse flux."""
+"""The most visibilities whose gains are judged on all of them. More are judged on a sample."""
 
 READS_WITH_DIRTY = 7.0
 """The least firm limit on reads that can spare one for the dirty image of all the data."""
 
-_READS_BY_CHANNELS = {8192: 4.3, 2048: 6.0}
-"""The default limit on reads, by the number of channels. 4.3 of 400 TB at 20 GB/s are a day."""
+CHANNELS_WITHOUT_DIRTY = 2048
+"""Large data with so many are thinned so far that such a read would be a third of the run."""
 
 
 @dataclass(frozen=True)
@@ -72,7 +72,9 @@ class Strategy:
     ] = USUAL_THRESHOLD
     max_reads: Annotated[
         float | None,
-        Option("Stop at this many reads of data that are thinned. Default: from their channels."),
+        Option(
+            "Read the data at most this many times, at some cost in quality. Default: no limit."
+        ),
     ] = None
 
     def __post_init__(self) -> None:
@@ -81,11 +83,6 @@ class Strategy:
             raise BadInputError("Give a threshold for outliers of 2 or more, or 0 for none.")
         if self.max_reads is not None and not 3 <= self.max_reads < math.inf:
             raise BadInputError("Allow at least 3 reads.")
-
-    def reads_for(self, channels: int) -> float | None:
-        """Return the most reads of thinned data with this many channels, or None for no limit."""
-        limits = (reads for least, reads in _READS_BY_CHANNELS.items() if channels >= least)
-        return self.max_reads or next(limits, None)
 
 
 @dataclass(frozen=True)

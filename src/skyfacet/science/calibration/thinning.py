@@ -46,6 +46,14 @@ def thinning_within(reads: float) -> int:
     return math.ceil(_WANTED_PASSES / reads) if reads > 0 else MAX_THINNING
 
 
+def least_reads(share: float) -> float:
+    """Return the fewest reads that the passes over a sample need, if it has this share of the data.
+
+    That is a pass under `thinning_within`'s aim, since no sample has just the share that is asked.
+    """
+    return (_WANTED_PASSES - 1) * share
+
+
 def choose_thinned_chunks(
     blocks: NDArray[np.float64], bands: Iterable[Span], antennas: int, most: int
 ) -> NDArray[np.bool_]:

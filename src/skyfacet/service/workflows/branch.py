@@ -45,8 +45,8 @@ class Legacy(NamedTuple):
 def legacy_of(builder: WorkflowBuilder, parent: Run, series: str, new: NewSelfcal) -> Legacy:
     """Find what a branch needs to judge the gains that its parent had at the end of a cycle.
 
-    A run judges its gains as it ends. Until then, a user's model vouches for them only if the
-    branch can still compare its image with that model.
+    A run judges its gains as it ends. A user's model vouches for those of a branch only if that
+    can still compare its image with that model.
     """
     workflow = workflow_of(builder.context.store, parent)  # or refused, if it was converted
     if not isinstance(workflow, SelfCalibrate):
@@ -69,12 +69,13 @@ def legacy_of(builder: WorkflowBuilder, parent: Run, series: str, new: NewSelfca
     dirty = (each.statistics for each in parent.accepted_steps if not each.series)
     counts = (each["outside_sources"] for each in dirty if "outside_sources" in each)
     legacy = legacy._replace(sources=int(next(counts, workflow.inherited_sources)))
-    if parent.state == "complete" or not all(each.calibration.cautious for each in new.cycles):
+    if not all(each.calibration.cautious for each in new.cycles):
         return legacy._replace(anchored=workflow.anchored or bool(workflow.model))
     model = None
     with suppress(NotFoundError, ConflictError):  # a run that has failed no longer keeps it
         model = builder.find_image(id, None) if id else None
-    return legacy._replace(anchored=bool(model), unjudged=bool(figures), model=model)
+    unjudged = bool(figures) and parent.state != "complete"
+    return legacy._replace(anchored=bool(model), unjudged=unjudged, model=model)
 
 
 def has_screened(parent: Run, threshold: float) -> bool:

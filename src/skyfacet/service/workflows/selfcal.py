@@ -18,6 +18,7 @@ from skyfacet.science.calibration import (
     Refinement,
 )
 from skyfacet.science.calibration.selfcal import (
+    CHANNELS_WITHOUT_DIRTY,
     MAX_BASELINE_SOLVE,
     READS_WITH_DIRTY,
     SMALL_OBSERVATION,
@@ -27,6 +28,7 @@ from skyfacet.science.calibration.thinning import (
     MAX_THINNING,
     MIN_THINNING,
     MIN_VISIBILITIES_PER_PIXEL,
+    least_reads,
     safe_thinning,
     thinning_within,
 )
@@ -71,6 +73,7 @@ def selfcal_workflow(
         dumps = builder.longer * max(len(each.intervals.times) for each in solvings)
         most = safe_thinning(len(solvings[0].intervals.antennas), dumps)
     sample = _thinned_data(new, inputs, solvings, builder.longer, most)
+    _require_enough_reads(new, inputs, sample)
     stages, duties = _stages(builder, new, solvings, first, inherited, thinned=bool(sample))
     model = builder.find_model(new.model, new) if new.model else None
     cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
@@ -101,7 +104,7 @@ def selfcal_workflow(
             each.with_cleaning(multiscale=each.cycle.cleaning.multiscale is not False)
             for each in stages
         ]
-    thinned, comparison, max_reads = None, None, None
+    thinned, comparison, max_reads, has_room = None, None, new.strategy.max_reads, True
     if sample:
         if builder.longer == 1:  # a short observation's sample says nothing of a long one's
             vast = is_vast(sample.chunks, new.image)
@@ -109,7 +112,7 @@ def selfcal_workflow(
             plan = _plan_like(builder, plan, sample, duties)
         thinned = builder.imaged(new, sample, plan, duties, thin=True)
         channels = {c for each in builder.contents() for c in new.selection.channels_of(each)}
-        max_reads = new.strategy.reads_for(len(channels)) if is_firm else None
+        has_room = not is_firm or len(channels) < CHANNELS_WITHOUT_DIRTY
         if stages[-1].cycle.thin:  # so it is repeated on all the data
             cycle, series = replace(stages[-1].cycle, thin=False), str(first + len(stages))
             stages.append(replace(stages[-1], series=series, cycle=cycle))
@@ -124,7 +127,7 @@ def selfcal_workflow(
     if parent and not refines:
         require_plain_solves_suit(parent, inherited, new)
     surveys = bool(comparison) and refines and new.strategy.outside
-    has_room = (max_reads or math.inf) >= READS_WITH_DIRTY
+    has_room = max_reads >= READS_WITH_DIRTY if max_reads else has_room
     whole_dirty = bool(thinned) and (has_room or "dirty" in copies)
     if parent and ("dirty" if whole_dirty or not thinned else THIN_DIRTY) in copies:
         clean = replace(clean, inherits_finer=needed_finer(builder, parent))
@@ -154,6 +157,23 @@ def selfcal_workflow(
         given_model_id=legacy.model_id,
     )
     return builder.with_spares(workflow) if clean.inherits_finer else workflow
+
+
+def _require_enough_reads(new: NewSelfcal, inputs: InvertInputs, sample: ImageData | None) -> None:
+    """Raise unless a run can keep the user's limit on reads, if there is one."""
+    if not (limit := new.strategy.max_reads):
+        return
+    if not sample:
+        raise BadInputError(
+            "This run cannot thin its data, and so cannot keep a limit on reads: "
+            "leave out --max-reads."
+        )
+    some, every = (each.observation.accepted.visibilities for each in (sample, inputs.whole))
+    if limit < (least := FULL_READS + least_reads(some / every)):
+        raise BadInputError(
+            f"These data can be thinned only {every / some:.0f} times, which needs more reads: "
+            f"give --max-reads {math.ceil(10 * least) / 10:g} or more, or leave it out."
+        )
 
 
 def _plan_like(

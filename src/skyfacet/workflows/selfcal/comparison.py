@@ -30,6 +30,7 @@ SKY_AMONG_OUTLIERS = (
 )
 _INTERFERENCE = "Outliers, such as interference makes, are left out of that image."
 _NO_STEP = 1e-6
+_PASSES_WITHOUT_INTERFERENCE = 3  # one measures it, and then a round needs two residuals
 
 
 def has_doubted(steps: Iterable[str]) -> bool:
@@ -147,6 +148,8 @@ def without_interference(imager: Imager, alone: Attempt) -> Attempt:
     if thermal and found["rms"] <= safeguards.AT_THE_NOISE * thermal:
         return alone
     attempt, data = replace(alone, outliers=settings.outliers), alone.residual.data
+    if not imager.may_compare(data, _PASSES_WITHOUT_INTERFERENCE):
+        return alone
     attempt = _measured(imager, attempt, data, FLAGGED)
     if not safeguards.outliers_matter(attempt.last.statistics, found["noise"]):
         return replace(attempt, outliers=0.0)
@@ -165,7 +168,7 @@ def figures_of_gains(imager: Imager, attempt: Attempt) -> Figures:
 
 
 def _clean_alone(imager: Imager, attempt: Attempt, data: Dataset) -> Attempt:
-    """Clean as `Clean` does, with no gains, no outliers and no limit on reads."""
+    """Clean as `Clean` does, with no gains and no outliers."""
     alone = replace(attempt.at_dirty_image(), outliers=0.0)
     if imager.settings.outliers or alone.has_surveyed_sky or alone.residual.data.thin != data.thin:
         alone = imager.make_residual(alone, f"residual-{UNCALIBRATED}-0", data, UNCALIBRATED)
@@ -176,11 +179,8 @@ def _with_fair_rival(imager: Imager, attempt: Attempt) -> Attempt:
     """Leave interference out of cleaning alone, if the gains are slight or the sky may vary.
 
     Only a lower residual then speaks for them, and rejecting interference gives that to any gains.
-    Under a limit on reads, slight gains go without that.
     """
-    solve = figures_of_gains(imager, attempt)
-    is_slight = solve and not (safeguards.errors_are_large(solve) or imager.settings.max_reads)
-    if not attempt.alone or attempt.survey or not (is_slight or _sky_may_vary(imager, attempt)):
+    if not (attempt.alone and _needs_fair_rival(imager, attempt)):
         return attempt
     alone = without_interference(imager, attempt.alone)
     if alone.residual is not attempt.alone.residual:
@@ -189,12 +189,43 @@ def _with_fair_rival(imager: Imager, attempt: Attempt) -> Attempt:
     return replace(attempt, alone=alone)
 
 
+def _needs_fair_rival(imager: Imager, attempt: Attempt) -> bool:
+    solve = figures_of_gains(imager, attempt)
+    is_slight = solve and not safeguards.errors_are_large(solve)
+    return not attempt.survey and bool(is_slight or _sky_may_vary(imager, attempt))
+
+
+def _lacks_fair_rival(imager: Imager, attempt: Attempt) -> bool:
+    """Return whether the limit on reads has kept cleaning alone from leaving out interference."""
+    if not (alone := attempt.alone) or any(each.series == FLAGGED for each in alone.steps):
+        return False
+    has_outliers = attempt.residual.statistics.get("rejected_fraction", 0) > 2 * FEW_OUTLIERS
+    has_reads = imager.may_compare(alone.residual.data, _PASSES_WITHOUT_INTERFERENCE)
+    return has_outliers and not has_reads and _needs_fair_rival(imager, attempt)
+
+
+def _alone_at_its_end(imager: Imager, attempt: Attempt) -> Figures:
+    """Return the figures of cleaning alone, as low as it might have come without a limit on reads.
+
+    Each round that it lacks is taken to gain as much as its last, which none does.
+    """
+    found, alone = _figures_of_alone(imager, attempt), attempt.alone
+    if not (found and alone) or imager.may_go_on(alone, UNCALIBRATED):
+        return found
+    rounds = [each.statistics for each in alone.rounds if each.series == alone.residual.series]
+    if not rounds or rounds[-1]["converged"]:
+        return found
+    gain = min(found["rms"] / (rounds[-1]["rms"] or 1), 1)
+    lowest = found["rms"] * gain ** (imager.settings.cleaning.nmiter - len(rounds))
+    return {**found, "rms": min(max(lowest, imager.thermal_noise(alone) or 0), found["rms"])}
+
+
 def _rival(imager: Imager, attempt: Attempt) -> dict[str, Any]:
     """Choose the image without gains whose sources `Restore` compares: see its fields."""
     settings, alone, first = imager.settings, attempt.alone, imager.first_model
     measured = _figures_of_alone(imager, attempt)
     rival: dict[str, Any] = {"given_model": settings.model or settings.given_model}
-    if alone and alone.model and measured:
+    if alone and measured:
         rival |= {"rival_model": alone.model, "rival_residual": alone.residual.result}
         rival["rival_rms"] = measured["rms"]
         peak = max((each.statistics["peak"] for each in alone.rounds), default=0.0)
@@ -213,10 +244,11 @@ def _evidence(imager: Imager, attempt: Attempt) -> judge.Evidence:
     depth = residuals.count(attempt.alone.residual.series) if attempt.alone else 0
     ended_freely = not settings.judges_sample and len(final) < settings.cleaning.nmiter
     thermal = imager.thermal_noise(attempt)
+    is_quiet = bool(thermal) and is_at_the_noise(image, thermal)
     return judge.Evidence(
         image=image,
         solve=solve and solving.as_evidence(settings, attempt, solve),
-        alone=_figures_of_alone(imager, attempt),
+        alone=_alone_at_its_end(imager, attempt),
         as_deep=final[depth] if depth < len(final) else None,
         alone_as_deep=_alone_as_deep(attempt),
         solves=(*settings.inherited_solves, *(each.statistics for each in attempt.solves)),
@@ -227,8 +259,9 @@ def _evidence(imager: Imager, attempt: Attempt) -> judge.Evidence:
         doubted=settings.inherits_doubt or has_doubted(names),
         cycles_came_first=_FIRST_IMAGE in names,
         cycles_were_noisy=not _reached_the_noise(imager, attempt),
-        is_noisy=ended_freely and not is_at_the_noise(image, thermal),
-        is_quiet=bool(thermal) and is_at_the_noise(image, thermal),
+        is_noisy=ended_freely and not is_quiet,
+        is_quiet=is_quiet,
+        lacks_reads=_lacks_fair_rival(imager, attempt),
     )
 
 

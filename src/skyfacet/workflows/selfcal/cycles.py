@@ -1,6 +1,5 @@
 """One cycle of self-calibration: major cycles that clean and solve in turn, and when they end."""
 
-import math
 from dataclasses import replace
 from itertools import takewhile
 
@@ -22,9 +21,6 @@ at this many times its lowest. Fused cycles that recovered have swung by up to 2
 
 STALLED = 1.1
 """A cycle ends once three residuals in a row have the same noise to within this factor."""
-
-FEWEST_THINNED_PASSES = 7
-"""For a sample's dirty image, two first solves, a residual of each cycle, and its outliers."""
 
 SHALLOW_GAIN, DEEP_GAIN = 0.8, 0.95  # of the rms: a major cycle that leaves more ends its cycle
 _GIVING_BACK = 4  # solves: three `DAMPED_STEP`s leave under 3%, and the last may not be applied
@@ -109,20 +105,7 @@ def _reads_after_thinned_cycle(imager: Imager, attempt: Attempt, sample: Dataset
     share = imager.settings.share
     later = sum(share(imager.data_for(attempt, e)) for e in attempt.stages if e.cycle.thin)
     screening = share(sample) * bool(attempt.outliers and not attempt.screened)
-    return later + screening + FULL_READS - _sample_needs_a_read(imager, attempt, sample)
-
-
-def _sample_needs_a_read(imager: Imager, attempt: Attempt, sample: Dataset) -> bool:
-    """Return whether one read of all the data is better spent on more passes over the sample.
-
-    Large errors need rounds more than they need data: gains that are stopped early keep the diffuse
-    flux that they have absorbed (journal/diffuse-flux.md). Doubtful gains, and those beside a line
-    or a flare, leave that read for their comparison with cleaning alone.
-    """
-    settings = imager.settings
-    wanted = FEWEST_THINNED_PASSES * settings.share(sample) + FULL_READS
-    is_clear = any(safeguards.errors_are_clear(each.statistics) for each in attempt.solves[-1:])
-    return wanted > (settings.max_reads or math.inf) and is_clear and not attempt.survey
+    return later + screening + FULL_READS
 
 
 def _clean(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
@@ -238,6 +221,10 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     is_higher = round.statistics["rms"] > before.statistics["rms"]
     if is_higher and before is imager.round_after_cleaning_alone:
         return False  # the first gains have laid bare what that model had absorbed
+    if is_higher and data.thin and imager.settings.judges_sample and not is_shallow:
+        earlier = rounds[-3:][0].statistics["rms"]
+        if before.statistics["rms"] < SHALLOW_GAIN * earlier:
+            return False  # one round has overshot, and the gains would be judged as it left them
     return len(rounds) > 1 and _has_little_to_gain(attempt, rounds, is_shallow)
 
 

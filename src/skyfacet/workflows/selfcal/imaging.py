@@ -14,7 +14,7 @@ from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of
 from skyfacet.workflows.clean import DIVERGED, NEARLY, Cleaner
 from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle, Verdict
-from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
+from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalSettings, SelfcalStage
 from skyfacet.workflows.selfcal.storage import expire_old_images
 
 UNREJECTED = "residual-unrejected"
@@ -73,7 +73,13 @@ class Imager(Cleaner[Attempt]):
         return reads + more <= (self.settings.max_reads or math.inf)
 
     def may_go_on(self, candidate: Attempt, series: str) -> bool:
-        return series in (UNCALIBRATED, FLAGGED) or candidate.residual.data.thin or self.may_read(1)
+        if series in (UNCALIBRATED, FLAGGED):
+            return self.may_compare(candidate.residual.data, 1)
+        return self.may_read(1)
+
+    def may_compare(self, data: Dataset, passes: int) -> bool:
+        """Return whether cleaning alone may make so many more passes, and leave two whole reads."""
+        return self.may_read(passes * self.settings.share(data) + (FULL_READS - 1) * data.thin)
 
     # When cleaning ends
 

@@ -7,6 +7,7 @@ from skyfacet.operations import Copy
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.operations.solve import Solver
 from skyfacet.science.calibration.selfcal import Cycle
+from skyfacet.science.calibration.thinning import least_reads
 from skyfacet.workflows.clean import Clean
 
 SURVEYED_SOURCES = "survey-sources"
@@ -81,6 +82,14 @@ class SelfcalSettings(Clean):
         """The data of each dirty image, by its name. The cycles begin from the last."""
         whole = {"dirty": self.data} if self.whole_dirty else {}
         return whole | {self.first_image: self.thinned or self.data}
+
+    @property
+    def likely_reads(self) -> float | None:
+        """Of all the visibilities, or None if every pass reads them all."""
+        if not self.thinned:
+            return None
+        usual = self.whole_dirty + least_reads(self.share(self.thinned)) + FULL_READS
+        return min(usual, self.max_reads or usual)
 
     def share(self, data: Dataset) -> float:
         """Return the share of all the visibilities that a pass over these data reads."""
