@@ -61,6 +61,7 @@ So the outliers that would be spared now meet a second test, in `transmitters.py
 2. The evidence is Chernoff's bound again, for the antennas' phases and the root of that share. Dumps and channels count as independent only as far as the baselines' phases change between them.
 3. A share of over 0.9 always passes, since nothing in the data then tells the two apart. One of under 0.4 never does.
 4. A new source must also explain the equally loud outliers of the three bins on each side. A transmitter that lasts is so judged on several dumps, however few the antennas are.
+5. A negative fringe needs a mean cosine of 0.7. A transmitter can leave its dumps without good gains, and the model's brightest source is then dimmed in their other channels. That had passed for absorption, with a mean cosine of 0.3, and left 2.2 times the noise where there is now 1.2.
 
 | other ways | why not |
 |---|---|

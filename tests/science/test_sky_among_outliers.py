@@ -93,6 +93,14 @@ def test_a_far_source_whose_grating_lobe_crosses_the_image_is_not_spared():
     assert not data.spared().any()
 
 
+def test_a_source_that_wrong_gains_have_dimmed_is_no_absorption():
+    data = Observed(13)
+    phases = data.dice.normal(size=(DUMPS, 16, 1))
+    errors = np.exp(1j * (phases[:, PAIRS[:, 0]] - phases[:, PAIRS[:, 1]]))
+    data.add_sky(np.s_[2:5], 3 * (errors[2:5] - 1))
+    assert not data.spared().any()
+
+
 def test_faint_sky_beneath_equal_bursts_does_not_vouch_for_them():
     """A model that holds a line's mean leaves it negative in the other channels."""
     data = Observed(8)

@@ -35,6 +35,7 @@ _SLACK = 0.05  # of weak evidence, which can spare no more than this for a lower
 _HEADROOM = 1.5  # times the loudest sky that the sample shows, which need not be the loudest
 _BESIDE = 3  # bins on each side, into which a transmitter's signal may go on
 _AS_LOUD = 0.25  # of a bin's limit: fainter outliers beside it are of another signal
+_BY_WRONG_GAINS = 0.7  # a mean cosine: even random phases leave a negative fringe of only 2 / pi
 _SURVEYED_HEADROOM = 2.0  # times a mean flux, which leaves room for the noise and wrong gains
 
 
@@ -126,8 +127,9 @@ class _Search:
                 )
                 # By chance / tries^2, all the tries together are hardly likelier than the first.
                 chances = len(_SIGNS) * len(AXES) * tries**2 * self._places(own)
-                for wave in self._waves_in(own[self._left[own]]):
-                    if self._limit(bins, own, wave, chances, np.setdiff1d(beside, own)):
+                for sign, wave in self._waves_in(own[self._left[own]]):
+                    limit = self._limit(bins, own, wave, chances, np.setdiff1d(beside, own))
+                    if limit and (sign > 0 or self._is_absorption(own, wave, limit)):
                         self.spare(wave)
                 tries += bool(self._left[own].all())
                 if tries > _FRUITLESS:
@@ -187,6 +189,14 @@ class _Search:
         against = evidence_against_transmitter(self._outliers[own], self._phases[own], wave[own])
         return limit if against > needed else 0.0
 
+    def _is_absorption(self, own: Indices, wave: Visibilities, limit: float) -> bool:
+        """Return whether a negative fringe is most of some outliers, as wrong gains' is not.
+
+        Interference can leave a dump with no good gains, and so dim the model's sources there.
+        """
+        own = own[self._left[own] & (self._sizes[own] < limit)]
+        return bool((self._phases[own] * wave[own].conj()).real.mean() > _BY_WRONG_GAINS)
+
     def _places(self, own: NDArray[np.intp]) -> float:
         """Return how many places of the image these samples tell apart. A fan beam has few.
 
@@ -196,8 +206,8 @@ class _Search:
         least, most = np.linalg.eigvalsh(cells.T @ cells / len(cells)).clip(0) ** 0.5
         return float((1 + most) * (1 + _PEAKS_IN_CELL * least))
 
-    def _waves_in(self, own: NDArray[np.intp]) -> Iterator[Visibilities]:
-        """Yield the fringes of some outliers' highest peaks, one of each sign."""
+    def _waves_in(self, own: NDArray[np.intp]) -> Iterator[tuple[int, Visibilities]]:
+        """Yield the signs and fringes of some outliers' highest peaks, one of each sign."""
         for sign in _SIGNS * (len(own) >= FEWEST_SAMPLES):
             part = self._outliers[own]
             part["value"], part["weight"] = sign * self._phases[own], 1
@@ -205,7 +215,7 @@ class _Search:
             sky = Pursuit(part, self._image, band, self._invert)
             points = (sky.fit(e.l, e.m, e.pixel) for e in sky.peaks(1, 0)[:PEAKS_TRIED])
             if point := max(filter(None, points), key=sky.flux_of, default=None):
-                yield sign * self.wave(point.l, point.m)
+                yield sign, sign * self.wave(point.l, point.m)
 
 
 def _rows(outliers: Samples) -> NDArray[np.intp]:
