@@ -26,7 +26,10 @@ In each, safety rested on somebody remembering to raise a number.
 A run whose digest is not the leader's begins again from its request, by the code that [format 4](format-4.md) brought. That now covers cubes, dynamic spectra and mosaics.
 Their receipts are named by step, and would have passed for the new steps' own, so one commit drops them. Their objects are listed before that commit and deleted after it, so a deposed coordinator cannot delete its successor's.
 
-**Cost.** A rolling upgrade that changes even a comment in those packages restarts every run but plain inverts, predicts and regroupings. A plane that had been read is made again.
+**Cost.** A rolling upgrade that changes even a comment in those packages restarts every run but predicts, regroupings and the batches of an ingest. A plane that had been read is made again.
+
+**Review.** Plain inverts were exempt at first. An independent review changed a constant of Briggs's weights in a second build, and got an image that was 0.18 from either build's. They now begin again too.
+Those of format 4 and before still go on, unless they apply gains, since their weights have not changed. The review also found that a waiting `-o` kept the planes of the first beginning. A status now counts `beginnings`, and an export starts afresh when that changes.
 
 ## Nodes that were frozen
 

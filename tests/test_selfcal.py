@@ -206,6 +206,12 @@ def test_the_psf_and_the_beam_are_of_the_samples_that_the_gains_leave(cluster, c
     assert np.abs(psf - client.image(wanted, "psf")).max() < 1e-6
     assert np.abs(psf - client.image(run.id, "psf")).max() > 1e-3
     np.testing.assert_allclose(Run(client, run.id).image("psf")[:, :], psf, atol=1e-7)
+    with browsing(cluster.urls[0]) as page:
+        page.goto(f"{cluster.urls[0]}/#token={cluster.token}")
+        page.goto(f"{cluster.urls[0]}/#/runs/{run.id}")
+        with page.expect_download() as download:
+            page.get_by_role("button", name="Download psf").click()
+        assert np.array_equal(fits.getdata(download.value.path())[0, 0], psf)
     ours, theirs = (client.manifest(id).image.beam for id in (run.id, wanted))
     assert ours.major == pytest.approx(theirs.major, rel=1e-5)
 

@@ -1,6 +1,6 @@
 # Progress went back, unexplained, after the catalog was restored
 
-Scripts: `promises/restore-takes-progress-back`. State: fixed, but for a limit that has no remedy.
+Scripts: `promises/restore-takes-progress-back`. State: fixed, but for a restore that leaves no trace.
 
 Found by: the independent review of commit 30df955.
 
@@ -26,3 +26,6 @@ catalog. A figure of 1 would overstate, any less goes back, and the contract all
 that had reported nothing since the backup, and the script itself compares the two figures as numbers. So the run gives the figure that is true, and says why it is lower.
 
 [The guide](../../docs/runbook.md#restoring-etcd) states that limit.
+
+**The second fix.** An independent review of commit 61a1122a held that a figure must never go back where the restore is noticed. A run that is told of a restore is now taken to have reported the most that it could have, so its progress is null until it is complete.
+Its steps still show what is saved. `test_progress_does_not_go_back_after_a_restore` is no longer expected to fail. The cost is that no run in the queue has a figure after a restore, even if it had reported nothing since the backup.

@@ -83,3 +83,24 @@ def test_a_plane_is_written_though_an_outage_outlasts_its_download(client, tmp_p
     [path] = client.export_cube(run, tmp_path / "a.fits")
     assert not outages["0001-image"]
     assert np.array_equal(fits.getdata(path)[0, 1], client.image(run, "0001-image"))
+
+
+@pytest.mark.parametrize("export", ["export_cube", "export_planes"])
+def test_planes_are_all_fetched_afresh_if_the_run_begins_again(
+    client, tmp_path, monkeypatch, export
+):
+    run = client.wait(client.invert("sky", IMAGE, channels_out=2, cube=True).id).id
+    fetched, tile, status = list[str](), Api.tile, Api.status
+
+    def recorded(self, run, index, product):
+        fetched.append(product)
+        return tile(self, run, index, product)
+
+    def begins_again_once_a_plane_is_fetched(self, run):
+        state = "complete" if fetched else "running"
+        return status(self, run).model_copy(update={"beginnings": bool(fetched), "state": state})
+
+    monkeypatch.setattr(Api, "tile", recorded)
+    monkeypatch.setattr(Api, "status", begins_again_once_a_plane_is_fetched)
+    getattr(client, export)(run, tmp_path / "a.fits", ["image"])
+    assert fetched.count("0000-image") == 2 * len(client.manifest(run, "0000-image").image.tiles)

@@ -167,7 +167,9 @@ class Judge:
             self._counts[f"runs {run.state}"] += 1
             self._saved[id] = 1.0 if run.state == "complete" else self._saved[id]
         else:
-            self._saved[id] = run.overall_progress(self._share_saved(run))
+            saved = run.overall_progress(self._share_saved(run))
+            require(run.saved_progress <= saved + ROUNDING, 5, f"Run {id} counts lost work.")
+            self._saved[id] = max(saved, self._saved.get(id, 0.0)) if run.lost_progress else saved
         self.require_saved(id, run.progress)
 
     def _require_sound_copies_kept(self, before: Run, run: Run) -> None:
@@ -201,7 +203,11 @@ class Judge:
 
     def _share_saved(self, run: Run) -> float:
         """Work out the share of the present pass from the ledgers and receipts themselves."""
-        receipts = [unit for unit, _ in self.runs.receipts(run)]
+        receipts = [
+            unit
+            for unit, receipt in self.runs.receipts(run)
+            if receipt.index or "planes" not in run.step.makes
+        ]
         if not (receipts or run.checkpoints):
             return 0.0
         plan = self.runs.plan(run)

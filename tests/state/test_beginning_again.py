@@ -129,7 +129,7 @@ def test_it_begins_again_once_for_each_upgrade(old):
     old.begin_again()
     once = old.run
     old.begin_again(repeated)
-    assert old.run == once
+    assert old.run == once and once.beginnings == 1
     for _ in range(3):
         old.end_step()
     old.rewrite(rules="other")
@@ -159,3 +159,15 @@ def test_a_request_that_this_version_refuses_fails_and_keeps_its_products(old, c
     assert old.begin_again()
     assert (old.run.state, old.run.products) == ("failed", before.products)
     assert "was upgraded" in old.run.error
+
+
+@pytest.mark.parametrize(
+    ("rules", "inputs", "begins_again"),
+    [("other", {}, True), ("", {}, False), ("", {"gains": "1"}, True)],
+)
+def test_a_plain_invert_mixes_no_two_builds_weights_or_gains(old, rules, inputs, begins_again):
+    """Only those of format 4 and before name no rules."""
+    plain = old.runs.get(old.service.client.invert("obs", SIMULATION.image).id)
+    provenance = replace(plain.provenance, inputs=inputs)
+    assert not plain.must_begin_again
+    assert replace(plain, rules=rules, provenance=provenance).must_begin_again == begins_again

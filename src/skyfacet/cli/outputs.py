@@ -108,8 +108,8 @@ def write_image(client: Client, run: str, path: Path, product: str = "image") ->
     steps = [step for step in status.steps if not step.expired]
     cleaned = steps[-1].kind == "restored"  # its many images are cycles, and not sub-bands
     names = [step.name for step in steps if step.kind == product and not cleaned]
-    if cleaned and product == "psf":  # self-calibration may have made it again
-        product = steps[-1].psf or product
+    if product == "psf":
+        product = status.description.psf
     places = {product: path}
     if len(names) > 1:
         stem, suffix = split_name(path)

@@ -7,8 +7,9 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, suppress
+from functools import wraps
 from pathlib import Path
-from typing import TypeVar
+from typing import ParamSpec, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,14 +20,41 @@ from skyfacet.client.parallel import Progress, in_threads
 from skyfacet.client.results import RemoteImage
 from skyfacet.client.wording import split_name
 from skyfacet.data.planes import PlaneNames, PlaneProduct
-from skyfacet.errors import BadInputError, ConflictError, UnavailableError
+from skyfacet.errors import (
+    BadInputError,
+    ConflictError,
+    DamagedError,
+    NotFoundError,
+    UnavailableError,
+)
 from skyfacet.formats.output import ImageMetadata, check_destination, image_format
 
+P = ParamSpec("P")
 R = TypeVar("R")
 
 _FILES_AT_ONCE = 4
 _OUTAGES = 5  # that one plane's download outlasts. More suggest that it can never be read
 _POLL_SECONDS = 0.1, 5.0  # the least and the most. Between them it is a fiftieth of the wait.
+
+
+class _BegunAgainError(Exception):
+    """The run has begun again, so the planes that were fetched are no longer its own."""
+
+
+def _afresh_if_begun_again(export: Callable[P, R]) -> Callable[P, R]:
+    @wraps(export)
+    def repeated(*arguments: P.args, **keywords: P.kwargs) -> R:
+        while True:
+            with suppress(_BegunAgainError):
+                return export(*arguments, **keywords)
+
+    return repeated
+
+
+def _status_of_same_beginning(api: Api, earlier: RunStatus) -> RunStatus:
+    if (status := api.status(earlier.id)).beginnings != earlier.beginnings:
+        raise _BegunAgainError
+    return status
 
 
 def names_of(status: RunStatus) -> PlaneNames:
@@ -49,7 +77,7 @@ def finished_images(
     names, began, given = names_of(status), time.monotonic(), set[int]()
     while True:
         try:
-            status = api.status(status.id)  # first, so that no plane can follow the end unseen
+            status = _status_of_same_beginning(api, status)  # first, so no plane follows unseen
             new = [each for each in api.planes(status.id).finished if each not in given]
         except UnavailableError:
             new = []
@@ -100,14 +128,23 @@ def _write_as_finished(
                 raise UnavailableError(f"The export of run {status.id} was given up.")
         return write(which)
 
+    def written(which: PlaneProduct) -> R:
+        return threads.submit(through_outages, which).result()
+
     with ThreadPoolExecutor(_FILES_AT_ONCE) as threads, ExitStack() as first:
         first.callback(ended.set)
         images = finished_images(api, status, products, means, report)
-        for each in in_threads(
-            lambda which: threads.submit(through_outages, which).result(), images, _FILES_AT_ONCE
-        ):
-            results.append(each)
+        try:
+            for each in in_threads(written, images, _FILES_AT_ONCE):
+                results.append(each)
+                report()
+        except (ConflictError, DamagedError, NotFoundError):  # as for a plane that was dropped
+            _status_of_same_beginning(api, status)
+            raise
+    if not status.ended:
+        while not _answers(api, status.id):
             report()
+        _status_of_same_beginning(api, status)
     return results
 
 
@@ -117,6 +154,7 @@ def _answers(api: Api, run: str) -> bool:
     return False
 
 
+@_afresh_if_begun_again
 def export_planes(
     api: Api, run: str, path: Path, kinds: Sequence[str], progress: Progress | None = None
 ) -> list[Path]:
@@ -160,6 +198,7 @@ def cube_paths(path: Path, products: Sequence[str]) -> dict[str, Path]:
     return paths
 
 
+@_afresh_if_begun_again
 def export_cube(
     api: Api, run: str, path: Path, kinds: Sequence[str], progress: Progress | None = None
 ) -> list[Path]:

@@ -96,8 +96,8 @@ class Products:
             raise ConflictError(f"Run {run} is {status.state}: name one that is complete.")
         self._stored, last = dict[str, str](), status.steps[-1]
         self._is_cleaned = last.kind == "restored" and not status.planes
-        if self._is_cleaned:  # self-calibration may have made the PSF again
-            self._stored = spectral_products(api, run) | {"psf": last.psf or "psf"}
+        if self._is_cleaned:
+            self._stored = spectral_products(api, run) | {"psf": status.description.psf}
         self._least_noise = least_noise_in(each.statistics for each in status.steps)
         usual = ["image", *["dirty"] * ("dirty" in status.products), "model", "residual"]
         self._offered, self._steps = [*usual, *self._stored, *_DERIVED], status.products

@@ -33,8 +33,8 @@ from skyfacet.operations.density import gain_table
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.state.pieces import PieceWriter
-from skyfacet.state.records import decode, encode
-from skyfacet.state.runs import folder, write_document
+from skyfacet.state.records import PIECES, decode, encode
+from skyfacet.state.run_keys import pieces_folder, write_document
 from skyfacet.state.scratch import ROW_BYTES, Page, Scratch, ScratchTable
 from skyfacet.store import Ref, Store, read
 from skyfacet.transform import Subgrid
@@ -44,15 +44,11 @@ _SECONDS_PER_VISIBILITY = 2e-8
 _BEYOND_ROUNDING = 1 + 1e-9
 
 
-def pieces_folder(run: str) -> str:
-    return f"{folder(run)}pieces/"
-
-
 @dataclass(frozen=True, kw_only=True)
 class ScatterPlanes(Reduce):
     """The operation that writes the corrected data, less any `model`, as the pieces of planes."""
 
-    KIND = "pieces"
+    KIND = PIECES
     MAKES = ()
 
     axes: Ref  # the encoded `PlaneAxes`

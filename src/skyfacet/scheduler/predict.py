@@ -76,6 +76,7 @@ class PredictSchedule(Schedule):
 
     def _count(self, unit: int, receipt: Receipt) -> None:
         self._written[unit] = True
+        self._shares[unit] *= receipt.outcome == "made"
         self.tally += receipt.tally
         self.sums += receipt.sums or PredictedSums()
 

@@ -59,6 +59,7 @@ def describe(run: Run) -> RunDescription:
         outliers=last.operation.get("outliers", 0.0) if last else 0.0,
         outliers_min_uv=asked.get("calibration", {}).get("min_uv", 0.0),
         regions=tuple({own["name"]: 0 for e in with_regions for own in e.get("regions", ())}),
+        psf=run.step.inputs.get("psf", "psf") if run.step.kind == "restored" else "psf",
         outside_sources=round(max(outside, default=0)),
     )
 

@@ -121,11 +121,13 @@ class StorageUsage:
                 if stored and model in uploads:
                     size = max(size, self._models.uploaded_bytes(model))
                 usage[claim.owner] += Usage(size, record_bytes(image))
+        kept = self._runs.kept_bytes() if stored else {}
         for run in self._runs.without_earlier_steps():
             if only in (None, run.owner):
                 earlier = run.agenda.step_number - bool(run.step.manifest)
                 records = record_bytes(run) + steps_bytes(run, earlier)
-                usage[run.owner] += Usage(run.stored_bytes, records, receipt_bytes(run))
+                size = max(run.stored_bytes, kept.get(run.id, 0))
+                usage[run.owner] += Usage(size, records, receipt_bytes(run))
         return dict(usage)
 
     def require_room(

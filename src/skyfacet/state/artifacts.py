@@ -145,6 +145,7 @@ class Receipt:
     index: Ref | None = None  # a `ChunkIndex`, whose chunks alone may be read, or a `PlaneRecord`
     report: str = ""  # in place of chunks, what a `Rewrite` has to say of its unit, as JSON
     sums: PredictedSums | None = None  # of its chunks' visibilities
+    outcome: Literal["made", "made before", "lacks scratch"] = "made"  # only the first is progress
 
 
 @dataclass(frozen=True)

@@ -34,6 +34,8 @@ from skyfacet.state.artifacts import Manifest, Receipt, refs_in
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.records import (
     EARLIER,
+    NEARLY_COMPLETE,
+    PIECES,
     AbandonedSteps,
     Agenda,
     Checkpoint,
@@ -47,6 +49,7 @@ from skyfacet.state.records import (
     encode,
 )
 from skyfacet.state.rules import own_rules
+from skyfacet.state.run_keys import pieces_folder
 from skyfacet.state.runs import (
     ACTIVE,
     Runs,
@@ -66,7 +69,6 @@ MAX_RECEIPTS = MAX_KEYS - 2
 ADMINS_RESERVE = 0.5
 """The share of the catalog's reserve that receipts leave free, since even a deletion needs room."""
 
-NEARLY_COMPLETE = 0.999
 MAX_WARNINGS = 100
 
 _KEPT_ON_BEGINNING_AGAIN = "submitted", "started", "state", "priority", "paused", "progress"
@@ -180,6 +182,7 @@ class FencedRun:
         """
         id, step = self.run.id, self.run.step.name
         new = {receipt_key(id, step, unit): encode(each) for unit, each in receipts.items()}
+        lacks_scratch = any(each.outcome == "lacks scratch" for each in receipts.values())
         if is_nearly_full(self._runs.catalog, ADMINS_RESERVE):
             if _NO_ROOM not in self.run.warnings:
                 self.warn(_NO_ROOM)
@@ -187,8 +190,9 @@ class FencedRun:
             raise UnavailableError(_NO_ROOM)
 
         def change(run: Run) -> Run:
-            if run.lost_progress:
-                return _with_saved_share(run, share)
+            if run.lost_progress or lacks_scratch:
+                lacks = run.lacks_scratch or lacks_scratch
+                return _with_saved_share(replace(run, lacks_scratch=lacks), share)
             return _with_progress(run, run.overall_progress(share))  # which a late commit may lead
 
         self._commit(change, new)
@@ -215,8 +219,10 @@ class FencedRun:
         """
         found = decode(Manifest, read(self.store, manifest))
         self._off_grid, planes = found.counted[0].off_grid, found.image.planes if found.image else 1
+        is_partial = self.run.lacks_scratch and self.run.step.kind != PIECES
         return replace(
             self.run.step,
+            share=self.run.step.share * (self.run.step_progress if is_partial else 1.0),
             manifest=manifest,
             planes=planes,
             statistics=_clamp_infinities(statistics),
@@ -233,18 +239,17 @@ class FencedRun:
         held = agenda.held_bytes + abandoned.held_bytes
         agenda = replace(agenda, abandoned=abandoned, held_bytes=held)
         is_last = agenda.done == len(agenda.steps)
+        lacks_scratch = before.lacks_scratch and agenda.steps[-1].kind == PIECES
+        if lacks_scratch and finished.kind != PIECES:
+            self._free_scratch()
 
         def change(run: Run) -> Run:
             stored = max(run.stored_bytes, agenda.held_bytes)
             run = replace(run, agenda=agenda, checkpoints={}, held=None)
-            run = replace(run, lost_progress=0.0, stored_bytes=stored)
+            run = replace(run, lost_progress=0.0, stored_bytes=stored, lacks_scratch=lacks_scratch)
             run = _with_warnings(run, agenda.warnings)
-            if not is_last:  # one that began again may have yet to regain its progress
-                return (
-                    _with_saved_share(run, 0)
-                    if abandoned.count
-                    else _with_progress(run, run.overall_progress(0))
-                )
+            if not is_last:
+                return _with_saved_share(run, 0)
             run = replace(
                 run, progress=1.0, statistics=finished.statistics, off_grid=self._off_grid
             )
@@ -258,6 +263,15 @@ class FencedRun:
                 kept = set(self._runs.referenced_objects(self.run))
                 return [ref for ref in self._runs.referenced_objects(before) if ref not in kept]
         return list(refs_in(before.checkpoints))
+
+    def _free_scratch(self) -> None:
+        """Delete scratch that is to be written again, since the run has room for only one copy.
+
+        The commit shows that no later coordinator had written any of what was listed.
+        """
+        keys = list(self.store.keys(pieces_folder(self.run.id)))
+        self._commit(lambda run: run)
+        delete_many(self.store, keys)
 
     def hold(self, result: HeldResult) -> None:
         """Keep the step's result, so that no fault loses it while a spare plan is sought."""
@@ -304,6 +318,7 @@ class FencedRun:
                 agenda=replace(new.agenda, abandoned=abandoned, held_bytes=held),
                 stored_bytes=new.stored_bytes + held,
                 rules=own_rules(),
+                beginnings=run.beginnings + (run.started is not None),
                 warnings=tuple(each for each in run.warnings if each not in old.warnings),
                 **{name: getattr(run, name) for name in _KEPT_ON_BEGINNING_AGAIN},
             )

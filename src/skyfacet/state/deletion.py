@@ -22,6 +22,7 @@ from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.models import Models
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Observation, Run, decode
+from skyfacet.state.run_keys import kept_key
 from skyfacet.state.runs import ACTIVE, Runs, folder, folders_needed, folders_of, use_key
 from skyfacet.state.users import User
 from skyfacet.store import Store, delete_many
@@ -41,7 +42,8 @@ class Deletion:
             by.require(run.owner, f"Run {id}")
             if run.state in ACTIVE:
                 raise ConflictError(f"Run {id} has not ended: cancel it first.")
-            return {f"runs/{id}": version}, {}, [f"runs/{id}", f"recent/{id}", f"sweep/{id}"]
+            keys = [f"runs/{id}", f"recent/{id}", f"sweep/{id}", kept_key(id)]
+            return {f"runs/{id}": version}, {}, keys
 
         self._delete(folder(id), f"runs/{id}", f"run {id}", attempt)
 

@@ -19,6 +19,7 @@ steps/ID/NUMBER         Step         each earlier step, which never changes
 queue/ID                Ticket       exists exactly while the run is queued or running
 live/ID                 Live         how a pass is going; not durable work, and no promise
 predicted/ID/STEP/UNIT  Receipt
+kept/ID                 (number)     the bytes that the sweep found an ended run to keep
 sweep/ID                (empty)      the run has ended, and its orphans are yet to be deleted
 recent/ID               Run          a copy, for as long as it is among the last to have ended
 standing                Standing     how the cluster has been shared of late
@@ -69,8 +70,14 @@ THIN_DIRTY = "thin-dirty"
 BATCH = "batch"
 """The kind of step that images a part of an ingest. Its image goes when the run ends."""
 
+PIECES = "pieces"
+"""The kind of step that writes the scratch from which planes are made."""
+
 EARLIER = "earlier-"
 """What is put before the name of a step that was finished before its run began again."""
+
+NEARLY_COMPLETE = 0.999
+"""The most progress that a run reports before it is complete."""
 
 LISTED_PLANES = 256
 """The most planes of a cube whose images are listed one by one in its status."""
@@ -262,6 +269,7 @@ class Step:
     reads_data: bool = True
     reads_visibilities: bool = True  # and not only their weights and coordinates
     caches_tiles: bool = False  # a later step reads its tiles on the facet workers
+    receipted_bytes: int = 0  # of its result, if the parts with receipts outlast a cancellation
     manifest: Ref | None = None
     planes: int = 1  # of its image
     statistics: dict[str, float] = field(default_factory=dict)
@@ -377,6 +385,8 @@ class Run:
     held: HeldResult | None = None
     accepted_by: tuple[tuple[int, ...], ...] = ()  # the workers: see `service.clusters`
     lacks_objects: bool = False  # its record was restored, and names what it has since deleted
+    beginnings: int = 0  # how often it has begun again
+    lacks_scratch: bool = False  # some has been found lost, and it has yet to be written again
 
     @property
     def steps(self) -> tuple[Step, ...]:
@@ -412,8 +422,11 @@ class Run:
         """The fraction of the current step that has been saved durably."""
         if self.step.manifest:
             return 1.0
-        saved = self.progress - self.lost_progress
-        return max(saved - self.overall_progress(0), 0) / (self.step.share or 1)
+        return max(self.saved_progress - self.overall_progress(0), 0) / (self.step.share or 1)
+
+    @property
+    def saved_progress(self) -> float:
+        return self.progress - self.lost_progress
 
     @property
     def reported_progress(self) -> float | None:
@@ -425,9 +438,14 @@ class Run:
     def must_begin_again(self) -> bool:
         """Whether it has yet to end, and lacks its objects or follows the rules of another version.
 
-        The steps of a plain invert, a predict or a regrouping depend on no rule, so those go on.
+        A predict, a regrouping and the batches of an ingest have one right answer, so they go on.
+        So does a plain invert of format 4 or before, whose weights have not changed since.
         """
-        has_rules = self.kind in ("solve", "selfcal") or self.cleans or self.is_made_in_parts
+        if self.kind == "invert" and not (self.cleans or self.is_made_in_parts):
+            is_in_batches = self.awaits_ingest or self.steps[0].kind == BATCH
+            has_rules = not is_in_batches and bool(self.rules or "gains" in self.provenance.inputs)
+        else:
+            has_rules = self.kind not in ("predict", "regroup")
         is_outdated = self.lacks_objects or (has_rules and self.rules != own_rules())
         return self.state in ("queued", "running") and is_outdated
 
@@ -491,7 +509,8 @@ class Run:
 
     def overall_progress(self, part: float) -> float:
         """Return the whole run's progress, from 0 to 1, when `part` of the current step is done."""
-        return sum(step.share for step in self.steps[:-1]) + part * self.step.share
+        kept = (each for each in self.steps[:-1] if each.kind != PIECES or not self.lacks_scratch)
+        return sum(step.share for step in kept) + part * self.step.share
 
     def result_of(self, step: str | None) -> Ref | None:
         """Return the manifest of the step of this name, if it has finished."""

@@ -33,7 +33,7 @@ def unwritten_bytes(run: Run) -> int:
     """Estimate the bytes that a run has yet to store, apart from its checkpoints."""
     if run.kind == "regroup":
         share = 1 if run.provenance.settings.get("shuffle", True) else 1 / 2  # without scratch
-        return round(share * copy_bytes(run.observation) * (1 - run.progress))
+        return round(share * copy_bytes(run.observation) * (1 - run.saved_progress))
     return max(run.stored_bytes - bytes_written(run), 0)
 
 

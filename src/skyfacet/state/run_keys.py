@@ -17,6 +17,10 @@ def folder(run_id: str) -> str:
     return f"runs/{run_id}/"
 
 
+def pieces_folder(run_id: str) -> str:
+    return f"{folder(run_id)}pieces/"
+
+
 def folders_of(*needs: Observation | Ref) -> set[str]:
     """Return the folders of the observations, uploads and runs that hold these things."""
     folders = set()
@@ -39,6 +43,10 @@ def use_key(place: str) -> str:
 def keys_after_end(run_id: str) -> list[str]:
     """Return catalog keys of which one exists from a run's end until it has been cleared up."""
     return [f"sweep/{run_id}", f"deleted/{folder(run_id)}"]
+
+
+def kept_key(run_id: str) -> str:
+    return f"kept/{run_id}"
 
 
 def receipt_key(run_id: str, step: str, unit: int) -> str:

@@ -38,6 +38,7 @@ from skyfacet.state.records import (
 from skyfacet.state.regrouping import sorted_chunks
 from skyfacet.state.run_keys import (
     folder,
+    kept_key,
     receipt_key,
 )
 from skyfacet.state.run_records import ACTIVE, RunRecords, no_result
@@ -287,23 +288,32 @@ class RunResults(RunRecords):
         """List the ended runs that may have left unreferenced objects in the store."""
         return [key.removeprefix("sweep/") for key in self.catalog.scan("sweep/")]
 
+    def kept_bytes(self) -> dict[str, int]:
+        """Return the size of the objects that each swept run has, by its id."""
+        entries = self.catalog.scan(prefix := kept_key("")).items()
+        return {key.removeprefix(prefix): int(entry.value) for key, entry in entries}
+
     def sweep(self, id: str) -> None:
         """Delete the objects of an ended run that its record does not refer to.
 
-        The record can no longer change, so any process may do this.
+        The record can no longer change, so any process may do this. It notes the size of what
+        is left, which the run's owner is charged for at the least.
         """
-        run = self.get(id)
+        run, version = self.versioned(id)
         if run.state in ACTIVE:
             raise ConflictError(f"Run {id} has not ended, so it cannot be swept.")
         try:
-            named = {ref.key for ref in self.referenced_objects(run)}
+            named = {ref.key: ref.size for ref in self.referenced_objects(run)}
         except DamagedError:
             pass  # Without its manifest we cannot tell results from orphans, so we keep both.
         else:
             # A viewer may just now be writing a tile's zoom levels, under its key and a suffix.
             keys = self.store.keys(folder(id))
-            orphans = (key for key in keys if named.isdisjoint([key, key.rpartition(".")[0]]))
+            orphans = (key for key in keys if not named.keys() & {key, key.rpartition(".")[0]})
             delete_many(self.store, orphans)
+            self.catalog.commit(
+                {f"runs/{id}": version}, {kept_key(id): b"%d" % sum(named.values())}
+            )
         for step in run.steps if run.kind == "regroup" else ():  # only a predict's are read again
             delete_all(self.catalog, list(self.catalog.versions(f"predicted/{id}/{step.name}/")))
         self.catalog.commit({}, {}, [f"sweep/{id}"])

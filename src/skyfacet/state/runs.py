@@ -24,13 +24,9 @@ from skyfacet.errors import (
 from skyfacet.state import chunk_objects
 from skyfacet.state.intents import intent_key
 from skyfacet.state.nodes import cluster_time
-from skyfacet.state.planes import (
-    PLANES,
-    TILES,
-)
 from skyfacet.state.records import (
     BATCH,
-    VISIBILITY_BYTES,
+    NEARLY_COMPLETE,
     Agenda,
     LivePassProgress,
     Observation,
@@ -102,17 +98,9 @@ _UNREADABLE = "The record of this run could not be read."
 
 
 def bytes_written(run: Run) -> int:
-    """Return what the results that a run has stored so far count for."""
-    held = run.agenda.held_bytes
-    if "visibilities" in run.step.makes and not run.step.manifest:  # its chunks stay readable
-        held += round(run.step_progress * VISIBILITY_BYTES * run.observation.accepted.visibilities)
-    names = run.agenda.planes
-    if run.step.kind == TILES and not run.step.manifest:
-        held += round(run.step_progress * run.step.operation["stored_bytes"])
-    if names and run.kind == "invert" and run.step.kind == PLANES and not run.step.manifest:
-        pixels = run.provenance.settings["image"]["size"] ** 2 * names.count * len(names.products)
-        held += round(run.step_progress * 4 * pixels)  # and so do its finished planes
-    return held
+    """Estimate what the results that a run has stored so far count for."""
+    by_receipts = 0.0 if run.step.manifest else run.step_progress * run.step.receipted_bytes
+    return run.agenda.held_bytes + round(by_receipts)
 
 
 def with_final_state(run: Run, state: RunState, now: float | None = None) -> Run:
@@ -122,7 +110,7 @@ def with_final_state(run: Run, state: RunState, now: float | None = None) -> Run
         expired = tuple(dict.fromkeys((*run.agenda.expired, *batches)))
         run = replace(run, agenda=replace(run.agenda, expired=expired, held_bytes=0))
     run = replace(run, state=state, finished=now or time.time(), stored_bytes=bytes_written(run))
-    keeps_receipts = run.kind != "regroup" and run.progress > 0  # see `Runs.sweep`
+    keeps_receipts = run.kind != "regroup" and run.saved_progress > 0  # see `Runs.sweep`
     return replace(
         run, checkpoints={}, held=None, paused=False, receipts=run.receipts * keeps_receipts
     )
@@ -331,12 +319,20 @@ class Runs(RunResults):
             return True
 
     def warn_of_restore(self, what: str = "catalog") -> None:
-        """Tell every run in the queue that the catalog, or the store, has gone back to a backup."""
+        """Tell every run in the queue that the catalog, or the store, has gone back to a backup.
+
+        Nobody knows what progress it has reported since, so it reports none until it has ended.
+        """
         for id in self.waiting():
             with suppress(NotFoundError, DamagedError):
                 run, version = self.versioned(id)
                 while run.state in ACTIVE and not knows_of_restore(run):
-                    warned = replace(run, warnings=(*run.warnings, f"The {what} {_RESTORED}"))
+                    warned = replace(
+                        run,
+                        warnings=(*run.warnings, f"The {what} {_RESTORED}"),
+                        progress=NEARLY_COMPLETE,
+                        lost_progress=NEARLY_COMPLETE - run.saved_progress,
+                    )
                     self.catalog.commit({f"runs/{id}": version}, catalog_changes_for(warned)[0])
                     run, version = self.versioned(id)
 

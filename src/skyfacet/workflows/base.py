@@ -18,7 +18,16 @@ from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneNames
 from skyfacet.errors import ConflictError
 from skyfacet.operations import Average, Invert, describe
-from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Map, Operation, PerFacet, Reduce
+from skyfacet.operations.base import (
+    PIXEL_BYTES,
+    Dataset,
+    Input,
+    Map,
+    Operation,
+    PerFacet,
+    Reduce,
+    Rewrite,
+)
 from skyfacet.planning import Plan
 from skyfacet.state.artifacts import Manifest, StoredGains, StoredImage, refs_in
 from skyfacet.state.records import Agenda, Forecast, Observation, Step, encode
@@ -61,6 +70,7 @@ class StepOutcome:
     chance: float = 1.0  # that the run comes to it from the step under way, for estimates
     discarded: bool = False  # it stays readable, but nothing builds on it
     expired: bool = False  # its image is deleted
+    is_paid_for: bool = False  # it only fills gaps in an earlier step's result
 
     @property
     def finished(self) -> bool:
@@ -98,7 +108,7 @@ class StepOutcome:
 
     @property
     def stored_bytes(self) -> int:
-        if self.is_coarse and isinstance(self.operation, Map):
+        if self.is_paid_for or (self.is_coarse and isinstance(self.operation, Map)):
             return 0
         freed = PIXEL_BYTES * self.data.pixels * self.operation.planes if self.expired else 0
         return self.operation.result_bytes(self.data) - freed
@@ -286,6 +296,7 @@ def _step_for(outcome: StepOutcome, share: float, later: list[StepOutcome]) -> S
         reads_data=not isinstance(operation, PerFacet),
         reads_visibilities=outcome.reads_visibilities,
         caches_tiles=any(each.READS_CACHED_TILES for each in readers),
+        receipted_bytes=outcome.stored_bytes if isinstance(operation, Map | Rewrite) else 0,
         by_parts=False,
         by_sizes=False,
         by_cut=False,

@@ -57,6 +57,7 @@ class RunDescription(ResponseBody):
     outliers: float = Field(description="The threshold of its last pass, or 0 if that kept all.")
     outliers_min_uv: float = Field(description="Wavelengths, below which it rejects none.")
     regions: tuple[str, ...] = Field(description="The names of those that were to get own gains.")
+    psf: str = Field(description="The product that is its PSF. Self-calibration may make several.")
     outside_sources: int = Field(
         description="That it found beyond its image. They are directions of its gains."
     )

@@ -100,6 +100,9 @@ class RunStatus(ResponseBody):
     priority: Priority = "normal"
     paused: bool = Field(default=False, description="If so, the state is queued.")
     place: int | None = Field(default=None, description="Among the runs that wait, from 1.")
+    beginnings: int = Field(
+        default=0, description="How often it has begun again, and so made its results afresh."
+    )
     lost_progress: float = Field(
         default=0.0, description="The share of the run that was lost, and is being redone."
     )

@@ -90,8 +90,8 @@ class Run:
 
     def image(self, product: str = "image") -> Image:
         """Return one of the run's images, such as `"psf"`. No pixel is fetched yet."""
-        if product == "psf" and (last := self.status().steps[-1]).kind == "restored":
-            product = last.psf or product  # self-calibration may have made it again
+        if product == "psf":
+            product = self.status().description.psf
         return Image(self.client, self.id, product)
 
     def write_planes(self, path: str | Path, *kinds: str) -> list[Path]:

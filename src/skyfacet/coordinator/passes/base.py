@@ -117,7 +117,7 @@ async def retry_until_available(step: Callable[P, T], *args: P.args, **kwargs: P
 
 async def say_waiting(fenced: FencedRun, reason: str) -> None:
     """Tell users what a run that has no pass under way is waiting for."""
-    live = LivePassProgress(fenced.run.progress, 0.0, 0, reason, time.time())
+    live = LivePassProgress(fenced.run.saved_progress, 0.0, 0, reason, time.time())
     await retry_until_available(fenced.publish, live)
 
 

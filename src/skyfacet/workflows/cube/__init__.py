@@ -193,12 +193,22 @@ def from_pieces(
         suffix, earlier = f"-{number}" * (number > 1), tries[-1].result if tries else None
         names = (prefix + f"{stokes}-" * (len(data) > 1) + f"pieces{suffix}" for stokes in data)
         scattered = making.scattered * (number == 1) or tuple(
-            history.run(name, scatter, own).result
+            _scatter(history, name, scatter, own, is_repeat=number > 1)
             for name, own in zip(names, data.values(), strict=True)
         )
         making = replace(making, scattered=scattered, earlier=earlier, is_last_try=number == TRIES)
         tries.append(history.run(f"{prefix}planes{suffix}", making, planes))
+        tries[-1].is_paid_for = number > 1
         if not (tries[-1].finished and tries[-1].statistics["missing_planes"]):
             break
         history.warnings.append("The store lost some scratch, so the data are read again.")
     return tries
+
+
+def _scatter(
+    history: StepHistory, name: str, scatter: ScatterPlanes, data: Dataset, is_repeat: bool
+) -> Input:
+    step = history.run(name, scatter, data)
+    if is_repeat:  # it only regains the first one's share of the progress
+        step.chance = 0.0
+    return step.result

@@ -30,7 +30,6 @@ from skyfacet.operations.base import (
 from skyfacet.operations.density import NOTHING_TO_IMAGE
 from skyfacet.operations.in_process import InProcess, OverlayStore
 from skyfacet.operations.invert import fitted_beam
-from skyfacet.operations.scatter_planes import pieces_folder
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.amplitudes import error_of_mean
 from skyfacet.science.common_beam import common_beam, smoothed, smoothed_peak
@@ -49,7 +48,8 @@ from skyfacet.state.planes import (
     tiles_of_plane,
 )
 from skyfacet.state.records import decode, encode
-from skyfacet.state.runs import folder, write_document
+from skyfacet.state.rules import own_rules
+from skyfacet.state.run_keys import folder, pieces_folder, write_document
 from skyfacet.state.scratch import LostPieceError, SampleSums, Scratch
 from skyfacet.store import Bytes, Ref, Store, checksum, find_damage, read, write_new
 from skyfacet.transform import Workspace
@@ -191,13 +191,13 @@ class FromPieces(PlaneTasks):
 
     def rewrite(self, unit: RewriteUnit) -> Receipt:
         if self.earlier and unit.cached(self._earlier_records)[unit.index]:
-            return Receipt(Tally())
+            return Receipt(Tally(), outcome="made before")
         try:
             return self.make(unit)
         except LostPieceError:
             if self.is_last_try:
                 raise
-            return Receipt(Tally())
+            return Receipt(Tally(), outcome="lacks scratch")
 
     def result(self, gathered: PassResults) -> Result:
         store = gathered.store
@@ -235,7 +235,8 @@ class ImagePlanes(FromPieces, _ImageTasks):
 
     def make(self, unit: RewriteUnit) -> Receipt:
         """Go on from any saved work, and begin again if the store has lost some of that."""
-        recipe, inputs = self.recipe, checksum(encode((self.recipe, self.axes, self.stokes)))
+        rules = own_rules()
+        recipe, inputs = self.recipe, checksum(encode((self.recipe, self.axes, self.stokes, rules)))
         own = f"{folder(unit.job.run)}unfinished/{inputs}/{unit.index}/"
         for _ in range(_BEGINNINGS):
             work = PlaneWork(unit.store, own, recipe.memory.for_images, recipe.checkpoint_seconds)

@@ -41,7 +41,8 @@ export function cycles(run) {
     table(headings, run.cycles.map(row)),
     h(
       "p.products",
-      ["image", "psf"].filter((name) => run.products.includes(name)).map((name) => view(name)),
+      run.products.includes("image") && view("image"),
+      run.products.includes(run.description.psf) && view(run.description.psf, "View psf"),
       model && view(model.name, "View model"),
       current && h("span.quiet", `Now ${current.name}: ${percent(current.progress)} saved`),
     ),

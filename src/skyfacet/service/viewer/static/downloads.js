@@ -34,7 +34,8 @@ export function downloads(run, size) {
 
 /** Saves the same file as `skyfacet export` would write. */
 export async function download(run, name) {
-  const { product, image } = await get(`runs/${run}/manifest?product=${name}`);
+  const stored = name === "psf" ? (await get(`runs/${run}`)).description.psf : name;
+  const { product, image } = await get(`runs/${run}/manifest?product=${stored}`);
   const query = `product=${encodeURIComponent(product)}`; // "residual" might move on
   const { header, rows, columns } = await get(`runs/${run}/fits-header?${query}`);
   const Pixels = image.dtype === "float64" ? Float64Array : Float32Array;
