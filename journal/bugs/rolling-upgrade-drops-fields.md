@@ -11,7 +11,7 @@ Found by: an independent review of commit 61a1122a.
 **Fix.** The format is now 5, which shuts out every build of format 4. A test lists each field of the format, and fails if one changes while the number does not. A run records the rules that it began with, and begins again under others.
 A woken node's commands fail. [Format 5](../format-5.md) has the design.
 
-The script needs a node of format 4 and one of this version to serve together. That is now refused, so it ends by saying that it could not set its case up.
+The script needs a node of format 4 and one of this version to serve together. That is now refused, so it ends by saying that it could not set its case up. An independent review found that honest, and the bug gone.
 
 **Test.** `tests/state/test_format.py`, `test_earlier_nodes.py`, `test_beginning_again.py`, and `test_earlier_homes.py::test_every_kind_of_run_under_way_completes_as_a_new_one_would_despite_a_fault`.
 

@@ -51,6 +51,7 @@ class Judge:
         self.runs = Runs(cluster.catalog.contents, cluster.store.synced)
         self.latest: dict[str, Run] = {}
         """The record of each run that has not been deleted."""
+        self._lost_scratch = set[str]()  # the runs that have found that
         self._saved: dict[str, float] = {}  # the progress that each run's objects have justified
         self._named: dict[str, dict[Ref, int]] = {}  # by run: objects, with the promise at stake
         self._ledgers: dict[Ref, float] = {}  # the share of the pass in each checkpoint
@@ -80,6 +81,9 @@ class Judge:
     def require_saved(self, id: str, progress: float) -> None:
         saved = self._saved[id]
         require(progress <= saved + ROUNDING, 5, f"Run {id} shows {progress}, with {saved} saved.")
+
+    def has_lost_scratch(self, id: str) -> bool:
+        return id in self._lost_scratch
 
     def require_space_freed(self) -> None:
         """Check that deleted things have lost their objects, once the trash has been emptied.
@@ -144,6 +148,7 @@ class Judge:
     def _check(self, run: Run) -> None:
         id, before = run.id, self.latest.get(run.id)
         self.latest[id] = run
+        self._lost_scratch |= {id} if run.lacks_scratch else set()
         if before:
             require(not before.finished, 2, f"Run {id} changed after it had ended.")
             require(run.progress >= before.progress, 5, f"The progress of run {id} fell.")
@@ -169,7 +174,7 @@ class Judge:
         else:
             saved = run.overall_progress(self._share_saved(run))
             require(run.saved_progress <= saved + ROUNDING, 5, f"Run {id} counts lost work.")
-            self._saved[id] = max(saved, self._saved.get(id, 0.0)) if run.lost_progress else saved
+            self._saved[id] = max(saved, self._saved[id]) if id in self._lost_scratch else saved
         self.require_saved(id, run.progress)
 
     def _require_sound_copies_kept(self, before: Run, run: Run) -> None:

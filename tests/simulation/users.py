@@ -250,8 +250,9 @@ class User:
         self._ask(lambda api: admission.submit(api, id, request, CLUSTER))
         progress, cancelled, predicts = 0.0, False, kind.endswith("predict")
         while not (status := self._status(id)).ended:
-            require(status.progress >= progress, 5, f"The progress of run {id} fell.")
-            progress, chance = status.progress, self._random.random()
+            shown = progress if status.progress is None else status.progress
+            require(shown >= progress, 5, f"The progress of run {id} fell.")
+            progress, chance = shown, self._random.random()
             time.sleep(self._random.uniform(0.2, 2))
             with suppress(ConflictError):  # it has just ended
                 meddles = not self.leaving  # or a run that is stuck would seldom stay so
@@ -290,7 +291,11 @@ class User:
         status = self._ask(
             lambda api: views.run_status(*api.runs.read_run_progress_and_queue(id)[:2])
         )
-        self._judge.require_saved(id, status.progress)
+        if status.progress is None:
+            has_lost = self._judge.has_lost_scratch(id)
+            require(has_lost, 5, f"Run {id} shows no progress, although it has lost nothing.")
+        else:
+            self._judge.require_saved(id, status.progress)
         return status
 
     # Promises 1 and 3

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import skyfacet
 
-_PACKAGES = "operations", "science", "workflows"
+_PACKAGES = "data", "operations", "science", "transform", "workflows"
 
 
 @cache
