@@ -27,7 +27,7 @@ The number of voters thus moves between four and five, or two and three, and the
 Three things were not foreseen.
 
 - **An eviction can arrive after the learner's promotion**, and then removes a voter that somebody has counted. We first meant to mark the learner's address too, but as we recalled it, etcd 3.4 forgets that a member is a learner when its address changes, so that was not tried.
-  The evictor writes the seat's id under a key, and then looks again. Whoever counts reads the seats first and those keys second, so one of the two sees the other.
+  The evictor writes the seat's id under a key, and then looks again. Whoever counts reads the seats first and those keys second, so one of the two sees the other. An evictor that finds a voter takes its key back.
 - **A new member takes its id from whichever peer answers first**, if that peer's list has the same addresses. In a test under load, a lagging peer gave an empty disk its old id, and it hung for good.
   With a retired seat, that id might still vote. So a retired seat has a second address, which no earlier list can have, and a launcher starts again if its learner's log is not for the seat that it has.
 - **A restored catalog begins with one voter.** It now holds a key until its quorum is the site's majority, and a client reads that key before its first commit.

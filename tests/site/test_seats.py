@@ -107,6 +107,14 @@ def test_an_eviction_that_arrives_after_the_promotion_lowers_no_quorum():
     assert "e" not in seats.by_url() and etcd.quorums == {3}
 
 
+def test_an_eviction_that_finds_a_voter_leaves_it_counted():
+    etcd, seats, urls = site_of(5)
+    for url in "ab":
+        seats.evict(seats.by_url()[url]._replace(is_learner=True))
+    rejoin(seats, "c")
+    assert sorted(seats.by_url()) == urls and etcd.quorums == {3}
+
+
 @pytest.mark.parametrize(("size", "lost"), [(3, "a"), (4, "a"), (5, "ab")])
 def test_members_are_replaced_with_no_change_in_the_quorum(size, lost):
     etcd, seats, urls = site_of(size)

@@ -62,9 +62,12 @@ class Seats:
 
     def evict(self, learner: Seat) -> None:
         """Remove a learner, unless it has been promoted. etcd has room for only one."""
-        self._call("kv/put", key=_text(f"{_EVICTED}{learner.id}".encode()))
+        notice = _text(f"{_EVICTED}{learner.id}/{secrets.token_hex(8)}".encode())
+        self._call("kv/put", key=notice)
         if learner in self.by_url().values():
-            self._call("cluster/member/remove", ID=learner.id)
+            self._call("cluster/member/remove", ID=learner.id)  # the notice must outlast this
+        else:
+            self._call("kv/deleterange", key=notice)
 
     def add_learner(self, url: str) -> list[str]:
         """Return the peer URLs of all seats, with the new one."""
@@ -104,7 +107,7 @@ class Seats:
     def _evicted(self) -> set[str]:
         start, end = map(_text, key_range(_EVICTED))
         found = self._call("kv/range", key=start, range_end=end).get("kvs", [])
-        return {b64decode(each["key"]).decode().removeprefix(_EVICTED) for each in found}
+        return {b64decode(each["key"]).decode().split("/")[2] for each in found}
 
 
 def _text(key: bytes) -> str:
