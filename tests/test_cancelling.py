@@ -7,15 +7,15 @@ import pytest
 
 from skyfacet import imaging, reference
 from skyfacet.data.amplitudes import Amplitudes
-from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.chunks import Chunk, Sampling, footprints
 from skyfacet.operations.base import Precision
 from skyfacet.planning import PlanOptions
+from skyfacet.planning.cancelling import Probes
 from skyfacet.science.amplitudes import amplitudes_of
 from skyfacet.store import Ref
 from skyfacet.workflows import Image
 from skyfacet.workflows.image import Band
 from tests.support.cancelling import BAND, IMAGE, beside_a_source, in_the_nulls
-from tests.support.cancelling_cases import Sky
 from tests.support.samples import Samples, band, geometry, noise
 from tests.support.workflows import WHOLE, Stepped
 
@@ -78,17 +78,14 @@ def test_the_finest_kernel_holds_down_to_a_hundred_thousandth_of_the_input():
     assert error_of_a_model(samples, model) <= 1e-6
 
 
-def test_a_sample_at_the_foot_of_a_peak_that_lies_far_from_the_origin():
-    samples = Samples.scattered(geometry(512, 2), 3000, BAND, w_depth=0.01)
-    turns = samples.uvw * samples.image.pixel
-    turns = turns[np.hypot(np.abs(turns[:, 0]) - 0.25, turns[:, 1]) > 0.05]
-    turns[7] = 0.25, 0.0165, 0
-    samples = replace(samples, uvw=turns / samples.image.pixel)
-    y, x = np.indices((512, 512))
-    model = np.exp(-((y - 256) ** 2 + (x - 256) ** 2) / 4000) * np.cos(np.pi * x / 2)
-    model[300, 200] += 60
-    true = Sky(samples, model[None], "ripple").visibilities()
-    assert reference.error(samples.predict(model), true) <= 1e-6
+def test_the_forecast_allows_for_a_peak_of_the_spectrum_that_no_probe_is_near():
+    samples = Samples.scattered(geometry(512, 2), 300, BAND, reach=0.2, w_depth=0.01)
+    sampling, (y, x) = samples.chunk().sampling, np.indices((512, 512))
+    blob = np.exp(-((y - 256) ** 2 + (x - 256) ** 2) / 4000)
+    pages = [footprints(samples.uvw, [BAND])]
+    probes = Probes.choose(samples.image, pages, 300, lambda _: [sampling])
+    choice = probes.kernel_for(probes.sums(blob * np.cos(np.pi * x / 2), 0, 0), 1e-6)
+    assert choice.error.peak > 0.2 * blob.sum() / 2
 
 
 def test_a_predict_that_its_forecast_misjudges_is_caught_by_its_own_result():

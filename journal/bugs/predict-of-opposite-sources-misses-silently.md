@@ -16,7 +16,7 @@ Found by: an independent review of commit 61a1122a.
 Gridders measure what they predict, and no receipt is committed until that proves the accuracy. A try that never does is repeated. The finest kernel errs by 5e-12.
 A run that subtracts a model draws its probes by weight, and allows for the loss of its long baselines as well as its short ones.
 
-**Test.** In `tests/test_cancelling.py`, the four tests from `test_opposite_neighbours_in_a_corner_or_across_a_seam` on. In `tests/coordinator/test_cancelling.py`,
+**Test.** In `tests/test_cancelling.py`, the four tests that begin with `test_opposite_neighbours_in_a_corner_or_across_a_seam`. In `tests/coordinator/test_cancelling.py`,
 `test_no_chunk_is_read_from_a_predict_that_proves_too_coarse`, `test_a_residual_is_right_though_only_the_rows_in_its_models_nulls_have_weight` and 24 cases of the fuzzer. Also `tests/scheduler/test_withholding.py`.
 
 **Cost.** About the first tenth of a predict is neither readable nor saved, so a new leader or a long pause repeats it. More models take a finer kernel, and the finest is slower and needs 1.8 times the memory for spectra.

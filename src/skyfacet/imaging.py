@@ -17,7 +17,13 @@ from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.cancelling import KernelChoice, Probes
 from skyfacet.planning.faceting import FINE_KERNELS, accuracy_on_offer
 from skyfacet.planning.strays import trim_outlier_rows
-from skyfacet.science.amplitudes import amplitudes_of, image_error, sums_of_prediction
+from skyfacet.science.amplitudes import (
+    amplitudes_of,
+    image_error,
+    peak_and_squares,
+    size_of_image,
+    sums_of_prediction,
+)
 from skyfacet.transform import (
     FacetAccumulator,
     FacetModel,
@@ -70,8 +76,8 @@ def invert(
         amplitudes_of(each.chunk(data), image.pixel, data.visibilities.size) for each in pieces
     )
     amplitudes, seen = sum(filter(None, found), Amplitudes()), out[image.window]
-    peak = float(max(seen.max(), -seen.min()))
-    error = image_error(amplitudes, weight, plan.layout.kernel, kernel).relative_to(peak)
+    size = size_of_image([peak_and_squares(seen)], image)
+    error = image_error(amplitudes, weight, plan.layout.kernel, kernel).relative_to(*size)
     if error <= options.accuracy:
         return out
     del out, seen

@@ -139,6 +139,28 @@ def test_a_residual_is_right_though_only_the_rows_in_its_models_nulls_have_weigh
     assert np.abs(client.image(run.id) - true).max() <= 1e-6 * scale
 
 
+def tapered_beside_a_source(client, name):
+    """Return the error and the stated accuracy of an image whose sky is all along one edge."""
+    samples, values, weights = beside_a_source(0.6)
+    image, values = samples.image, values.astype(np.complex64)
+    push(client, name, samples, values, weights)
+    id = client.wait(client.invert(name, image, weighting=Weighting(taper=2 * image.pixel)).id).id
+    block = samples.uvw, BAND, values, weights
+    [block] = reference.weighted([block], image.size, image.pixel, taper=2 * image.pixel)
+    error = reference.error(client.image(id), true_of_all(samples, values, block[3]))
+    return error, client.manifest(id).accuracy
+
+
+def test_an_images_stated_accuracy_holds_in_the_l2_norm_too(client):
+    error, stated = tapered_beside_a_source(client, "tapered")
+    assert error <= stated
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights(client):
+    assert tapered_beside_a_source(client, "rounded")[0] <= 1e-6
+
+
 @pytest.mark.parametrize("first", [0, 8, 16])
 def test_random_runs_that_partly_cancel(client, first):
     outcomes = [run_case(client, seed) for seed in range(first, first + 8)]

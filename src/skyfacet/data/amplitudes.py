@@ -1,6 +1,7 @@
 """The sums by which a pass bounds its own error. `science.amplitudes` makes them."""
 
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
@@ -9,15 +10,28 @@ _EXCLUDED = 3.0  # the same, above the scores that were found
 
 
 class ImageError(NamedTuple):
-    """Estimates of the largest error in an image, in Jy/beam."""
+    """Estimates of the largest error in an image, and of its rms, in Jy/beam."""
 
     steady: float = 0.0  # from sources, which is the same in every sub-band
     random: float = 0.0  # which averages down over sub-bands
+    rms: float = 0.0  # of that part
 
-    def relative_to(self, peak: float) -> float:
-        """Return the whole error as a share of the image's largest absolute value, up to 1."""
-        error = self.steady + self.random
-        return error and error / max(peak, error)
+    @classmethod
+    def of(cls, statistics: Mapping[str, float]) -> Self:
+        """Read it from a step's statistics, which lack it if the image is empty."""
+        return cls(*(statistics.get(f"{name}_error", 0.0) for name in cls._fields))
+
+    @property
+    def statistics(self) -> dict[str, float]:
+        return {f"{name}_error": value for name, value in self._asdict().items()}
+
+    def relative_to(self, peak: float, rms: float) -> float:
+        """Return the relative error, up to 1, given the image's largest absolute value and rms.
+
+        Some of the error lies all over the image, even if the sky is in one corner of it.
+        """
+        pairs = (self.steady + self.random, peak), (self.rms, rms)
+        return max(error and error / max(size, error) for error, size in pairs)
 
 
 @dataclass(frozen=True)

@@ -9,8 +9,8 @@ from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Dataset, Facet, Input, PassResults, PerFacet, Precision, Result
 from skyfacet.operations.density import NOTHING_TO_IMAGE
-from skyfacet.operations.invert import fitted_beam, seen_peak
-from skyfacet.science.amplitudes import error_of_mean
+from skyfacet.operations.invert import fitted_beam, seen_size
+from skyfacet.science.amplitudes import error_of_mean, size_of_image
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store
 
@@ -40,7 +40,9 @@ class Average(PerFacet):
     def effort(self, data: Dataset) -> float:
         return len(self.images) * super().effort(data)
 
-    def finish(self, facet: Facet, state: None, orders: None) -> tuple[Ref, Tally, float]:
+    def finish(
+        self, facet: Facet, state: None, orders: None
+    ) -> tuple[Ref, Tally, tuple[float, float]]:
         y, x = facet.job.layout.facet_region(facet.index)
         total, tally = np.zeros((y.stop - y.start, x.stop - x.start)), Tally()
         for manifest in (each.read(facet.store) for each in self.images):
@@ -54,16 +56,16 @@ class Average(PerFacet):
         if not (tally.gridded_weight or self.may_be_empty):
             raise BadInputError(NOTHING_TO_IMAGE)
         total /= float(tally.gridded_weight or 1)
-        return facet.write_tile(total), tally, seen_peak(facet, total)
+        return facet.write_tile(total), tally, seen_size(facet, total)
 
     def result(self, gathered: PassResults) -> Result:
-        tiles, tallies, peaks = zip(*gathered.parts, strict=True)
+        tiles, tallies, sizes = zip(*gathered.parts, strict=True)
         image, store = gathered.image(tiles), gathered.store
         if self.of_psfs:
             image = replace(image, beam=fitted_beam(image, store))
         elif self.psf:
             image = replace(image, beam=self.psf.image(store).beam)
-        accuracy = self._accuracy(store, max(peaks))
+        accuracy = self._accuracy(store, *size_of_image(sizes, image.geometry))
         manifest = replace(gathered, counted=tallies).manifest(image=image, accuracy=accuracy)
         return Result(manifest, {"accuracy": accuracy} if accuracy else {})
 
@@ -72,8 +74,8 @@ class Average(PerFacet):
         weights = [float(each.read(store).counted[0].gridded_weight) for each in self.images]
         return error_of_mean(self.errors, weights)
 
-    def _accuracy(self, store: Store, peak: float) -> float | None:
+    def _accuracy(self, store: Store, peak: float, rms: float) -> float | None:
         if not self.precision:
             return None
-        error = self.error(store).relative_to(peak)
+        error = self.error(store).relative_to(peak, rms)
         return max(error, self.precision.wanted, self.precision.of_model)

@@ -10,7 +10,7 @@ from skyfacet.data.spectra import MOMENTS, ImagedBand, imaged_bands, piece_edges
 from skyfacet.operations.average import Average
 from skyfacet.operations.base import PassResults, Result
 from skyfacet.operations.invert import Invert
-from skyfacet.science.amplitudes import with_own_error
+from skyfacet.science.amplitudes import size_of_image, with_own_error
 from skyfacet.state.artifacts import ArtifactKind
 from skyfacet.state.records import BATCH
 
@@ -47,9 +47,9 @@ class JoinBatches(Average):
         assert manifest.image
         image = replace(manifest.image, band_weights=self._band_weights(gathered))
         if manifest.counted[0].gridded_weight:
-            peak = max(peak for _, _, peak in gathered.parts)
-            steady, random = with_own_error(self.error(gathered.store), peak, kernel_accuracy=0.0)
-            statistics = statistics | {"steady_error": steady, "random_error": random}
+            size = size_of_image((own for _, _, own in gathered.parts), image.geometry)
+            error = with_own_error(self.error(gathered.store), *size, kernel_accuracy=0.0)
+            statistics = statistics | error.statistics
         return Result(replace(manifest, image=image), statistics)
 
     def _band_weights(self, gathered: PassResults) -> tuple[ImagedBand, ...]:

@@ -38,7 +38,13 @@ from skyfacet.operations.density import (
 from skyfacet.operations.surveyed import surveyed_sky
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
-from skyfacet.science.amplitudes import amplitudes_of, image_error, with_own_error
+from skyfacet.science.amplitudes import (
+    amplitudes_of,
+    image_error,
+    peak_and_squares,
+    size_of_image,
+    with_own_error,
+)
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.antenna_sums import weights_beside
 from skyfacet.science.calibration.directions import SubtractedTransient
@@ -69,6 +75,7 @@ class ImagePart(NamedTuple):
 
     tiles: Tiles
     peak: float  # the largest absolute value that the user sees of the whole band
+    squares: float = math.inf  # the sum over those pixels, which format 4 did not save
 
 
 class SubBandPart(NamedTuple):
@@ -192,8 +199,10 @@ class Invert(Reduce):
         manifest = partial(unscaled.manifest, transients=tuple(self._transients(gathered)))
         if not self.precision:
             return Result(manifest(image=self.image_of(unscaled, gathered.parts)), {})
-        tiles, peaks = zip(*gathered.parts, strict=True)
-        image, errors = self.image_of(unscaled, tiles), self._errors(gathered, max(peaks))
+        parts = [ImagePart(*each) for each in gathered.parts]
+        size = size_of_image(((e.peak, e.squares) for e in parts), gathered.job.layout.image)
+        image = self.image_of(unscaled, [each.tiles for each in parts])
+        errors = self._errors(gathered, *size)
         return Result(manifest(image=image, accuracy=errors.get("accuracy")), errors)
 
     def _transients(self, gathered: PassResults) -> Iterator[SubtractedTransient]:
@@ -224,7 +233,7 @@ class Invert(Reduce):
         )
         return gathered if scale == 1 else replace(gathered, counted=tuple(counted))
 
-    def _errors(self, gathered: PassResults, peak: float) -> dict[str, float]:
+    def _errors(self, gathered: PassResults, peak: float, rms: float) -> dict[str, float]:
         """Return the `accuracy`, and the parts of the error that a mean of sub-bands would inherit.
 
         The accuracy is the wanted one if the image is within that, and otherwise its own error.
@@ -234,13 +243,14 @@ class Invert(Reduce):
             return {}
         data = gathered.job.observation
         is_changed = bool(self.gains or data.selection.centre or data.turnings)
-        rounded = self.weighting != NATURAL or is_changed
+        # The factor of an imaging weight is rounded too, and alike for all the samples of a cell.
+        roundings = 2 if self.weighting != NATURAL else int(is_changed)
         weight, kernel = float(tally.gridded_weight), self.precision.kernel
-        error = image_error(tally.amplitudes, weight, gathered.job.layout.kernel, kernel, rounded)
+        error = image_error(tally.amplitudes, weight, gathered.job.layout.kernel, kernel, roundings)
         error = error._replace(steady=error.steady + self.precision.model_floor)
-        accuracy = max(error.relative_to(peak), self.precision.wanted, self.precision.of_model)
-        steady, random = with_own_error(error, peak, kernel, not self.precision.keeps_remainder)
-        return {"accuracy": accuracy, "steady_error": steady, "random_error": random}
+        accuracy = max(error.relative_to(peak, rms), self.precision.wanted, self.precision.of_model)
+        own = with_own_error(error, peak, rms, kernel, not self.precision.keeps_remainder)
+        return {"accuracy": accuracy} | own.statistics
 
     def image_of(self, gathered: PassResults, tiles: Iterable[Tiles]) -> StoredImage:
         """Return the image of each facet's tiles, with its beam unless it is blank."""
@@ -395,7 +405,7 @@ class _SubBandSums:
 class _SumsWithPeak(ImageSums):
     def finish(self, tally: Tally) -> ImagePart:
         tiles, pixels = self._write(tally)
-        return ImagePart(tiles, seen_peak(self._facet, pixels))
+        return ImagePart(tiles, *seen_size(self._facet, pixels))
 
 
 @dataclass(frozen=True)
@@ -429,12 +439,12 @@ class ImageAndOtherSums:
         return self.image.finish(tally), self.other.finish(tally)
 
 
-def seen_peak(facet: Facet, pixels: Pixels) -> float:
-    """Return the largest absolute value among those of a facet's pixels that the user sees."""
+def seen_size(facet: Facet, pixels: Pixels) -> tuple[float, float]:
+    """Return the `peak_and_squares` of those of a facet's pixels that the user sees."""
     layout = facet.job.layout
     sides = zip(layout.image.window, layout.facet_region(facet.index), strict=True)
     y, x = (slice(max(a.start - b.start, 0), max(a.stop - b.start, 0)) for a, b in sides)
-    return float(max(pixels[y, x].max(initial=0), -pixels[y, x].min(initial=0)))
+    return peak_and_squares(pixels[y, x])
 
 
 def fitted_beam(psf: StoredImage, store: Store) -> Beam | None:

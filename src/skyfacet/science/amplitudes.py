@@ -8,14 +8,15 @@ the same sums bound the flux of one that the noise hides.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.amplitudes import Amplitudes, Evidence, ImageError, PredictedSums
 from skyfacet.data.chunks import Chunk
-from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.transform._native import sum_of_squares
 from skyfacet.transform.kernel import Kernel
 
@@ -26,10 +27,10 @@ _FRINGE_CHANNELS = 5, 63  # the fewest and the most in which one fringe is looke
 _CHANNEL_STEP = 3  # smoothing makes the noise of nearer channels alike
 _ALIASED = 0.07  # of a source, as a share of the kernel's accuracy: twice the most that was seen
 _ROUNDED = 3e-8  # the rms error of a product in single precision
+_HIGHEST_NOISE = 4  # times its rms
 _ROUNDED_RAYS = 0.1  # the same of rays and lattices, as a share of an accuracy of 1e-6 or finer
 _FINE_KERNELS = 1e-7  # an accuracy beyond which there are no rays
 _OWN_PEAK = 0.25  # an image's error from what lies inside it, as a share of the kernel's accuracy
-_HIGHEST_NOISE = 4  # times its rms
 
 
 def amplitudes_of(chunk: Chunk, pixel: float, visibilities: int) -> Amplitudes | None:
@@ -68,12 +69,26 @@ def sums_of_prediction(values: NDArray[np.complex64]) -> PredictedSums:
     return PredictedSums(peak, sum_of_squares(parts))
 
 
+def peak_and_squares(pixels: NDArray[np.floating[Any]]) -> tuple[float, float]:
+    """Return the largest absolute value of some [y, x] pixels, and the sum of their squares."""
+    peak = float(max(pixels.max(initial=0), -pixels.min(initial=0)))
+    return peak, float(np.einsum("yx,yx->", pixels, pixels, dtype=float))
+
+
+def size_of_image(
+    parts: Iterable[tuple[float, float]], image: ImageGeometry
+) -> tuple[float, float]:
+    """Return an image's peak and rms, from the `peak_and_squares` of its parts."""
+    peaks, squares = zip(*parts, strict=True)
+    return max(peaks), math.sqrt(sum(squares) / math.prod(image.sides))
+
+
 def image_error(
     amplitudes: Amplitudes,
     weight: float,
     kernel: Kernel,
     kernel_accuracy: float,
-    rounded: bool = False,
+    roundings: int = 0,
 ) -> ImageError:
     """Estimate the error that an image gets from the size of its input.
 
@@ -82,27 +97,28 @@ def image_error(
         weight: The sum of its imaging weights.
         kernel: That with which it was gridded along u and v.
         kernel_accuracy: That for which the pass was planned.
-        rounded: Whether the values or the weights were worked out in single precision.
+        roundings: By how many times the rounding of single precision its values or weights err.
     """
-    noise = _HIGHEST_NOISE * amplitudes.scatter(weight)
     aliased = _ALIASED * kernel_accuracy
     steady = max(aliased * amplitudes.brightest, kernel.worst_relative_error * amplitudes.hidden)
     of_rays = _ROUNDED_RAYS * min(kernel_accuracy, 1e-6) * (kernel_accuracy > _FINE_KERNELS)
-    return ImageError(steady, (aliased + math.hypot(rounded * _ROUNDED, of_rays)) * noise)
+    rms = (aliased + math.hypot(roundings * _ROUNDED, of_rays)) * amplitudes.scatter(weight)
+    return ImageError(steady, _HIGHEST_NOISE * rms, rms)
 
 
 def with_own_error(
-    error: ImageError, peak: float, kernel_accuracy: float, rounded: bool = True
+    error: ImageError, peak: float, rms: float, kernel_accuracy: float, rounded: bool = True
 ) -> ImageError:
-    """Add the error that a stored image gets from its own peak, which shows if a mean cancels."""
-    own = (_OWN_PEAK * kernel_accuracy + 2 * _ROUNDED * rounded) * peak
-    return ImageError(error.steady, math.hypot(error.random, own))
+    """Add the error that a stored image gets from its own pixels, which shows if a mean cancels."""
+    own = _OWN_PEAK * kernel_accuracy + 2 * _ROUNDED * rounded
+    rms = math.hypot(error.rms, own * min(rms, peak))
+    return ImageError(error.steady, math.hypot(error.random, own * peak), rms)
 
 
 def error_of_mean(errors: Sequence[ImageError], weights: Sequence[float]) -> ImageError:
     """Estimate the error of the weighted mean of the images of some sub-bands."""
-    steady, random = np.transpose(errors) * (np.array(weights) / sum(weights))
-    return ImageError(float(steady.sum()), math.hypot(*random))
+    steady, random, rms = np.transpose(errors) * (np.array(weights) / sum(weights))
+    return ImageError(float(steady.sum()), math.hypot(*random), math.hypot(*rms))
 
 
 def _sample(

@@ -88,8 +88,7 @@ class Image(Workflow):
 
 
 def error_of(image: StepOutcome) -> ImageError:
-    found = image.statistics  # which lack these if the sub-band is empty
-    return ImageError(found.get("steady_error", 0.0), found.get("random_error", 0.0))
+    return ImageError.of(image.statistics)
 
 
 def invert_or_residual(model: Input | None, invert: Invert) -> Invert:

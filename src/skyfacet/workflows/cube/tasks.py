@@ -31,7 +31,7 @@ from skyfacet.operations.density import NOTHING_TO_IMAGE
 from skyfacet.operations.in_process import InProcess, OverlayStore
 from skyfacet.operations.invert import fitted_beam
 from skyfacet.planning.request import TooLittleMemoryError
-from skyfacet.science.amplitudes import error_of_mean
+from skyfacet.science.amplitudes import error_of_mean, peak_and_squares, size_of_image
 from skyfacet.science.common_beam import common_beam, smoothed, smoothed_peak
 from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage, StoredPlanes
 from skyfacet.state.images import read_region
@@ -379,13 +379,11 @@ class AveragePlanes(DerivedPlanes):
         result = Manifest(sum((each.accepted for each in manifests), Tally()), (counted,), mean)
         if name == "psf" or not tile:
             return result, rest, {}
-        found = [each.statistics.get(name, {}) for each in records]
-        errors = [ImageError(f.get("steady_error", 0), f.get("random_error", 0)) for f in found]
+        errors = [ImageError.of(each.statistics.get(name, {})) for each in records]
         error, precision = error_of_mean(errors, weights), self.recipe.precision
-        reached = error.relative_to(float(np.abs(total[image.window]).max()))
+        reached = error.relative_to(*size_of_image([peak_and_squares(total[image.window])], image))
         accuracy = max(reached, precision.wanted, precision.of_model)
-        figures = {"steady_error": error.steady, "random_error": error.random}
-        return replace(result, accuracy=accuracy), rest, figures
+        return replace(result, accuracy=accuracy), rest, error.statistics
 
 
 @dataclass(frozen=True, kw_only=True)
