@@ -259,6 +259,34 @@ def test_an_upload_never_takes_the_room_of_an_accepted_run(service, free_bytes, 
     hog.put_chunk(large, index, chunk)
 
 
+def following(service, size: int):
+    image = replace(IMAGE, size=size, pixel=IMAGE.pixel * IMAGE.size / size)
+    new = NewInvert(owner="tester", observation="obs", image=image, follow=True)
+    return service.client.submit("run", new)
+
+
+def test_an_ingest_is_not_held_back_by_the_room_of_a_run_that_awaits_it(service, free_bytes):
+    service.add_node()
+    client, chunk = service.client, SIMULATION.chunk(0)
+    followed, other = client.open("obs", NEW), client.open("other", NEW)
+    assert not following(service, 320).warnings
+    client.connection.patience = 0
+    with pytest.raises(UnavailableError, match="kept for queued runs"):
+        for index in range(1000):
+            client.put_chunk(other, index, chunk)
+    client.put_chunk(followed, 0, chunk)
+
+
+def test_a_run_makes_no_batches_that_would_take_the_room_of_its_ingest(service, free_bytes):
+    service.add_node()
+    empty = free_bytes()
+    service.simulate(shard=(0, 2))
+    half = empty - free_bytes()
+    size = 2 * int(((free_bytes() - half / 2) / 36) ** 0.5 / 2)  # nine such images fit by now
+    run = following(service, size)
+    assert "lacks room for batches" in run.warnings[0] and run.stored_bytes == 4 * size**2
+
+
 def test_a_run_is_refused_if_its_result_would_not_fit_beside_those_accepted(service, free_bytes):
     service.add_node()
     service.simulate(streamed=True)

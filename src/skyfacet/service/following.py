@@ -5,6 +5,7 @@ and plans the next batch. A run that cannot work in batches, or has had none by 
 planned like any other provisional run: see `planning`.
 """
 
+import math
 from contextlib import suppress
 from dataclasses import replace
 
@@ -14,7 +15,7 @@ from skyfacet import __version__
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.data.chunks import footprints
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import Precision
+from skyfacet.operations.base import PIXEL_BYTES, Precision
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.tasks import task_plan
@@ -23,15 +24,20 @@ from skyfacet.service.context import Context
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.state.records import Observation, Provenance, Run
+from skyfacet.state.room import spare_bytes
 from skyfacet.state.runs import Submission, folder, folders_of
 from skyfacet.state.sources import simulation_of, whole_source
 from skyfacet.store import read
 from skyfacet.workflows import new_submission
-from skyfacet.workflows.following import Batch, Follow, joined
+from skyfacet.workflows.following import JOINED_AT_ONCE, Batch, Follow, joined
 
 _BATCHES_SHARE = 0.98  # of the run's progress; the rest is for their mean
 _PLANE_PIXEL_BYTES = 12  # the least that a gridder needs: a plane's sums, and its image
 
+_NO_ROOM = (
+    "The store lacks room for batches beside the rest of the ingest, so this run waits for the "
+    "seal, and then goes on by itself."
+)
 _WAITS = (
     "Only a plain dirty image with natural weights is made in batches, so this run waits for the "
     "seal, and then goes on by itself."
@@ -54,7 +60,8 @@ def early_submission(builder: WorkflowBuilder, new: NewInvert | NewSelfcal) -> S
     if members[1:]:
         observation = replace(observation, name=", ".join(new.observations), members=tuple(members))
     _keep_inputs(builder, new)
-    in_batches = _is_plain(new) and not observation.made_by
+    is_plain = _is_plain(new) and not observation.made_by
+    in_batches = is_plain and _batches_fit(builder.context, members[0], new.image.size**2)
     stand_in = documents.dataset(observation, task_plan(np.ones(1, np.int64), np.ones(1), 0))
     precision = Precision(new.options.accuracy, new.options.accuracy)
     stand_in = replace(stand_in, pixels=new.image.size**2, precision=precision)
@@ -70,7 +77,7 @@ def early_submission(builder: WorkflowBuilder, new: NewInvert | NewSelfcal) -> S
         priority=new.options.priority,
         provisional=True,
     )
-    run, warnings = submission.run, () if in_batches else (_WAITS,)
+    run, warnings = submission.run, () if in_batches else (_NO_ROOM if is_plain else _WAITS,)
     agenda = replace(run.agenda, warnings=warnings)  # so that they end with the wait
     return replace(submission, run=replace(run, agenda=agenda, warnings=warnings))
 
@@ -105,6 +112,16 @@ def _is_plain(new: NewInvert | NewSelfcal) -> bool:
     """Tell whether a request is for nothing but one naturally weighted image of all the data."""
     kept = {name: getattr(new, name) for name in ("owner", "observation", "image", "options")}
     return new.model_dump() == NewInvert(**kept, pointing=new.pointing, follow=True).model_dump()
+
+
+def _batches_fit(context: Context, observation: Observation, pixels: int) -> bool:
+    """Tell whether the store has room for a run's batches, and for the chunks still to come."""
+    if math.isinf(spare := spare_bytes(context.runs)):
+        return True
+    arrived = sum(map(len, context.observations.received_ranges(observation.name)))
+    each = context.observations.accepted_bytes(observation) / max(arrived, 1)
+    to_come = each * max(_announced_chunks(context, observation) - arrived, 0)
+    return spare >= to_come + PIXEL_BYTES * pixels * (1 + JOINED_AT_ONCE)
 
 
 def _keep_inputs(builder: WorkflowBuilder, new: NewInvert | NewSelfcal) -> None:

@@ -131,17 +131,23 @@ class StorageUsage:
         return dict(usage)
 
     def require_room(
-        self, user: User, wanted: Usage, afresh: bool = True, to_write: int | None = None
+        self,
+        user: User,
+        wanted: Usage,
+        afresh: bool = True,
+        to_write: int | None = None,
+        ingest: str = "",
     ) -> None:
         """Raise `ForbiddenError` or `StoreFullError`, unless the user may store this much more.
 
         A recent count is used for the catalog's share, and unless `afresh` also for the user's
-        quota. Give `to_write` if the store needs other room than a quota is charged for.
+        quota. Give `to_write` if the store needs other room than a quota is charged for, and
+        the name of the `ingest` for an upload.
         """
         self._require_quota(user, wanted, afresh)
         if size := wanted.store if to_write is None else to_write:
             held = None if user.admin else partial(self._stored_bytes, user, size)
-            self._room.require(size, held)
+            self._room.require(size, held, ingest)
 
     def _require_quota(self, user: User, wanted: Usage, afresh: bool) -> None:
         """Nothing is refused without a new count. Data of a user with no quota cost no read."""

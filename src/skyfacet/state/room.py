@@ -9,6 +9,7 @@ Like a quota, this is not exact. It needs a store that tells its free space, whi
 import math
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -37,9 +38,15 @@ def unwritten_bytes(run: Run) -> int:
     return max(run.stored_bytes - bytes_written(run), 0)
 
 
-def promised_bytes(runs: Runs) -> dict[str, int]:
-    """Return the room that is kept for each run in the queue, by its id."""
-    return {run.id: unwritten_bytes(run) for run in runs.queued() if run.state in ACTIVE}
+def promises(runs: Runs) -> list[tuple[Run, int]]:
+    """List each run in the queue, with the room that is kept for it."""
+    return [(run, unwritten_bytes(run)) for run in runs.queued() if run.state in ACTIVE]
+
+
+def spare_bytes(runs: Runs) -> float:
+    """Return the room that is free and is promised to no run, which may be without limit."""
+    free = runs.store.health().free_bytes
+    return math.inf if free is None else free - sum(size for _, size in promises(runs))
 
 
 class CheckpointRoom:
@@ -63,7 +70,8 @@ class CheckpointRoom:
         with self._reading, suppress(UnavailableError):
             queue = self._runs.catalog.versions("queue/")
             if queue != self._queue or time.monotonic() > self._expires:
-                self._promised, self._queue = promised_bytes(self._runs), queue
+                self._promised = {run.id: size for run, size in promises(self._runs)}
+                self._queue = queue
                 self._expires = time.monotonic() + MEASURE_SECONDS
         return sum(kept for id, kept in self._promised.items() if id != run)
 
@@ -75,19 +83,21 @@ class StoreRoom:
         self._runs = runs
         self._spare, self._used = math.inf, 0  # bytes, when they were measured
         self._is_needed = False  # whether queued runs had anything to store then
+        self._awaiting = Counter[str]()  # the part of that for the runs that follow each ingest
         self._given = 0  # since then
         self._expires = 0.0
         self._measuring = threading.Lock()
 
-    def require(self, size: int, held: Callable[[], int] | None) -> None:
+    def require(self, size: int, held: Callable[[], int] | None, ingest: str = "") -> None:
         """Raise `StoreFullError`, unless a user who stores `held()` bytes may add `size`.
 
         `held` may be slow, so it is called only when the store is nearly full. It is None for
         an admin, who may try whatever takes nothing from queued runs, since sizes are estimates.
+        An upload to an `ingest` may take the room of runs that cannot end until that has.
         """
         if time.monotonic() > self._expires or SHARES * (self._given + size) > self._spare:
             self._measure()
-        left = self._spare - self._given - size
+        left = self._spare + self._awaiting[ingest] - self._given - size
         is_plenty = left >= LEFT_FREE * (self._used + self._given + size)
         if held is None:
             is_refused = left < 0 and self._is_needed
@@ -109,10 +119,14 @@ class StoreRoom:
         try:
             with suppress(UnavailableError):
                 health, spare, needed = self._runs.store.health(), math.inf, 0
+                awaiting = Counter[str]()
                 if health.free_bytes is not None:
-                    needed = sum(promised_bytes(self._runs).values())
+                    for run, size in promises(self._runs):
+                        needed += size
+                        followed = (e for e in run.observation.originals if e.state == "open")
+                        awaiting.update({each.name: size for each in followed})
                     spare = health.free_bytes - needed
-                self._is_needed = needed > 0
+                self._is_needed, self._awaiting = needed > 0, awaiting
                 self._spare, self._used, self._given = spare, health.used_bytes or 0, 0
         finally:
             self._expires = time.monotonic() + MEASURE_SECONDS

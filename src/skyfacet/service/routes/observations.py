@@ -161,7 +161,7 @@ def _upload_check(
             context.observations.versioned(name, by=caller)
             _remember_writer(context, caller, name)
         try:
-            context.holdings.require_room(caller, Usage(size), afresh=False)
+            context.holdings.require_room(caller, Usage(size), afresh=False, ingest=name)
         except (ForbiddenError, StoreFullError):
             if not context.observations.has_accepted(name, indices):  # a repeat takes no room
                 raise
