@@ -7,6 +7,7 @@ from skyfacet.data.amplitudes import PredictedSums, PredictionError
 from skyfacet.data.chunks import Tally
 from skyfacet.operations.base import Dataset, Job, Map, PassResults, Result, Visibilities
 from skyfacet.state.records import VISIBILITY_BYTES
+from skyfacet.store import Ref
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -22,6 +23,7 @@ class Predict(Map):
 
     error: PredictionError | None = None  # with its plan's kernel, if the model could be read
     is_last_try: bool = True  # otherwise no chunk is read until they are known to be accurate
+    spare: Ref | None = None  # as in `Precision`, so that the run's record leads to it
     reached: float | None = None  # without an `error`: the relative one, if that is known
 
     def result_bytes(self, data: Dataset) -> int:

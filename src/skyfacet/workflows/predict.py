@@ -43,6 +43,7 @@ class Prediction(Workflow):
             else None,
             is_last_try=is_last_try,
             first_chunk=None if is_last_try else self.brightest_chunk,
+            spare=data.precision.spare if data.precision else None,
             reached=self.reached,
         )
         return history.run("predict", predict, data)
