@@ -162,3 +162,28 @@ def test_planes_restore_a_subtracted_source_unless_the_continuum_stays_out(clien
         assert client.image(whole, plane + "I-image")[106, 16] == pytest.approx(FLUX, rel=0.05)
         assert abs(client.image(whole, plane + "Q-image")[106, 16]) < FLUX / 20
         assert abs(client.image(lines, plane + "image")[106, 16]) < FLUX / 20
+
+
+def test_a_run_that_would_show_a_subtracted_source_says_so(client, chain) -> None:
+    centre = client.observation("sky").pointing.direction
+    runs = {
+        True: [
+            client.invert("sky", WIDE, gains=chain),
+            client.dynspec("sky", [direction_at(OUTSIDE.l, OUTSIDE.m, centre)], gains=chain),
+        ],
+        False: [
+            client.invert("sky", IMAGE, gains=chain),
+            client.dynspec("sky", [centre], gains=chain),
+        ],
+    }
+    for is_told, statuses in runs.items():
+        for each in statuses:
+            assert ("subtract the source A" in " ".join(client.wait(each.id).warnings)) == is_told
+
+
+def test_no_source_is_subtracted_by_both_the_gains_and_a_model(client, chain) -> None:
+    pixels = np.pad(PIXELS, 32)
+    client.wait(client.invert("sky", IMAGE, gains=chain, subtract=model_of(pixels, WIDE)).id)
+    pixels[106, 16] = FLUX
+    with pytest.raises(BadInputError, match="which the gains subtract too"):
+        client.invert("sky", IMAGE, gains=chain, subtract=model_of(pixels, WIDE))

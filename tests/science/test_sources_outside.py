@@ -12,8 +12,9 @@ from skyfacet.errors import BadInputError
 from skyfacet.science.calibration.chain import flux_of
 from skyfacet.science.calibration.extrapolation import with_only_sure_terms
 from skyfacet.science.calibration.outside import on_pixels
-from skyfacet.science.calibration.selfcal import Strategy, default_cycles
+from skyfacet.science.calibration.selfcal import CONTINUUM, Strategy, default_cycles
 from skyfacet.state.runs import Runs
+from skyfacet.workflows.selfcal.continuum import HAS_FAINT_LINES
 from skyfacet.workflows.selfcal.surveying import HAS_TRANSIENTS
 from tests.support.inline_runs import Finished
 from tests.support.random_skies import NOISE, PIXEL, Case, Source
@@ -136,3 +137,12 @@ def test_a_spectrum_keeps_every_term_that_is_measured_or_that_spans_its_band():
     fitted = with_only_sure_terms(true, part.T @ part, 1e-6)
     np.testing.assert_allclose(fitted, true, atol=1e-4)
     assert not fitted[4:].any()
+
+
+def test_a_branch_with_no_cycles_fits_its_continuum_without_faint_lines(monkeypatch):
+    line = Source(30, -25, 0.006, channel=9)
+    case = Case(3, (*INSIDE, line), degrees=20, channels=32, band=(1.4e9, 1.42e9))
+    run = branching(monkeypatch, case)(3, 0)
+    assert HAS_FAINT_LINES in run.history.warnings
+    [continuum] = (each for each in run.history.kept_finished_steps if each.series == CONTINUUM)
+    assert abs(case.service.pixels(continuum.result)[37:42, 92:97].sum()) < 0.3 * line.flux

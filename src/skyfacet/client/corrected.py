@@ -179,7 +179,7 @@ def print_reports(
     copy_to: str | Path | None,
 ) -> None:
     """Tell the user what an export of a run's corrected data did to each set."""
-    made = api.status(run).description
+    made = (status := api.status(run)).description
     if made.is_calibrated and not made.gains:
         print("Self-calibration found no gains that were worth applying, so they are all 1.")
     column = "DATA" if copy_to else column
@@ -197,7 +197,7 @@ def print_reports(
         elif report.blanked and not copy_to:
             print("FLAG is unchanged. For CASA, export with --copy-to or --write-flags.")
     chain = api.gains_info(made.gains).chain if made.gains else None
-    outside = sum(not each.inside for each in chain.directions) if chain else 0
+    outside = len(chain.outside_for(status.observations[0].pointing)) if chain else 0
     if outside and peel:
         print(
             f"Bright sources outside the image ({outside}) were subtracted from {column}: "

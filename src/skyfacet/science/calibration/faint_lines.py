@@ -3,6 +3,8 @@
 See journal/line-science.md.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 import scipy
 
@@ -53,6 +55,10 @@ def as_figures(lines: list[Span]) -> dict[str, float]:
     return {"lines": len(lines), **ends}
 
 
-def lines_in(solve: Figures) -> tuple[Span, ...]:
-    ends = [solve[f"line_edge_{n}"] for n in range(2 * int(solve.get("lines", 0)))]
+def latest_lines(steps: Iterable[Figures], earlier: tuple[Span, ...]) -> tuple[Span, ...]:
+    """Return the lines of the last of these steps to have searched, or else the `earlier` ones."""
+    if not (searches := [each for each in steps if "lines" in each]):
+        return earlier
+    solve = searches[-1]
+    ends = [solve[f"line_edge_{n}"] for n in range(2 * int(solve["lines"]))]
     return tuple(zip(ends[::2], ends[1::2], strict=True))

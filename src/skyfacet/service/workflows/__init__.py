@@ -16,6 +16,7 @@ from skyfacet.service.workflows.image import image_workflow
 from skyfacet.service.workflows.predict import predict_workflow
 from skyfacet.service.workflows.selfcal import selfcal_workflow
 from skyfacet.service.workflows.solve import solve_workflow
+from skyfacet.service.workflows.subtracted_sources import heed_subtracted_sources
 from skyfacet.state.gains import for_all_times
 from skyfacet.workflows.base import Workflow
 
@@ -40,6 +41,7 @@ def build_workflow(
         found = for_all_times(found)
     gains = builder.documents.gains(found) if found else None
     duties = duties_of(new).needing(builder.chain_size(found))
+    heed_subtracted_sources(builder, found, new)
     if cube := cube_workflow(builder, new, inputs, duties, gains):
         return cube
     named = new.subtract or new.continue_from

@@ -13,9 +13,11 @@ from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations import Copy
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.science.calibration import (
+    Span,
     safeguards,
 )
 from skyfacet.science.calibration.chain import flux_of
+from skyfacet.science.calibration.faint_lines import latest_lines
 from skyfacet.science.calibration.selfcal import FEW_OUTLIERS
 from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.state.artifacts import ArtifactKind, StoredGains, StoredImage
@@ -40,6 +42,7 @@ class Legacy(NamedTuple):
     doubted: bool = False
     noise: float = 0.0
     sources: int = 0
+    lines: tuple[Span, ...] = ()
 
 
 def legacy_of(builder: WorkflowBuilder, parent: Run, series: str, new: NewSelfcal) -> Legacy:
@@ -69,6 +72,9 @@ def legacy_of(builder: WorkflowBuilder, parent: Run, series: str, new: NewSelfca
     dirty = (each.statistics for each in parent.accepted_steps if not each.series)
     counts = (each["outside_sources"] for each in dirty if "outside_sources" in each)
     legacy = legacy._replace(sources=int(next(counts, workflow.inherited_sources)))
+    if new.strategy.outside:
+        searches = (each.statistics for each in parent.steps)
+        legacy = legacy._replace(lines=latest_lines(searches, workflow.inherited_lines))
     if not all(each.calibration.cautious for each in new.cycles):
         return legacy._replace(anchored=workflow.anchored or bool(workflow.model))
     model = None

@@ -9,6 +9,7 @@ from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.service.workflows.cube import plan_scatter, scratch_bytes, tasks_of
+from skyfacet.service.workflows.subtracted_sources import heed_subtracted_sources
 from skyfacet.state.records import encode
 from skyfacet.workflows.cube.dynspec import DynamicSpectra, Places, SumPlaces
 
@@ -25,6 +26,7 @@ def dynspec_workflow(builder: WorkflowBuilder, new: NewDynspec) -> DynamicSpectr
     found = builder.find_gains(new.gains)
     gains = builder.documents.gains(found) if found else None
     duties = duties_of(reading).needing(builder.chain_size(found))
+    heed_subtracted_sources(builder, found, reading, new.places)
     axes = PlaneAxes.finest(builder.contents(), new.selection)
     scatter = plan_scatter(builder, reading, inputs, duties, gains)
     count, values = len(axes.intervals), (len(new.places) + 1) * len(axes.bands)

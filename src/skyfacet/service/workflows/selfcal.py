@@ -152,6 +152,7 @@ def selfcal_workflow(
         inherits_doubt=legacy.doubted,
         inherited_noise=legacy.noise,
         inherited_sources=legacy.sources,
+        inherited_lines=legacy.lines,
         unjudged=legacy.unjudged,
         given_model=given_model,
         given_model_id=legacy.model_id,

@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 from skyfacet.operations import Invert
 from skyfacet.operations.base import Dataset, Operation
 from skyfacet.science.calibration import Span
-from skyfacet.science.calibration.faint_lines import lines_in
+from skyfacet.science.calibration.faint_lines import latest_lines
 from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.workflows.candidate import gains_of
 from skyfacet.workflows.clean import Cleaner
@@ -39,9 +39,8 @@ class _LinelessCleaner(Cleaner[Attempt]):
 def with_continuum(imager: Imager, restored: Attempt) -> Attempt:
     """Go on cleaning without the channels of any lines, and keep only that model of it."""
     settings, history, data = imager.settings, imager.history, imager.settings.data
-    searches = (each.statistics for each in history.outcomes[::-1] if "lines" in each.statistics)
-    lines = lines_in(next(searches, {}))
-    if not (lines and settings.compares and imager.may_read(_ROUNDS)):
+    lines = latest_lines((each.statistics for each in history.outcomes), settings.inherited_lines)
+    if not (lines and (settings.compares or not settings.stages) and imager.may_read(_ROUNDS)):
         return restored
     image, residual = restored.last, restored.residual
     history.rename(image, "early-image")  # a run ends with its image

@@ -6,6 +6,7 @@ from typing import Any
 from skyfacet.operations import Copy
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.operations.solve import Solver
+from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.selfcal import Cycle
 from skyfacet.science.calibration.thinning import least_reads
 from skyfacet.workflows.clean import Clean
@@ -62,6 +63,7 @@ class SelfcalSettings(Clean):
     inherits_doubt: bool = False  # its parent's first solves showed no clear errors
     inherited_noise: float = 0.0  # Jy/beam, that the round whose model a branch copies had found
     inherited_sources: int = 0  # outside the image, that its parent's first survey had found
+    inherited_lines: tuple[Span, ...] = ()  # Hz, the faint ones that its parent's solves had found
     unjudged: bool = False
     """Whether a branch must hold those gains against cleaning alone, as its parent had yet to."""
     given_model: Input | None = None  # the user's, with which such a parent began
