@@ -712,3 +712,15 @@ def test_a_chain_is_shown_with_its_reference_at_phase_zero_and_corrects_alike() 
         np.testing.assert_allclose(
             ours * ours[..., :1].conj(), solved * solved[..., :1].conj(), atol=1e-5
         )
+
+
+def test_a_refinement_flags_by_a_least_signal_to_noise_only_if_that_is_raised() -> None:
+    cluster = cluster_of(noise=0.5, gain_phase=10)
+    before = refined(cluster, CHAIN, CHAIN)
+    snr = cluster.gains(refined(cluster, CHAIN, gains=before)).sampled()[1]["snr"]
+    assert cluster.statistics["flagged_fraction"] == 0 and snr.min() > 3
+    calibration = replace(AMPLITUDES, min_snr=float(np.quantile(snr, 0.25)))
+    after = refined(cluster, CHAIN, gains=before, calibration=calibration)
+    flags = cluster.gains(after).sampled()[1]["flag"]
+    assert (flags == Flag.LOW_SNR).mean() == pytest.approx(0.25, abs=0.02)
+    assert snr[flags == Flag.LOW_SNR].max() <= snr[flags == Flag.GOOD].min()

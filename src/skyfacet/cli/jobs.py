@@ -230,6 +230,7 @@ def predict(
     _file: settings.File = None,
 ) -> None:
     """Predict the visibilities that a model image would give in an observation."""
+    outputs.require_a_set(to_ms, to_column)
     if to_ms:
         require_waiting(detach, "--to-ms")
     sky = model_named(model)

@@ -169,10 +169,10 @@ def check_corrected_output(
     destinations(client, names, paths, column, True, write_flags, copy_to)
 
 
-def require_a_set(to_ms: list[Path] | None, write_flags: bool, copy_to: Path | None) -> None:
-    if (write_flags or copy_to) and not to_ms:
+def require_a_set(to_ms: list[Path] | None, *for_the_set: object) -> None:
+    if any(for_the_set) and not to_ms:
         raise BadInputError(
-            "--write-flags and --copy-to need the ingested set: add --to-ms OBS.ms."
+            "--to-column, --write-flags and --copy-to need the ingested set: add --to-ms OBS.ms."
         )
 
 

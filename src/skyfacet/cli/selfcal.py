@@ -90,7 +90,7 @@ def selfcal(
         cleaning.check_outputs(output, calibrated=True)
     else:
         cleaning.require_no_beam(primary_beam, cleaning.ONLY_FILES)
-    outputs.require_a_set(to_ms, write_flags, copy_to)
+    outputs.require_a_set(to_ms, to_column, write_flags, copy_to)
     if to_ms:
         jobs.require_waiting(detach, "--to-ms")
     sets = [*files.files_among(names), *(to_ms or ())]

@@ -43,6 +43,9 @@ def cycles(
     A branch has `done` cycles behind it, and goes on counting from there.
     """
     shared = {name: value for name, value in solving.items() if value is not None}
+    if count == 0 and (unused := [k for k, v in shared.items() if v != getattr(Calibration, k)]):
+        flag = unused[0].replace("min_uv", "solve_min_uv").replace("_", "-")
+        raise BadInputError(f"A run with no cycles solves for nothing: leave out --{flag}.")
     method = {name: getattr(final, name) for name in _METHOD}
     firm = {name: value for name, value in (shared | method).items() if name in insisted}
     shared |= {name: own for name, own in method.items() if own != getattr(FINAL_CLEANING, name)}

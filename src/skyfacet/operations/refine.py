@@ -559,6 +559,7 @@ class _FacetSums:
                 settings.is_late,
                 calibration.normalise and len(time_blocks(self._refinement.solving.intervals)) > 1,
                 lacking=self._connections.lacking(block, self._fewest) if self._fewest else False,
+                min_snr=self._refinement.solving.calibration.min_snr_in_chain,
             )
         return *refined, flares
 

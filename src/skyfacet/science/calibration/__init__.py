@@ -67,6 +67,11 @@ class Calibration:
     # Amplitudes are applied only if the data support them, and no gains follow a line or a flare.
     cautious: bool = False  # see `safeguards` and `refinement`
 
+    @property
+    def min_snr_in_chain(self) -> float:
+        """A refinement shrinks a noisy gain towards 1, and flags it only if `min_snr` is raised."""
+        return self.min_snr if self.min_snr > Calibration.min_snr else 0.0
+
     def __post_init__(self) -> None:
         if not all(0 <= each < math.inf for each in (self.seconds, self.min_snr, self.min_uv)):
             raise BadInputError(

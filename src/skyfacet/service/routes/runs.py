@@ -18,6 +18,7 @@ from skyfacet.api.schemas import (
 from skyfacet.service import admission
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
+from skyfacet.service.unused_options import require_every_option_used
 from skyfacet.service.views import queue_position, run_status
 from skyfacet.state.users import User
 
@@ -38,6 +39,7 @@ async def plan_run(context: Shared, request: PlanRequest, check: bool = False) -
 @router.post("/plans/selfcal")
 async def plan_selfcal(context: Shared, request: SelfcalPlanRequest) -> dict[str, float]:
     """Work out the memory, reads and time that a self-calibration would need."""
+    require_every_option_used(request.run)
     forecast = partial(admission.forecast_selfcal, context, request)
     return await context.planning.run(partial(context.run_in_child_process, forecast))
 
@@ -57,6 +59,7 @@ async def submit_run(
     new: Annotated[NewRun, Body(discriminator="kind")],
 ) -> RunStatus:
     """Queue a run. The client chooses its id, so that repeating the request is harmless."""
+    require_every_option_used(new)
     submit = partial(admission.submit, context, id, new, caller)
     return run_status(await context.planning.run(submit))
 

@@ -77,6 +77,7 @@ def refine_fast_terms(
     has_neighbours: bool = False,
     *,
     lacking: NDArray[np.bool_] | bool = False,
+    min_snr: float = 0.0,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -100,6 +101,7 @@ def refine_fast_terms(
         is_late: As in `Refinement`.
         has_neighbours: Whether there are other blocks, over which the amplitudes are normalised.
         lacking: [interval, antenna], those that have too few baselines.
+        min_snr: The signal to noise below which a gain is flagged.
 
     Returns:
         The new solutions, as [interval, antenna], and their statistics.
@@ -123,6 +125,8 @@ def refine_fast_terms(
         parts[-1], logarithms[0, ..., 0], flags == Flag.GOOD, levels[..., 0]
     )
     flags[drowned] = Flag.GOOD
+    is_faint = sum(step.precisions[..., 0, 0] for step in steps) < min_snr**2
+    flags[is_faint & (flags == Flag.GOOD) & ~drowned] = Flag.LOW_SNR
     flags[lacking], drowned[lacking] = Flag.FEW_BASELINES, False
     good = (flags == Flag.GOOD) & ~drowned  # the others take the gains of their neighbours
     precisions = [step.precisions * good[..., None, None] for step in steps]
