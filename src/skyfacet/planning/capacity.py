@@ -87,7 +87,7 @@ def estimate_selfcal(
         fold_seconds: The part of that plan's core-seconds that does not grow with the data.
         pass_seconds: Its core-seconds with gains, the model's terms and all the sub-bands.
         longer: How many times as much data there will be as were planned.
-        reads: Its limit on reads, if it has one.
+        reads: How often it is likely to read all the data, if it thins them.
         weight_reads: Its passes that read only weights.
         nodes, gridders, source: The cluster, and where its chunks come from.
     """

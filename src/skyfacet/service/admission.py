@@ -327,7 +327,13 @@ def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str,
     cluster = resources.facet_workers, resources.gridders, source
     weights = 1 + new.weighting.needs_density
     estimate = capacity.estimate_selfcal(
-        figures, plan.fold_seconds, plan.pass_seconds, longer, workflow.max_reads, weights, *cluster
+        figures,
+        plan.fold_seconds,
+        plan.pass_seconds,
+        longer,
+        workflow.likely_reads,
+        weights,
+        *cluster,
     )
     steps = workflow.replay(()).forecast
     room = {"room_in_store_bytes": needed_room(steps), "quota_bytes": workflow.max_bytes(steps)}
