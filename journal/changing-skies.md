@@ -18,6 +18,7 @@ A source's change is exactly an amplitude that all the antennas share towards it
 | whole steps for the light curves, since no model can take them too | on an east-west array, whose sources overlap in each dump, a curve swung ever wider: 6, -10, 19 and -59 mJy. Only the handing over from the common gains is now undamped |
 | a vote for the rest of the sky, however faint | it held a remnant of the variable source, and led the gains to take 10% of a ramp. It now needs 1% of a direction's power |
 | steady gains if any part allowed them | a part too noisy to show a drift would overrule all the others. Now two parts must show it, and the steadiest only limits it |
+| gains of its own for a lone bright source on any array | with the VLBA's ten antennas, those of M87's core took 4% of the flux, and the residual rose by 14%. It now takes 20 antennas |
 | deleting the search for a direction's flares | eight flares lost 1 to 24%, where they lose up to 3%, since the model then holds their mean. One beside sources with errors lost 74%. So it stays |
 
 ## The shared amplitude in frequency

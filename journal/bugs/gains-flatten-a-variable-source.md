@@ -13,4 +13,4 @@ Found by: an independent review of commit 61a1122a.
 **Test.** `tests/science/test_changing_skies.py::test_a_variable_source_keeps_its_changes_and_its_mean` and `::test_the_brightest_source_keeps_a_change_that_spans_blocks`.
 
 **Cost.** A turning beam changes a source in the same way, and now stays in exported data and light curves too. So does a true drift of all the gains in a field with only one bright source.
-The brightest source now always has gains of its own, if it is compact. With `--directions 0`, or if it is not, the common gains still follow it.
+With 20 antennas or more, a compact source now has gains of its own even if it is the only one. With fewer, with `--directions 0`, or if it is extended, the common gains still follow such a source.

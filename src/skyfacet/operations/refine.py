@@ -101,6 +101,10 @@ MIN_DIRECTION_SNR = 3.0
 DOMINANT_SHARE = 0.7
 """A source rules the common gains if it has this share of the model's typical amplitude."""
 
+MANY_ANTENNAS = 20
+"""With so many, even such a source gets gains of its own, which keep its light curve from the rest.
+Those of fewer would take over a tenth of the sky that the model lacks."""
+
 MIN_SOURCE_SNR = 5.0
 """A direction is dropped if all the data together see it less well: it was an artefact."""
 
@@ -251,7 +255,9 @@ class ChainRefinement:
         offered += [patch for shard in shards for patch in shard.in_regions]
         offered = [patch.scaled(scale) for patch in offered]
         faintest = unit * MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
-        dominant = math.inf if self.solving.calibration.cautious else DOMINANT_SHARE * power**0.5
+        antennas = total.good / len(self.solving.intervals.times) or 1
+        may_vary = self.solving.calibration.cautious and antennas >= MANY_ANTENNAS
+        dominant = math.inf if may_vary else DOMINANT_SHARE * power**0.5
         directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
         directions += from_outside
         chain = Chain(tuple(directions), tuple(columns), tuple(map(tuple, offsets.tolist())), power)
@@ -265,7 +271,6 @@ class ChainRefinement:
         chain = replace(chain, levels=levels, sky_offset=offset or settled)
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
         tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
-        antennas = total.good / len(self.solving.intervals.times) or 1
         least_shift, possible_shift = total.possible_shifts(antennas)
         return StoredGains(self.solving, summary, tiles, amplitudes, chain), {
             "scale": scale,
