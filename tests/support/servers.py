@@ -36,14 +36,20 @@ def reserve_port() -> int:
 
     They stay ours while a server restarts: other tests see that the same UDP port is taken.
     """
+    return reserve_ports(range(20000, 22700), (0, 10000))
+
+
+def reserve_ports(choices: range, offsets: Sequence[int]) -> int:
+    """One of `choices` from which each of these offsets is a free port. It stays ours, as above."""
     while True:
-        port = random.SystemRandom().randrange(20000, 22700)
+        port = random.SystemRandom().choice(choices)
         claim = socket.socket(type=socket.SOCK_DGRAM)
         try:
             claim.bind((HOST, port))
-            with socket.create_server((HOST, port)), socket.create_server((HOST, port + 10000)):
-                _reservations.append(claim)
-                return port
+            for offset in offsets:
+                socket.create_server((HOST, port + offset)).close()
+            _reservations.append(claim)
+            return port
         except OSError:
             claim.close()
 

@@ -13,7 +13,7 @@ from skyfacet.site import secrets_file
 from skyfacet.site.description import Site
 from tests.support.clusters import tree
 from tests.support.commands import Shell
-from tests.support.servers import REPOSITORY, Server, fetch, wait_until
+from tests.support.servers import REPOSITORY, Server, fetch, reserve_ports, wait_until
 
 _PORTS_OF_A_NODE = 24
 _SITE = """members = {voters}
@@ -48,7 +48,8 @@ class RunningSite:
             for i, host in enumerate(self.hosts)
         ]
         # Ray listens on every address, so the nodes' ports must differ from other tests'.
-        first = draw.randrange(23000, 29000, 2 * _PORTS_OF_A_NODE)
+        count = 2 * _PORTS_OF_A_NODE
+        first = reserve_ports(range(23000, 29000, count), range(count))
         ports = dict(zip(self.hosts, (first, first + _PORTS_OF_A_NODE), strict=False))
         self.nodes = [self._node(host, port) for host, port in ports.items()]
         self.urls = [f"https://{host}:{port}" for host, port in ports.items()]
