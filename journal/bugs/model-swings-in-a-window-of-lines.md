@@ -8,7 +8,7 @@ Found by: an independent review of commit 61a1122a.
 
 **Cause.** The lines' channels widened the band by which the number of terms is chosen, although they have no weight. So three or four terms were fitted to a narrow band, and then carried far beyond it.
 
-**Fix.** The band is that of the channels that are fitted. If lines lie beyond them, only so many terms are kept as leave the polynomial there within 16 times the noise of its mean. Lines within the band, or a `--spectral-terms` that is given, change nothing.
+**Fix.** The band is that of the channels that are fitted. If lines lie beyond them, only so many terms are kept as leave the polynomial there within 16 times the noise of its mean. Lines within the band, or a `--spectral-terms` that is given, change nothing. That lost the slope of a narrow band, and [was amended](line-window-beside-the-band-loses-the-slope.md) after the table below was made.
 
 This is the share of each source's flux that is left in the window of lines. One has 1 Jy and an index of -0.7, and the other 0.2 Jy and -1.5. There were 16 antennas and 8 dumps.
 

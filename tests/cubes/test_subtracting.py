@@ -105,19 +105,23 @@ def test_an_earlier_clean_that_subtracted_is_read_as_one_that_continues(
     assert {name for name in ("subtract", "continue_from") if getattr(new, name)} == {meant}
 
 
-def miss_in_a_far_window(client, index, noise, seed=0):
-    """Clean a point up to 1.1 GHz, and return its model's error at 1.42, where it has 1 Jy."""
-    band = np.r_[1e9 + 7e6 * np.arange(16), 1.42e9 + 1e5 * np.arange(4)]
+def miss_in_a_far_window(client, index, noise, seed=0, first=1e9, step=7e6):
+    """Clean a point in 16 channels, and return its model's error at 1.42 GHz, where it has 1 Jy."""
+    band = np.r_[first + step * np.arange(16), 1.42e9 + 1e5 * np.arange(4)]
     spectrum, dice = (band / 1.42e9) ** index, np.random.default_rng(seed)
     blocks = [
         (uvw, band, spectrum + dice.normal(0, noise, (91, 20, 2)) @ [1, 1j], np.ones((91, 1)))
         for uvw, *_ in blocks_of()
     ]
-    push(client, name := f"beyond{noise}-{seed}", JULY, blocks)
+    push(client, name := f"beyond{noise}-{seed}-{first:.0f}", JULY, blocks)
     lines, cleaning = Selection(line_channels="0:16~19"), replace(DEEP, auto_threshold=3)
     model = client.wait(client.invert(name, IMAGE, selection=lines, cleaning=cleaning).id).id
     run = client.wait(client.predict(name, model).id).id
     return abs(client.predicted_chunk(run, 1).visibilities - 1).max()
+
+
+def test_a_model_keeps_its_slope_for_line_channels_beside_a_narrow_band(client):
+    assert miss_in_a_far_window(client, -0.7, 0, first=1.3e9, step=3.3e6) < 0.01
 
 
 def test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others(client):

@@ -124,3 +124,22 @@ def test_terms_and_sub_bands_follow_the_band(width, channels, options, terms, su
     cleaning = Cleaning(**options)
     edges = choose_band_edges([cleaning], 1e9 * (1 + width * np.linspace(-0.5, 0.5, channels)))
     assert (cleaning.terms_for(edges), max(len(edges) - 1, 0)) == (terms, sub_bands)
+
+
+@pytest.mark.parametrize("sub_bands", [None, 8])
+@pytest.mark.parametrize(
+    ("low", "high", "line", "terms"),
+    [
+        (1.30, 1.35, 1.42, 2),
+        (1.30, 1.32, 1.42, 2),
+        (1.50, 1.55, 1.42, 2),
+        (1.20, 1.35, 1.42, 3),
+        (1.30, 1.33, 1.60, 2),  # whose whole band would have three
+        (1.30, 1.301, 1.42, 1),  # which cannot tell a slope
+    ],
+)
+def test_lines_beside_the_band_get_the_terms_that_hold_there(low, high, line, terms, sub_bands):
+    cleaning, lines = Cleaning(sub_bands=sub_bands), 1e9 * line + 1e5 * np.arange(8)
+    edges = choose_band_edges([cleaning], 1e9 * np.linspace(low, high, 16), lines)
+    assert cleaning.terms_for(edges) == terms
+    assert all(1e9 * low < each < 1e9 * high for each in edges[1:-1])

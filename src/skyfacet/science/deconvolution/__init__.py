@@ -22,6 +22,9 @@ _WIDTHS_FOR_MORE_TERMS = (0.04, 0.15, 0.35, 0.7)
 _MOST_LEVERAGE = 16.0
 """How many times its mean's noise a polynomial may have, at a line beyond the fitted channels."""
 
+_MOST_LEVERAGE_OF_A_SLOPE = 64.0
+"""The same for a straight line, without which every bright source is several percent off there."""
+
 SIDELOBE_MARGIN = 1.5
 """A box cleans no deeper than this many times the sidelobes of sources that it cannot see."""
 
@@ -126,17 +129,26 @@ def choose_band_edges(
 
     Args:
         channels: The frequencies in Hz that the model is fitted to.
-        lines: Those that it must hold at too. Any beyond the others may leave room for fewer terms.
+        lines: Those that it must hold at too. Any beyond the others widen the band, but only for
+            as many terms as still hold out there.
     """
     frequencies, lines = sorted(set(channels)), list(lines)
     most = _terms_that_reach(frequencies, lines) if lines and frequencies[1:] else MAX_FITTED_TERMS
-    if frequencies:
-        between = (each for each in lines if frequencies[0] < each < frequencies[-1])
-        frequencies = sorted({*frequencies, *between})
-    terms = max(e.spectral_terms or min(e.terms_for(frequencies), most) for e in cleanings)
+    whole = sorted({*frequencies, *lines})
+    frequencies = [e for e in whole if frequencies and frequencies[0] <= e <= frequencies[-1]]
+    terms = max(e.spectral_terms or min(e.terms_for(whole), most) for e in cleanings)
     terms = terms if frequencies[1:] else 1
     asked = [each.sub_bands for each in cleanings if each.sub_bands]
-    return even_band_edges(frequencies, max(asked, default=2 * terms if terms > 1 else 1))
+    edges = even_band_edges(frequencies, max(asked, default=2 * terms if terms > 1 else 1))
+    if not edges:
+        return ()
+    # Minor cycles take their terms from the edges, so the outer two go as far as that needs.
+    (low, *inner, high), wanted = edges, min(terms, len(edges) // 2)
+    for share in (step / 64 for step in range(65)):
+        edges = low + share * (whole[0] - low), *inner, high + share * (whole[-1] - high)
+        if max(each.terms_for(edges) for each in cleanings) >= wanted:
+            break
+    return edges
 
 
 def _terms_that_reach(fitted: Sequence[float], lines: Sequence[float]) -> int:
@@ -149,7 +161,8 @@ def _terms_that_reach(fitted: Sequence[float], lines: Sequence[float]) -> int:
     x = max(abs(2 * each - low - high) for each in lines) / (high - low)
     before, now, variance = 1.0, x, 1.0
     for k in range(1, MAX_FITTED_TERMS):
-        if (variance := variance + (2 * k + 1) * now**2) > _MOST_LEVERAGE**2:
+        limit = _MOST_LEVERAGE if k > 1 else _MOST_LEVERAGE_OF_A_SLOPE
+        if (variance := variance + (2 * k + 1) * now**2) > limit**2:
             return k
         before, now = now, ((2 * k + 1) * x * now - k * before) / (k + 1)
     return MAX_FITTED_TERMS
