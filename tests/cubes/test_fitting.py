@@ -52,6 +52,19 @@ def test_the_faint_outskirts_of_a_clear_line_keep_their_flux():
     assert abs(continuum[line > 0].sum() / line.sum()) < 0.02
 
 
+@pytest.mark.parametrize("height", [0, 260])
+@pytest.mark.parametrize(("count", "order"), [(12, 2), (16, 3), (32, 5), (48, 5)])
+def test_a_fit_makes_no_false_lines_from_noise_or_beside_a_true_one(count, order, height):
+    dice, places = np.random.default_rng(count), np.arange(float(count))
+    basis, noise = polynomials(places, order), dice.normal(size=(count, 64, 64))
+    profile = height * np.exp(-0.5 * ((places - 0.46 * count) / (count / 24)) ** 2)
+    lines = np.multiply.outer(profile, dice.normal(0, 0.08, (64, 64)))  # as sidelobes are
+
+    continuum = np.tensordot(basis, fit_continuum(noise + lines, basis, np.ones(count)), 1)
+
+    assert abs(noise - continuum)[profile < 1].max() < 7
+
+
 def test_an_image_of_two_strips_is_fitted_as_a_whole(client):
     line = 50 * (abs(np.arange(20) - 9) < 2)
     push_blocks(client, "wide", SKY, [(uvw, f, v + line, w) for uvw, f, v, w in blocks_of()])

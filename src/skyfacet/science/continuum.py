@@ -8,6 +8,9 @@ clear line, since its faint outskirts and sidelobes would pass for continuum.
 A polynomial of high order can bend through a broad line, and that first fit then finds nothing. So
 it gives way to a fit without some parts of the band, if one is far closer to most of the bins. That
 is least trimmed squares (Rousseeuw 1984, JASA 79, 871), over the shapes that lines have.
+
+Without the bins at an end of the band, or many in a row, a polynomial swings there, and its own
+noise passes for a line. So such bins go back into the fit, unless they stand clear of that too.
 """
 
 from collections.abc import Iterator
@@ -30,6 +33,7 @@ _LINE, _CLEAR_LINE = 3.0, 6.0  # sigmas, from which a bin is taken for one
 _SIGMAS_PER_DEVIATION = 1.4826
 _LEFT_OUT = 1e-9  # the weight of such a bin, which keeps the fit determined
 _PARTS = 16  # of the band, of which trial fits leave some out
+_MOST_LEVERAGE = 1.0  # the fit's variance at a bin that it lacks, over that of the bin itself
 _ODDS = 1e4  # by which such a fit must be likelier than the first
 
 
@@ -51,21 +55,57 @@ def fit_continuum(bins: NDArray[np.floating], basis: Floats, counts: Floats) -> 
     basis, out = roots[:, None] * basis, np.empty((len(pixels), basis.shape[1]))
     batches = [slice(e, e + _PIXELS_AT_ONCE) for e in range(0, len(pixels), _PIXELS_AT_ONCE)]
     lines, clear = np.zeros((2, *pixels.shape), bool)
+    sigmas = np.zeros(len(pixels))
     if len(basis) >= 2 * basis.shape[1] + 2:  # enough to tell a line from the rest
         for own in batches:
-            lines[own], clear[own] = find_lines(roots * pixels[own], basis)
+            lines[own], clear[own], sigmas[own] = _lines_and_noise(roots * pixels[own], basis)
     if bins.ndim == 3:
         image = clear.reshape(*bins.shape[1:], -1)
         scipy.ndimage.maximum_filter(image, 2 * REACH + 1, output=image, axes=(0, 1))
+        sigmas = np.maximum(sigmas, _typical_nearby(sigmas.reshape(bins.shape[1:])).ravel())
     for own in batches:
         wider = lines[own] | clear[own]
         left_out = np.where(wider.mean(axis=1, keepdims=True) < 0.5, wider, lines[own])
-        out[own] = _fit(roots * pixels[own], basis, np.where(left_out, _LEFT_OUT, 1.0))[0]
+        out[own] = _steady_fit(roots * pixels[own], basis, left_out, sigmas[own])
     return out.T.reshape(-1, *bins.shape[1:])
+
+
+def _typical_nearby(sigmas: Floats) -> Floats:
+    """Return the geometric mean about each pixel, since a few bins tell its own noise poorly."""
+    is_known, size = sigmas > 0, 2 * REACH + 1
+    logs = scipy.ndimage.uniform_filter(np.log(np.where(is_known, sigmas, 1.0)), size)
+    shares = scipy.ndimage.uniform_filter(is_known.astype(float), size)
+    return np.exp(logs / np.where(is_known, shares, np.inf)) * is_known
+
+
+def _steady_fit(
+    spectra: Floats, basis: Floats, left_out: NDArray[np.bool_], sigmas: Floats
+) -> Floats:
+    """Fit without some bins, but take back any where the fit is loose and no line is clear.
+
+    They go back one at a time, the closest first, as each may show that the next holds a line.
+    """
+    weights, active = np.where(left_out, _LEFT_OUT, 1.0), np.flatnonzero(left_out.any(axis=1))
+    while len(active):
+        own = weights[active]
+        covariances = np.linalg.inv(_normal(basis, own)).reshape(len(own), -1)
+        leverages = np.abs(covariances @ _products(basis).T)
+        scores = _fit(spectra[active], basis, own)[1] / np.sqrt(1 + leverages)
+        scores[(own == 1) | (leverages <= _MOST_LEVERAGE)] = np.inf
+        is_doubted = scores.min(axis=1) < _CLEAR_LINE * sigmas[active]
+        active = active[is_doubted]
+        weights[active, scores[is_doubted].argmin(axis=1)] = 1
+    return _fit(spectra, basis, weights)[0].astype(float)
 
 
 def find_lines(spectra: Floats, basis: Floats) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
     """Return which [pixel, bin] values may hold a line, and which clearly do."""
+    return _lines_and_noise(spectra, basis)[:2]
+
+
+def _lines_and_noise(
+    spectra: Floats, basis: Floats
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_], Floats]:
     _, misses = _fit(spectra, basis, np.ones_like(spectra))
     for _ in range(_ABSOLUTE_ROUNDS):
         least = 0.01 * misses.mean(axis=1, keepdims=True) + np.finfo(float).tiny
@@ -79,7 +119,7 @@ def find_lines(spectra: Floats, basis: Floats) -> tuple[NDArray[np.bool_], NDArr
         lines = high[:, 2:] | high[:, 1:-1] | high[:, :-2]
         if left:
             _, misses = _fit(spectra, basis, np.where(lines, _LEFT_OUT, 1.0))
-    return lines, misses > _CLEAR_LINE * sigma
+    return lines, misses > _CLEAR_LINE * sigma, sigma[:, 0]
 
 
 def _closest_to_most(spectra: Floats, basis: Floats, misses: Floats) -> Floats:
@@ -115,8 +155,15 @@ def _trial_bins(count: int) -> Iterator[NDArray[np.bool_]]:
 
 def _fit(spectra: Floats, basis: Floats, weights: Floats) -> tuple[NDArray[np.floating], Floats]:
     """Fit [pixel, bin] values that have equal noise. Returns [pixel, term], and each one's miss."""
-    terms = basis.shape[1]
-    products = (basis[:, :, None] * basis[:, None, :]).reshape(len(basis), -1)
-    normal = (weights @ products).reshape(-1, terms, terms)
+    normal = _normal(basis, weights)
     found = np.linalg.solve(normal, ((weights * spectra) @ basis)[..., None])[..., 0]
     return found, np.abs(spectra - found @ basis.T)
+
+
+def _normal(basis: Floats, weights: Floats) -> Floats:
+    """Return each pixel's normal matrix."""
+    return (weights @ _products(basis)).reshape(-1, basis.shape[1], basis.shape[1])
+
+
+def _products(basis: Floats) -> Floats:
+    return (basis[:, :, None] * basis[:, None, :]).reshape(len(basis), -1)
