@@ -291,6 +291,32 @@ def test_a_model_is_predicted_where_its_frame_puts_it_in_every_dump(
         assert abs(rows - true).max() < 4e-3  # which is 2 m/s, and a thousandth of a channel
 
 
+@pytest.mark.parametrize("zoom", [BAND[-1] + 5 * STEP, BAND[20]], ids=["beside", "within"])
+def test_each_windows_channels_take_shares_of_a_model_by_their_own_width(client, tmp_path, zoom):
+    name, spectrum = f"zoom-{zoom:.0f}", np.random.default_rng(1).uniform(0.5, 1.5, 50)
+    steps, first = (STEP, STEP / 16), BAND[0] * by_casacore(JULY[0], "LSRK") - 0.4 * STEP
+    bands, pairs = (BAND, zoom + steps[1] * np.arange(24)), np.transpose(np.triu_indices(14, 1))
+    windows = tuple(Window(n, tuple(e), (steps[n],) * len(e)) for n, e in enumerate(bands))
+    contents = Contents(windows, (JULY[0],) * 2, (JULY[0],), SKY.contents.antennas, site=SITE)
+    where = replace(SKY.pointing.at(CENTRE), frequency=BAND[25], bandwidth=50 * STEP)
+    new = NewObservation(owner=client.owner, pointing=where, fingerprint=name, contents=contents)
+    observation, uvw = client.open(name, new), blocks_of()[0][0]
+    for n, band in enumerate(bands):
+        sampling = Sampling(uvw, band, np.arange(91), 0, n, JULY[:1].repeat(91), pairs)
+        ones = np.ones((91, len(band)), "f4")
+        client.put_chunks(observation, {n: Chunk(sampling, ones.astype("c8"), ones)})
+    client.seal(observation, 2)
+    model = point_model(tmp_path / "a.fits", spectrum, first, STEP, "LSRK")
+
+    run = client.wait(client.predict(name, model).id).id
+
+    for n, band in enumerate(bands):
+        within = band[:, None] + steps[n] * np.linspace(-0.5, 0.5, 1001)
+        places = np.rint((within * by_casacore(JULY[0], "LSRK") - first) / STEP).astype(int)
+        true = spectrum[places.clip(0, 49)].mean(axis=1)
+        assert abs(client.predicted_chunk(run, n).visibilities - true).max() < 4e-3 * 16**n
+
+
 def test_a_cubes_own_model_takes_its_line_from_the_data_as_they_are_stored(client, tmp_path):
     line = BAND[20] * by_casacore(JULY[0], "LSRK")
     seen = [(BAND * by_casacore(time, "LSRK") - line) / (3 * STEP) for time in JULY]
@@ -339,6 +365,7 @@ def test_a_models_planes_must_cover_the_selected_channels_in_their_own_frame(cli
         for n, hertz in enumerate((first, BAND[4]))
     )
     client.wait(client.invert("covered", IMAGE, selection=few, subtract=shifted).id)
+    client.wait(client.solve("covered", shifted, selection=few).id)
     for model, selection in (shifted, Selection()), (stored, few):
         with pytest.raises(BadInputError, match="too little of the data's band"):
             client.invert("covered", IMAGE, selection=selection, subtract=model)

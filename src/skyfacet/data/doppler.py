@@ -31,6 +31,7 @@ _SOLAR_SPEED = 20e3  # m/s, which with that defines LSRK
 _STEP = 300.0  # seconds. A straight line between velocities so far apart errs by 0.03 m/s
 _MJD_ZERO = 2400000.5
 _ROUNDING = 1e-7  # a share of a channel, below which it is none
+_ON_A_GRID = 0.01  # of a channel
 
 
 def factors(track: Track, frame: str, direction: Direction, times: Floats) -> Floats:
@@ -73,12 +74,30 @@ def term_factors(
         powers = replace(terms, planes=None).powers(shifted.ravel()).reshape(-1, *shifted.shape)
         yield from ((k, powers[k][rows]) for k in reversed(range(terms.count)))
         return
+    widths = _widths(alignment, frequencies)[:, None]
     for term, ends in reversed(list(enumerate(pairwise((0, *terms.edges[1:-1], math.inf))))):
-        if (shares := _shares(ends, frequencies, alignment.spacing, distinct)).any():
+        if (shares := _shares(ends, frequencies, widths, distinct)).any():
             yield term, shares.T[rows]
 
 
-def _shares(ends: tuple[float, float], channels: Floats, width: float, shifts: Floats) -> Floats:
+def _widths(alignment: Alignment, channels: Floats) -> Floats:
+    """Return the spacing of each channel's window.
+
+    Where windows overlap, it is that of the one on whose grid the most of these channels lie.
+    """
+    widths, best = np.full(len(channels), float(alignment.spacing)), np.full(len(channels), -1)
+    for low, high, step in alignment.windows:
+        inside = (low - step / 2 < channels) & (channels < high + step / 2)
+        places = (channels[inside] - low) / step
+        matches = np.count_nonzero(abs(places - places.round()) < _ON_A_GRID)
+        own = inside & (matches > best)
+        widths[own], best[own] = step, matches
+    return widths
+
+
+def _shares(
+    ends: tuple[float, float], channels: Floats, width: float | Floats, shifts: Floats
+) -> Floats:
     """Return the part of each channel that lies between two frequencies, as [channel, shift]."""
     below, within = (np.clip(e / shifts - channels[:, None], -width / 2, width / 2) for e in ends)
     shares: Floats = (within - below) / width

@@ -110,6 +110,8 @@ class Alignment:
     tracks: tuple[Track, ...]
     spacing: float  # of the channels, in Hz as they are stored
     factor: float  # at a typical time, by which a cube's sub-bands themselves were shifted
+    windows: tuple[tuple[float, float, float], ...] = ()
+    """For a model, each window's lowest channel, its highest and its own spacing, in Hz."""
 
 
 @dataclass(frozen=True)

@@ -3,20 +3,13 @@
 from dataclasses import replace
 
 from skyfacet.data.doppler import KNOWN_FRAMES
-from skyfacet.data.selection import EVERYTHING
+from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import TOPOCENTRIC
 from skyfacet.data.spectra import ModelPlanes
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.service.context import Context
 from skyfacet.service.extents import extent_of
-from skyfacet.service.nights import (
-    Night,
-    alignment_of,
-    is_coarse,
-    nights_of,
-    selected_channels,
-    steps_of,
-)
+from skyfacet.service.nights import Night, alignment_of, is_coarse, nights_of, steps_of
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.records import Observation
 
@@ -30,8 +23,9 @@ def suited_to_data(context: Context, whole: Observation, model: StoredImage) -> 
         return model
     nights, alignment = _nights_to_shift(context, whole, planes), None
     if nights:
-        steps = (step for each in selected_channels(nights, EVERYTHING) for step in steps_of(each))
-        alignment = alignment_of(nights, whole, planes.frame, min(filter(None, steps), default=1))
+        windows = _windows(nights, whole.selection)
+        least = min((step for *_, step in windows), default=1)
+        alignment = replace(alignment_of(nights, whole, planes.frame, least), windows=windows)
     (low, high), factors = planes.span, [each.middle for each in nights] or [1.0]
     ends = (end * factor for end in _selected_ends(context, whole) for factor in factors)
     if any(abs(each - (low + high) / 2) > 1.5 * (high - low) for each in ends):
@@ -40,6 +34,17 @@ def suited_to_data(context: Context, whole: Observation, model: StoredImage) -> 
             "the data's band for its spectra to hold: give one plane, or planes that cover it."
         )
     return replace(model, terms=replace(model.terms, planes=replace(planes, alignment=alignment)))
+
+
+def _windows(nights: list[Night], selection: Selection) -> tuple[tuple[float, float, float], ...]:
+    """List the ends and the spacing of each window that has selected channels, widest first."""
+    found = {
+        (min(own.frequencies), max(own.frequencies), min(filter(None, steps_of(own)), default=1))
+        for contents in {each.name: each.contents for each in nights}.values()
+        for own in contents.windows
+        if any(selection.wanted(own.number, 0, own.frequencies))
+    }
+    return tuple(sorted(found, key=lambda each: (-each[2], each)))
 
 
 def _nights_to_shift(context: Context, whole: Observation, planes: ModelPlanes) -> list[Night]:

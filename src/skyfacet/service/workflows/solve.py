@@ -19,8 +19,9 @@ from skyfacet.workflows import Calibrate
 def solve_workflow(builder: WorkflowBuilder, new: NewSolve) -> Calibrate:
     observation = builder.context.observations.get(new.observation)
     centre = builder.centre_for(new.model, observation, new.selection.centre)
-    builder.observation = replace(observation, pointing=observation.pointing.at(centre))
-    model, selection = builder.find_model(new.model), replace(new.selection, centre=centre)
+    pointing, selection = observation.pointing.at(centre), replace(new.selection, centre=centre)
+    builder.observation = replace(observation, pointing=pointing, selection=selection)
+    model = builder.find_model(new.model)
     request = PlanRequest(observation=new.observation, image=model.geometry, selection=selection)
     whole = InvertInputs(builder.context, request).whole
     builder.observation = whole.observation
