@@ -12,4 +12,4 @@ Found by: an independent review of commit 61a1122a.
 
 **Test.** In `tests/mosaics/test_points.py`, `test_runs_of_different_skies_or_frames_are_not_joined` and `test_the_same_data_are_not_joined_under_two_names`.
 
-**Cost.** If one pointing's data were turned elsewhere and another's were not, they must first be treated alike.
+**Cost.** Both refusals were too wide at first, and [were narrowed](mosaic-refuses-a-pointing-that-lost-an-outlier.md).

@@ -56,7 +56,7 @@ def push(client, name, side, flux, band=BAND, weights=1.0, stokes="I", night=Non
     new = NewObservation(
         owner=client.owner,
         pointing=Pointing(*centre, *band_centre_and_width(window.channels), times[0], "", stokes),
-        contents=replace(contents, feed_angle=0.0),
+        contents=replace(contents, feed_angle=declared.pop("feed_angle", 0.0)),
         **{"fingerprint": name.partition(".")[0]} | declared,
     )
     labels = times.repeat(len(PAIRS)), np.tile(PAIRS, (DUMPS, 1))
@@ -148,6 +148,31 @@ def test_a_mosaic_keeps_the_height_of_a_point_that_is_not_restored(client, clean
     assert joined(client, runs) == pytest.approx(1, rel=0.01)
 
 
+def point_at(y, x):
+    pixels = np.zeros((192, 192), np.float32)
+    pixels[y, x] = 1e-3
+    return Model.from_array(pixels, IMAGE.pixel)
+
+
+def test_a_source_that_only_one_run_images_may_be_subtracted_from_it_alone(client):
+    north, south = (push(client, f"outlier{side}", side, usual) for side in (1, -1))
+    plain = imaged(client, south, cleaning=CLEANING)
+    less = imaged(client, north, cleaning=CLEANING, subtract=point_at(150, 96))
+    assert joined(client, [plain, less]) == pytest.approx(usual(BAND).mean(), rel=0.01)
+    client.wait(client.mosaic([less, plain]).id)
+    with pytest.raises(BadInputError, match="different skies"):
+        client.mosaic([imaged(client, north, psf=True, subtract=point_at(50, 20)), plain])
+
+
+def test_data_that_were_turned_elsewhere_are_joined_with_those_that_need_parang(client):
+    for stokes in "QU":
+        push(client, f"feeds.{stokes}", 1, usual, stokes=stokes)
+        push(client, f"turned.{stokes}", -1, usual, stokes=stokes, feed_angle=None)
+    ours = imaged(client, "feeds", stokes="Q", psf=True, parang=True)
+    run = client.mosaic([ours, imaged(client, "turned", stokes="Q", psf=True)], size=32)
+    assert any("sky's frame already" in each for each in client.wait(run.id).warnings)
+
+
 def test_runs_of_different_skies_or_frames_are_not_joined(client):
     for side, stokes in product((1, -1), "QU"):
         push(client, f"pair{side}.{stokes}", side, usual, stokes=stokes)
@@ -156,7 +181,7 @@ def test_runs_of_different_skies_or_frames_are_not_joined(client):
     for words, how in [
         ("--parang", {"parang": True}),
         ("different skies", {"fit_order": 0}),
-        ("different skies", {"subtract": NOTHING}),
+        ("different skies", {"subtract": point_at(32, 96)}),
     ]:
         run = imaged(client, "pair1", **cube | how)
         with pytest.raises(BadInputError, match=words):

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from itertools import combinations
 
@@ -11,7 +12,7 @@ from skyfacet.api.beams import beam_for
 from skyfacet.api.schemas import NewMosaic, RunDescription
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames, PlaneProduct
 from skyfacet.data.sky import SAME_POINTING, SMALLEST_IMAGE, Direction, ImageGeometry, separation
-from skyfacet.errors import BadInputError, NotFoundError
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.planning import WorkerResources, task_plan
 from skyfacet.planning.memory import MIB, PROCESS_BYTES, SLACK
@@ -21,6 +22,7 @@ from skyfacet.science.noise_map import least_noise_in, noise_in
 from skyfacet.service.context import Context
 from skyfacet.service.description import describe
 from skyfacet.service.inputs import frames_differ_in
+from skyfacet.service.model_cover import has_flux_in
 from skyfacet.service.planes import Planes
 from skyfacet.service.repeats import require_no_shared_samples
 from skyfacet.service.views import run_status
@@ -82,6 +84,8 @@ def mosaic_workflow(
     first, documents, grid = found[0], builder.documents, _grid(new, found)
     for other in found[1:]:
         _require_alike(first, other, grid.geometry)
+    _require_one_frame_of_feeds(builder, found)
+    _require_one_sky(builder, found, grid)
     _require_own_data(builder.context, found)
     if first.axes.count == 1 and (new.cube or new.rest_frequency):
         raise BadInputError("These runs made single images: leave out --cube and --rest-frequency.")
@@ -191,16 +195,6 @@ def _require_alike(one: _Imaged, other: _Imaged, geometry: ImageGeometry) -> Non
             f"{both} are in {a.frame} and {b.frame}, which these pixels can tell apart: put their "
             "data in one frame, and ingest them again."
         )
-    if a.stokes in "QU" and one.made.is_turned != other.made.is_turned:
-        raise BadInputError(
-            f"{both} have Stokes {a.stokes} in different frames, since only one was given "
-            "--parang: give it to both, or to neither."
-        )
-    if one.lacks_continuum != other.lacks_continuum:
-        raise BadInputError(
-            f"{both} are of different skies, since only one lacks a model or its continuum: give "
-            "--subtract or --fit-order to both, or to neither."
-        )
     if one.axes.bands and a.spectral_frame != b.spectral_frame:
         raise BadInputError(f"{both} have different spectral frames: give one --spectral-frame.")
     if len(one.bands) != len(other.bands) or any(
@@ -212,6 +206,50 @@ def _require_alike(one: _Imaged, other: _Imaged, geometry: ImageGeometry) -> Non
             f"{both} have different bands or planes: image them with the same --freq-range and "
             "--channels-out."
         )
+
+
+def _require_one_frame_of_feeds(builder: WorkflowBuilder, found: list[_Imaged]) -> None:
+    """Refuse Q or U that only some runs turned, unless the others' data are not to be turned."""
+    context, stokes = builder.context, found[0].image.pointing.stokes
+    turned = [each.run.id for each in found if each.made.is_turned]
+    others = [each.run for each in found if not each.made.is_turned]
+    if not (stokes in "QU" and turned and others):
+        return
+    for run in others:
+        for own in run.observation.originals:
+            if not _is_stored(context, own) or _has_turning_feeds(context, own):
+                raise BadInputError(
+                    f"Runs {turned[0]} and {run.id} have Stokes {stokes} in different frames, "
+                    "since only one was given --parang: give it to both, or turn all their data "
+                    "elsewhere and give it to neither."
+                )
+    builder.warnings.append(
+        f"The data of run {others[0].id} cannot be given --parang, so their Stokes {stokes} is "
+        "taken to be in the sky's frame already: if it is not, correct them elsewhere."
+    )
+
+
+def _has_turning_feeds(context: Context, observation: Observation) -> bool:
+    is_labelled = observation.contents or observation.streamed
+    return bool(is_labelled) and context.source(observation).contents.feed_angle is not None
+
+
+def _require_one_sky(builder: WorkflowBuilder, found: list[_Imaged], grid: SkyGrid) -> None:
+    """Refuse runs of which only one has lost sources that both would add to the mosaic."""
+    whole = [each for each in found if not each.lacks_continuum]
+    for one in (each for each in found if each.lacks_continuum and whole):
+        model = None  # so it may have lost any
+        if one.made.continuum_order is None and one.made.model.given:
+            with suppress(NotFoundError, ConflictError):
+                model = builder.stored_image(one.made.model.given)
+        for other in whole:
+            shared = grid, grid_of(one.image), grid_of(other.image)
+            if not model or has_flux_in(builder.context.store, model, shared):
+                raise BadInputError(
+                    f"Runs {one.run.id} and {other.run.id} are of different skies, since only one "
+                    "lacks a model or its continuum: give --subtract or --fit-order to both, or to "
+                    "neither."
+                )
 
 
 def _require_own_data(context: Context, found: list[_Imaged]) -> None:
