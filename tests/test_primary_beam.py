@@ -95,6 +95,7 @@ def test_a_source_keeps_its_flux_out_to_where_the_image_is_blank(index):
     power, true = correction.of_points(*where, found, apparent.mean(axis=0))
 
     assert found.min() < -10 and np.isnan(power[-1]) and np.isfinite(power[:40]).all()
+    assert np.nanmin(power) < 0.07
     assert np.nanmax(abs(apparent.mean(axis=0) / power / spectrum.mean() - 1)) < 0.005
     assert np.nanmax(abs(true - index)) < 0.02
     stopped, unknown = (correction.of_points(*where, 0 * found + x)[0] for x in (-8, np.nan))
