@@ -20,6 +20,6 @@ These were weighed by reading, and only the last was built.
 A run records up to four sets of workers, as `service/clusters.py` makes them: of the live nodes and of all known nodes, each without its smallest few or its smallest third. That is four numbers each, however large the cluster is.
 The same function then plans it early or late, and tests compare the two workflows byte for byte. A plan that needs an absent node waits for it, as any run does.
 
-If the run does not fit those workers, the present ones are tried, since the cluster may have grown. If it fits neither, it fails. A run that begins again under a new version waits instead, because it has work to lose and an operator can add memory.
+If the run does not fit those workers, the present ones are tried, since the cluster may have grown. At first that was not done for a clean that fitted only with a flat model. An independent review showed that [a restart at submission](bugs/restart-at-submission-flattens-a-following-clean.md) then flattened it. If it fits neither, it fails. A run that begins again under a new version waits instead, because it has work to lose and an operator can add memory.
 
 Batches of a plain image and plans with a finer kernel give the same result on any workers. So those try the present ones first, and need not wait.

@@ -10,7 +10,9 @@ from skyfacet import reference
 from skyfacet.api.schemas import Parent
 from skyfacet.cli.outputs import write_image
 from skyfacet.client import Client, RunOptions
-from skyfacet.client.models import Model
+from skyfacet.client.models import Model, SourceList
+from skyfacet.data.directions import direction_at
+from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.calibration.selfcal import Cycle
@@ -159,6 +161,34 @@ def test_an_images_stated_accuracy_holds_in_the_l2_norm_too(client):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights(client):
     assert tapered_beside_a_source(client, "rounded")[0] <= 1e-6
+
+
+def error_of_a_list(client, name, pairs):
+    """Of points in pairs, which have opposite fluxes and nearly the same spectra."""
+    samples = Samples.scattered(IMAGE, 300, band(64, 0.15), w_depth=0)
+    push(client, name, samples, np.zeros(samples.shape), np.ones(samples.shape))
+    centre, hertz = (1.0, 0.0), samples.frequencies
+    l, m = 2e-4, 3e-4
+    place, both = direction_at(l, m, centre), [(1.0, -0.7), (-1.0, -0.6)] * pairs
+    sources = [ListedSource("s", place, (flux, 0, 0, 0), 1.3e9, (index,)) for flux, index in both]
+    found = np.zeros(samples.shape, complex)
+    for chunk in client.visibilities(client.wait(client.predict(name, SourceList(sources)).id).id):
+        found[chunk.sampling.rows] = chunk.visibilities
+    fringes = np.exp(2j * np.pi * np.outer(samples.uvw @ [l, m, 0], hertz / BAND))
+    return reference.error(found, fringes * sum(f * (hertz / 1.3e9) ** index for f, index in both))
+
+
+def test_a_list_of_sources_that_cancel(client):
+    assert error_of_a_list(client, "short-list", 1) <= 1e-6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_one_that_is_too_long_for_a_direct_sum(client):
+    assert error_of_a_list(client, "long-list", 130) <= 1e-6
+
+
+def test_an_alias_beside_a_source_that_the_edge_cuts(client):
+    assert not run_case(client, 701503).is_miss
 
 
 @pytest.mark.parametrize("first", [0, 8, 16])

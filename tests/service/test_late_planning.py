@@ -2,11 +2,14 @@
 
 import asyncio
 import time
+from dataclasses import replace
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from skyfacet.api.schemas import NewInvert, NewObservation
+from skyfacet.client.models import Model
 from skyfacet.coordinator import planning
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
@@ -89,6 +92,34 @@ def test_nodes_that_are_away_at_the_seal_change_nothing(night, size, settings):
 
     assert (run.state, run.workflow, run.warnings) == ("queued", direct.workflow, direct.warnings)
     assert "cleaning" not in settings or workflow_of(night.context.store, run).band_edges
+
+
+def test_nor_do_nodes_that_were_restarting_when_it_was_accepted(night):
+    night.stop_large_nodes()
+    night.client.submit("run", night.request(1024, cleaning=CLEANING))
+    night.seal()
+    flat = admission.build_submission(night.context, "run", night.request(1024, cleaning=CLEANING))
+    night.add_large_node()
+
+    run = night.planned()
+
+    assert flat.run.warnings and not run.warnings
+    assert workflow_of(night.context.store, run).band_edges
+
+
+@pytest.mark.parametrize("progress", [0.0, 0.1])
+def test_a_predict_of_format_4_is_planned_again_unless_it_has_chunks(night, progress):
+    night.seal()
+    model = Model.from_array(np.ones((64, 64)), SIMULATION.image.pixel)
+    run = night.context.runs.get(night.client.predict("obs", model).id)
+    old = replace(run, format=4, rules="", accepted_by=(), progress=progress)
+    night.context.catalog.commit({}, *runs.catalog_changes_for(old))
+    assert old.lacks_plan == (not progress)
+    if old.lacks_plan:
+        fence = night.context.catalog.get("leader").version
+        plan_once(night.context, FencedRun(night.context.runs, old, fence))
+        new = night.context.runs.get(old.id)
+        assert (new.lacks_plan, new.format, new.workflow) == (False, run.format, run.workflow)
 
 
 def test_nodes_that_have_crashed_do_not_flatten_a_clean_that_is_submitted_meanwhile(night):

@@ -135,7 +135,19 @@ class SourceList:
         radii = [separation(each.direction, pointing.direction) for each in self.sources]
         pixels = (5 * max(radii) * baselines.longest) ** 2
         is_cheaper = len(self.sources) * visibilities < _FRINGES_PER_PIXEL * pixels
-        return [add] if is_cheaper and not image else [draw, add]
+        return [add] if (is_cheaper and not image) or self._may_cancel(pointing) else [draw, add]
+
+    def _may_cancel(self, pointing: Pointing) -> bool:
+        """Tell whether the visibilities may be far below the fluxes, by which a drawing errs.
+
+        They may if the signs differ, or if the points are outshone by what may be resolved out.
+        """
+        band = pointing.frequency + abs(pointing.bandwidth) * np.linspace(-0.5, 0.5, 9)
+        with np.errstate(all="ignore"):  # the service refuses a spectrum that overflows
+            fluxes = np.array([each.flux(pointing.stokes, band[band > 0]) for each in self.sources])
+            is_wide = np.array([bool(each.major or each.minor) for each in self.sources])
+            wide, points = np.abs(fluxes[is_wide]).sum(0), np.linalg.norm(fluxes[~is_wide], axis=0)
+        return bool(fluxes.min(initial=0) < 0 < fluxes.max(initial=0) or (wide > 2 * points).any())
 
     def drawn(
         self,

@@ -100,7 +100,7 @@ def require_room_for_image(new: NewInvert | NewSelfcal, cluster: Cluster) -> Non
     def require_room(workers: WorkerResources) -> None:
         plan = make_plan(new.image, one_sample, workers, options)
         if new.cleaning:
-            for_cleaning(plan, workers, multiscale=False, largest_tile=0)
+            for_cleaning(plan, workers, multiscale=bool(new.cleaning.multiscale), largest_tile=0)
 
     for workers in cluster[:-1]:
         with suppress(BadInputError):

@@ -7,6 +7,7 @@ batch. This only stores objects, and the coordinator commits.
 """
 
 import os
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
@@ -14,6 +15,7 @@ from pydantic import TypeAdapter, ValidationError
 
 from skyfacet.api.schemas import NewInvert, NewRun, NewSelfcal, RunOptions
 from skyfacet.errors import (
+    BadInputError,
     ConflictError,
     DamagedError,
     ForbiddenError,
@@ -103,7 +105,10 @@ def _follow(context: Context, run: Run, new: NewRun) -> Submission:
 
 
 def _build(context: Context, run: Run, new: NewRun) -> Submission:
-    """Plan a run for the cluster that accepted it, or failing that, for the present one."""
+    """Plan a run for the cluster that accepted it, or failing that, for the present one.
+
+    A node may have been restarting when it was accepted, so a flat model counts as a failure too.
+    """
     accepted = accepting_cluster(run)
     try:
         made = _build_for(context, run, new, accepted)
@@ -112,6 +117,10 @@ def _build(context: Context, run: Run, new: NewRun) -> Submission:
             raise
         made = _build_for(context, run, new, present)
     if run.provisional:
+        is_flat = NO_ROOM_FOR_SPECTRA in made.run.warnings
+        if is_flat and (present := present_cluster(context.catalog)) != accepted:
+            with suppress(BadInputError):
+                made = build_submission(context, run.id, new, present, may_flatten=False)
         made.require_room_to_grow()
     return made
 

@@ -439,14 +439,18 @@ class Run:
         """Whether it has yet to end, and lacks its objects or follows the rules of another version.
 
         A predict, a regrouping and the batches of an ingest have one right answer, so they go on.
-        So does a plain invert of format 4 or before, whose weights have not changed since.
+        So does a plain invert of format 4 or before, whose weights have not changed since. But a
+        predict of format 4 is not checked by its result, so it begins again if it has no chunk yet.
         """
         if self.kind == "invert" and not (self.cleans or self.is_made_in_parts):
             is_in_batches = self.awaits_ingest or self.steps[0].kind == BATCH
             has_rules = not is_in_batches and bool(self.rules or "gains" in self.provenance.inputs)
         else:
             has_rules = self.kind not in ("predict", "regroup")
-        is_outdated = self.lacks_objects or (has_rules and self.rules != own_rules())
+        is_unchecked = self.kind == "predict" and self.format == 4 and not self.progress
+        is_outdated = (
+            self.lacks_objects or is_unchecked or (has_rules and self.rules != own_rules())
+        )
         return self.state in ("queued", "running") and is_outdated
 
     @property
