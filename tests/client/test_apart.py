@@ -1,6 +1,7 @@
 """A set is written by a child process, whose end is an ordinary error for the caller."""
 
 import resource
+import socket
 from functools import partial
 from pathlib import Path
 
@@ -52,3 +53,12 @@ def test_an_error_on_either_side_is_raised_and_leaves_no_draft(path):
     with pytest.raises(BadInputError, match="more samples than were predicted"):
         apart(write_model_column, path, iter(()))
     assert files(path) == before and not (path / "skyfacet.partial").exists()
+
+
+def test_the_callers_default_timeout_does_not_matter():
+    before = socket.getdefaulttimeout()
+    socket.setdefaulttimeout(600)
+    try:
+        assert apart(sum, iter([1, 2, 3])) == 6
+    finally:
+        socket.setdefaulttimeout(before)

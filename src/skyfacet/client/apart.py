@@ -37,6 +37,8 @@ def apart(work: Callable[..., R], *arguments: object) -> R:
     if _MAY_END.is_set():
         return work(*arguments)
     near, far = socket.socketpair()
+    for end in near, far:
+        end.setblocking(True)  # whatever default timeout the caller has set
     command = [sys.executable, "-P", "-m", __name__, str(far.fileno())]
     with Connection(near.detach()) as line:
         with far:  # In a session of its own, Ctrl-C does not interrupt its tidying.
