@@ -8,7 +8,7 @@ Found by: an independent review of commit 61a1122a.
 
 **Cause.** Only the range of a lot of rows was compared with the range of the solutions, and any overlap passed.
 
-**Fix.** Each selected time must be within a day of a solution, or within half their usual step. Other times get weight 0.
+**Fix.** Each selected time must be within a day of a solution, or within half their usual step. Other times get weight 0. A review then narrowed that, [beyond the ends](sparse-h5parm-reaches-beyond-its-end.md) and [for our own files](h5parm-reaches-the-next-night.md).
 
 **Test.** `tests/formats/test_applying.py::test_gains_do_not_reach_another_night_of_the_same_set`
 

@@ -117,6 +117,19 @@ def test_a_copy_that_cannot_name_its_file_is_not_exported(cluster, client, path)
         client.export_to_ms(done(client, client.predict(mixed, sky())), halves)
 
 
+@pytest.mark.parametrize("others", ["channels", "dumps"])
+def test_a_mixed_copy_bars_only_the_sets_that_it_may_hold(client, tmp_path, others):
+    paths = [tmp_path / f"{each}.ms" for each in range(3)]
+    for first, each in zip((0, 2, 4), paths, strict=True):
+        write_simulation(SIMULATION, each, **{others: slice(first, first + 2)})
+    names = [ingested(client, paths[0]), regrouped(client, ingested(client, *paths[1:]))]
+    run = done(client, client.invert(names, IMAGE, subtract=sky(factor=0)))
+    client.export_corrected(run, paths[0], "REST", residual=True)
+    np.testing.assert_array_equal(column(paths[0], "REST"), column(paths[0], "DATA"))
+    with pytest.raises(ConflictError, match="mixes the rows of 2 files"):
+        destinations(client, [ingested(client, paths[1]), names[1]], paths[1:2], "X", *[False] * 3)
+
+
 def residual_image(client, run, path, **imaging):
     """Export a run's residuals, and image them with no model and no gains."""
     client.export_corrected(run, path, "REST", residual=True)
@@ -226,10 +239,14 @@ def test_a_set_that_was_ingested_with_an_h5parm_is_exported_with_it(client, path
     np.testing.assert_allclose(column(new, "DATA")[good], true[good], atol=1e-5)
     scaled = before * np.abs(products[:, 0]) ** 2
     np.testing.assert_allclose(column(new, "WEIGHT")[good], scaled[good], rtol=1e-5)
-    with h5py.File(h5parm, "r+") as file:
-        file["sol000/phase000/val"][0, 5, 0] += 1e-3
-    with pytest.raises(BadInputError, match=r"by way of .*g\.h5"):
-        client.export_corrected(run, path, residual=True)
+    original = h5parm.read_bytes()
+    for antennas in 5, slice(None):  # the second changes only the cross hands
+        with h5py.File(h5parm, "r+") as file:
+            file["sol000/phase000/val"][0, antennas, 0] += 1e-3
+        with pytest.raises(BadInputError, match=r"by way of .*g\.h5"):
+            client.export_corrected(run, path, residual=True)
+        h5parm.write_bytes(original)
+    client.export_corrected(run, path, residual=True)
     h5parm.unlink()
     with pytest.raises(BadInputError, match=r"H5parm .*g\.h5.*put it back"):
         client.export_corrected(run, path, residual=True)
@@ -268,6 +285,27 @@ def test_a_set_in_tai_gets_the_gains_of_its_own_times(client, tmp_path):
     for choice in ({"column": "CORRECTED_DATA"}, {"gains": h5parm}):
         found = client.image(done(client, client.invert(ingested(client, path, **choice), IMAGE)))
         np.testing.assert_allclose(found, wanted, atol=1e-5)
+
+
+def test_gains_on_a_files_own_clock_are_not_applied_to_its_times_in_utc(client, tmp_path):
+    simulation, path = Simulation("standin", 1, **SIZES, gain_phase=40), tmp_path / "obs.ms"
+    write_simulation(simulation, path)
+    with edit(path) as main:
+        dumps = np.unique(main.getcol("TIME"), return_inverse=True)[1]
+        main.putcol("TIME", 5.2e9 + 37.0 * dumps)
+        main.putcol("INTERVAL", np.full(len(dumps), 37.0))
+    earlier = ingested(client, path)  # as format 4 read it, whatever its scale
+    with edit(path) as main:
+        main.putcolkeyword("TIME", "MEASINFO", {"type": "epoch", "Ref": "TAI"})
+    names, middle = [earlier, ingested(client, path)], Selection(dumps=(1, 5))
+    runs = [done(client, client.solve(e, sky(simulation), Calibration(seconds=37))) for e in names]
+    for name, run in zip(names, runs[::-1], strict=True):
+        with pytest.raises(BadInputError, match="converted to UTC"):
+            client.invert(name, IMAGE, gains=run, selection=middle)
+    client.export_gains(runs[0], h5parm := tmp_path / "g.h5")
+    found = client.image(done(client, client.invert(ingested(client, path, gains=h5parm), IMAGE)))
+    wanted = client.image(done(client, client.invert(earlier, IMAGE, gains=runs[0])))
+    np.testing.assert_allclose(found, wanted, atol=1e-5)
 
 
 def test_a_model_need_only_reach_the_channels_that_its_run_selected(client, path):

@@ -86,15 +86,29 @@ def test_solutions_for_two_distant_bands_do_not_hold_for_a_third(path):
         factors(path, write_gains(path, [5e9, 22e9]))
 
 
-@pytest.mark.parametrize("solved_days", [[0], [0, 14]])
-def test_gains_do_not_reach_another_night_of_the_same_set(path, solved_days):
-    gains, times = write_gains(path), 5e9 + np.add.outer(86400 * np.array(solved_days), [0, 20, 40])
+def write_gains_at(path, times):
+    gains = write_gains(path)
     with h5py.File(gains, "r+") as file:
         table = file["sol000/amplitude000"]
         axes, values = table["val"].attrs["AXES"], table["val"][()].repeat(times.size, axis=0)
         del table["time"], table["val"], table["weight"]
         table.update(time=times.ravel(), val=values, weight=np.ones(values.shape))
         table["val"].attrs["AXES"] = axes
+    return gains
+
+
+@pytest.mark.parametrize("days", [(-42, -12), (2, 32)])
+def test_sparse_gains_reach_only_a_day_beyond_their_ends(path, days):
+    with pytest.raises(BadInputError, match="another day"):
+        factors(path, write_gains_at(path, 5e9 + 86400 * np.array(days)))
+    for near in (-30, -0.9), (-12, 18):
+        gains = write_gains_at(path, 5e9 + 86400 * np.array(near))
+        assert factors(path, gains) == pytest.approx(0.25)
+
+
+@pytest.mark.parametrize("solved_days", [[0], [0, 14]])
+def test_gains_do_not_reach_another_night_of_the_same_set(path, solved_days):
+    gains = write_gains_at(path, 5e9 + np.add.outer(86400 * np.array(solved_days), [0, 20, 40]))
     with edit(path) as main:
         main.putcol("TIME", main.getcol("TIME") + 7 * 86400 * (np.arange(40) >= 20))
     with pytest.raises(BadInputError, match="another day than some"):

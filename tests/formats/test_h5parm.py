@@ -63,6 +63,31 @@ def test_dumps_that_were_left_out_of_each_observation_get_no_gains(tmp_path, sec
     np.testing.assert_allclose(gains[:, 0], [0, 2, 2, 2, 2, 0, 0, 0] * 2)
 
 
+@pytest.mark.parametrize(
+    ("solved", "seconds", "reached", "refused"),
+    [
+        ([0, 2, 4, 8], 0, [-3, 5, 12], [-16, 24, 32]),
+        ([0, 1, 48, 49], 7200, [0, 49], [24]),
+        ([0, 24, 48, 72, 96, 120], 2.2e5, [0, 24, 48, 72, 120], [144]),
+    ],
+)
+def test_our_own_gains_do_not_reach_the_next_night(tmp_path, solved, seconds, reached, refused):
+    def at(hours):
+        return 5e9 + 3600.0 * np.array(hours)
+
+    dumps = tuple(at(solved).tolist())
+    contents = replace(CONTENTS, times=(dumps[0], dumps[-1]), dumps=dumps)
+    table = GainTable(GainSolveSetup.of(Calibration(seconds=seconds), [contents]).intervals, row)
+    write_h5parm(tmp_path / "g.h5", table, CENTRE, CHANNELS, "run", clock_offset=37)
+    file = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE)
+    times = at(reached + refused) + 37
+    gains = file.gains(times, CHANNELS[0], np.ones(len(times), int), "X")
+    np.testing.assert_allclose(gains[:, 0], [2] * len(reached) + [0] * len(refused))
+    for hours in refused:
+        with pytest.raises(BadInputError, match="another day"):
+            file.check_times(at([hours]))
+
+
 def test_gains_that_do_not_fit_are_refused_before_hdf5_begins(tmp_path, monkeypatch):
     def full(*_):
         raise OSError(errno.ENOSPC, "No space left on device")

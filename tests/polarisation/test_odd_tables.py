@@ -7,10 +7,13 @@ import pytest
 from casacore.tables import makearrcoldesc, makescacoldesc
 
 from skyfacet.errors import BadInputError
-from skyfacet.formats.ms import MeasurementSet
+from skyfacet.formats.ms import MeasurementSet, write_corrected_column, write_corrected_copy
+from skyfacet.formats.ms.ownership import KEPT
+from skyfacet.formats.ms.turned import turned_fields
+from tests.formats.test_ms_corrected import correction
 from tests.formats.test_ms_ownership import add_column
 from tests.support import wsclean
-from tests.support.measurement_sets import edit
+from tests.support.measurement_sets import build, edit
 from tests.support.polarised_skies import PolarisedSky
 
 SKY = PolarisedSky(1, antennas=8, dumps=2, channels=2)
@@ -111,8 +114,55 @@ SPLIT, COPIED = (["taskname=split", f'datacolumn  = "{each}"'] for each in ("cor
 )
 def test_a_column_that_casa_has_turned_cannot_be_turned_again(path, messages, turned):
     add_column(path, "CORRECTED_DATA", wsclean.column(path, "DATA"))
+    record(path, messages)
+    assert turned_among(path, "DATA", "CORRECTED_DATA") == turned
+
+
+def record(path, messages):
     with edit(path, "HISTORY") as history:
         history.addrows(len(messages))
         history.putcol("MESSAGE", messages, history.nrows() - len(messages))
-    angles = {e: MeasurementSet(path, e).contents.feed_angle for e in ("DATA", "CORRECTED_DATA")}
-    assert [name for name, angle in angles.items() if angle is None] == turned
+
+
+def turned_among(path, *columns):
+    return [each for each in columns if MeasurementSet(path, each).contents.feed_angle is None]
+
+
+def turn(path):
+    add_column(path, "CORRECTED_DATA", 2 * wsclean.column(path, "DATA"))
+    record(path, TURNED)
+
+
+def test_an_export_of_a_turned_column_is_turned_too(path):
+    turn(path)
+    turned = correction(path, 0, column="X", source="CORRECTED_DATA")
+    write_corrected_column(path, turned)
+    write_corrected_column(path, correction(path, 0, column="Y"))
+    write_corrected_copy(path, new := path.with_name("new.ms"), turned)
+    record(path, PLAIN)
+    assert turned_among(path, "DATA", "CORRECTED_DATA", "X", "Y") == ["X"]
+    write_corrected_column(new, correction(new, 0))
+    assert turned_among(new, "DATA", "CORRECTED_DATA") == ["DATA", "CORRECTED_DATA"]
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+def test_an_export_of_data_is_not_turned_until_casa_writes_it_again(path, is_older):
+    turn(path)
+    for _ in range(2):
+        write_corrected_column(path, correction(path, 0))
+    with edit(path) as main:
+        if is_older:
+            main.removecolkeyword("CORRECTED_DATA", "SKYFACET_TURNED")
+    columns = ["CORRECTED_DATA", KEPT + "CORRECTED_DATA"]
+    assert turned_among(path, *columns) == columns[1:]
+    with edit(path) as main:
+        main.putcol("CORRECTED_DATA", 3 * main.getcol("DATA"))
+    record(path, TURNED)
+    assert turned_among(path, *columns) == columns
+
+
+def test_the_fields_that_an_export_leaves_stay_turned(tmp_path):
+    turn(path := build(tmp_path / "a.ms", fields=2, blemished=False))
+    write_corrected_column(path, correction(path, 0, field=1))
+    with edit(path) as main:
+        assert turned_fields(main, "CORRECTED_DATA") == {0}

@@ -21,13 +21,14 @@ from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.ms import (
     Correction,
     CorrectionReport,
     check_copy,
     check_correction,
     field_of,
+    may_share_rows,
 )
 from skyfacet.science.calibration.directions import SurveyedSky
 from skyfacet.science.calibration.gain_table import GainTable
@@ -294,7 +295,7 @@ def _origins(api: Api, names: Sequence[str], path: Path) -> list[tuple[str, rang
             [chunks] = chunks_of_files(api, name, [path], count).values()
             sampling = api.chunk(name, chunks.start).sampling
             field = field_of(path, sampling, origin_of(api, name, chunks))
-        except BadInputError as error:
+        except (BadInputError, ConflictError) as error:
             refusals[name] = error
         else:  # the Stokes parameters of one field have the same rows, and the first serves
             found.setdefault(field, (name, chunks))
@@ -303,8 +304,16 @@ def _origins(api: Api, names: Sequence[str], path: Path) -> list[tuple[str, rang
         for name, chunks in found.values()
         if (file := source_files(api, name).get(chunks))
     }
+
+    def may_be_from_this_set(name: str) -> bool:
+        try:
+            return any(file.identity in own for file in source_files(api, name).values())
+        except ConflictError:  # it is a copy that cannot name its files
+            offset = api.observation(name).pointing.clock_offset
+            return may_share_rows(path, api.contents(name), offset)
+
     for name, refusal in reversed(refusals.items()):
-        if not found or any(file.identity in own for file in source_files(api, name).values()):
+        if not found or may_be_from_this_set(name):
             raise refusal
     return list(found.values())
 

@@ -328,8 +328,10 @@ def origin_of(api: Api, name: str, chunks: range) -> "Origin":
     from skyfacet.formats.ms import Origin
 
     pointing, file = api.observation(name).pointing, source_files(api, name).get(chunks)
-    how_read = (file.column, file.from_sigma, file.left_out, file.gains) if file else ()
-    return Origin(pointing.direction, *how_read)._replace(clock_offset=pointing.clock_offset)
+    if not file:
+        return Origin(pointing.direction, clock_offset=pointing.clock_offset)
+    how_read = file.column, file.from_sigma, file.left_out, file.gains
+    return Origin(pointing.direction, *how_read, pointing.clock_offset, file.gains_digest)
 
 
 def model_targets(

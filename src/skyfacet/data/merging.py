@@ -34,6 +34,7 @@ class SourceFile:
     from_sigma: bool = False  # whether its weights came from SIGMA
     left_out: tuple[int, ...] = ()  # its own numbers of the windows that were not read
     gains: str | None = None  # the H5parm that was applied, with its whole path; since format 5
+    gains_digest: str | None = None  # of that file
 
 
 @dataclass(frozen=True)

@@ -40,7 +40,7 @@ class WithGains(VisibilityReader):
         self.setups, self.row_counts = file.setups, file.row_counts
         centre = frames.to_j2000(field.direction, field.frame).direction
         self._gains = H5parm(gains, field.antennas, centre, lambda: self._start, field.interval)
-        self.gains = self._gains.text
+        self.gains, self.gains_digest = self._gains.text, self._gains.digest
 
     @cached_property
     def _start(self) -> float:

@@ -64,6 +64,7 @@ class VisibilityReader(ABC):
     from_sigma: bool = False  # whether weights are read as 1 / SIGMA^2
     left_out: tuple[int, ...] = ()  # the windows that the field has, but `setups` do not
     gains: str | None = None  # the H5parm that corrects what is read
+    gains_digest: str | None = None  # of that file
     clock_offset: float = 0.0  # seconds that are taken from the file's times, to give UTC
 
     remarks: tuple[str, ...] = ()

@@ -4,6 +4,7 @@ In both directions, data = g_p conj(g_q) sky. A reader takes the solution that i
 and in frequency, and a solution of weight 0 is flagged.
 """
 
+import hashlib
 import io
 import math
 import os
@@ -18,6 +19,7 @@ from typing import Any
 
 import h5py
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from skyfacet.data.directions import direction_at
@@ -36,6 +38,7 @@ MAX_GAINS = 2**27
 
 _GAINS_AT_ONCE = 2**21
 _DAY = 86400.0
+_OWN_REACH = _DAY / 2  # as far as a calibrator's target may be, and short of the next night
 _DP3_BLOCK = 200  # dumps, by its default for timeslotsperparmupdate
 _DP3_TOLERANCE = 0.01  # seconds, by its default for timetolerance
 _CENTRE = "POINTING"
@@ -45,6 +48,7 @@ _TRIMMED = "skyfacet_trimmed_windows"  # their spans, each with that of its solv
 _WHOLE = "skyfacet_whole_windows"  # the spans of all, by which an averaged copy is recognised
 _KNOWN = "skyfacet_known_channels"  # if given, a window that has none of these was not solved on
 _WINDOWS = "skyfacet_windows"  # the edges of those of the data, which one solution may span
+_SPANS = "skyfacet_time_spans"  # of its intervals, and of each run of dumps that is in none
 _WIDEST_BAND = 2.0  # the factor in frequency over which a solution may hold, to each side
 _RADIANS_PER_TEC = -8.44797245e9  # at 1 Hz
 _AXES = "time", "freq", "ant", "dir", "pol"
@@ -89,7 +93,8 @@ def write_h5parm(
         [(name.encode(), place) for name, place in directions.items()],
         [("name", f"S{max(128, *(len(name.encode()) for name in directions))}"), ("dir", "f4", 2)],
     )
-    times = _times(table.intervals.times, np.unique(dumps))
+    spans = _time_spans(table.intervals.times, np.unique(dumps))
+    times = _samples_of(spans)
     channels = np.unique(np.hstack(windows))
     solved = np.isin(channels, np.hstack([each[table.was_solved(each)] for each in windows]))
     during, held = _coverage(table, times, channels)
@@ -99,7 +104,7 @@ def write_h5parm(
     axes = {"time": times + clock_offset, "freq": frequencies}
     axes |= {"ant": antennas["name"], "dir": sources["name"]}
     shape = tuple(map(len, axes.values()))
-    room = 20 * math.prod(shape) + 2 * sum(each.nbytes for each in axes.values()) + 2**20
+    room = 20 * math.prod(shape) + 4 * sum(each.nbytes for each in axes.values()) + 2**20
     with atomic_output(path, replace=True) as draft, _created(draft, room) as file:
         file.attrs[marks.RUN_ATTRIBUTE] = np.bytes_(run)
         file.attrs[_HAS_MARGINS] = 1
@@ -110,6 +115,7 @@ def write_h5parm(
         for name, note in (*notes.items(), (_KNOWN, table.known_channels)):
             if note:
                 solutions[name] = np.array(note)
+        solutions[_SPANS] = np.array(spans) + clock_offset
         if all(len(each) > 1 for each in windows):
             solutions[_WINDOWS] = np.array(list(map(_edges, windows)))
         solutions["antenna"], solutions["source"] = antennas, sources
@@ -206,12 +212,12 @@ def _samples_of(spans: Sequence[Span]) -> Floats:
     return middles if (margins > 2 * _DP3_TOLERANCE).all() else np.unique(ends)
 
 
-def _times(intervals: Sequence[Span], dumps: Floats) -> Floats:
-    """Choose the time axis, with entries for the ascending dumps that lie in no interval."""
+def _time_spans(intervals: Sequence[Span], dumps: Floats) -> list[Span]:
+    """List the intervals in order, with a span for each run of ascending dumps that are in none."""
     spans = np.transpose(intervals)
     unsolved = dumps[find_spans(spans, dumps) < 0]
     runs = np.split(unsolved, np.flatnonzero(np.diff(spans[0].searchsorted(unsolved))) + 1)
-    return _samples_of(sorted([*intervals, *((run[0], run[-1]) for run in runs if len(run))]))
+    return sorted([*intervals, *((run[0], run[-1]) for run in runs if len(run))])
 
 
 def _coverage(
@@ -361,6 +367,8 @@ class H5parm:
             wanted = set(re.findall(r"\[[^\]]*\]|[^,]+", names))  # DP3 joins patches as [A,B]
             solutions = file[self._choose_set(file, wanted)]
             self._flags_its_gaps = _is_ours(file)
+            self._reach = _OWN_REACH if _is_ours(file) else _DAY
+            self._spans = np.reshape(solutions.get(_SPANS, ()), (-1, 2))
             self._windows = np.asarray(solutions.get(_WINDOWS, ()))
             tables = self._choose_tables(solutions, wanted)
             direction = self._choose_direction(solutions, tables, wanted, centre)
@@ -387,14 +395,20 @@ class H5parm:
             )
 
     def _are_near(self, times: Floats) -> NDArray[np.bool_]:
-        """Return which times are within a day of a solution, or within half their usual step.
+        """Return which times are within reach of a solution, or lie in the interval of one.
 
-        A table of one time, such as a bandpass, holds for any.
+        Unless the file notes its intervals, they are as long as their usual step, but stop at the
+        first and last solutions. A table of one time, such as a bandpass, holds for any.
         """
         are_near = np.ones(len(times), bool)
         for axis in (np.sort(each.times) for each in self._terms if len(each.times) > 1):
-            reach = max(_DAY, 0.501 * float(np.median(np.diff(axis))))
-            are_near &= np.abs(axis[_nearest(axis, times)] - times) <= reach
+            apart = np.abs(axis[_nearest(axis, times)] - times)
+            if len(self._spans):
+                is_inside = find_spans(self._spans.T, times) >= 0
+            else:
+                is_inside = (axis[0] < times) & (times < axis[-1])
+                is_inside &= apart <= 0.501 * np.median(np.diff(axis))
+            are_near &= is_inside | (apart <= self._reach)
         return are_near
 
     def check_coverage(
@@ -520,6 +534,13 @@ class H5parm:
         return [(term.name, term.direction) for term in self._terms]
 
     @property
+    def digest(self) -> str:
+        """A hash of the whole file, as it was opened."""
+        found = _digest(self.path, self.stamp)
+        self.check_unchanged()
+        return found
+
+    @property
     def is_scalar(self) -> bool:
         return not any(term.feeds for term in self._terms)
 
@@ -618,6 +639,12 @@ def _reading(path: Path) -> Iterator[h5py.File]:
         raise
     except (OSError, LookupError, TypeError, ValueError) as error:
         raise BadInputError(f"{path} is not an H5parm, or is damaged: give a whole one.") from error
+
+
+@lru_cache(maxsize=8)
+def _digest(path: Path, stamp: tuple[int, ...]) -> str:
+    with _reading(path), path.open("rb") as file:
+        return hashlib.file_digest(file, xxhash.xxh3_128).hexdigest()
 
 
 @lru_cache(maxsize=8)

@@ -131,7 +131,9 @@ class ChunkedFile:
         archive = self._archive
         identity = archive.identity() or self.fingerprint
         how_read = archive.column, archive.from_sigma, archive.left_out, archive.gains
-        file = SourceFile(self.path.name, identity, self.chunk_count, *how_read)
+        file = SourceFile(
+            self.path.name, identity, self.chunk_count, *how_read, archive.gains_digest
+        )
         return FileSetDescription(self.pointing, self.contents, (file,))
 
     def description_among(self, files: int) -> FileSetDescription:

@@ -15,6 +15,7 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.sky import Pointing
 from skyfacet.errors import MissingObjectError
 from skyfacet.science.calibration import Flag, GainSolveSetup
 from skyfacet.state.artifacts import StoredGains
@@ -70,7 +71,8 @@ def encodings(described: object) -> list[bytes]:
     was before frequencies had frames, or dumps had lengths, and as 30df955 stored it.
     """
     forms = [encode(described)]
-    forms.append(re.sub(rb',"clock_offset":0\.0|,"gains":(null|"(\\.|[^"\\])*")', b"", forms[0]))
+    newest = rb',"clock_offset":0\.0|,"gains(_digest)?":(null|"(\\.|[^"\\])*")'
+    forms.append(re.sub(newest, b"", forms[0]))
     since_release = rb',"frame":.*?"mixed_dishes":\w+|,"column":("[^"]*"|null)|,"coverage":.*(?=}$)'
     measured = rb',"middles":[^}]*|,"pointing_spread":[^,]*|,"from_sigma":false,"left_out":\[]'
     for later in (measured, rb',"spectral_frame":"\w*"', rb',"interval":[^,}]+', since_release):
@@ -96,6 +98,16 @@ def setup_of(store: Store, run: Run, gains: StoredGains) -> GainSolveSetup:
         if (chose_windows and is_oldest) or (solved.selection.channels and windows_overlap):
             return replace(solving, unchecked=solved.selection)
     return solving
+
+
+def shares_clock(run: Run, data: Pointing) -> bool:
+    """Return whether the times of a run's gains are known to count as those of some data do.
+
+    Format 4 kept a file's own times, and its offset reads as 0 like that of a file in UTC.
+    """
+    solved = [each.pointing for each in run.observation.originals]
+    is_among = any((e.start, e.clock_offset) == (data.start, data.clock_offset) for e in solved)
+    return is_among or all(bool(each.clock_offset) == bool(data.clock_offset) for each in solved)
 
 
 def flag_overflowed_gains(solutions: NDArray[np.void]) -> None:

@@ -8,6 +8,7 @@ from skyfacet.formats.ms.model import (
     check_model_target,
     field_of,
     identify,
+    may_share_rows,
     write_model_column,
 )
 from skyfacet.formats.ms.reading import MeasurementSet
@@ -24,6 +25,7 @@ __all__ = [
     "check_model_target",
     "field_of",
     "identify",
+    "may_share_rows",
     "restore_originals",
     "write_corrected_column",
     "write_corrected_copy",

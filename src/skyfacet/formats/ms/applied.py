@@ -10,25 +10,28 @@ from skyfacet.formats.archive import ALL_CHANNELS, Rows
 from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.h5parm import H5parm
 from skyfacet.formats.ms.description import antenna_names, dump_length
-from skyfacet.formats.ms.model import TargetMeasurementSet
+from skyfacet.formats.ms.model import Origin, TargetMeasurementSet
 from skyfacet.formats.ms.stokes import read_labels
 from skyfacet.formats.ms.tables import Table, read_column, segments
 
 
 class AppliedGains:
-    """The H5parm `text`, opened for one field of a set just as an ingest opens it."""
+    """The H5parm of an `origin`, opened for one field of a set just as an ingest opens it."""
 
-    def __init__(self, main: Table, target: TargetMeasurementSet, text: str) -> None:
-        assert target.field is not None
+    def __init__(self, main: Table, target: TargetMeasurementSet, origin: Origin) -> None:
+        assert target.field is not None and origin.gains
         self._main, start = main, cache(partial(_first_time, main, target.field))
         data = antenna_names(main), target.frame.direction, start, dump_length(main, target.field)
+        refusal = BadInputError(
+            f"{main.name()} was ingested by way of the H5parm {origin.gains}, which an export "
+            "applies again, but that is gone or has changed: put it back."
+        )
         try:
-            self._gains = H5parm(text, *data)
+            self._gains = H5parm(origin.gains, *data)
         except BadInputError as error:
-            raise BadInputError(
-                f"{main.name()} was ingested with the H5parm {text}, which an export applies "
-                "again, but that is gone or has changed: put it back."
-            ) from error
+            raise refusal from error
+        if self._gains.digest != origin.gains_digest:
+            raise refusal
 
     def factors(
         self, rows: Rows, setup: SpectralSetup, channels: slice = ALL_CHANNELS
@@ -36,9 +39,9 @@ class AppliedGains:
         """Return what corrects some rows, as [row, channel, correlation], or 0 where it flags."""
         labels, frequencies = read_labels(self._main, rows), np.array(setup.window.frequencies)
         where = labels["time"], frequencies, labels["antennas"]
-        return np.stack(
-            [self._gains.corrections(*where, c, channels) for c in setup.correlations], -1
-        )
+        hands = [self._gains.corrections(*where, c, channels) for c in setup.correlations]
+        self._gains.check_unchanged()
+        return np.stack(hands, -1)
 
 
 def _first_time(main: Table, field: int) -> float:

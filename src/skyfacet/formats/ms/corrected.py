@@ -30,6 +30,7 @@ from skyfacet.formats.ms.swap import (
     scratch_folder,
 )
 from skyfacet.formats.ms.tables import Table, read_cells, select
+from skyfacet.formats.ms.turned import note_turned
 from skyfacet.formats.output import reporting_write_errors
 
 
@@ -80,6 +81,8 @@ def write_corrected_column(
             for batch in corrector.batches(predicted, draft.scratch):
                 _put(main, draft, batch, column, corrector.source)
             mark_as_ours(main, draft, column)
+            others = column if column in main.colnames() else corrector.source
+            note_turned(main, draft, column, corrector.sources, others, keeps=bool(kept))
             if write_flags:
                 version = save_flag_version(main, f"Before Skyfacet added flags for {column}")
     return replace(corrector.report, kept=kept, flag_version=version)

@@ -39,6 +39,7 @@ from skyfacet.formats.ms.tables import (
     select,
     weights_of_sigmas,
 )
+from skyfacet.formats.ms.turned import note_turned
 from skyfacet.formats.output import check_destination, make_durable, reporting_write_errors
 
 _KINDS = {"DATA": "complex", "FLAG": "boolean", WEIGHTS: "float", "SIGMA_SPECTRUM": "float"}
@@ -82,6 +83,7 @@ def write_corrected_copy(
             for name, kind in kinds.items():
                 corrector.target.add_column(draft, name, kind)
                 draft.copy_keywords(name, main, corrector.source if name == "DATA" else name)
+            note_turned(main, draft, "DATA", corrector.sources, corrector.source, keeps=False)
             for batch in corrector.batches(predicted, scratch):
                 for part in batch.parts:
                     places = np.searchsorted(rows, part.rows)

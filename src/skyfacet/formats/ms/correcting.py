@@ -113,6 +113,7 @@ class Corrector:
 
     Attributes:
         fields: Their numbers.
+        sources: The column that each was ingested from, by its number.
         target: The set, as matched to the first of them.
         source: The column that the first was ingested from.
         report: The counts of the batches so far.
@@ -133,6 +134,7 @@ class Corrector:
             target.protect(source)
             self._fields.append(_Field(target, each, source, _applied(main, target, each)))
         self.fields = np.array([each.target.field for each in self._fields])
+        self.sources = {each.target.field: each.source for each in self._fields}
         self.target, _, self.source, _ = self._fields[0]
         self.report = CorrectionReport(" and ".join(dict.fromkeys(f.source for f in self._fields)))
 
@@ -193,7 +195,7 @@ def _applied(
         return None
     from skyfacet.formats.ms.applied import AppliedGains  # HDF5 is slow to load
 
-    return AppliedGains(main, target, correction.origin.gains)
+    return AppliedGains(main, target, correction.origin)
 
 
 def _sorted(

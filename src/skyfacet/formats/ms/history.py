@@ -7,8 +7,6 @@ from skyfacet.formats.ms.tables import Table, open_subtable
 
 Task = dict[str, str]
 
-_COPYING = "split", "mstransform", "oldsplit", "hanningsmooth", "cvel2", "phaseshift", "uvcontsub"
-
 
 def casa_tasks(main: Table) -> list[Task]:
     """List the arguments of each task, oldest first, with its name as `taskname`."""
@@ -24,16 +22,3 @@ def casa_tasks(main: Table) -> list[Task]:
         if tasks:
             tasks[-1].setdefault(key.strip(), value.strip().strip("\"'"))
     return tasks
-
-
-def was_turned(main: Table, column: str) -> bool:
-    """Return whether `applycal` is recorded to have taken the parallactic angle out of a column."""
-    in_data = in_corrected = False
-    for task in casa_tasks(main):
-        if task["taskname"] == "applycal":
-            in_corrected = task.get("parang") == "True"
-        elif task["taskname"] == "clearcal":
-            in_corrected = False
-        elif task["taskname"] in _COPYING and task.get("datacolumn", "").lower() == "corrected":
-            in_data, in_corrected = in_data or in_corrected, False
-    return in_data or (in_corrected and column == "CORRECTED_DATA")

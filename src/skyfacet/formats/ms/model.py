@@ -20,6 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling, has_coordinates
+from skyfacet.data.contents import Contents
 from skyfacet.data.sky import SAME_TIME, Direction
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
@@ -68,6 +69,7 @@ class Origin(NamedTuple):
     left_out: tuple[int, ...] = ()  # the windows that were not read
     gains: str | None = None  # the H5parm that was applied as it was read
     clock_offset: float = 0.0  # seconds that were taken from its times
+    gains_digest: str | None = None  # of the H5parm
 
 
 UNKNOWN_ORIGIN = Origin()
@@ -107,6 +109,20 @@ def field_of(path: str | Path, sampling: Sampling, origin: Origin) -> int | None
         target = TargetMeasurementSet(main, None, origin)
         target.check(sampling)
         return target.field
+
+
+def may_share_rows(path: str | Path, contents: Contents, clock_offset: float) -> bool:
+    """Return whether a Measurement Set has both a channel and a time of an observation."""
+    channels = np.hstack([each.frequencies for each in contents.windows])
+    with open_to_read(Path(path)) as main:
+        for span in segments(main):
+            times = read_column(main, "TIME", span) - clock_offset
+            during = (contents.times[0] <= times) & (times <= contents.times[1])
+            during &= np.isin(times, contents.dumps or times)
+            for key in np.unique(read_column(main, "DATA_DESC_ID", span)[during]).tolist():
+                if np.isin(read_setup(main, key).window.frequencies, channels).any():
+                    return True
+    return False
 
 
 def check_model_target(

@@ -26,9 +26,13 @@ _PIECE_VALUES = 2**21
 
 def kept_name(main: Table, column: str) -> str | None:
     """Return the name under which a data column is kept when it is replaced, or None if it goes."""
+    return None if is_ours(main, column) else name_if_kept(main, column)
+
+
+def is_ours(main: Table, column: str) -> bool:
+    """Return whether a data column is still as an export wrote it."""
     record = record_of(main, column)
-    is_ours = record and record["checksum"] == checksum(main, column)
-    return None if is_ours else name_if_kept(main, column)
+    return bool(record) and record["checksum"] == checksum(main, column)
 
 
 def name_if_kept(main: Table, column: str) -> str | None:
@@ -43,11 +47,11 @@ def mark_as_ours(main: Table, draft: Draft, column: str) -> None:
         draft.table.putcolkeyword(draft.names[column], _RECORD, record)
 
 
-def record_of(main: Table, column: str) -> dict[str, Any]:
+def record_of(main: Table, column: str, keyword: str = _RECORD) -> dict[str, Any]:
     """Return what an export recorded in a column's keywords, or nothing."""
     if column in main.colnames():
         with suppress(KeyError, TypeError, ValueError):
-            return dict(json.loads(main.getcolkeywords(column)[_RECORD]))
+            return dict(json.loads(main.getcolkeywords(column)[keyword]))
     return {}
 
 

@@ -27,7 +27,6 @@ from skyfacet.formats.ms.feeds import (
     geometry_gives_uvw,
     used_baselines,
 )
-from skyfacet.formats.ms.history import was_turned
 from skyfacet.formats.ms.restoring import require_restored
 from skyfacet.formats.ms.stokes import CellReader, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
@@ -43,6 +42,7 @@ from skyfacet.formats.ms.tables import (
     select,
 )
 from skyfacet.formats.ms.tiles import TiledColumn, find_tiled_columns, is_empty
+from skyfacet.formats.ms.turned import turned_fields
 from skyfacet.formats.sorting import ChunkedFile
 from skyfacet.formats.time_scales import seconds_ahead
 
@@ -140,7 +140,7 @@ class MainTable(VisibilityReader):
             centre = frames.to_j2000(field.direction, field.frame).direction
             is_sound = geometry_gives_uvw(main, centre, used)
             is_sound &= antennas_share_sky(main, field.site, used)
-            is_sound &= not was_turned(main, self.column)  # or its feeds no longer turn on the sky
+            is_sound &= self._field not in turned_fields(main, self.column)
             return field._replace(feed_angle=angle) if is_sound else field
 
     def segments(self, setup: int) -> list[range]:

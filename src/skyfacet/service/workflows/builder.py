@@ -52,7 +52,7 @@ from skyfacet.service.model_planes import suited_to_data
 from skyfacet.service.spares import SpareOrder, finer_kernels
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import covers, gains_of
-from skyfacet.state.migration import setup_of
+from skyfacet.state.migration import setup_of, shares_clock
 from skyfacet.state.records import Observation, Run, decode, encode
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.window_times import as_recorded
@@ -308,6 +308,12 @@ class WorkflowBuilder:
             raise BadInputError(
                 f"The gains of run {id} are not for the antennas of {observation.name}: "
                 "name a run that solved on these data."
+            )
+        if not all(shares_clock(run, each.pointing) for each in observation.originals):
+            raise BadInputError(
+                f"The times of only one of {observation.name} and run {id} were converted to UTC, "
+                "which earlier versions did not do: solve again, or write the gains with "
+                f"`skyfacet export {id} --gains gains.h5` and apply that file."
             )
         solving = setup_of(self.context.store, run, gains)
         sources = map(self.context.source, observation.originals)
