@@ -26,15 +26,15 @@ def predictions(path, gain=1, field=None):
     return predicted
 
 
-def assert_model(path, setups, gains):
-    """A field whose gain is 0 has had no predict, and has CASA's default: a point of 1 Jy."""
+def assert_model(path, setups, gains, unpredicted=1):
+    """A field whose gain is 0 has had no predict, and in a new column has a point of 1 Jy."""
     with table(str(path), ack=False) as main:
         for row in range(main.nrows()):
             setup = setups[main.getcell("DATA_DESC_ID", row)]
             expected = np.zeros(main.getcell("DATA", row).shape, complex)
             expected[:, setup.hands] = row + 1j * np.arange(len(expected))[:, None]
             gain = gains[main.getcell("FIELD_ID", row)]
-            expected[:, setup.hands] = gain * expected[:, setup.hands] if gain else 1
+            expected[:, setup.hands] = gain * expected[:, setup.hands] if gain else unpredicted
             np.testing.assert_array_equal(main.getcell("MODEL_DATA", row), expected)
 
 

@@ -74,7 +74,7 @@ def test_a_restored_set_is_as_if_this_version_had_exported_to_it(tmp_path, name,
     assert_corrected(path, setups, cells(raw), levels)
     for gain in (6, 7, 8):
         write_model_column(path, predictions(path, gain, 0))
-        assert_model(path, setups, [gain, 3, 0])
+        assert_model(path, setups, [gain, 3, 0], unpredicted=0)  # as that version left it
 
 
 def test_a_reference_is_refused_until_the_set_that_it_shows_is_restored(once):
