@@ -187,6 +187,22 @@ def test_one_that_is_too_long_for_a_direct_sum(client):
     assert error_of_a_list(client, "long-list", 130) <= 1e-6
 
 
+def test_a_wide_gaussian_that_the_baselines_resolve_out(client):
+    sigma, dice = 0.03, np.random.default_rng(0)
+    lengths, angles = np.geomspace(4.5, 100, 300) / (2 * np.pi * sigma), dice.uniform(0, 7, 300)
+    samples = Samples(
+        IMAGE, np.c_[np.cos(angles), np.sin(angles), 0 * angles] * lengths[:, None], BAND
+    )
+    push(client, "wide-gaussian", samples, np.zeros(samples.shape), np.ones(samples.shape))
+    width = sigma * np.sqrt(8 * np.log(2))
+    source = ListedSource("s", (1.0, 0.0), (1, 0, 0, 0), major=width, minor=width)
+
+    run = client.wait(client.predict("wide-gaussian", SourceList([source])).id)
+
+    found = np.concatenate([each.visibilities[:, 0] for each in client.visibilities(run.id)])
+    assert reference.error(found, np.exp(-2 * (np.pi * sigma * lengths) ** 2)) <= 1e-6
+
+
 def test_an_alias_beside_a_source_that_the_edge_cuts(client):
     assert not run_case(client, 701503).is_miss
 
