@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 379 bugs, 346 are fixed, 11 went with their feature, 14 leave a stated limit, 6 are only partly fixed, and 2 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 484 bugs, 447 are fixed, 11 went with their feature, 1 was none, 13 leave a stated limit, 11 are only partly fixed, and 1 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -11,7 +11,7 @@ Of 379 bugs, 346 are fixed, 11 went with their feature, 14 leave a stated limit,
 | bug | state |
 |---|---|
 | [An export left a compressed or a joined set impossible to open](dysco-set-destroyed.md) | fixed |
-| [An export damaged a set that another program had open](set-open-elsewhere.md) | fixed |
+| [An export damaged a set that another program had open](set-open-elsewhere.md) | partly fixed |
 | [A killed export could leave a set that would not open, or that hung every later export](killed-export-hangs.md) | fixed |
 | [An export onto a full disk aborted, and kept the room that it had taken](full-disk-aborts.md) | fixed |
 | [Any user could destroy any stored observation](regroup-deletes-anothers-observation.md) | fixed |
@@ -196,7 +196,7 @@ Of 379 bugs, 346 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [A snapshot from the last moments before a crash cannot be told from the disk itself](snapshot-after-the-last-count.md) | fixed |
 | [With a starting model, the gains could move a far source onto the model's brightest](starting-model-draws-a-far-source.md) | fixed |
 | [A run completed with its tiles in an old copy of the store](store-swapped-under-a-worker.md) | fixed |
-| [A thinned self-calibration of few dumps loses a part of the faint diffuse flux](thinned-run-loses-diffuse-flux.md) | a stated limit remains |
+| [A thinned self-calibration of few dumps loses a part of the faint diffuse flux](thinned-run-loses-diffuse-flux.md) | fixed |
 | [Interference could give a faint direction a gain of exp(25)](wild-gains-of-a-faint-direction.md) | fixed |
 | [Gridders took more memory than their plan](workers-pass-their-plan.md) | fixed |
 | [A monitor that once started with the wrong keys refused the right ones for ever](wrong-keys-spoil-a-monitor.md) | fixed |
@@ -414,9 +414,118 @@ Of 379 bugs, 346 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [Beside a flare on few antennas, gains made fluxes worse](flare-on-few-antennas-spoils-fluxes.md) | fixed |
 | [Gains make up for a bright point just past the last pixel](gains-make-up-for-a-point-past-the-edge.md) | fixed |
 | [On few antennas, a very bright point between pixels is cleaned badly](bright-point-near-the-edge.md) | partly fixed |
-| [A comparison takes a small array past its limit on reads](comparison-overruns-the-limit-on-reads.md) | open |
-| [A tight limit on reads can still cost a small array its diffuse flux](tight-limit-loses-diffuse-flux.md) | partly fixed |
+| [A comparison takes a small array past its limit on reads](comparison-overruns-the-limit-on-reads.md) | fixed |
+| [A tight limit on reads can still cost a small array its diffuse flux](tight-limit-loses-diffuse-flux.md) | fixed |
 | [East-west arrays came to harm](east-west-arrays-come-to-harm.md) | fixed |
 | [Four baselines get no gains](four-baselines-get-no-gains.md) | open |
 | [Small arrays with interference came to harm](small-arrays-with-interference.md) | fixed |
 | [The survey preferred a faint peak to a bright line](faint-peak-hides-a-line.md) | fixed |
+
+## Found since 61a1122a
+
+| bug | state |
+|---|---|
+| [A learner that went away kept every other member from rejoining](absent-learner-blocks-every-rejoin.md) | fixed |
+| [An alias beside a source at the edge missed 1e-6](alias-beside-a-source-at-the-edge.md) | fixed |
+| [An array given as a model lost its mask and failed on its unit](array-model-ignores-its-mask.md) | fixed |
+| [A backup from a stopped disk spoke to the running members in that member's name](backup-of-a-disk-dials-live-members.md) | fixed |
+| [A backup could lack what a restored run needed](backup-omits-what-a-restored-run-needs.md) | fixed |
+| [A backup that was made while the catalog was full could not be restored](backup-under-nospace-cannot-be-restored.md) | fixed |
+| [The bandpass fills an absorption line](bandpass-fills-an-absorption-line.md) | partly fixed |
+| [A beam cube of any scale was accepted](beam-cube-of-half-the-power-is-accepted.md) | fixed |
+| [A picture of the beam was moved without being turned](beam-picture-is-turned.md) | fixed |
+| [A branch forgot its parent's lines and flares](branch-forgets-lines-and-flares.md) | fixed |
+| [A branch ignored --no-outside and --directions](branch-ignores-no-outside.md) | fixed |
+| [What some cancelled runs kept was charged to nobody](cancelled-runs-escape-the-quota.md) | fixed |
+| [An export applied an H5parm whose cross-hand phase had changed](changed-cross-hand-phase-of-an-h5parm-is-exported.md) | fixed |
+| [One run's checkpoint took the room that was kept for another, and a run that could not save stopped the cluster](checkpoints-take-anothers-room.md) | fixed |
+| [A common beam dimmed points that were not cleaned](common-beam-dims-points-in-a-dirty-cube.md) | fixed |
+| [Ctrl-C left unfinished cubes in hidden folders](ctrl-c-leaves-hidden-cubes.md) | fixed |
+| [Options of exports were accepted and ignored](cube-ignores-the-primary-beam.md) | fixed |
+| [A job that writes planes did not outlast a long restart](cube-job-dies-in-a-restart.md) | fixed |
+| [Deleting an observation changed the H5parm of its run](deleting-an-observation-changes-its-h5parm.md) | fixed |
+| [A dirty cube stood for its first plane](dirty-cube-as-a-model-is-its-first-plane.md) | fixed |
+| [After a drain, a command's own cluster never ran its job](drained-node-hangs-a-job.md) | fixed |
+| [A list of sources that partly cancel missed 1e-6 in silence](drawn-source-list-misses-silently.md) | partly fixed |
+| [Dynamic spectra were judged as a continuum image](dynspec-takes-its-inputs-for-a-continuum.md) | fixed |
+| [An earlier version's gains of a set in TAI were applied 37 s out of step](earlier-gains-of-a-set-in-tai-are-37-s-off.md) | fixed |
+| [A set that was ingested with an H5parm could not be exported to](export-after-an-h5parm-is-refused-for-ever.md) | fixed |
+| [An export kept interference if the solve's model had another scale](export-keeps-interference-if-the-model-has-another-scale.md) | fixed |
+| [Data that CASA had turned were turned again once Skyfacet had exported them](exported-copy-is-turned-twice.md) | fixed |
+| [A polynomial bent through a broad line](fit-order-eats-a-broad-line-in-mid-band.md) | fixed |
+| [A polynomial made lines out of noise](fit-order-makes-lines-out-of-noise.md) | fixed |
+| [A flagged NaN in a new set spread through CASA](flagged-nan-leaks-through-casa.md) | fixed |
+| [A run that followed an ingest kept the room that the ingest needed](follower-stops-its-own-ingest.md) | fixed |
+| [A following clean with --subtract was written as another kind of run](following-clean-with-subtract-exits-1.md) | fixed |
+| [A following run that could never fit waited for ever](following-run-that-cannot-fit-waits-for-ever.md) | fixed |
+| [Frequencies of unknown or differing frames were taken to agree](frames-of-frequencies-are-guessed.md) | fixed |
+| [Members whose disks filled resigned, and two of five went on acknowledging](full-disks-leave-the-catalog-on-two-of-five.md) | fixed |
+| [A source's own gains take its changes](gains-flatten-a-variable-source.md) | fixed |
+| [A clean with another run's gains drew a source that is not in the sky](gains-restore-a-phantom-source.md) | fixed |
+| [A UVFITS file in galactic coordinates was taken for J2000](galactic-uvfits-is-called-j2000.md) | fixed |
+| [An H5parm was applied to another night of the same set](h5parm-reaches-a-night-a-week-away.md) | fixed |
+| [Skyfacet's own H5parm of one night corrected the next](h5parm-reaches-the-next-night.md) | fixed |
+| [An image that cancels below the rounding of its imaging weights](image-below-the-rounding-of-its-weights.md) | partly fixed |
+| [A regrouped copy of several files barred a joint run's export to another set](joint-run-with-a-mixed-copy-is-not-exported.md) | fixed |
+| [The judge passes what it has not measured](judge-passes-what-it-has-not-measured.md) | fixed |
+| [A voter or an OSD that was 10 s late was given up](late-disk-is-given-up.md) | fixed |
+| [A limit on reads costs right answers](limit-on-reads-costs-answers.md) | fixed |
+| [A source outside was badly subtracted from line channels at the end of a band](line-at-the-band-end-keeps-a-source-outside.md) | fixed |
+| [A model lost its slope beside a window of lines](line-window-beside-the-band-loses-the-slope.md) | fixed |
+| [A cube that had lost its scratch reported 99.9%, and then filled its store](lost-scratch-counts-as-progress.md) | fixed |
+| [A model's frame of frequencies was ignored](model-cube-in-lsrk-is-read-as-topocentric.md) | fixed |
+| [A cube with AIPS's name for its frequencies was refused](model-cube-with-an-aips-frequency-axis-is-refused.md) | fixed |
+| [A model swung wildly in a window that was all named as lines](model-swings-in-a-window-of-lines.md) | partly fixed |
+| [A mosaic joined runs that do not show one sky](mosaic-joins-unlike-runs.md) | fixed |
+| [A mosaic of planes averaged its beam over flagged channels](mosaic-of-planes-ignores-flags-in-its-beam.md) | fixed |
+| [A mosaic refused runs that do show one sky](mosaic-refuses-a-pointing-that-lost-an-outlier.md) | fixed |
+| [Sources at the rim of a wide band were corrected for the wrong spectrum](mosaic-rim-in-a-wide-band.md) | fixed |
+| [A field's name chose another field of an MSv4](msv4-field-name-takes-another-field.md) | fixed |
+| [Negative sources were corrected for the wrong spectrum](negative-q-gets-the-wrong-primary-beam.md) | fixed |
+| [A night could fall beyond a cube in silence](night-left-out-of-a-cube-without-warning.md) | fixed |
+| [A node's key for Ceph was of a kind that may forge an administrator's](nodes-key-can-forge-an-admins.md) | fixed |
+| [The noise was measured on an image that had been cleaned below it](noise-map-is-far-too-low-after-a-deep-clean.md) | fixed |
+| [A DS9 region whose label was a number ended in a traceback](numbered-regions-crash.md) | fixed |
+| [A node that was left running could commit once to a restored catalog](old-node-commits-to-a-restored-catalog.md) | fixed |
+| [`delete --older-than` deleted the run or the model that a remaining run went on from](older-than-takes-an-input.md) | fixed |
+| [Jobs accepted options that they then ignored](options-accepted-and-ignored.md) | fixed |
+| [Skyfacet's own series of models could lack its end](own-last-sub-bands-missing-unnoticed.md) | fixed |
+| [A cube's own model was read back as another spectrum](own-model-of-a-flagged-plane-spoils-the-others.md) | fixed |
+| [The page gave a self-calibration's first PSF](page-gives-the-first-psf.md) | fixed |
+| [`--parang` was refused for a column that Skyfacet had made from DATA](parang-is-refused-for-our-own-unturned-column.md) | fixed |
+| [A branch with plain solves dropped its parent's sources outside, and diverged](plain-branch-drops-sources-outside.md) | fixed |
+| [The plan of a cube needed a fence](plan-of-a-cube-needs-a-fence.md) | fixed |
+| [`--parang` kept the north of the pointing, and turned data twice](polarisation-keeps-the-old-north.md) | fixed |
+| [After a power cut during an OSD's removal, no OSD came up](power-cut-during-a-removal-stops-the-store.md) | fixed |
+| [A predict of opposite sources missed 1e-6 in silence](predict-of-opposite-sources-misses-silently.md) | fixed |
+| [A predict of one field gave the others a model of 0](predict-zeroes-the-calibrators-model.md) | fixed |
+| [A Python export failed under a default timeout for sockets](python-export-fails-under-a-default-timeout.md) | fixed |
+| [Sound sets were refused for rows or units that do not matter](pyuvdatas-sets-are-refused.md) | fixed |
+| [A predict that the last release had accepted was not checked](queued-predict-of-the-last-release-misses-silently.md) | partly fixed |
+| [A raylet could kill another program that had taken a dead worker's id](raylet-kills-a-reused-id.md) | fixed |
+| [A source just outside a rectangle was neither cleaned nor subtracted](rectangle-keeps-a-source-outside.md) | fixed |
+| [Refinements ignored --reference and --min-baselines](refinements-ignore-reference-and-min-baselines.md) | fixed |
+| [A regrouped copy forgot how its original was ingested](regrouped-copy-forgets-its-ingest.md) | fixed |
+| [The mean of planes that cancel kept their rounding](remainders-of-planes-were-zero.md) | fixed |
+| [An exported residual was not the run's](residual-is-not-the-runs.md) | fixed |
+| [A restart at submission flattened a following clean](restart-at-submission-flattens-a-following-clean.md) | fixed |
+| [A run that was planned late depended on which nodes were up](restart-at-the-seal-changes-a-following-run.md) | fixed |
+| [A restore failed if etcd had a disk of its own](restore-fails-if-etcd-has-its-own-disk.md) | fixed |
+| [Two ways of restoring revived revoked tokens](restores-revive-tokens.md) | fixed |
+| [In a rolling upgrade, a node dropped an option, and the run completed with a wrong image](rolling-upgrade-drops-fields.md) | fixed |
+| [A scrub or a backup upgraded the catalog, which its own release then refused](scrub-and-copy-upgrade.md) | fixed |
+| [The printed settings of a dynamic spectrum or a regrouping could not be used](settings-do-not-repeat-a-dynspec.md) | fixed |
+| [Four silent nodes at the head of the list stopped a client, although others answered](silent-nodes-stop-a-client.md) | fixed |
+| [With four copies or more, small objects were acknowledged on three](small-objects-on-three-copies.md) | fixed |
+| [A deeply cleaned cube held every gridder, and another user's tiny run did not start](small-run-waits-for-planes.md) | fixed |
+| [A solve judged its model by channels that were not selected](solve-judges-a-model-by-unselected-channels.md) | fixed |
+| [A sparse H5parm reached 12 days past its last solution](sparse-h5parm-reaches-beyond-its-end.md) | fixed |
+| [Aligning uneven channels smeared a line](spectral-frame-smears-uneven-channels.md) | fixed |
+| [Times in TAI were labelled UTC](times-in-tai-are-labelled-utc.md) | fixed |
+| [A transmitter's interference passes for sky, and is put back for the final clean](transmitter-passes-for-sky.md) | fixed |
+| [After an orderly shutdown, two empty disks left sealed data unreadable](two-empty-disks-after-a-shutdown-strand-data.md) | fixed |
+| [A monitor with a damaged database crashed for ever](unreadable-monitor-is-never-refilled.md) | fixed |
+| [Another window changed how a model was aligned](unselected-window-changes-an-aligned-model.md) | fixed |
+| [The viewer misnumbered a rectangle's pixels, and rounded fine positions](viewer-misplaces-pixels.md) | fixed |
+| [A job with `--weights-from SIGMA` reused an ingest by `WEIGHT`](weights-from-sigma-reuses-the-other-ingest.md) | fixed |
+| [A wider clean with another run's gains did not list its brightest source](wider-clean-lacks-its-brightest-source.md) | fixed |
