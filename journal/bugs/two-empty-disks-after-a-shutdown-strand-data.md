@@ -8,7 +8,8 @@ Found by: an independent review of commit 61a1122a.
 
 **Cause.** Those groups had last been active on the two lost OSDs, so Ceph assumed that they had taken writes. Skyfacet acknowledges none on fewer than three, but nothing told Ceph so.
 
-**Fix.** The monitors' machines mark a replaced OSD as lost if every group that misses it misses only OSDs that were given up, on at most two machines. Every set of three that the group has had then includes one that is up.
+**Fix.** The monitors' machines mark a replaced OSD as lost if every group that misses it misses only OSDs that were given up, and never had three of them at once. Every set of three that the group has had then includes one that is up.
+We first asked only that they be on at most two machines. [A campaign](../mixed-disks.md) then lost a rack of two and a third machine, and 66 groups stayed down. Counting racks would be unsound, since a group that is moving may have two copies in one, so Ceph's earlier maps are read.
 Marking every replaced OSD would be wrong. Ceph forgets a set of three once the group has been active on two of them, so it would not wait for a third that is merely late.
 Otherwise `site status` names the runbook's new step.
 

@@ -1,10 +1,12 @@
 """Ceph comes back unaided when the OSDs that it waits for are being removed, or were replaced."""
 
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 
 from skyfacet.errors import BadInputError, UnavailableError
-from skyfacet.site.ceph_losses import needless
+from skyfacet.site import ceph_losses
 from skyfacet.site.description import Site
 from skyfacet.state.backends import open_store
 from skyfacet.store import find_damage
@@ -17,22 +19,32 @@ from tests.support.servers import wait_until
 @pytest.mark.parametrize(
     ("missed", "expected"),
     [
-        ([{1, 2}], {1, 2}),
-        ([{1, 2, 7}], {1, 2, 7}),  # 7 is a later disk of the same machine as 1
-        ([{1, 2}, {2, 3}], {1, 2, 3}),
-        ([{1, 2, 3}], set()),
-        ([{1, 2}, {1, 2, 4}], set()),  # 4 is merely away
-        ([{1, 2}, {3, 4}], {1, 2}),
+        ({"1.0": {1, 2}}, {1, 2}),
+        ({"1.0": {1, 2, 3}}, {1, 2, 3}),  # it never had all three at once, as if two share a rack
+        ({"1.0": {1, 2}, "1.1": {2, 3}}, {1, 2, 3}),
+        ({"1.f": {1, 2, 3}}, set()),
+        ({"1.0": {1, 2}, "1.1": {1, 2, 4}}, set()),  # 4 is merely away
+        ({"1.0": {1, 2}, "1.1": {3, 4}}, {1, 2}),
     ],
 )
-def test_an_osd_is_called_lost_only_if_each_of_its_groups_has_a_copy_that_is_up(missed, expected):
-    hosts = {1: "a", 2: "b", 3: "c", 4: "d", 7: "a"}
-    assert needless(missed, {1, 2, 3, 7}, hosts) == expected
+def test_an_osd_is_called_lost_only_if_each_of_its_groups_has_a_copy_that_is_up(
+    monkeypatch, missed, expected
+):
+    def query(*_: object, pgid: str, cmd: str) -> dict:
+        past = {"first": "5", "last": "9"}
+        stage = {"down_osds_we_would_probe": list(missed[pgid]), "past_intervals": [past]}
+        return {"recovery_state": [{}, stage]}
+
+    monkeypatch.setattr(ceph_losses, "_held_by", lambda _, lost, epoch: ["1.f"] * (epoch == 9))
+    groups = [{"pgid": name, "acting_primary": 0} for name in missed]
+    waits = [ceph_losses.wait_of(Mock(osd=query), each, frozenset({1, 2, 3})) for each in groups]
+    assert ceph_losses.needless(waits) == expected
 
 
 def test_the_third_copy_serves_after_the_two_that_stopped_last_come_back_empty(tmp_path):
     with Ceph(tmp_path) as ceph:
         refs, (first, *last) = put_objects(ceph), ceph.osds
+        whole = ceph.admin.monitor_command("osd dump")
         first.stop()
 
         def are_active_on_two() -> bool:
@@ -40,6 +52,9 @@ def test_the_third_copy_serves_after_the_two_that_stopped_last_come_back_empty(t
             return all(each["state_name"].startswith("active+undersized") for each in states)
 
         wait_until(are_active_on_two)
+        epochs = whole["epoch"], ceph.admin.monitor_command("osd stat")["epoch"]
+        held = [len(ceph_losses._held_by(ceph.admin, frozenset({0, 1, 2}), n)) for n in epochs]
+        assert held == [sum(pool["pg_num"] for pool in whole["pools"]), 0]
         for osd in last:
             osd.wipe()
         for osd in ceph.osds:

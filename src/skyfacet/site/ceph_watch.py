@@ -435,8 +435,8 @@ def free_down_groups(admin: Connection) -> None:
     if any(found & {"peering", "stale", "unknown"} for _, found in groups):
         return  # nobody can say what such a group misses
     stuck = (group for group, found in groups if found & {"down", "incomplete"})
-    missed = [ceph_losses.missed_by(admin, group) for group in stuck]
-    needless = ceph_losses.needless(missed, lost, osd_hosts(admin))
+    waits = [ceph_losses.wait_of(admin, group, frozenset(lost)) for group in stuck]
+    needless = ceph_losses.needless(waits)
     if admin.monitor_command("osd stat")["epoch"] != cluster["epoch"]:
         return
     for osd in cluster["osds"]:
