@@ -57,9 +57,9 @@ Interference alone passed for sky in one run before, and in none after. The sour
 All of that was designed on interference with a random phase for each baseline. [A transmitter has one for each antenna](bugs/transmitter-passes-for-sky.md), and passed nearly always.
 So the outliers that would be spared now meet a second test, in `transmitters.py`.
 
-1. Free phases are fitted to the antennas of each dump and channel. The fringe's mean cosine, over theirs, is its **share**. A source has about 1 even if it is resolved, since free phases do no better. A transmitter's best peak has about 12 / N with N antennas.
-2. The evidence is Chernoff's bound again, for the antennas' phases and the root of that share. Dumps and channels count as independent only as far as the baselines' phases change between them.
-3. A share of over 0.9 always passes, since nothing in the data then tells the two apart. One of under 0.4 never does.
+1. Free phases are fitted to the antennas of each dump and channel. The fringe's mean cosine, over theirs, is its **share**. A point or a Gaussian has about 1, since free phases do no better, and one of many sources has less. A transmitter's best peak has about 12 / N with N antennas.
+2. The evidence is Chernoff's bound again, for the antennas' phases and the root of that share. Dumps and channels count as independent only as far as the baselines' phases change between them, at whichever lag tells most.
+3. A share of over 0.9 always passes, since nothing in the data then tells the two apart. One of under 0.4 passes only if four dumps or more show it alike. An independent review found that without this, a channel of eight masers or a shell was erased.
 4. A new source must also explain the equally loud outliers of the three bins on each side. A transmitter that lasts is so judged on several dumps, however few the antennas are.
 5. A negative fringe needs a mean cosine of 0.7. A transmitter can leave its dumps without good gains, and the model's brightest source is then dimmed in their other channels. That had passed for absorption, with a mean cosine of 0.3, and left 2.2 times the noise where there is now 1.2.
 

@@ -12,6 +12,8 @@ Found by: an independent review of commit 61a1122a.
 
 **Test.** `tests/science/test_changing_skies.py::test_the_bandpass_leaves_an_absorption_line_its_depth`.
 
+**Review.** An independent review found that the fix took a line four channels from the band's end for its filter. Only a departure that is worst at the very end now counts as that, and only if single antennas would see it, as before.
+
 **Cost.** A narrow error that all the antennas share in mid-band stays in the data, as a strong one already did.
 
 **Open.** Three of the 18 still lose 7 to 11%. Two are only 5% deep, so that an error of 0.1% in the shared ripple is 4% of them. Two lie on the second brightest source, of which the antennas' own bandpasses and the continuum take a part.

@@ -19,4 +19,4 @@ Found by: an independent review of commit 61a1122a.
 **Cost.** A few more runs clean without gains as well.
 
 **Checks that could not fail.** Two expected failures in `test_flaring_sources.py` accepted any exception. One in `test_no_harm.py` hid two assertions, and now passes whole.
-Those of [data with only Stokes I](interference-counted-as-thermal.md), which 4b7c64a1 had removed, are back.
+Those of [data with only Stokes I](interference-counted-as-thermal.md), which 4b7c64a1 had removed, are back. So is that of [a lone disk's last snapshot](snapshot-after-the-last-count.md), which 9270ffe8 had.

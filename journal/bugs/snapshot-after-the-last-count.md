@@ -1,6 +1,6 @@
 # A snapshot from the last moments before a crash cannot be told from the disk itself
 
-Scripts: none, since it was found by reasoning about [the proof that a disk is current](old-osd-disk-loses-data.md). State: fixed.
+Scripts: none, since it was found by reasoning about [the proof that a disk is current](old-osd-disk-loses-data.md). State: partly fixed.
 
 Found by: reading the code.
 
@@ -102,7 +102,7 @@ Until it did, a second crash would stop the store, even where no disk had been r
 just before a commit arrived, and another that acknowledged it, lost its power and was rolled back. Every disk of the two is the same, the store's included, unless the commit was also written to another disk before it was
 acknowledged, and that is what a second member is. A mark in the store is one more sample. The same holds for the last two seconds of a lone monitor.
 So a site of several machines is refused unless it has three members and three monitors: `tests/site/test_racks.py::test_a_site_that_one_disk_or_rack_could_harm_is_refused`.
-A site of one machine keeps [the limit](../../docs/ceph.md#limits).
+A site of one machine keeps [the limit](../../docs/ceph.md#limits). Its expected failure is `tests/site/test_disks.py::test_a_snapshot_from_after_the_last_count_is_old`.
 
 **Review.** An independent review ran this writer and 111f88ec's together, on five OSDs in four racks. Ceph's map kept changing, two OSDs were marked down in turn, and then a rack was killed and not rebuilt.
 After 30 s more it killed everything, and counted each acknowledged stripe on the stopped disks with `ceph-objectstore-tool`. All 1,023 of this writer's were on three disks. Of the old writer's 1,183, 677 were on two.

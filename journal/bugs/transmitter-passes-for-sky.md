@@ -1,6 +1,6 @@
 # A transmitter's interference passes for sky, and is put back for the final clean
 
-Script: `outliers/selfcal-takes-interference-for-sky`. State: fixed.
+Script: `outliers/selfcal-takes-interference-for-sky`. State: partly fixed.
 
 Found by: an independent review of commit 61a1122a.
 
@@ -11,6 +11,25 @@ The pixels of one dump's image are then exponentially distributed, and not norma
 
 **Fix.** A fringe must also be [unlike a transmitter's](../sky-among-outliers.md#transmitters): `science/calibration/transmitters.py`. The script now gives 0.98.
 
-**Test.** `tests/science/test_sky_among_outliers.py::test_a_transmitter_is_not_spared_and_a_line_beside_it_is`, and the first two tests of `tests/science/test_changing_skies.py`.
+Three more faults showed on [skies with six kinds of transmitter](../changing-skies.md).
+
+| fault | fix |
+|---|---|
+| A transmitter left its dumps without good gains, and the dimmed source was spared as absorption | A negative fringe must be most of its outliers |
+| A steady transmitter's dumps add up in the image, so its noise was underestimated and cleaning alone kept it | The noise is also summed along each baseline |
+| It made false sources in cleaning alone, and true gains were given up for losing them | Before gains are given up, they are judged again beside cleaning alone without its interference |
+
+**Review.** An independent review found that the fix erased a line of many sources, which [it no longer does](../sky-among-outliers.md#transmitters). It also found that beside a true flare, a transmitter was taken for a second one, and left 70 times the noise. That had two causes.
+The search for faint flares took its highest peak, and now wants a flare to explain half of any loud times. And the first gains turned its phases into the brightest source's, so the second survey now takes no loud flare on a steady source that the first did not see.
+
+**Test.** `tests/science/test_sky_among_outliers.py::test_a_transmitter_is_not_spared_and_a_line_beside_it_is`, and the first tests of `tests/science/test_changing_skies.py`.
 
 **Cost.** One small fit for each bin that passes the older test. On about eight antennas or fewer, one dump of a transmitter can fit a place in the image as well as a flare does, and is then kept.
+
+**Open.** Three kinds still stay in, by other ways than this one. The expected failure for the first two is `test_a_transmitter_is_never_taken_for_a_flare_or_a_line`.
+
+- One that fills half of a row's channels or more, at only a few times the sky's flux, is not left out of the solves. Its dumps get wrong gains, and may then be taken for a flare. Such runs ended at 4 to 9 times the noise, and warned of it.
+- One whose phases never change can pass the first survey as a line near the phase centre. That was seen once, on 12 antennas. Before there are gains, it equals a true line with steady errors of phase.
+- One that only six of 24 antennas hear, over the whole band and for over half of the time, is rejected only in part. The review had 31 times the noise, with a warning, and 71 at 61a1122a.
+
+**Tried in vain.** Judging a sample by its row's lower quartile would keep the clean half of the band for the solves. Three skies went from 9.0, 4.8 and 4.8 times the noise to 4.3, 1.9 and 4.4, but one of them gave up its gains, and a fourth went from 2.2 to 3.4.

@@ -6,7 +6,10 @@ import numpy as np
 import pytest
 
 from skyfacet.science.calibration import antenna_sums
-from tests.support.changing_skies import Change, ChangingCase
+from skyfacet.science.calibration.gain_table import chain_dtype, take_out_light_curves
+from skyfacet.workflows.selfcal.surveying import HAS_TRANSIENTS
+from tests.science.test_no_harm import open_bug
+from tests.support.changing_skies import Change, ChangingCase, Transmitter
 from tests.support.random_skies import Source
 
 
@@ -17,13 +20,45 @@ def test_a_transmitter_stays_out_of_the_image(seed):
     assert noise < 1.1 and flux < 0.01
 
 
+def test_a_steady_transmitter_makes_no_sources_for_the_gains_to_lose():
+    case = ChangingCase.of("transmitter", 109)
+    run = case.selfcal()
+    assert run.has_gains and case.noise_and_flux(run)[0] < 3  # as without it, and not 70
+
+
+@open_bug("transmitter-passes-for-sky")
+@pytest.mark.parametrize("seed", [103, 13], ids=["half of the band", "steady on 12 antennas"])
+def test_a_transmitter_is_never_taken_for_a_flare_or_a_line(seed):
+    assert HAS_TRANSIENTS not in ChangingCase.of("transmitter", seed).selfcal().history.warnings
+
+
+@pytest.mark.parametrize("seed", [1, 2], ids=["by a peak", "by its gains"])
+def test_a_transmitter_is_not_taken_for_a_second_flare(seed):
+    sky = Source(20, -30, 1.5), Source(-35, 12, 0.6), Source(5, 40, 0.3)
+    faults = {"degrees": 18, "steady": 0.9, "band": (1.38e9, 1.42e9)}
+    burst = Transmitter("wandering", 55, range(24, 27), range(16))
+    sky += (Source(-20, -30, 6 / 36, dump=10),)
+    case = ChangingCase(seed, sky, dumps=36, channels=16, transmitters=(burst,), **faults)
+    noise, flux = case.noise_and_flux(case.selfcal())
+    assert noise < 1.1 and flux < 0.01
+
+
+def test_a_line_of_many_sources_stays_in_the_image():
+    places = np.random.default_rng(1).uniform(-50, 50, (12, 2))
+    sky = Source(20, -30, 1), *(Source(x, y, 0.15, channel=7) for x, y in places)
+    case = ChangingCase(1, sky, "Y", 27, dumps=36, channels=16, degrees=15)
+    assert case.noise_and_flux(case.selfcal())[1] < 0.1  # their artefacts, and not 0.6
+
+
 def test_a_flare_stays_in_the_image_while_a_transmitter_stays_out():
     case = ChangingCase.of("beside", 7)
     noise, flux = case.noise_and_flux(case.selfcal())
     assert noise < 1.2 and flux < 0.01
 
 
-@pytest.mark.parametrize("seed", [10, 12, 3], ids=["flickering", "slow", "eclipsed"])
+@pytest.mark.parametrize(
+    "seed", [10, 12, 3, 102], ids=["flickering", "slow", "eclipsed", "true amplitudes"]
+)
 def test_a_variable_source_keeps_its_changes_and_its_mean(seed):
     case = ChangingCase.of("variable", seed)
     run = case.selfcal()
@@ -48,9 +83,28 @@ def test_the_bandpass_leaves_an_absorption_line_its_depth(seed):
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.05)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/bandpass-fills-an-absorption-line.md"
-)
+def test_the_brightest_source_keeps_a_deep_eclipse():
+    case = ChangingCase.of("variable", 105)
+    assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
+
+
+def test_taking_out_a_light_curve_leaves_amplitudes_whose_mean_is_nothing():
+    solutions = np.zeros((1, 4), chain_dtype(1))
+    solutions["snr"], own = 10, np.array([0.03, -0.01, -0.01, -0.01])
+    solutions["directions"][0, :, 0, 0] = own + 0.2
+    take_out_light_curves(solutions, [True])
+    assert solutions["directions"][0, :, 0, 0] == pytest.approx(own, abs=1e-6)
+
+
+def test_a_line_near_the_end_of_the_band_is_not_taken_for_its_filter():
+    dip = -0.1 * np.exp(-(((np.arange(48) - 4) / 1.5) ** 2) / 2)
+    sky = Source(20, -30, 3), Source(-35, 12, 0.9), Source(5, 40, 0.4)
+    shape = {"channels": 48, "band": (1.44e9, 1.45e9), "degrees": 15, "amplitude": 0.05}
+    case = ChangingCase(1, sky, change=Change(0, "frequency", tuple(dip)), **shape)
+    assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.05)
+
+
+@open_bug("bandpass-fills-an-absorption-line")
 def test_a_line_on_a_fainter_source_keeps_its_depth():
     case = ChangingCase.of("absorption", 15)
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.05)

@@ -141,6 +141,13 @@ def test_the_noise_of_bursts_allows_for_their_channels_adding_up(rate):
     )
 
 
+def test_the_noise_of_a_steady_transmitter_allows_for_its_dumps_adding_up():
+    data = Observed(14)
+    data.add_transmitter(LINE, 100, steady=True)
+    found = noise_of(data.samples[LINE].ravel(), 1)
+    assert found == pytest.approx(100 * DUMPS * (BASELINES / 2) ** 0.5, rel=0.05)
+
+
 def test_the_evidence_is_the_bound_on_the_chance_of_random_phases():
     means, k = np.linspace(0, 0.99, 30), np.linspace(0, 100, 10_001)
     best = (np.outer(means, k) - np.log(scipy.special.i0(k))).max(axis=1)

@@ -75,6 +75,18 @@ def test_a_disk_that_is_rolled_back_under_its_launcher_is_old(disk):
     assert reopened(disk).judge([], is_complete=True) is Verdict.OLD
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/snapshot-after-the-last-count.md"
+)
+def test_a_snapshot_from_after_the_last_count_is_old(disk):
+    """Other voters make up for this, so only a site of one machine loses by it."""
+    heard, data = disk.count_up(), disk.folder / "kv_backend"
+    snapshot = data.read_bytes()
+    data.write_bytes(snapshot + b", and an acknowledged write just before the power failed")
+    data.write_bytes(snapshot)
+    assert reopened(disk).judge([heard], is_complete=True) is Verdict.OLD
+
+
 def test_a_snapshot_does_not_bring_back_a_used_voucher(disk):
     assert not disk.take_voucher()
     disk.leave_voucher()

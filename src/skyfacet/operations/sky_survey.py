@@ -35,7 +35,7 @@ from skyfacet.science.calibration.faint_flares import find_flares
 from skyfacet.science.calibration.gain_table import SOLUTION, chain_dtype
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples, averaged
-from skyfacet.science.calibration.sky_survey import survey
+from skyfacet.science.calibration.sky_survey import survey, without_made_flares
 from skyfacet.science.calibration.sparse_flares import with_sparse_flares
 from skyfacet.science.calibration.subtraction import Block, Subtraction
 from skyfacet.science.calibration.sweep import Swept
@@ -92,10 +92,9 @@ class SkySurvey(Reduce):
         with ONE_FIT:
             sky = Pursuit(samples, job.layout.image, band, coarse_image)
             if not (self.model or self.survey):
-                earlier = surveyed_sky(self.uncorrected, store).outside if self.uncorrected else ()
-                return with_sparse_flares(
-                    sky, survey(sky, bool(self.gains), None if self.judges_edge else earlier)
-                )
+                first = surveyed_sky(self.uncorrected, store) if self.uncorrected else known
+                seen = survey(sky, bool(self.gains), None if self.judges_edge else first.outside)
+                return without_made_flares(with_sparse_flares(sky, seen), first, sky.image.pixel)
             found = [transients.refit(sky, e) if e.is_loud else e for e in known.transients]
             if self.model:
                 del sky  # a plan has memory for one

@@ -25,6 +25,7 @@ from skyfacet.science.calibration.samples import Samples, rough_images
 FEWEST_BINS = 8  # from which a light curve has a level and a scatter
 CLEAR, LIT = 8.0, 3.0  # sigmas: of a flare's peak, and of the other bins that it has
 _KEPT = CLEAR - LIT  # sigmas, that a flare which was once clear must still have as a ridge
+_LOUD = 3.0  # times the usual size of a residual
 _MOST_FLARES = 3
 _LEAST_DISTINCT = 0.01  # of a point's power: a model that differs less from it is that very point
 
@@ -46,6 +47,8 @@ def find_flares(sky: Pursuit, known: Sequence[Transient]) -> list[Transient]:
     for number in new[:_MOST_FLARES]:
         is_taken = any(e.edges[0] < middles[number] < e.edges[-1] for e in found)
         if is_taken or not (flare := _flare_in(sky, edges, number)):
+            continue
+        if _is_drowned(sky, flare):
             continue
         is_ridge = ridges.are_parallel(ridges.at_peak(sky, flare))
         if is_ridge and not _is_true_ridge(sky, flare, edges):
@@ -70,6 +73,17 @@ def measured_again(sky: Pursuit, flare: Transient) -> Transient | None:
     if is_ridge:
         return _along_ridge(sky, flare, edges)
     return flare if flare.has_host else _corrected(sky, transients.refit(sky, flare), edges)
+
+
+def _is_drowned(sky: Pursuit, flare: Transient) -> bool:
+    """Return whether a flare would leave most of its loud times, as a transmitter's peak does."""
+    fluxes = transients.fluxes_of(flare, sky.samples["time"])
+    own, sizes = fluxes > fluxes.max() / 2, sky.sizes()
+    if not own.any():
+        return False
+    left = np.abs(sky.left - fluxes * sky.wave(flare.l, flare.m)) * np.sqrt(sky.samples["weight"])
+    least = max(_LOUD * np.median(sizes), np.mean(sizes[own]) / 2)
+    return bool(np.mean(left[own]) > least)
 
 
 def _is_true_ridge(sky: Pursuit, flare: Transient, edges: Floats) -> bool:

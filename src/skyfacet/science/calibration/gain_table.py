@@ -70,10 +70,11 @@ def chain_dtype(directions: int, levels: bool = True) -> np.dtype[np.void]:
 
 
 def take_out_light_curves(solutions: NDArray[np.void], inside: Sequence[bool]) -> None:
-    """Take from [interval, antenna] solutions the median amplitude of the directions `inside`."""
+    """Take from [interval, antenna] solutions the shared amplitude of the directions `inside`."""
     for row in solutions:
         if (good := row["flag"] == Flag.GOOD).any():
-            shared = np.median(row["directions"][good].real, axis=0)
+            weights = row["snr"][good].astype(float).clip(1e-30) ** 2  # as its solve had them
+            shared = np.average(row["directions"][good].real, axis=0, weights=weights)
             row["directions"][good] -= shared * np.c_[inside]
 
 

@@ -73,7 +73,8 @@ def find_sky(
 def noise_of(outliers: Samples, rate: float) -> float:
     """Return the rms that outliers give an image near its middle, times its sum of weights.
 
-    A burst's channels add up there, so it may be far noisier than as many separate samples.
+    A burst's channels add up there, and so do a steady transmitter's dumps. So they may be far
+    noisier than as many separate samples.
 
     Args:
         outliers: A sample of them, with their imaging weights.
@@ -81,10 +82,13 @@ def noise_of(outliers: Samples, rate: float) -> float:
     """
     if not len(outliers):
         return 0.0
-    terms, rows = outliers["weight"] * outliers["value"], _rows(outliers)
+    terms = outliers["weight"] * outliers["value"]
     alone = np.sum(np.abs(terms) ** 2)
-    in_rows = sum(np.sum(np.bincount(rows, part) ** 2) for part in (terms.real, terms.imag))
-    return math.sqrt((alone / rate + max(in_rows - alone, 0) / rate**2) / 2)
+    together = max(
+        sum(np.sum(np.bincount(groups, part) ** 2) for part in (terms.real, terms.imag))
+        for groups in (_rows(outliers), group_numbers(*outliers["antennas"].T))
+    )
+    return math.sqrt((alone / rate + max(together - alone, 0) / rate**2) / 2)
 
 
 class _Bins:

@@ -24,6 +24,8 @@ _LEAST_SOURCE = {False: 0.2, True: 0.05}
 """The shares of the sky's brightness that errors of gain may scatter into a false source, by
 whether the phases have been corrected."""
 
+_SAME_PLACE = 2.0  # pixels, which are about half a beam
+
 _ABOVE_WHAT_IS_LEFT = 4.0
 """A finding must be this many times the highest peak that all the points leave, or it may belong to
 sky that they lack. On sparse east-west arrays false ones had 2, and true ones over 9."""
@@ -61,6 +63,23 @@ def survey(
         tuple(each for each in search.others if not is_outside(sky.image, each.l, each.m)),
         tuple(each for each in varying if max(each.fluxes) > least),
     )
+
+
+def without_made_flares(sky: SurveyedSky, uncorrected: SurveyedSky, pixel: float) -> SurveyedSky:
+    """Leave out any loud flare on a steady source that only the corrected data have.
+
+    Gains can turn a transmitter's phases into those of the model's brightest source. A true flare
+    that outshines its source shows without them.
+    """
+
+    def is_made(each: Transient) -> bool:
+        spans = (e.edges for e in uncorrected.transients if e.axis == "time")
+        was_seen = any(span[0] < each.edges[-1] and each.edges[0] < span[-1] for span in spans)
+        distances = (math.dist((e.l, e.m), (each.l, each.m)) for e in uncorrected.inside)
+        has_host = min(distances, default=math.inf) < _SAME_PLACE * pixel
+        return each in sky.loud_flares and has_host and not was_seen
+
+    return replace(sky, transients=tuple(each for each in sky.transients if not is_made(each)))
 
 
 def _subtract_steady_points(sky: Pursuit, search: Search, loud: NDArray[np.bool_]) -> None:

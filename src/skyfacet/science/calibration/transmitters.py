@@ -18,6 +18,9 @@ from skyfacet.science.calibration.samples import Samples
 _CLOSEST = 0.99  # a mean cosine: fitting a place to a few rows can bring them closer by itself
 _ITERATIONS = 30
 _AS_WELL = 0.9  # of what free phases explain: the data cannot tell such a fringe from a source
+_FEWEST_DUMPS, _LASTING_SIGMAS = 4, 3.0  # of their mean, by their own scatter
+_ALIKE = 0.7  # a mean cosine: gains that wander by 25 degrees change even steady phases so much
+_LAGS = 4 ** np.arange(7)
 _LEAST_SHARE = 0.4  # likewise: one arm of a Y, or a grating lobe in passing, gives up to a third
 
 
@@ -53,16 +56,16 @@ def evidence_against_transmitter(
     by_sky = float(turned.real.mean())
     by_antennas = max(_best_cosine(turned, ends), by_sky)
     beyond_chance = math.sqrt(max(by_antennas**2 - free / len(ends), 0))
-    if by_sky <= _LEAST_SHARE * beyond_chance:
+    if by_sky <= _LEAST_SHARE * beyond_chance * (not _is_in_all_dumps(samples, turned)):
         return 0.0
     if (share := by_sky / by_antennas) > _AS_WELL:
         return math.inf
     # The mean over n antennas' baselines is the square of the mean over the antennas, less 1 / n.
     in_all = evidence(np.array(free * math.sqrt(share)), np.array(free))
     in_all -= snapshots * math.log1p(share * free / snapshots)
-    alike = min(_repeated_share(samples, phases) / by_antennas**2, 1)
+    new = _new_share(samples, (phases / by_antennas).astype(np.complex64))
     least = min((len(np.unique(samples["antennas"])) - 1) / free, 1)
-    return float(in_all) * (least + (1 - least) * (1 - alike))
+    return float(in_all) * (least + (1 - least) * new)
 
 
 def group_numbers(*keys: np.ndarray) -> NDArray[np.intp]:
@@ -82,13 +85,25 @@ def _best_cosine(phases: Visibilities, ends: NDArray[np.intp]) -> float:
     return float(np.vdot(fitted, matrix @ fitted).real / (2 * len(ends)))
 
 
-def _repeated_share(samples: Samples, phases: Visibilities) -> float:
-    """Return the mean cosine between a baseline's successive phases. Equal ones tell nothing new.
+def _is_in_all_dumps(samples: Samples, turned: Visibilities) -> bool:
+    """Return whether many dumps show a fringe alike, as they do one of a line's many sources."""
+    dumps = np.unique(samples["time"], return_inverse=True)[1]
+    counts, sums = np.bincount(dumps), np.bincount(dumps, turned.real)
+    scatter = np.linalg.norm(sums - counts * turned.real.mean())
+    return bool(len(counts) >= _FEWEST_DUMPS and sums.sum() > _LASTING_SIGMAS * scatter)
 
-    They follow each other along whichever of time and frequency has more values.
+
+def _new_share(samples: Samples, phases: Visibilities) -> float:
+    """Return the share of a baseline's phases that tell something new, since they have changed.
+
+    They follow each other along whichever of time and frequency has more values. Their size must
+    make up for their noise.
     """
     axes = sorted((samples["time"], samples["frequency"]), key=lambda each: -len(np.unique(each)))
     order = np.lexsort((*axes, *samples["antennas"].T))
-    follows = ~np.diff(samples["antennas"][order], axis=0).any(axis=1)
-    cosines = (phases[order][1:] * phases[order][:-1].conj()).real[follows]
-    return max(float(cosines.mean()), 0.0) if len(cosines) else 0.0
+    phases, baselines, shares = phases[order], group_numbers(*samples["antennas"][order].T), []
+    for lag in _LAGS:
+        if (follows := baselines[lag:] == baselines[:-lag]).any():
+            alike = (phases[lag:] * phases[:-lag].conj()).real[follows].mean()
+            shares.append(float(1 - np.clip(alike / _ALIKE, 0, 1)) / lag)
+    return max(shares, default=1.0)

@@ -135,8 +135,13 @@ def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
     objection = attempt.alone and judge.objection(evidence)
     if not objection:
         return replace(attempt, verdict=Verdict.SETTLED)
-    imager.history.rename(attempt.last, "calibrated-image")
-    return attempt.without_gains(objection)
+    restored = attempt.last
+    fair = _with_flagged_rival(imager, attempt)
+    if fair.alone and attempt.alone and fair.alone.residual is not attempt.alone.residual:
+        imager.history.rename(restored, "second-image")  # interference may have made false sources
+        return judged(imager, fair, name)
+    imager.history.rename(restored, "calibrated-image")
+    return fair.without_gains(objection)
 
 
 def without_interference(imager: Imager, alone: Attempt) -> Attempt:
@@ -182,6 +187,11 @@ def _with_fair_rival(imager: Imager, attempt: Attempt) -> Attempt:
     """
     if not (attempt.alone and _needs_fair_rival(imager, attempt)):
         return attempt
+    return _with_flagged_rival(imager, attempt)
+
+
+def _with_flagged_rival(imager: Imager, attempt: Attempt) -> Attempt:
+    assert attempt.alone
     alone = without_interference(imager, attempt.alone)
     if alone.residual is not attempt.alone.residual:
         alone = imager.restore(alone, f"{FLAGGED}-image")  # which measures its residual

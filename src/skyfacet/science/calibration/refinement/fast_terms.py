@@ -157,11 +157,11 @@ def refine_fast_terms(
         )
     ]
     estimate = _centred(before + change_of_steady(asked, precisions, inside, varying), combined)
-    has_curves = [cautious and amplitudes and each for each in inside]
+    has_curves = [cautious and each for each in inside]  # which change no mean flux
     curves = np.zeros((len(logarithms), len(old), 1, len(basis)))  # which the antennas share
     shared = shared_change(estimate.real, combined) * any(has_curves)
     new = [_shrunk(estimate - shared, combined, None if amplitudes else before)]
-    if any(has_curves):
+    if any(has_curves) and amplitudes:
         voters = [0, *(part for part, has in enumerate(has_curves, 1) if has)]
         votes = [(before + asked[k]).real for k in voters], [precisions[k] for k in voters]
         curves[0] = agreed_change(*votes, new[0].real)
@@ -179,10 +179,13 @@ def refine_fast_terms(
         precision, was = precisions[part], logarithms[part]
         own = _centred(offered[part - 1] + before - new[0], precision)
         if has_curve:
-            curves[part] = light_curve(own.real, precision)
+            # It need not wait for the antennas' amplitudes, unless phases are what dims the source.
+            is_early = not (amplitudes or only_decorrelates(parts[part], good))
+            wanted = own.real + measured[part].real * is_early
+            curves[part] = light_curve(wanted, precision)
             own -= shared_change(own.real, precision)
-        own = curves[part] + _shrunk(own, precision, None if amplitudes or not in_image else was)
-        new.append(was + no_more_than_asked(own * (not varying[part]) - was))
+        own = _shrunk(own, precision, None if amplitudes or not in_image else own)
+        new.append(was + no_more_than_asked((curves[part] + own) * (not varying[part]) - was))
     hidden = np.zeros(estimate.shape)
     turning = np.zeros(estimate.shape)
     if sky_offset:

@@ -44,7 +44,9 @@ def without_flares(
     weights = (levels / gains) ** 2 / variances * np.c_[[True, *inside]]
     weights[0, is_known.any(axis=0)] = 0  # the rest of the model holds that very flare
     weights[:, elsewhere[present]] = 0  # what is left of that flare would pass for another
-    excess = _flaring_excess(curves / levels, weights, is_known)
+    common = seen * gains[0]  # without any light curves that the directions' own gains hold
+    common /= np.median(common, axis=1, keepdims=True).clip(1e-30)
+    excess = _flaring_excess(curves / levels, common, weights, is_known)
     more[:, present] = excess * levels[1:] / np.median(gains[0])
     taken[:, present] = seen[1:] * excess / (1 + excess)
     return _less(sums, taken) if excess.any() else sums, more
@@ -70,20 +72,21 @@ def _brightness(
     return 1 + excess, np.maximum(variances, usual), np.exp(2 * means)
 
 
-def _flaring_excess(curves: Floats, weights: Floats, known: Mask) -> Floats:
+def _flaring_excess(curves: Floats, steady: Floats, weights: Floats, known: Mask) -> Floats:
     """Return the share by which each direction outshines the other parts, where that is a flare.
 
     Args:
         curves: [part, interval], the brightness of uncorrected data, over its median.
+        steady: Likewise, as far as each part has no light curve of its own.
         weights: Their inverse variances.
         known: [direction, interval], where a flare has been subtracted.
     """
-    others, sigmas = _against_others(curves, weights)
+    others, sigmas = _against_others(curves, weights, steady)
     # Of two parts, one may have faded or the other flared. The gains' own steadiness decides it.
     common = (curves * weights).sum(axis=0) / weights.sum(axis=0).clip(1e-300)
     steadiness = np.minimum(1 / (_spread(common - 1) ** 2 + _LEAST_VARIANCE), weights.max(axis=0))
     votes = np.vstack([curves, np.ones_like(common)]), np.vstack([weights, steadiness])
-    oddest = np.abs(_against_others(*votes)[1][:-1]).argmax(axis=0)
+    oddest = np.abs(_against_others(*votes, votes[0])[1][:-1]).argmax(axis=0)
     rises = (curves - others) * (weights > 0)
     sigmas = np.minimum(sigmas, rises / _spread(rises).clip(1e-30))[1:]
     sigmas *= oddest == np.arange(1, len(curves))[:, None]
@@ -94,11 +97,11 @@ def _flaring_excess(curves: Floats, weights: Floats, known: Mask) -> Floats:
     return np.divide(curves[1:], others[1:], out=np.ones(lit.shape), where=lit) - 1
 
 
-def _against_others(curves: Floats, weights: Floats) -> tuple[Floats, Floats]:
-    """Return the mean of all the parts but each one, and by how many sigmas that one is higher."""
+def _against_others(curves: Floats, weights: Floats, steady: Floats) -> tuple[Floats, Floats]:
+    """Return the `steady` mean of all the parts but each one, and its sigmas above that."""
     but_one = 1 - np.eye(len(curves))
     theirs = but_one @ weights
-    others = but_one @ (weights * curves) / theirs.clip(1e-300)
+    others = but_one @ (weights * steady) / theirs.clip(1e-300)
     return others, (curves - others) * np.sqrt(weights * theirs / (weights + theirs).clip(1e-300))
 
 

@@ -88,8 +88,8 @@ def agreed_level(parts: Sequence[Floats], precisions: Sequence[Floats]) -> Float
 def shared_bandpass(means: Floats, own: Complex, precisions: Floats, bins: BandpassBins) -> Floats:
     """Return the [bin] log amplitude that the antennas' bandpasses share.
 
-    By chance it has a little of each ripple that they have. Whatever else is significant is kept
-    too, unless it is in only a few bins of a window, and not at an end, where its filter falls.
+    By chance it has a little of each ripple that they have. Whatever else one antenna could see
+    is kept too, unless it is in only a few bins, and not worst at a window's end, as a filter is.
 
     Args:
         means: [bin], the mean log amplitude that would fit the data.
@@ -108,10 +108,13 @@ def shared_bandpass(means: Floats, own: Complex, precisions: Floats, bins: Bandp
         ripples = _ripples(sigmas)[:, : most - 1]
         basis, values = np.hstack([np.linalg.qr(smooth)[0], ripples]), roots * means[used]
         runs = scipy.ndimage.label(find_lines(values[None], basis)[0][0])[0]
-        is_free = ~scipy.ndimage.binary_dilation(~np.isin(runs, [0, runs[0], runs[-1]]))
+        misses = np.abs(values - basis @ lstsq(basis[runs == 0], values[runs == 0], rcond=1e-6))
+        edges = [runs[end] for end in (0, -1) if misses[end] == misses[runs == runs[end]].max()]
+        is_free = ~scipy.ndimage.binary_dilation(~np.isin(runs, [0, *edges]))
         shared[used] = basis @ lstsq(basis[is_free], values[is_free], rcond=1e-6) / roots
         pooled[used] *= is_free
-    rest = shrink((means - shared)[:, None, None], pooled[:, None, None, None])
+    typical = pooled / (2 * len(own))
+    rest = shrink((means - shared)[:, None, None], typical[:, None, None, None])
     shared += bins.bridged(rest[:, 0].T, pooled > 0)[0]
     return np.asarray(bins.bridged(shared[None], present)[0])
 
@@ -143,6 +146,8 @@ def _agreed(curves: Floats, precisions: Floats, chance: float) -> Floats:
     variances[-1] = min(max(np.sort(least[-1])[-2], chance), variances[-1])
     variances[:-1] = np.minimum(variances[:-1], most[:-1, -1] - min(chance, variances[-1])).clip(0)
     variances[0] = np.where(is_told[0], least[0] - variances, _UNKNOWN).min().clip(0)
+    follows_gains = (is_told & (least == 0) & (least[-1] > 0))[:-1, :-1].any(axis=1)
+    variances[:-1] *= ~(follows_gains & (least[-1, :-1] > 0))  # two have the same clear change
     weights = 1 / (noises + variances[:, None] + _LEAST_VARIANCE)
     return np.asarray((weights * curves).sum(axis=0) / weights.sum(axis=0))
 
