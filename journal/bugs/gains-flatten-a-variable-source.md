@@ -15,7 +15,7 @@ Two more faults showed on new skies. A light curve waited for the antennas' ampl
 **Test.** `tests/science/test_changing_skies.py::test_a_variable_source_keeps_its_changes_and_its_mean` and `::test_the_brightest_source_keeps_a_change_that_spans_blocks`.
 
 **Review.** An independent review found that a true drift of 10% was left in part, at 2.1%, on a source whose companions were 25 times fainter. A source now counts in full if another shows the same clear change.
-It also found a false light curve of 0.8% on a steady source. The solve took the antennas' mean for the shared amplitude, and reading took out their median. Both now use the mean.
+It also found a false light curve of 0.8% on a steady source. The solve took the antennas' mean for the shared amplitude, and reading took out their median. Both now use the mean, and under 0.1% is left of either.
 
 **Cost.** A turning beam changes a source in the same way, and now stays in exported data and light curves too. So does a true drift of all the gains in a field with only one bright source.
 With 20 antennas or more, a compact source now has gains of its own even if it is the only one. With fewer, with `--directions 0`, or if it is extended, the common gains still follow such a source.

@@ -43,6 +43,15 @@ def test_a_transmitter_is_not_taken_for_a_second_flare(seed):
     assert noise < 1.1 and flux < 0.01
 
 
+@open_bug("transmitter-passes-for-sky")
+def test_a_lasting_transmitter_that_six_antennas_hear_stays_out():
+    sky = Source(20, -30, 1), Source(-35, 12, 0.4), Source(5, 40, 0.2)
+    lasting = Transmitter("local", 100, range(5, 25), range(16))
+    shape = {"antennas": 24, "dumps": 36, "channels": 16, "band": (1.38e9, 1.42e9)}
+    case = ChangingCase(1, sky, "cored", degrees=18, transmitters=(lasting,), **shape)
+    assert case.noise_and_flux(case.selfcal())[0] < 1.2
+
+
 def test_a_line_of_many_sources_stays_in_the_image():
     places = np.random.default_rng(1).uniform(-50, 50, (12, 2))
     sky = Source(20, -30, 1), *(Source(x, y, 0.15, channel=7) for x, y in places)

@@ -34,6 +34,7 @@ class Transmitter(NamedTuple):
     | satellite | are those of a far point that moves                               |
     | several   | are those of three wandering ones together                        |
     | nearby    | wander, and the antennas hear it with very unequal strength       |
+    | local     | wander, and only six antennas hear it. No case is drawn with it   |
     """
 
     signal: str
@@ -217,5 +218,6 @@ class ChangingCase(Case):
             return np.exp(2j * np.pi * np.outer(paths, waves))
         voltages = np.exp(2j * np.pi * dice.random((self.dumps, self.antennas)))
         voltages *= np.exp(0.6 * dice.normal(size=self.antennas)) if signal == "nearby" else 1
+        voltages[:, 6:] *= signal != "local"
         dumps = self._dumps * (signal != "steady")
         return (voltages[dumps, first] * voltages[dumps, second].conj())[:, None]
