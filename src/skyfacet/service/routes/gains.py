@@ -13,7 +13,7 @@ from skyfacet.api.schemas import GainsInfo, Identifier, Index, ResponseBody
 from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, Download
-from skyfacet.state.gains import gains_of, open_gains, read_shown_tile
+from skyfacet.state.gains import for_all_times, gains_of, open_gains, read_shown_tile
 from skyfacet.state.migration import setup_of
 from skyfacet.store import Bytes
 
@@ -31,6 +31,7 @@ def get_gains(context: Shared, id: Identifier, product: Table = None) -> GainsIn
     """Get the axes of a run's table of gains, and statistics of how well it fits."""
     run = context.runs.get(id)
     name, gains = gains_of(context.runs, run, product)
+    gains = for_all_times(gains)  # exported data must give the run's own image
     return GainsInfo(
         product=name,
         solving=setup_of(context.store, run, gains),
@@ -80,7 +81,7 @@ def get_gain_tile(
     logarithm of the bandpass, as complex64 [antenna, bin]. With `levels`, its records end with
     the two float32 levels of the antenna's residuals, which are 0 if they are not known.
     """
-    _, gains = gains_of(context.runs, context.runs.get(id), product)
+    gains = for_all_times(gains_of(context.runs, context.runs.get(id), product)[1])
     if index >= len(gains.tiles):
         raise NotFoundError(f"These gains have tiles 0 to {len(gains.tiles) - 1}, not {index}.")
 
