@@ -32,3 +32,17 @@ The sums for the bandpass are not kept for each part of the sky, so no vote is p
 | also shrinking the mean apart from the antennas' own parts | 0.94, 0.81, 0.85, 0.90. The gains took nothing, but the ripple that they share by chance was now left in |
 | **also fitting their ripples to the mean** | 0.96, 0.92, 0.89, 0.90 |
 | also fitting those ripples to each antenna | 0.97, 0.93, 0.90, 0.90, which was not worth changing every bandpass for |
+
+## Results
+
+Seeds 100 to 111 showed more faults, which were mended. Nothing was tuned on seeds 200 to 211.
+
+| of those twelve skies | 61a1122a | now |
+|---|---|---|
+| a transmitter leaves under 1.2 times the noise | 0 | 8 |
+| a variable source keeps its changes within 7% | 2 | 11 |
+| an absorption line keeps its depth within 5% | 6 | 12 |
+
+Two are worse. Transmitter 210, in half the band on 64 antennas, went from 14.2 times the noise to 22.4, and transmitter 204 from 13.5 to 13.7. The two others that miss have 12 antennas, and went from 13 to 1.5 and from 109 to 3.7.
+Seeds 5000 to 5059 of `benchmarks.no_harm` came to no harm before or after, and only 5017 was over 4% worse, with 3.34 sigmas for 2.85. That trial preceded the last fixes.
+Nothing was compared with `111f88ec`, and the guide's six skies were not run again.

@@ -1,6 +1,6 @@
 # A source's own gains take its changes
 
-Script: `gains/gains-flatten-a-slow-variable`. State: fixed.
+Script: `gains/gains-flatten-a-slow-variable`. State: partly fixed.
 
 Found by: an independent review of commit 61a1122a.
 
@@ -19,3 +19,6 @@ It also found a false light curve of 0.8% on a steady source. The solve took the
 
 **Cost.** A turning beam changes a source in the same way, and now stays in light curves too. So does a true drift of all the gains in a field with only one bright source.
 With 20 antennas or more, a compact source now has gains of its own even if it is the only one. With fewer, with `--directions 0`, or if it is extended, the common gains still follow such a source.
+
+**Open.** One of twelve unseen skies kept 0.82 of its swing, as it had 0.80 before, and was not traced. The expected failure is `test_a_fainter_variable_source_keeps_its_changes`.
+Exported data and the H5parm still lack the changes of a source that has gains of its own, since they must give the run's own image.
