@@ -57,3 +57,18 @@ More padding made cubes of some sizes be refused by gridders with more memory th
 
 A residual is judged by its model's dirty image, which no pass makes, and a cube's planes are cut from data that were subtracted once. So these still rest on the forecast, which was made safer in three ways.
 Its probes are drawn by weight. If they find weight on under six baselines, which may all lie in nulls, it takes the finest kernel. And if short baselines see little of a model, their image is taken to cancel by that factor once more, as a dipole's does.
+
+## The fuzzer
+
+`python -m benchmarks.fuzz_cancelling` ran the 3,000 seeds from 800000 at 981dcc9e, as whole runs on a local cluster. It has natural and uniform weights, but no tapers, gains or shifted centres.
+
+| kind | cases | repeated | warned | over 1e-5 of their input | the worst error of those |
+|---|---|---|---|---|---|
+| predicts | 750 | 3 | 41 | 701 | 2.7e-7 |
+| inverts | 750 | 533 | 94 | 715 | 9.0e-7 |
+| residuals | 750 | 2 | 139 | 639 | 3.8e-7 |
+| planes | 350 | 133 | 134 | 333 | 6.9e-7 |
+| planes of residuals | 400 | 29 | 74 | 357 | 4.5e-7 |
+
+No result over 1e-5 of its input missed. [One below that](bugs/faintest-image-misses-without-a-warning.md) missed with no warning. Many runs warned although they were right, since the estimates are cautious.
+Earlier seeds found [planes' remainders](bugs/remainders-of-planes-were-zero.md), a residual whose weight lay on two rows, and [an alias at the edge](bugs/alias-beside-a-source-at-the-edge.md), which are fixed.

@@ -207,6 +207,11 @@ def test_an_alias_beside_a_source_that_the_edge_cuts(client):
     assert not run_case(client, 701503).is_miss
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_an_image_that_is_too_faint_for_the_finest_kernel_says_so(client):
+    assert not run_case(client, 802377).is_miss
+
+
 @pytest.mark.parametrize("first", [0, 8, 16])
 def test_random_runs_that_partly_cancel(client, first):
     outcomes = [run_case(client, seed) for seed in range(first, first + 8)]
