@@ -70,5 +70,5 @@ Its probes are drawn by weight. If they find weight on under six baselines, whic
 | planes | 350 | 133 | 134 | 333 | 6.9e-7 |
 | planes of residuals | 400 | 29 | 74 | 357 | 4.5e-7 |
 
-No result over 1e-5 of its input missed. [One below that](bugs/faintest-image-misses-without-a-warning.md) missed with no warning. Many runs warned although they were right, since the estimates are cautious.
+No result over 1e-5 of its input missed. [One below that](bugs/faintest-image-misses-without-a-warning.md) missed with no warning, and now has one. Many runs warned although they were right, since the estimates are cautious.
 Earlier seeds found [planes' remainders](bugs/remainders-of-planes-were-zero.md), a residual whose weight lay on two rows, and [an alias at the edge](bugs/alias-beside-a-source-at-the-edge.md), which are fixed.

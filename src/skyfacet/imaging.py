@@ -75,17 +75,20 @@ def invert(
     found = (
         amplitudes_of(each.chunk(data), image.pixel, data.visibilities.size) for each in pieces
     )
-    amplitudes, seen = sum(filter(None, found), Amplitudes()), out[image.window]
-    size = size_of_image([peak_and_squares(seen)], image)
-    error = image_error(amplitudes, weight, plan.layout.kernel, kernel).relative_to(*size)
-    if error <= options.accuracy:
+    amplitudes = sum(filter(None, found), Amplitudes())
+
+    def error_of(pixels: NDArray[np.floating], plan: Plan, kernel: float) -> float:
+        size = size_of_image([peak_and_squares(pixels[image.window])], image)
+        return image_error(amplitudes, weight, plan.layout.kernel, kernel).relative_to(*size)
+
+    if (error := error_of(out, plan, kernel)) <= options.accuracy:
         return out
-    del out, seen
-    choice = KernelChoice.of(options.accuracy, error / kernel)
-    _warn_if_missed(choice, options)
-    return _invert(data, whole, pieces, _plan(footprints, image, options, memory, choice.planned))[
-        0
-    ]
+    del out
+    kernel = KernelChoice.of(options.accuracy, error / kernel).planned
+    plan = _plan(footprints, image, options, memory, kernel)
+    out, _ = _invert(data, whole, pieces, plan)
+    _warn_if_missed(error_of(out, plan, kernel), options)
+    return out
 
 
 def _invert(
@@ -116,9 +119,9 @@ def _invert(
     return out, weight
 
 
-def _warn_if_missed(choice: KernelChoice, options: PlanOptions) -> None:
-    if choice.reached and choice.reached > options.accuracy:
-        message = f"The result all but cancels, so its relative error may be {choice.reached:.0e}."
+def _warn_if_missed(error: float | None, options: PlanOptions) -> None:
+    if error and error > options.accuracy:
+        message = f"The result all but cancels, so its relative error may be {error:.0e}."
         warnings.warn(message, RuntimeWarning, stacklevel=3)
 
 
@@ -165,7 +168,7 @@ def predict(
         reached = error.relative_to(sums_of_prediction(out), int(np.count_nonzero(out)))
         if reached <= options.accuracy:
             break
-    _warn_if_missed(KernelChoice(kernel, reached), options)
+    _warn_if_missed(reached, options)
     return out
 
 

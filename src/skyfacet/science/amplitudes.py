@@ -27,6 +27,7 @@ _FRINGE_CHANNELS = 5, 63  # the fewest and the most in which one fringe is looke
 _CHANNEL_STEP = 3  # smoothing makes the noise of nearer channels alike
 _ALIASED = 0.07  # of a source, as a share of the kernel's accuracy: twice the most that was seen
 _ALIAS_IN_NORM = 5  # times a kernel's error: an alias is whole, where the source is cut by the edge
+_LEAST_ERROR = 1e-11  # of a source, since a facet's window magnifies the rounding of doubles
 _ROUNDED = 3e-8  # the rms error of a product in single precision
 _HIGHEST_NOISE = 4  # times its rms
 _ROUNDED_RAYS = 0.1  # the same of rays and lattices, as a share of an accuracy of 1e-6 or finer
@@ -101,8 +102,9 @@ def image_error(
         roundings: By how many times the rounding of single precision its values or weights err.
     """
     aliased = _ALIASED * kernel_accuracy
-    of_source = max(aliased, _ALIAS_IN_NORM * kernel.worst_relative_error)
-    steady = max(of_source * amplitudes.brightest, kernel.worst_relative_error * amplitudes.hidden)
+    of_source = max(aliased, _ALIAS_IN_NORM * kernel.worst_relative_error, _LEAST_ERROR)
+    of_hidden = max(kernel.worst_relative_error, _LEAST_ERROR)
+    steady = max(of_source * amplitudes.brightest, of_hidden * amplitudes.hidden)
     of_rays = _ROUNDED_RAYS * min(kernel_accuracy, 1e-6) * (kernel_accuracy > _FINE_KERNELS)
     rms = (aliased + math.hypot(roundings * _ROUNDED, of_rays)) * amplitudes.scatter(weight)
     return ImageError(steady, _HIGHEST_NOISE * rms, rms)
