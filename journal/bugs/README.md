@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 484 bugs, 447 are fixed, 11 went with their feature, 1 was none, 13 leave a stated limit, 11 are only partly fixed, and 1 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 485 bugs, 446 are fixed, 11 went with their feature, 1 was none, 13 leave a stated limit, 13 are only partly fixed, and 1 is open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -452,6 +452,7 @@ Of 484 bugs, 447 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A set that was ingested with an H5parm could not be exported to](export-after-an-h5parm-is-refused-for-ever.md) | fixed |
 | [An export kept interference if the solve's model had another scale](export-keeps-interference-if-the-model-has-another-scale.md) | fixed |
 | [Data that CASA had turned were turned again once Skyfacet had exported them](exported-copy-is-turned-twice.md) | fixed |
+| [An image under 1e-5 of its input missed without a warning](faintest-image-misses-without-a-warning.md) | fixed |
 | [A polynomial bent through a broad line](fit-order-eats-a-broad-line-in-mid-band.md) | fixed |
 | [A polynomial made lines out of noise](fit-order-makes-lines-out-of-noise.md) | fixed |
 | [A flagged NaN in a new set spread through CASA](flagged-nan-leaks-through-casa.md) | fixed |
@@ -460,7 +461,7 @@ Of 484 bugs, 447 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A following run that could never fit waited for ever](following-run-that-cannot-fit-waits-for-ever.md) | fixed |
 | [Frequencies of unknown or differing frames were taken to agree](frames-of-frequencies-are-guessed.md) | fixed |
 | [Members whose disks filled resigned, and two of five went on acknowledging](full-disks-leave-the-catalog-on-two-of-five.md) | fixed |
-| [A source's own gains take its changes](gains-flatten-a-variable-source.md) | fixed |
+| [A source's own gains take its changes](gains-flatten-a-variable-source.md) | partly fixed |
 | [A clean with another run's gains drew a source that is not in the sky](gains-restore-a-phantom-source.md) | fixed |
 | [A UVFITS file in galactic coordinates was taken for J2000](galactic-uvfits-is-called-j2000.md) | fixed |
 | [An H5parm was applied to another night of the same set](h5parm-reaches-a-night-a-week-away.md) | fixed |
@@ -522,7 +523,7 @@ Of 484 bugs, 447 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A sparse H5parm reached 12 days past its last solution](sparse-h5parm-reaches-beyond-its-end.md) | fixed |
 | [Aligning uneven channels smeared a line](spectral-frame-smears-uneven-channels.md) | fixed |
 | [Times in TAI were labelled UTC](times-in-tai-are-labelled-utc.md) | fixed |
-| [A transmitter's interference passes for sky, and is put back for the final clean](transmitter-passes-for-sky.md) | fixed |
+| [A transmitter's interference passes for sky, and is put back for the final clean](transmitter-passes-for-sky.md) | partly fixed |
 | [After an orderly shutdown, two empty disks left sealed data unreadable](two-empty-disks-after-a-shutdown-strand-data.md) | fixed |
 | [A monitor with a damaged database crashed for ever](unreadable-monitor-is-never-refilled.md) | fixed |
 | [Another window changed how a model was aligned](unselected-window-changes-an-aligned-model.md) | fixed |

@@ -11,9 +11,14 @@ Found by: an independent review of [the checked predicts](../checked-predicts.md
 **Fix.** A list that may cancel is summed directly, in double precision. That is one whose signs differ, or whose Gaussians outshine its points.
 A Gaussian that is too wide for that sum was cut off at 6 sigmas, which loses 4e-9 of its flux. It now reaches to 7.
 
-**What remains.** A list of over 256 sources, one with a very wide Gaussian, and one that a run needs as pixels are still drawn, with points and spectra that are right to about 1e-7 of their fluxes. So is a list of points of one sign, which cancels only if every baseline lies in a null.
-To mend those, an upload would have to state the error of its drawing for the service to check, and the client would have to draw more finely on demand. That has not been tried.
+A list of over 256 sources, one with a very wide Gaussian, and one that a run needs as pixels must still be drawn. If it may cancel, it is first summed on 48 baselines of six lengths, and is then drawn as much more finely as the least that is left demands.
+That takes wider interpolations, closer points in a Gaussian, and more terms. Five alternating points went from 1.2e-6 to 2e-9, and three spectra that nearly cancel from 1.2e-6 to 2e-10. Plain pairs had been right, since their errors cancel too.
 
-**Test.** `tests/coordinator/test_cancelling.py::test_a_list_of_sources_that_cancel`, the test after it, which is expected to fail, and `test_a_wide_gaussian_that_the_baselines_resolve_out`.
+To draw every such list at the finest was not tried. Most lists of a clean have negative components, and would take about four more images of memory for nothing.
 
-**Cost.** Such a list takes a time in proportion to its sources times the visibilities, which for large observations is far more than drawing took. An image that is chosen for a wide Gaussian is up to a sixth wider.
+**What remains.** The client knows only bounds on the baselines, so it cannot see that all of them lie in a list's nulls. And an image's edge, or a band that needs over 16 terms, may not allow all the fineness that is wanted.
+
+**Test.** `tests/coordinator/test_cancelling.py::test_a_list_of_sources_that_cancel` and the two tests after it, and `tests/formats/test_source_lists.py::test_sources_that_cancel_are_drawn_more_finely`. The one after that is expected to fail.
+
+**Cost.** A summed list takes a time in proportion to its sources times the visibilities, which for large observations is far more than drawing took. A drawn one that cancels takes more terms.
+An image that is chosen for a wide Gaussian is up to a sixth wider.

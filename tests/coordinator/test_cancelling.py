@@ -182,7 +182,6 @@ def test_a_list_of_sources_that_cancel(client):
     assert error_of_a_list(client, "short-list", 1) <= 1e-6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_one_that_is_too_long_for_a_direct_sum(client):
     assert error_of_a_list(client, "long-list", 130) <= 1e-6
 
@@ -207,7 +206,6 @@ def test_an_alias_beside_a_source_that_the_edge_cuts(client):
     assert not run_case(client, 701503).is_miss
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_an_image_that_is_too_faint_for_the_finest_kernel_says_so(client):
     assert not run_case(client, 802377).is_miss
 

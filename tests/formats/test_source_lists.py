@@ -9,13 +9,15 @@ from astropy import units
 from astropy.coordinates import SkyCoord
 
 from skyfacet import reference
-from skyfacet.client.models import model_named
+from skyfacet.client.models import SourceList, model_named
+from skyfacet.data.chunks import Sampling
 from skyfacet.data.directions import direction_at
 from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.formats.rendering import Baselines, DrawnSources, geometry_for
 from skyfacet.formats.source_lists import read_source_list
+from skyfacet.transform.direct import add_sources
 
 POINTING = Pointing(0.01, -1.2, 1.2e9, 8e8)
 CENTRE = SkyCoord(*POINTING.direction, unit="rad")
@@ -35,11 +37,8 @@ def sources_of(tmp_path, *lines):
 
 def drawn_visibilities(sources):
     """Draw the model in four uneven regions, and predict it with the reference."""
-    geometry = geometry_for(sources, POINTING, LONGEST)
-    model, size = (
-        DrawnSources(sources, geometry, POINTING, Baselines(*[LONGEST] * 3)),
-        geometry.size,
-    )
+    model = SourceList(sources).drawn(POINTING, None, Baselines(*[LONGEST] * 3))
+    geometry, size = model.geometry, model.geometry.size
     planes = np.zeros((model.terms.count if model.terms else 1, size, size))
     for y, x in np.ndindex(2, 2):
         region = [(slice(0, 37), slice(37, size))[each] for each in (y, x)]
@@ -55,6 +54,42 @@ def visibilities_of(places, fluxes):
     n, l, m = places.transform_to(CENTRE.skyoffset_frame()).cartesian.xyz.value
     turns = (UVW @ [l, m, n - 1])[..., None] * FREQUENCIES / SPEED_OF_LIGHT
     return (np.exp(2j * np.pi * turns) * fluxes).sum(axis=1)
+
+
+def near(flux, offset=0.0, index=-0.7, width=0.0):
+    place = direction_at(0.0123 + offset, 0.004, POINTING.direction)
+    return ListedSource("s", place, (flux, 0, 0, 0), 1e9, (index,), major=width, minor=width)
+
+
+CANCELLING = {
+    "places": [near(1, -3e-6), near(-2), near(1, 3e-6)],
+    "nulls": [near(f, 3e-5 * k) for k, f in enumerate([1, -4, 6, -4, 1])],
+    "spectra": [near(1, index=-0.73), near(-2), near(1, index=-0.67)],
+    "shapes": [near(1, width=1e-5), near(-1)],
+}
+
+
+def error_of(sources):
+    true = np.zeros((len(UVW), len(FREQUENCIES)), complex)
+    add_sources(true, Sampling(UVW, FREQUENCIES, np.arange(len(UVW))), sources, POINTING, 0)
+    return reference.error(drawn_visibilities(sources), true)
+
+
+@pytest.mark.parametrize("name", CANCELLING)
+def test_sources_that_cancel_are_drawn_more_finely(name):
+    assert error_of(CANCELLING[name]) <= 1e-7  # and the rest of 1e-6 is the predict's
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_so_are_sources_in_whose_nulls_every_baseline_lies():
+    sources, hertz = [near(1), near(1, 0.01)], FREQUENCIES[2:3]
+    uvw = np.outer([50.001, 150.001, 250.001], [1, 0, 0]) * SPEED_OF_LIGHT / hertz
+    model = SourceList(sources).drawn(POINTING, None, Baselines(*[LONGEST] * 3))
+    whole, true = slice(0, model.geometry.size), np.zeros((3, 1), complex)
+    pixels = np.tensordot(model.terms.powers(hertz)[:, 0], model.read(whole, whole), 1)
+    add_sources(true, Sampling(uvw, hertz, np.arange(3)), sources, POINTING, 0)
+    found = reference.predict(uvw, hertz, pixels, model.geometry.pixel)
+    assert reference.error(found, true) <= 1e-6
 
 
 def test_points_between_pixels_keep_their_phases_and_spectra(tmp_path):

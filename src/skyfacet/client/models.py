@@ -3,6 +3,7 @@
 import glob
 import math
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain, product
@@ -160,9 +161,17 @@ class SourceList:
 
         If that cannot be done for all of those, the model is only for those up to `max_uv`.
         """
-        from skyfacet.formats.rendering import DrawnSources, geometry_for
+        from skyfacet.formats.rendering import DrawnSources, fineness_for, geometry_for
 
-        geometry = image or geometry_for(self.sources, pointing, baselines.longest)
+        sky = self.sources, pointing, baselines.longest
+        fineness = fineness_for(*sky) if self._may_cancel(pointing) else 1.0
+        while fineness < 1:  # an edge or a wide band may not allow all of it
+            with suppress(BadInputError):
+                geometry = image or geometry_for(*sky, fineness)
+                drawing = DrawnSources(self.sources, geometry, pointing, baselines, fineness)
+                return Model(geometry, drawing.read, "float64", terms=drawing.terms)
+            fineness *= 10
+        geometry = image or geometry_for(*sky)
         try:
             drawing = DrawnSources(self.sources, geometry, pointing, baselines)
         except BadInputError:

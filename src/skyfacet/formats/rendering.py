@@ -2,7 +2,8 @@
 
 A point between pixels is spread over the nearest ones, by the interpolation that best keeps its
 fringes on the data's baselines. The error of that, and of the fit of the spectra, is measured, and
-a list is refused if it would be drawn wrongly.
+a list is refused if it would be drawn wrongly. Those errors are shares of the fluxes, so
+sources that cancel are drawn more finely.
 """
 
 import math
@@ -17,6 +18,7 @@ from numpy.typing import NDArray
 from scipy.special import ndtr
 
 from skyfacet.data import linear
+from skyfacet.data.chunks import Sampling
 from skyfacet.data.contents import LOWEST_FREQUENCY
 from skyfacet.data.directions import PhaseShift, direction_cosines, rotation_between
 from skyfacet.data.listed import ListedSource
@@ -25,6 +27,7 @@ from skyfacet.data.sky import (
     HALF_POWER,
     SAFE_FIELD_DEGREES,
     SMALLEST_IMAGE,
+    SPEED_OF_LIGHT,
     Direction,
     ImageGeometry,
     Pointing,
@@ -37,6 +40,7 @@ from skyfacet.data.spectra import (
     frequencies_across,
 )
 from skyfacet.errors import BadInputError
+from skyfacet.transform.direct import add_sources
 
 Floats = NDArray[np.float64]
 
@@ -52,6 +56,10 @@ _DRAWING_ERROR = 5e-7
 _SPECTRAL_ERROR = 1e-7
 _MAX_CANCELLATION = 10  # how many times larger than the spectra their terms may be
 _POINTS_AT_ONCE = 2**12
+_PROBES = 6, 8  # the lengths and the angles of the baselines on which a list is tried
+_SHORTEST_PROBE = 0.01  # of the longest baseline
+_SPARE = 3  # how many times fainter than their fluxes the sources of a usual drawing may be
+_FINEST = 1e-5
 
 
 class Baselines(NamedTuple):
@@ -73,8 +81,34 @@ class Baselines(NamedTuple):
         return pixel * (rate + math.sqrt(self.depth))  # the w term's curvature spreads a fringe
 
 
+def fineness_for(sources: Sequence[ListedSource], pointing: Pointing, longest: float) -> float:
+    """Return the share of the usual errors that a drawing may have, since its sources cancel.
+
+    They are summed directly on baselines of several lengths, up to `longest` wavelengths. The data
+    may have most of their samples at the length where least is left.
+    """
+    lengths, angles = _PROBES
+    radii = np.geomspace(_SHORTEST_PROBE, 1, lengths) * longest
+    uv = np.outer(radii, np.exp(1j * np.arange(1, angles + 1))).ravel()
+    frequencies = frequencies_across(*_band(pointing))
+    frequencies = frequencies[[0, len(frequencies) // 2, -1]]
+    uvw = np.column_stack([uv.real, uv.imag, 0 * uv.real]) * SPEED_OF_LIGHT / frequencies.max()
+    probes = Sampling(uvw, frequencies, np.arange(len(uvw), dtype=np.int64))
+    found = np.zeros(probes.shape, np.complex64)
+    with np.errstate(all="ignore"):  # a spectrum that overflows is refused when it is fitted
+        add_sources(found, probes, sources, pointing, pixel=0)
+        fluxes = np.linalg.norm([each.flux(pointing.stokes, frequencies) for each in sources])
+        left = np.linalg.norm(found.reshape(lengths, -1), axis=1).min() / angles**0.5 / fluxes
+    return float(max(_SPARE * left, _FINEST)) if _SPARE * left < 1 else 1.0
+
+
+def _widening(fineness: float) -> float:
+    """Return how many times more digits than usual a drawing of this fineness has."""
+    return 1 + math.log(fineness) / math.log(_SPECTRAL_ERROR)
+
+
 def geometry_for(
-    sources: Sequence[ListedSource], pointing: Pointing, longest: float
+    sources: Sequence[ListedSource], pointing: Pointing, longest: float, fineness: float = 1.0
 ) -> ImageGeometry:
     """Choose an image that holds the sources, with pixels fine enough to draw them accurately.
 
@@ -82,13 +116,15 @@ def geometry_for(
         sources: The list.
         pointing: The phase centre.
         longest: The length of the longest baseline, w included, in wavelengths.
+        fineness: See `fineness_for`.
     """
     l, m, drop = _cosines(sources, pointing)
     widths = _SIGMAS * _sigmas(sources).max(axis=0)
     reaches = np.maximum(np.abs(l), np.abs(m)) + widths
     # Away from the phase centre, w shortens a baseline's fringes by up to the factor n.
     pixel = min(_PASSED * max(1 + drop.min(), 0.1) / max(longest, 1), 1e-3)
-    half = max(math.ceil(reaches.max() / pixel) + _HALF_WIDTH + 2, SMALLEST_IMAGE // 2)
+    room = _HALF_WIDTH * _widening(fineness)
+    half = max(math.ceil(reaches.max() / pixel + room) + 2, SMALLEST_IMAGE // 2)
     if drop.min() <= -1 or 2 * half * pixel > math.radians(SAFE_FIELD_DEGREES):
         farthest = sources[int(np.argmax(np.where(drop <= -1, np.inf, reaches)))]
         raise BadInputError(
@@ -106,6 +142,7 @@ class DrawnSources:
         geometry: The image, which must hold every source.
         pointing: The phase centre, the band and the Stokes parameter.
         baselines: Those on which the visibilities must be right.
+        fineness: See `fineness_for`.
 
     Raises:
         BadInputError: If the visibilities would not be right to 1e-6.
@@ -117,7 +154,9 @@ class DrawnSources:
         geometry: ImageGeometry,
         pointing: Pointing,
         baselines: Baselines,
+        fineness: float = 1.0,
     ) -> None:
+        self._widening = _widening(fineness)
         l, m, drop = _cosines(sources, pointing)
         self._places = geometry.size / 2 + np.column_stack([m, -l]) / geometry.pixel  # y, x
         nearest = np.rint(self._places)
@@ -139,14 +178,14 @@ class DrawnSources:
             for each in sources
         ]
         widths, self._size = _SIGMAS * self._sigmas.max(axis=1), geometry.size
-        radius = (np.hypot(l, m) + (widths + _HALF_WIDTH) * geometry.pixel).max()
+        radius = (np.hypot(l, m) + (widths + _HALF_WIDTH * self._widening) * geometry.pixel).max()
         self._passed = min(baselines.fastest_fringe(radius, geometry.pixel), 0.5)
-        self._interpolation = _Interpolation(self._passed, geometry.size)
+        self._interpolation = _Interpolation(self._passed, geometry.size, fineness)
         # Near an edge, all of a point's pixels may lie to one side of it.
         taps, whole = self._interpolation.width, on_pixel.all(axis=1) & (widths == 0)
         spreads = np.where(margins < widths[:, None] + taps / 2, taps, taps / 2)
         self._reaches = np.ceil(spreads + widths[:, None]) * ~whole[:, None]
-        self.terms, self._fluxes, strengths = _fit_spectra(sources, pointing)
+        self.terms, self._fluxes, strengths = _fit_spectra(sources, pointing, fineness)
         errors = self._errors() * strengths
         if np.linalg.norm(errors) > _DRAWING_ERROR * np.linalg.norm(strengths):
             worst = int(errors.argmax())
@@ -215,7 +254,7 @@ class DrawnSources:
     def _is_smooth(self, index: int) -> bool:
         """Return whether a source is a Gaussian so wide that it can be sampled as it is."""
         sigma = self._sigmas[index].min() * self._projections[index].foreshortening
-        return bool(sigma * (1 - self._passed) >= _SMOOTH)
+        return bool(sigma * (1 - self._passed) >= _SMOOTH * math.sqrt(self._widening))
 
     def _axes(self, index: int) -> Floats:
         """Return the directions of a source's axes, as [(major, minor), (y, x)]."""
@@ -226,7 +265,7 @@ class DrawnSources:
         """Return the places [point, (y, x)] and the fluxes of points that stand for a source."""
         major, minor = self._axes(index)
         (along, first), (across, second) = (
-            _as_points(sigma, self._passed) for sigma in self._sigmas[index]
+            _as_points(sigma, self._passed, self._widening) for sigma in self._sigmas[index]
         )
         offsets = (along[:, None, None] * major + across[:, None] * minor).reshape(-1, 2)
         places = self._places[index] + self._projections[index].to_image(offsets)
@@ -279,15 +318,18 @@ class _Interpolation:
     Args:
         passed: The fastest fringe to keep, in turns for each pixel.
         size: The image's width in pixels.
+        fineness: See `fineness_for`.
     """
 
-    def __init__(self, passed: float, size: int) -> None:
+    def __init__(self, passed: float, size: int, fineness: float) -> None:
         half = math.ceil(_SHARPNESS / max(0.5 - passed, _SHARPNESS / _MAX_HALF_WIDTH))
-        self.width, self._size = min(2 * max(half, _HALF_WIDTH), size), size
+        half = math.ceil(max(half, _HALF_WIDTH) * _widening(fineness))
+        self.width, self._size = min(2 * half, size), size
         self._rates = math.tau * passed * np.cos(np.linspace(0, math.pi / 2, 2 * self.width))
         self._fringes = self._fringes_of(np.arange(self.width, dtype=float))
         self._left, singular, self._right = np.linalg.svd(self._fringes.T, full_matrices=False)
-        self._gains = singular / (singular**2 + len(self._rates) * (_PIXEL_ERROR / 10) ** 2)
+        damping = len(self._rates) * (fineness * _PIXEL_ERROR / 10) ** 2
+        self._gains = singular / (singular**2 + damping)
 
     def weights_on(self, places: Floats, pixels: NDArray[np.intp]) -> Floats:
         """Return the weights of points at `places` on these pixels, as [point, pixel]."""
@@ -323,30 +365,35 @@ class _Interpolation:
         return np.hstack([np.cos(phases), np.sin(phases)])
 
 
-def _as_points(sigma: float, passed: float) -> tuple[Floats, Floats]:
+def _as_points(sigma: float, passed: float, widening: float) -> tuple[Floats, Floats]:
     """Return the offsets and fluxes of points that stand for a Gaussian along one axis.
 
     They are so close that its aliases, which their spacing causes, miss the fringes up to `passed`.
     """
     if not sigma:
         return np.zeros(1), np.ones(1)
-    step = 1 / (math.sqrt(2) * passed + 1 / sigma)
+    step = 1 / (math.sqrt(2) * passed + math.sqrt(widening) / sigma)
     count = math.ceil(_SIGMAS * sigma / step)
     offsets = np.linspace(-step * count, step * count, 2 * count + 1, dtype=np.float64)
     fluxes = np.exp(-((offsets / sigma) ** 2) / 2)
     return offsets, fluxes / fluxes.sum()
 
 
+def _band(pointing: Pointing) -> tuple[float, float]:
+    half = abs(pointing.bandwidth) / 2
+    low, high = (max(pointing.frequency + each, LOWEST_FREQUENCY) for each in (-half, half))
+    return low, high
+
+
 def _fit_spectra(
-    sources: Sequence[ListedSource], pointing: Pointing
+    sources: Sequence[ListedSource], pointing: Pointing, fineness: float
 ) -> tuple[TaylorTerms | None, Floats, Floats]:
     """Fit the fewest terms that give the sources' spectra, in an ordinary polynomial if one will.
 
     Returns:
         The form, the terms as [term, source], and each source's greatest |flux| in the band.
     """
-    half = abs(pointing.bandwidth) / 2
-    low, high = (max(pointing.frequency + each, LOWEST_FREQUENCY) for each in (-half, half))
+    low, high = _band(pointing)
     frequencies = frequencies_across(low, high)
     with np.errstate(over="ignore"):
         spectra = np.column_stack([each.flux(pointing.stokes, frequencies) for each in sources])
@@ -381,7 +428,7 @@ def _fit_spectra(
         fluxes = linear.lstsq(powers / scales, wanted) / scales[:, None]
         misfit = np.linalg.norm(powers @ fluxes - wanted, axis=1).max()
         summed = np.sqrt(powers**2 @ (fluxes**2).sum(axis=1)).max()
-        if misfit <= _SPECTRAL_ERROR and summed <= _MAX_CANCELLATION:
+        if misfit <= fineness * _SPECTRAL_ERROR and summed <= _MAX_CANCELLATION:
             return terms if terms.count > 1 else None, fluxes, np.abs(spectra).max(axis=0)
     raise BadInputError(
         f"The sources' spectra change too much from {low / 1e6:.6g} to {high / 1e6:.6g} MHz to be "
