@@ -65,6 +65,28 @@ def test_a_fit_makes_no_false_lines_from_noise_or_beside_a_true_one(count, order
     assert abs(noise - continuum)[profile < 1].max() < 7
 
 
+def fitted_gaussians(count, order, place):
+    """Return lines of 100 sigmas so far along the band, and what a fit leaves of them and noise."""
+    places = np.arange(float(count))
+    line = 100 * np.exp(-0.5 * ((places - place * (count - 1)) / (count / 24)) ** 2)
+    spectra = line[:, None, None] + np.random.default_rng(count).normal(size=(count, 12, 12))
+    basis = polynomials(places, order)
+    return line, spectra - np.tensordot(basis, fit_continuum(spectra, basis, np.ones(count)), 1)
+
+
+@pytest.mark.parametrize(("count", "order"), [(12, 1), (16, 2), (24, 2), (32, 2), (64, 2)])
+@pytest.mark.parametrize("place", [0.1, 0.9])
+def test_a_line_near_an_end_of_the_band_keeps_its_wings(count, order, place):
+    line, left = fitted_gaussians(count, order, place)
+    assert left[line > 5].mean() == pytest.approx(line[line > 5].mean(), rel=0.03)
+
+
+@pytest.mark.parametrize(("count", "order"), [(16, 3), (32, 5), (64, 5)])
+def test_a_fit_does_not_pass_through_a_line_and_take_the_bands_end_for_one(count, order):
+    line, left = fitted_gaussians(count, order, 0.17)
+    assert abs(left[line < 1]).max() < 10
+
+
 def test_an_image_of_two_strips_is_fitted_as_a_whole(client):
     line = 50 * (abs(np.arange(20) - 9) < 2)
     push_blocks(client, "wide", SKY, [(uvw, f, v + line, w) for uvw, f, v, w in blocks_of()])

@@ -34,6 +34,7 @@ _SIGMAS_PER_DEVIATION = 1.4826
 _LEFT_OUT = 1e-9  # the weight of such a bin, which keeps the fit determined
 _PARTS = 16  # of the band, of which trial fits leave some out
 _MOST_LEVERAGE = 1.0  # the fit's variance at a bin that it lacks, over that of the bin itself
+_TINY = np.finfo(float).tiny
 _ODDS = 1e4  # by which such a fit must be likelier than the first
 
 
@@ -83,19 +84,37 @@ def _steady_fit(
 ) -> Floats:
     """Fit without some bins, but take back any where the fit is loose and no line is clear.
 
-    They go back one at a time, the closest first, as each may show that the next holds a line.
+    They go back one at a time, as each may show that the next holds a line. A loose fit is about as
+    close to any of them, so the first is that which leaves the least to be explained by lines:
+    the likeliest, if it holds only noise and the other bins' misses have Cauchy's long tails.
     """
     weights, active = np.where(left_out, _LEFT_OUT, 1.0), np.flatnonzero(left_out.any(axis=1))
     while len(active):
         own = weights[active]
-        covariances = np.linalg.inv(_normal(basis, own)).reshape(len(own), -1)
-        leverages = np.abs(covariances @ _products(basis).T)
-        scores = _fit(spectra[active], basis, own)[1] / np.sqrt(1 + leverages)
-        scores[(own == 1) | (leverages <= _MOST_LEVERAGE)] = np.inf
-        is_doubted = scores.min(axis=1) < _CLEAR_LINE * sigmas[active]
-        active = active[is_doubted]
-        weights[active, scores[is_doubted].argmin(axis=1)] = 1
+        covariances = np.linalg.inv(_normal(basis, own))
+        leverages = np.abs(covariances.reshape(len(own), -1) @ _products(basis).T)
+        misses = spectra[active] - _fit(spectra[active], basis, own)[0] @ basis.T
+        noise = sigmas[active, None] * np.sqrt(1 + leverages)
+        is_doubted = (own < 1) & (leverages > _MOST_LEVERAGE)
+        is_doubted &= ~_in_clear_lines(np.abs(misses) * (own < 1), noise)
+        pixels, bins = is_doubted.nonzero()
+        pulls = (misses / (1 + leverages))[is_doubted, None] * basis[bins]
+        changes = np.einsum("pij,pj->pi", covariances[pixels], pulls) @ basis.T
+        spread = 2 * sigmas[active[pixels], None] ** 2 + (misses[pixels] - changes) ** 2
+        own_misfit = (misses[is_doubted] / (noise[is_doubted] + _TINY)) ** 2 / 2
+        unexplained = np.full(own.shape, np.inf)
+        unexplained[is_doubted] = own_misfit + np.log(spread + _TINY).sum(axis=1)
+        active = active[has_doubts := is_doubted.any(axis=1)]
+        weights[active, unexplained[has_doubts].argmin(axis=1)] = 1
     return _fit(spectra, basis, weights)[0].astype(float)
+
+
+def _in_clear_lines(misses: Floats, noise: Floats) -> NDArray[np.bool_]:
+    """Return which [pixel, bin] values stand clear of their noise, or are the wings of such."""
+    along, cores = np.ones((1, 3), bool), misses > _CLEAR_LINE * noise
+    faintest = misses.min(axis=1, where=cores, initial=np.inf, keepdims=True)
+    wings = scipy.ndimage.binary_propagation(cores, along, (noise < misses) & (misses < faintest))
+    return np.asarray(wings | scipy.ndimage.binary_dilation(cores, along))
 
 
 def find_lines(spectra: Floats, basis: Floats) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
@@ -108,7 +127,7 @@ def _lines_and_noise(
 ) -> tuple[NDArray[np.bool_], NDArray[np.bool_], Floats]:
     _, misses = _fit(spectra, basis, np.ones_like(spectra))
     for _ in range(_ABSOLUTE_ROUNDS):
-        least = 0.01 * misses.mean(axis=1, keepdims=True) + np.finfo(float).tiny
+        least = 0.01 * misses.mean(axis=1, keepdims=True) + _TINY
         _, misses = _fit(spectra, basis, least / np.maximum(misses, least))
     if basis.shape[1] > 2:  # a straight line cannot bend
         misses = _closest_to_most(spectra, basis, misses)
