@@ -13,4 +13,4 @@ Holding only within the intervals was rejected, since an H5parm is the way to ta
 
 **Test.** `tests/formats/test_h5parm.py::test_our_own_gains_do_not_reach_the_next_night`
 
-**Cost.** Our gains of a calibrator no longer reach data that are 12 to 24 hours away, unless they have one solution in time. An earlier file whose first or last interval is longer than a day must be exported again.
+**Cost.** Our gains of a calibrator no longer reach data that are 12 to 24 hours away, unless they have one solution in time or [the track is unbroken](h5parm-is-refused-on-a-long-track.md). An earlier file whose first or last interval is longer than a day must be exported again.

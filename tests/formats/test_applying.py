@@ -6,6 +6,7 @@ import pytest
 
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
+from skyfacet.formats.marks import RUN_ATTRIBUTE
 from skyfacet.formats.recordings import open_chunked_file
 from tests.support.measurement_sets import PLAIN, all_chunks, build, edit
 
@@ -104,6 +105,20 @@ def test_sparse_gains_reach_only_a_day_beyond_their_ends(path, days):
     for near in (-30, -0.9), (-12, 18):
         gains = write_gains_at(path, 5e9 + 86400 * np.array(near))
         assert factors(path, gains) == pytest.approx(0.25)
+
+
+@pytest.mark.parametrize("way", [1, -1])
+def test_our_own_gains_of_a_calibrator_reach_a_long_track_but_not_across_a_day(path, way):
+    gains = write_gains_at(path, 5e9 + np.array([-60, 60]))
+    with h5py.File(gains, "r+") as file:
+        file.attrs[RUN_ATTRIBUTE] = np.bytes_("run")
+    with edit(path) as main:
+        main.putcol("TIME", np.sort(5e9 + way * 3600 * np.linspace(1, 16, 40)))
+    assert factors(path, gains) == pytest.approx(0.25)
+    with edit(path) as main:
+        main.putcol("TIME", np.sort(5e9 + way * 3600 * np.r_[1:4:20j, 14:16:20j]))
+    with pytest.raises(BadInputError, match="another day"):
+        factors(path, gains)
 
 
 @pytest.mark.parametrize("solved_days", [[0], [0, 14]])

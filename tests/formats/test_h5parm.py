@@ -113,7 +113,7 @@ def write_counting_gains(path, dumps, seconds):
 
 
 def gains_on_a_grid(path, times, step):
-    file = H5parm(path, CONTENTS.antennas, CENTRE, lambda: times[0], step)
+    file = H5parm(path, CONTENTS.antennas, CENTRE, lambda: times, step)
     return file.gains(times, CHANNELS[0], np.ones(len(times), int), "X")[:, 0].tolist()
 
 

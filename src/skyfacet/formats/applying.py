@@ -39,14 +39,14 @@ class WithGains(VisibilityReader):
         self.clock_offset = file.clock_offset  # an H5parm counts time as its set does
         self.setups, self.row_counts = file.setups, file.row_counts
         centre = frames.to_j2000(field.direction, field.frame).direction
-        self._gains = H5parm(gains, field.antennas, centre, lambda: self._start, field.interval)
+        self._gains = H5parm(gains, field.antennas, centre, lambda: self._dumps, field.interval)
         self.gains, self.gains_digest = self._gains.text, self._gains.digest
 
     @cached_property
-    def _start(self) -> float:
+    def _dumps(self) -> NDArray[np.float64]:
         parts = ((key, self.rows(key, s)) for key in self.setups for s in self.segments(key))
-        firsts = (float(self._file.times(key, rows).min()) for key, rows in parts if len(rows))
-        return min(firsts) + self.clock_offset
+        times = [np.unique(self._file.times(key, rows)) for key, rows in parts if len(rows)]
+        return np.unique(np.concatenate(times)) + self.clock_offset
 
     def samples(
         self,

@@ -23,7 +23,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from skyfacet.data.directions import direction_at
-from skyfacet.data.sky import Direction, separation
+from skyfacet.data.sky import DAYTIME, Direction, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats import marks
 from skyfacet.formats.archive import ALL_CHANNELS, change_stamp
@@ -38,7 +38,7 @@ MAX_GAINS = 2**27
 
 _GAINS_AT_ONCE = 2**21
 _DAY = 86400.0
-_OWN_REACH = _DAY / 2  # as far as a calibrator's target may be, and short of the next night
+_OWN_REACH = _DAY / 2  # across a pause, which is short of the next night
 _DP3_BLOCK = 200  # dumps, by its default for timeslotsperparmupdate
 _DP3_TOLERANCE = 0.01  # seconds, by its default for timetolerance
 _CENTRE = "POINTING"
@@ -345,7 +345,8 @@ class H5parm:
         antennas: The names of the data's antennas.
         centre: The data's phase centre. Unless a direction is named, the nearest to it is taken, or
             in Skyfacet's own files the first, which holds for the whole field.
-        start: Gives the data's first time, if a sample is about midway between solutions.
+        dumps: Gives the data's distinct times in order. It is called only if a sample is about
+            midway between solutions, or far from all.
         interval: The length of their dumps in seconds, or 0 if it is not known.
     """
 
@@ -354,10 +355,10 @@ class H5parm:
         text: str | Path,
         antennas: Sequence[str],
         centre: Direction,
-        start: Callable[[], float] = float,
+        dumps: Callable[[], Floats] = lambda: np.zeros(1),
         interval: float = 0.0,
     ) -> None:
-        self._start, self._interval = start, interval
+        self._dumps, self._interval = dumps, interval
         path, _, names = (text, "", "") if Path(text).exists() else str(text).rpartition(":")
         self.path, self._antennas = Path(path or text).absolute(), antennas
         self.text = f"{self.path}:{names}" if names else str(self.path)  # from any folder
@@ -398,7 +399,8 @@ class H5parm:
         """Return which times are within reach of a solution, or lie in the interval of one.
 
         Unless the file notes its intervals, they are as long as their usual step, but stop at the
-        first and last solutions. A table of one time, such as a bandpass, holds for any.
+        first and last solutions. A table of one time, such as a bandpass, holds for any. The
+        reach is a day, but our own solutions go that far only within their night.
         """
         are_near = np.ones(len(times), bool)
         for axis in (np.sort(each.times) for each in self._terms if len(each.times) > 1):
@@ -408,7 +410,10 @@ class H5parm:
             else:
                 is_inside = (axis[0] < times) & (times < axis[-1])
                 is_inside &= apart <= 0.501 * np.median(np.diff(axis))
-            are_near &= is_inside | (apart <= self._reach)
+            is_inside |= apart <= self._reach
+            if (far := ~is_inside & (apart <= _DAY)).any():
+                is_inside[far] = _share_a_night(times[far], axis, self._dumps())
+            are_near &= is_inside
         return are_near
 
     def check_coverage(
@@ -520,7 +525,7 @@ class H5parm:
 
     def _times_in_dp3(self, times: Floats) -> tuple[Floats, NDArray[np.bool_]]:
         """Return where DP3 looks these times up, on its even grid, and which begin its blocks."""
-        start, step = self._start(), self._interval
+        start, step = self._dumps()[0], self._interval
         if not 0 < step < math.inf:
             return times, times == start
         blocks, places = np.divmod(np.rint((times - start) / step), _DP3_BLOCK)
@@ -639,6 +644,13 @@ def _reading(path: Path) -> Iterator[h5py.File]:
         raise
     except (OSError, LookupError, TypeError, ValueError) as error:
         raise BadInputError(f"{path} is not an H5parm, or is damaged: give a whole one.") from error
+
+
+def _share_a_night(times: Floats, solutions: Floats, dumps: Floats) -> NDArray[np.bool_]:
+    """Return from which times the dumps lead to a solution without a long pause."""
+    every = np.union1d(np.r_[times, solutions], dumps)
+    ends = every[:-1][np.diff(every) > DAYTIME]
+    return np.isin(ends.searchsorted(times), ends.searchsorted(solutions))
 
 
 @lru_cache(maxsize=8)

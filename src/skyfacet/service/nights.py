@@ -10,14 +10,13 @@ from skyfacet.data import doppler
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.planes import SPECTRAL_FRAMES, Alignment, Track
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import TOPOCENTRIC, UNSTATED_FRAME
+from skyfacet.data.sky import DAYTIME, TOPOCENTRIC, UNSTATED_FRAME
 from skyfacet.errors import BadInputError
 from skyfacet.service.context import Context
 from skyfacet.state.records import Observation
 
 _DATES = 86400 * 36934, 86400 * 88069  # 1960, when UTC began, and 2100, when ERFA's orbit ends
 _TRIED_TIMES = 33  # of a night, for the range of its shifts
-_DAYTIME = 6 * 3600  # seconds: a longer pause ends a night
 
 _NEAR_FRAMES = *doppler.KNOWN_FRAMES, "HELIOCEN", "LSRD", UNSTATED_FRAME, ""
 _NEAR_SHIFT = 1.7e-4  # of a frequency: no two of those are over 51 km/s apart
@@ -58,7 +57,7 @@ def nights_of(
         if not (len(times) and selection.channels_of(contents)):
             continue
         track = _track(observation, contents, first, last)
-        for own in np.split(times, 1 + np.flatnonzero(np.diff(times) > _DAYTIME)):
+        for own in np.split(times, 1 + np.flatnonzero(np.diff(times) > DAYTIME)):
             tried = np.quantile(own, np.linspace(0, 1, _TRIED_TIMES), method="lower")
             found = doppler.factors(track, frame, whole.pointing.direction, tried).tolist()
             factors = min(found), found[len(found) // 2], max(found)

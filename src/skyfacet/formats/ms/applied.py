@@ -20,7 +20,7 @@ class AppliedGains:
 
     def __init__(self, main: Table, target: TargetMeasurementSet, origin: Origin) -> None:
         assert target.field is not None and origin.gains
-        self._main, start = main, cache(partial(_first_time, main, target.field))
+        self._main, start = main, cache(partial(_dumps, main, target.field))
         data = antenna_names(main), target.frame.direction, start, dump_length(main, target.field)
         refusal = BadInputError(
             f"{main.name()} was ingested by way of the H5parm {origin.gains}, which an export "
@@ -44,9 +44,9 @@ class AppliedGains:
         return np.stack(hands, -1)
 
 
-def _first_time(main: Table, field: int) -> float:
+def _dumps(main: Table, field: int) -> NDArray[np.float64]:
     own = (
         read_column(main, "TIME", s)[read_column(main, "FIELD_ID", s) == field]
         for s in segments(main)
     )
-    return min(float(each.min()) for each in own if len(each))
+    return np.unique(np.concatenate([np.unique(each) for each in own]))
