@@ -12,9 +12,11 @@ from scipy.special import j1
 
 from skyfacet.api.schemas import NewObservation
 from skyfacet.client import Client
-from skyfacet.client.models import Model
+from skyfacet.client.models import Model, SourceList
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.contents import Contents, Window, band_centre_and_width
+from skyfacet.data.directions import direction_at
+from skyfacet.data.listed import ListedSource
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
 from skyfacet.data.sky import SPEED_OF_LIGHT, Beam, ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
@@ -162,6 +164,34 @@ def test_a_source_that_only_one_run_images_may_be_subtracted_from_it_alone(clien
     client.wait(client.mosaic([less, plain]).id)
     with pytest.raises(BadInputError, match="different skies"):
         client.mosaic([imaged(client, north, psf=True, subtract=point_at(50, 20)), plain])
+
+
+def test_a_point_between_pixels_counts_where_it_lies_and_not_where_its_drawing_ripples(client):
+    north, south = (push(client, f"between{side}", side, usual) for side in (1, -1))
+    plain = imaged(client, south, psf=True)
+
+    def less(*rows):
+        centre = POINT[0], POINT[1] + APART
+        places = (direction_at(0.3 * IMAGE.pixel, (y - 96) * IMAGE.pixel, centre) for y in rows)
+        points = [ListedSource("", at, (1e-3**k, 0, 0, 0)) for k, at in enumerate(places)]
+        return imaged(client, north, psf=True, subtract=SourceList(points))
+
+    whole = joined(client, [plain, imaged(client, north, psf=True)])
+    assert joined(client, [plain, less(76.5)]) == pytest.approx(whole, rel=0.05)
+    for rows in [55.5], [76.5, 40.5]:  # the overlap ends at row 64
+        with pytest.raises(BadInputError, match="different skies"):
+            client.mosaic([plain, less(*rows)])
+
+
+def test_a_source_beyond_one_runs_primary_beam_may_be_subtracted_from_the_other_alone(client):
+    north, south = (push(client, f"rim{side}", side, usual) for side in (1, -1))
+    runs = (
+        imaged(client, north, psf=True, subtract=point_at(60, 96)),
+        imaged(client, south, psf=True),
+    )
+    assert client.wait(client.mosaic(runs, primary_beam="airy:40m").id).state == "complete"
+    with pytest.raises(BadInputError, match="different skies"):
+        client.mosaic(runs)
 
 
 def test_data_that_were_turned_elsewhere_are_joined_with_those_that_need_parang(client):

@@ -19,10 +19,11 @@ from skyfacet.planning.memory import MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.mosaic import SkyGrid, enclosing, middle_of
 from skyfacet.science.noise_map import least_noise_in, noise_in
+from skyfacet.science.primary_beam import beam_called
 from skyfacet.service.context import Context
 from skyfacet.service.description import describe
 from skyfacet.service.inputs import frames_differ_in
-from skyfacet.service.model_cover import has_flux_in
+from skyfacet.service.model_cover import Footprint, shows_in
 from skyfacet.service.planes import Planes
 from skyfacet.service.repeats import require_no_shared_samples
 from skyfacet.service.views import run_status
@@ -45,6 +46,7 @@ from skyfacet.workflows.mosaic import (
 _FURTHEST = 30  # degrees from the mosaic's centre, where the sky is foreshortened by 13%
 _SAME_BAND, _SAME_FREQUENCY = 0.1, 0.01  # of its width, and of its middle
 _NARROW = 0.003  # of its middle: flags in such a band change the beam at the rim by under 1%
+_BEAM_PIXELS = 4  # across a restoring beam, if the first plane has none for want of data
 _MOST_TILES, _MOST_ACROSS = 2**19, 128  # in all, and along a side
 _TILE, _VAST_TILE = 1024, 2048  # the latter reads each of the runs' own large tiles less often
 _MARGIN = 600  # pixels about a tile that are read for smoothing and for the cells of noise
@@ -85,13 +87,13 @@ def mosaic_workflow(
     for other in found[1:]:
         _require_alike(first, other, grid.geometry)
     _require_one_frame_of_feeds(builder, found)
-    _require_one_sky(builder, found, grid)
     _require_own_data(builder.context, found)
     if first.axes.count == 1 and (new.cube or new.rest_frequency):
         raise BadInputError("These runs made single images: leave out --cube and --rest-frequency.")
     if new.cube:
         first.axes.require_one_file()
     joined = [_joined(builder, each, new.primary_beam, grid) for each in found]
+    _require_one_sky(builder, found, joined, grid)
     window = np.transpose([(each.start, each.stop) for each in grid.geometry.window])
     covered = sum(np.ptp(np.clip(each.bounds, *window), axis=0).prod() for each in joined)
     if not covered:
@@ -234,22 +236,31 @@ def _has_turning_feeds(context: Context, observation: Observation) -> bool:
     return bool(is_labelled) and context.source(observation).contents.feed_angle is not None
 
 
-def _require_one_sky(builder: WorkflowBuilder, found: list[_Imaged], grid: SkyGrid) -> None:
+def _require_one_sky(
+    builder: WorkflowBuilder, found: list[_Imaged], joined: list[JoinedRun], grid: SkyGrid
+) -> None:
     """Refuse runs of which only one has lost sources that both would add to the mosaic."""
-    whole = [each for each in found if not each.lacks_continuum]
-    for one in (each for each in found if each.lacks_continuum and whole):
+    runs = [(each, _footprint(each, own)) for each, own in zip(found, joined, strict=True)]
+    whole = [(each, place) for each, place in runs if not each.lacks_continuum]
+    for one, ours in ((each, place) for each, place in runs if each.lacks_continuum and whole):
         model = None  # so it may have lost any
         if one.made.continuum_order is None and one.made.model.given:
             with suppress(NotFoundError, ConflictError):
                 model = builder.stored_image(one.made.model.given)
-        for other in whole:
-            shared = grid, grid_of(one.image), grid_of(other.image)
-            if not model or has_flux_in(builder.context.store, model, shared):
+        beam = one.image.beam.major if one.image.beam else _BEAM_PIXELS * one.image.geometry.pixel
+        for other, theirs in whole:
+            shared = Footprint(grid), ours, theirs
+            if not model or shows_in(builder.context.store, model, shared, beam):
                 raise BadInputError(
                     f"Runs {one.run.id} and {other.run.id} are of different skies, since only one "
                     "lacks a model or its continuum: give --subtract or --fit-order to both, or to "
                     "neither."
                 )
+
+
+def _footprint(found: _Imaged, run: JoinedRun) -> Footprint:
+    lowest = min(each.middle - abs(each.width) / 2 for each in found.bands)
+    return Footprint(grid_of(found.image), beam_called(run.primary_beam), run.aim, lowest)
 
 
 def _require_own_data(context: Context, found: list[_Imaged]) -> None:
