@@ -201,6 +201,7 @@ class TeamJudge(Judge):
                 applied, in_residual = due, surveyed if kind == "image" else in_residual
             # A solve's own measure of a flare is used only by a run that has surveyed its sky.
             measures = "transients" in step["statistics"] and not data.parent
+            measures &= not name.startswith("coarse-")  # its repeat surveys the sky again
             surveys |= measures and name not in last["gain_tables"]
             if measures and surveys:
                 surveyed = self._reads(f"{path}/manifest", name)[0]["answer"]["surveyed"]

@@ -150,7 +150,11 @@ BY_DEFAULT = {  # self-calibration has extended components, and finds the source
 }
 NO_SET = f"{FILE} --to-ms -"
 WAYS = {
-    "dirty": Way(f"invert {IMAGE}", f"{FOR_PLANES} {FOR_CLEANING}", NOTED_AIM),
+    "dirty": Way(
+        f"invert {IMAGE}",
+        f"{FOR_PLANES} {FOR_CLEANING}",
+        NOTED_AIM | {"--multiscale": Row("--multiscale")},
+    ),
     "clean": Way(
         f"invert {IMAGE} {CLEAN}",
         FOR_PLANES,

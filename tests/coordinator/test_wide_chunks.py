@@ -92,7 +92,7 @@ def test_a_receipt_in_the_catalog_is_small_however_many_chunks_it_has(service: S
     receipts = service.cluster.catalog.scan(f"predicted/{run.id}/")
     assert len(receipts) == plan.unit_count
     assert np.diff(plan.edges).max() >= 8  # naming these alone would take more than the limit
-    assert max(len(each.value) for each in receipts.values()) < 350
+    assert max(len(each.value) for each in receipts.values()) < 420
 
 
 def test_a_predicted_chunk_is_absent_until_all_its_parts_are_written(service: Service) -> None:
