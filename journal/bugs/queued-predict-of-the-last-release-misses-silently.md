@@ -12,6 +12,6 @@ Found by: an independent review of [the checked predicts](../checked-predicts.md
 
 **What remains.** One that has chunks goes on with its old kernel, since a chunk that could be read must not change, and its earlier receipts have no sizes to check. If its model partly cancels, submit it again.
 
-**Test.** `tests/service/test_late_planning.py::test_a_predict_of_format_4_is_planned_again_unless_it_has_chunks`
+**Test.** `tests/service/test_late_planning.py::test_a_predict_of_format_4_is_planned_again_unless_it_has_chunks`. `tests/coordinator/test_cancelling.py::test_a_predict_that_goes_on_with_its_workflow_of_format_4` is expected to fail.
 
 **Cost.** One more planning of such a run.

@@ -14,12 +14,16 @@ from skyfacet.client.models import Model, SourceList
 from skyfacet.data.directions import direction_at
 from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import ImageGeometry
+from skyfacet.planning.plan import Plan
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.calibration.selfcal import Cycle
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.state.backends import open_store
 from skyfacet.state.runs import Runs
+from skyfacet.store import read
+from skyfacet.workflows import new_submission, workflow_of
+from skyfacet.workflows.base import RunDocuments
 from tests.support.cancelling import BAND, beside_a_source, in_the_nulls, push
 from tests.support.cancelling_cases import true_image as true_of_all
 from tests.support.cancelling_runs import run_case
@@ -108,6 +112,25 @@ def test_no_chunk_is_read_from_a_predict_that_proves_too_coarse(cluster, client)
     assert run.agenda.held_bytes == 8 * 600
     found = np.zeros(samples.shape, complex)
     for chunk in client.visibilities(id):
+        found[chunk.sampling.rows] = chunk.visibilities
+    assert reference.error(found, samples.visibilities_of(np.nonzero(pixels), [1, 1])) <= 1e-6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_a_predict_that_goes_on_with_its_workflow_of_format_4(cluster, client):
+    samples, pixels = in_the_nulls()
+    push(client, "old-nulls", samples, np.zeros(samples.shape), np.ones(samples.shape))
+    runs, model = runs_of(cluster), Model.from_array(pixels, samples.image.pixel)
+    new = runs.get(client.predict("old-nulls", model).id)
+    checked, documents = workflow_of(runs.store, new), RunDocuments("old")
+    data = documents.dataset(new.observation, Plan.decode(read(runs.store, checked.data.plan)))
+    workflow = replace(checked, data=data, error=None, reached=1e-6)
+    fields = {"owner": new.owner, "kind": "predict", "observation": new.observation}
+
+    runs.submit(new_submission(workflow, documents, checkpoint_seconds=1, **fields))
+
+    found = np.zeros(samples.shape, complex)
+    for chunk in client.visibilities(client.wait("old").id):
         found[chunk.sampling.rows] = chunk.visibilities
     assert reference.error(found, samples.visibilities_of(np.nonzero(pixels), [1, 1])) <= 1e-6
 
