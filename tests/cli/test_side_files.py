@@ -15,8 +15,9 @@ from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import marks
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.gains import plot_gains
-from skyfacet.formats.h5parm import regions_beside, write_h5parm
+from skyfacet.formats.h5parm import write_h5parm
 from skyfacet.formats.output import UNLABELLED, check_destination
+from skyfacet.formats.regions import regions_beside
 from skyfacet.science.calibration import SolutionIntervals
 from skyfacet.science.calibration.gain_table import SOLUTION, GainTable
 

@@ -67,6 +67,25 @@ class Catalog(Protocol):
         """
 
 
+class CommitGuard:
+    """The base of a catalog that adds conditions to another's commits, and reads it as it is."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+
+    def get(self, key: str) -> Entry | None:
+        return self._catalog.get(key)
+
+    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
+        return self._catalog.get_many(keys)
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        return self._catalog.scan(prefix)
+
+    def versions(self, prefix: str) -> dict[str, int]:
+        return self._catalog.versions(prefix)
+
+
 @contextmanager
 def tentatively() -> Iterator[None]:
     """Make commits whose caller, if they fail, looks at what happened and tries again by itself.

@@ -93,7 +93,7 @@ def files_of(table: Path | None, plot: Path | None, directions: bool) -> list[Pa
 
     if not (table and directions and gains_format(table) == "h5parm"):
         return [table, plot]
-    from skyfacet.formats.h5parm import regions_beside
+    from skyfacet.formats.regions import regions_beside
 
     return [table, plot, regions_beside(table)]
 

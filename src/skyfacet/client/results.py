@@ -224,7 +224,8 @@ def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":
 
 def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[Path]:
     """Write a run's gains as an H5parm, and their directions as regions. Return the files."""
-    from skyfacet.formats.h5parm import regions_beside, write_h5parm, write_regions
+    from skyfacet.formats.h5parm import write_h5parm
+    from skyfacet.formats.regions import regions_beside, write_regions
 
     info, status = api.gains_info(run, product), api.status(run)
     table, channels = fetch_gain_table(api, run, info), list(map(np.array, info.solving.channels))

@@ -36,14 +36,14 @@ it was sent to, and those are the same whenever they arrive.
 import hashlib
 import textwrap
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 
 from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH
 from skyfacet.api.schemas import BusyError, FencedError, UnfencedError
-from skyfacet.catalog import ABSENT, Catalog, Entry, is_nearly_full
+from skyfacet.catalog import ABSENT, Catalog, CommitGuard, Entry, is_nearly_full
 from skyfacet.errors import UnauthorisedError, UnavailableError
 from skyfacet.service.allowances import DATA_PER_BYTE, Allowances, cost_of
 from skyfacet.state.fences import EXPIRY_KEY, has_expired
@@ -144,27 +144,15 @@ SENDER = ContextVar[Sender | None]("sender", default=None)
 """The sender of the current request, which the middleware sets so that no route can forget to."""
 
 
-class FencedCatalog:
+class FencedCatalog(CommitGuard):
     """The catalog as routes see it, in which every commit is fenced against the current sender.
 
     It also charges each commit to the sender's allowance, unless they are an admin.
     """
 
     def __init__(self, catalog: Catalog, allowances: Allowances) -> None:
-        self._catalog = catalog
+        super().__init__(catalog)
         self._allowances = allowances
-
-    def get(self, key: str) -> Entry | None:
-        return self._catalog.get(key)
-
-    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
-        return self._catalog.get_many(keys)
-
-    def scan(self, prefix: str) -> dict[str, Entry]:
-        return self._catalog.scan(prefix)
-
-    def versions(self, prefix: str) -> dict[str, int]:
-        return self._catalog.versions(prefix)
 
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()

@@ -1,10 +1,10 @@
 """The format of a catalog, by which code that cannot read it is kept from changing it."""
 
 import json
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 
-from skyfacet.catalog import ABSENT, Catalog, Change, Entry, is_nearly_full
+from skyfacet.catalog import ABSENT, Catalog, Change, CommitGuard, Entry, is_nearly_full
 from skyfacet.errors import BadInputError
 
 FORMAT_VERSION = 5
@@ -60,27 +60,15 @@ def _is_earlier(entry: Entry | None) -> bool:
     return entry is None or (entry.value.isdigit() and int(entry.value) < FORMAT_VERSION)
 
 
-class FormatFencedCatalog:
+class FormatFencedCatalog(CommitGuard):
     """A catalog that takes no commit once a later version has upgraded it.
 
     A process may be frozen through an upgrade, so each commit expects the format that it last saw.
     """
 
     def __init__(self, catalog: Catalog) -> None:
-        self._catalog = catalog
+        super().__init__(catalog)
         self._known: int | None = None  # the version of the format's key
-
-    def get(self, key: str) -> Entry | None:
-        return self._catalog.get(key)
-
-    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
-        return self._catalog.get_many(keys)
-
-    def scan(self, prefix: str) -> dict[str, Entry]:
-        return self._catalog.scan(prefix)
-
-    def versions(self, prefix: str) -> dict[str, int]:
-        return self._catalog.versions(prefix)
 
     def is_nearly_full(self, share_of_reserve: float) -> bool:
         return is_nearly_full(self._catalog, share_of_reserve)
