@@ -1,5 +1,6 @@
 import errno
 import os
+import resource
 import signal
 import socket
 import subprocess
@@ -12,7 +13,14 @@ import psutil
 import pytest
 
 from skyfacet.errors import UnavailableError
-from skyfacet.system.killable import ChildDiedError, DeadlineError, ForkServer, StoppedError
+from skyfacet.system import killable
+from skyfacet.system.killable import (
+    ChildDiedError,
+    ChildKilledError,
+    DeadlineError,
+    ForkServer,
+    StoppedError,
+)
 from tests.support.clusters import await_end
 
 SERVER = ForkServer("numpy")
@@ -49,16 +57,32 @@ def test_a_child_cannot_pass_its_memory_limit():
         call(child, partial(np.empty, 2**30, np.uint8))
 
 
-def test_the_death_of_a_child_or_of_the_fork_server_costs_one_call():
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM, signal.SIGINT])
+def test_the_death_of_a_child_or_of_the_fork_server_costs_one_call(number):
     for victim in (os.getpid, os.getppid):
         with SERVER.fork() as child:
             process = psutil.Process(call(child, victim))
-            process.kill()
-            with pytest.raises(ChildDiedError):
+            process.send_signal(number)
+            with pytest.raises(ChildKilledError):
                 call(child, ENDLESS)
             await_end([process])
     with SERVER.fork() as child:
         assert call(child, os.getpid)
+
+
+@pytest.mark.parametrize("crash", [os.abort, partial(os._exit, 0), partial(sys.exit, 3)])
+def test_a_crash_is_not_taken_for_an_outside_kill(crash):
+    with SERVER.fork() as child, pytest.raises(ChildDiedError) as raised:
+        call(child, partial(resource.setrlimit, resource.RLIMIT_CORE, (0, 0)))
+        call(child, crash)
+    assert raised.type is ChildDiedError
+
+
+def test_nor_is_the_kernels_kill_for_want_of_memory(monkeypatch):
+    with SERVER.fork() as child, pytest.raises(ChildDiedError) as raised:
+        monkeypatch.setattr(killable, "_kills_for_memory", lambda: "one more")
+        call(child, partial(signal.raise_signal, signal.SIGKILL))
+    assert raised.type is ChildDiedError
 
 
 def test_a_frozen_fork_server_is_replaced(monkeypatch):

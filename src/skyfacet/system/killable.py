@@ -7,6 +7,9 @@ A *fork server* imports the libraries once, and forks a child for each socket th
 It kills the child when the other end of that socket closes. The caller therefore stops a child by
 closing a socket, and a caller that crashes leaves nothing running. The standard library's fork
 server would import the main module again in every child, and kills no child of a dead caller.
+
+A child's crash may be the fault of its work, and an outside kill is not. The server sees how each
+child ended, and reports a crash through a pipe that it was handed with the socket.
 """
 
 import ctypes
@@ -26,8 +29,9 @@ import time
 import traceback
 import weakref
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
+from io import FileIO
 from pathlib import Path
 from typing import Any, NoReturn, Self, TypeVar
 
@@ -43,6 +47,7 @@ BIRTH_SECONDS = 30.0
 
 _PR_SET_PDEATHSIG = 1
 _MAX_TIME_STEP = 1.0  # seconds; a longer gap between two polls means that the node was paused
+_OUTSIDE_SIGNALS = signal.SIGKILL, signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGQUIT
 
 
 class StoppedError(Exception):
@@ -55,6 +60,10 @@ class DeadlineError(Exception):
 
 class ChildDiedError(Exception):
     """The child process crashed, or something else killed it."""
+
+
+class ChildKilledError(ChildDiedError):
+    """Another process killed the child or its fork server, which says nothing about the work."""
 
 
 class _Allowance:
@@ -106,12 +115,20 @@ def _receive(connection: socket.socket, allowance: _Allowance | None = None) -> 
 class Child:
     """A child process that runs function calls one after another. Closing it kills it."""
 
-    def __init__(self, connection: socket.socket, seconds: float, give_up: Callable[[], None]):
-        """Call `give_up` unless the child is born within so many seconds of its first call."""
+    def __init__(
+        self, connection: socket.socket, crashes: int, seconds: float, give_up: Callable[[], None]
+    ) -> None:
+        """Call `give_up` unless the child is born within so many seconds of its first call.
+
+        `crashes` is the pipe on which the server reports a crash.
+        """
         self._connection, self._birth, self._give_up = connection, seconds, give_up
         self._is_born = False
         connection.setblocking(False)
-        weakref.finalize(self, connection.close)
+        os.set_blocking(crashes, False)
+        self._crashes, self._memory_kills = FileIO(crashes), _kills_for_memory()
+        for each in (connection, self._crashes):
+            weakref.finalize(self, each.close)
 
     def call(self, work: Callable[[], T], seconds: float, wanted: Callable[[], bool]) -> T:
         """Return what `work` returns in the child, or raise what it raises.
@@ -130,8 +147,9 @@ class Child:
             _send(self._connection, pickle.dumps(work, pickle.HIGHEST_PROTOCOL), allowance)
             result, error = pickle.loads(_receive(self._connection, allowance))
         except (EOFError, OSError):
+            death = self._cause_of_death()
             self.close()
-            raise ChildDiedError("The process that did the work ended unexpectedly.") from None
+            raise death from None
         except BaseException:
             self.close()
             raise
@@ -148,12 +166,20 @@ class Child:
 
     def close(self) -> None:
         self._connection.close()
+        self._crashes.close()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _cause_of_death(self) -> ChildDiedError:
+        """The kernel's kill for want of memory counts as a crash: the work may have caused it."""
+        has_crashed = not self._is_born or self._crashes.closed or self._crashes.read(1)
+        if has_crashed or _kills_for_memory() != self._memory_kills:
+            return ChildDiedError("The process that did the work ended unexpectedly.")
+        return ChildKilledError("Something killed the process that did the work.")
 
     def _await_birth(self, wanted: Callable[[], bool]) -> None:
         if self._connection.fileno() < 0:
@@ -190,15 +216,17 @@ class ForkServer:
         that is 0.
         """
         try:
-            ours, theirs = socket.socketpair()
-            with self._lock, ours, theirs:
+            with self._lock, ExitStack() as ends:
+                ours, theirs = map(ends.enter_context, socket.socketpair())
+                crashes, reports = (ends.enter_context(FileIO(each)) for each in os.pipe())
                 try:
-                    socket.send_fds(self._control_socket(), [b"%d" % memory], [theirs.fileno()])
+                    handed = theirs.fileno(), reports.fileno()
+                    socket.send_fds(self._control_socket(), [b"%d" % memory], handed)
                 except TimeoutError:  # its queue is full
                     self._end_server()
                     raise
                 give_up = partial(self._give_up, self._server)
-                return Child(socket.socket(fileno=ours.detach()), self._birth_seconds, give_up)
+                return Child(ours.dup(), os.dup(crashes.fileno()), self._birth_seconds, give_up)
         except OSError as error:
             raise UnavailableError(f"Cannot start a process ({error}): try again.") from error
 
@@ -242,31 +270,35 @@ def _serve_forks(control: socket.socket) -> None:
     """
     poller = select.poll()
     poller.register(control, select.POLLIN)
-    children: dict[int, tuple[int, int]] = {}  # by socket: the process id, and a pipe from it
+    # By socket: the process id, a pipe from it, and the pipe for reporting its crash.
+    children: dict[int, tuple[int, int, int]] = {}
     while True:
         ready = {descriptor for descriptor, _ in poller.poll()}
-        for peer, (pid, lifeline) in list(children.items()):
+        for peer, (pid, lifeline, reports) in list(children.items()):
             if ready & {peer, lifeline}:  # the caller has hung up, or the child has died
                 os.kill(pid, signal.SIGKILL)
-                os.waitpid(pid, 0)
+                if -os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) not in _OUTSIDE_SIGNALS:
+                    with suppress(BrokenPipeError):
+                        os.write(reports, b"!")  # before the caller sees the socket close
+                os.close(reports)
                 del children[peer]
                 for descriptor in (peer, lifeline):
                     poller.unregister(descriptor)
                     os.close(descriptor)
         if control.fileno() in ready:
-            memory, descriptors, *_ = socket.recv_fds(control, 32, 1)
-            if not descriptors:
+            memory, descriptors, *_ = socket.recv_fds(control, 32, 2)
+            if len(descriptors) < 2:
                 return  # the caller has ended, and the kernel kills the children with this process
-            peer, server = descriptors[0], os.getpid()
+            (peer, reports), server = descriptors, os.getpid()
             lifeline, held_by_child = os.pipe()
             if (pid := os.fork()) == 0:
                 control.close()
-                for other, (_, other_lifeline) in children.items():
-                    os.close(other)
-                    os.close(other_lifeline)
+                for other, (_, *pipes) in children.items():
+                    for descriptor in (other, *pipes):
+                        os.close(descriptor)
                 _run_child(socket.socket(fileno=peer), int(memory), server)
             os.close(held_by_child)
-            children[peer] = pid, lifeline
+            children[peer] = pid, lifeline, reports
             poller.register(peer, select.POLLRDHUP)
             poller.register(lifeline, select.POLLIN)
 
@@ -285,6 +317,13 @@ def _run_child(connection: socket.socket, memory: int, server: int) -> NoReturn:
         traceback.print_exc()
     finally:
         os._exit(0)
+
+
+def _kills_for_memory() -> str:
+    """Return the kernel's count of the processes that it has killed for want of memory."""
+    with suppress(OSError):
+        return Path("/proc/vmstat").read_text().partition("oom_kill ")[2].partition("\n")[0]
+    return ""
 
 
 def _limit_memory(memory: int) -> None:
@@ -311,6 +350,7 @@ def _run_pickled_call(request: bytearray) -> bytes:
 
 
 if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
     for module in sys.argv[1:]:
         importlib.import_module(module)
     gc.freeze()  # or each child's first collection would copy every page of the modules
