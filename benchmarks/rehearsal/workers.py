@@ -68,6 +68,7 @@ class StandInRuntime:
     """A `Runtime` whose workers are stand-ins, on the machines of a rehearsal."""
 
     reply_buffers = None
+    most_processes = float("inf")
 
     def __init__(self, clock: VirtualClock, hardware: Hardware, store: Store, seed: int) -> None:
         self.clock, self.hardware, self.store = clock, hardware, store

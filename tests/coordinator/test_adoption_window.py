@@ -27,6 +27,7 @@ class Takeover:
         self._tasks: list[asyncio.Task[None]] = []
         self.fleet = WorkerFleet(runtime, 2, clock, self._spawn, print)
         self._spawn(self.fleet.pacer.run())
+        runtime.most_processes = float("inf")
         self.staffing = Staffing(runtime, self.fleet, clock, self._spawn, print)
 
     def _spawn(self, work: Any) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import nullcontext, suppress
 from functools import partial
 
@@ -49,6 +49,12 @@ RAY_THREADS = 16
 REPLACEMENT_SECONDS = 5.0
 """The longest that facets wait for a replacement facet worker on a node that is otherwise well."""
 
+NEEDED_PROCESSES = 3
+"""Each node gets its raylet, its facet worker and one gridder, however few the leader can serve."""
+
+PLACE_SECONDS = 5.0
+"""How often a gridder for which the leader has no place asks again."""
+
 Role = type[Gridder] | type[FacetWorker]
 
 
@@ -79,6 +85,8 @@ class Staffing:
         self._node_of: dict[str, str] = {}  # the name of each
         self._joining: dict[str, float] = {}  # nodes with no facet worker yet, and a deadline
         self._replacing: dict[str, float] = {}  # the same, for nodes that have had one
+        self._spare_places = math.inf  # for gridders beyond the first of each node
+        self._places_taken = self._awaiting_places = 0
         self._known: set[str] = set()
         self._relaunched: dict[str, float] = {}  # the report of each node that last caused that
         self._not_awaited: str | None = None
@@ -133,6 +141,9 @@ class Staffing:
     def sync_with_live_nodes(self, raylets: Mapping[str, str], nodes: Iterable[Node]) -> None:
         """Start workers on each node that has joined Ray, and give up the workers of dead nodes."""
         working = {node.name: node for node in nodes if node.cores}
+        idle_raylets = sum(name not in working for name in raylets.values())
+        needed = NEEDED_PROCESSES * len(working) + idle_raylets
+        self._spare_places = self._runtime.most_processes - needed
         for name in working.keys() - self._known:
             self._await_node(name)
         self._known |= working.keys()
@@ -205,12 +216,15 @@ class Staffing:
             name: id for name, id in roster.items() if id != raylet and id in alive
         }
         places: list[tuple[Role, int]] = [(FacetWorker, node.facet_memory)]
-        for role, memory in places + [(Gridder, node.gridder_memory)] * node.cores:
+        places += [(Gridder, node.gridder_memory)] * node.cores
+        for number, (role, memory) in enumerate(places, 1):
             name = next((each for each in found if f"/{role.__name__}/" in each), None)
             if name:
                 found.remove(name)
                 self._rosters[node.name][name] = raylet
-            self._spawn(self._keep_worker_running(role, raylet, node, memory, name))
+            keep = partial(self._keep_worker_running, role, raylet, node, memory, name)
+            is_needed = number < NEEDED_PROCESSES
+            self._spawn(keep() if is_needed else self._in_spare_place(keep, raylet, bool(name)))
         self._note_change(node.name)
 
     def _relaunch(self, raylet: str, node: Node) -> None:
@@ -230,6 +244,27 @@ class Staffing:
     def _note_change(self, node: str) -> None:
         self._unwritten.add(node)
         self._roster_changed.set()
+
+    async def _in_spare_place(
+        self, keep: Callable[[], Awaitable[None]], raylet: str, is_running: bool
+    ) -> None:
+        """Keep a further gridder, once the leader has the files to serve one."""
+        staff = self._raylets.get(raylet)
+        if not is_running and self._places_taken >= self._spare_places:
+            if not self._awaiting_places:
+                log.warning(
+                    "Some cores get no gridder, since this node may open files for only %d nodes "
+                    "and workers: raise its hard limit on open files, and restart it",
+                    self._runtime.most_processes,
+                )
+            self._awaiting_places += 1
+            while self._places_taken >= self._spare_places and self._raylets.get(raylet) is staff:
+                await asyncio.sleep(PLACE_SECONDS)
+            self._awaiting_places -= 1
+        if self._raylets.get(raylet) is staff:
+            self._places_taken += 1
+            await keep()
+            self._places_taken -= 1
 
     async def _keep_worker_running(
         self, role: Role, raylet: str, node: Node, memory: int, inherited: str | None

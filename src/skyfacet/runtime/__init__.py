@@ -69,6 +69,10 @@ class Runtime(Protocol):
     def reply_buffers(self) -> ReplyBufferPool | None:
         """The shared memory for peers' replies, or None if this runtime's workers share none."""
 
+    @property
+    def most_processes(self) -> float:
+        """How many nodes and workers there may be in all, while this machine leads."""
+
     def nodes(self) -> dict[str, str]:
         """Return the name of each live node, by an id that changes whenever the node rejoins."""
 

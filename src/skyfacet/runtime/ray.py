@@ -12,7 +12,7 @@ import time
 from collections.abc import Iterable
 from concurrent.futures import Future
 from contextlib import chdir, suppress
-from functools import cache, partial
+from functools import cache, cached_property, partial
 from typing import Any
 
 import ray
@@ -40,9 +40,13 @@ from skyfacet.state.backends import open_store
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.system import allocator
 from skyfacet.system.logs import log_to_stderr
+from skyfacet.system.machine import raise_file_limit
 
 NAMESPACE = "skyfacet"
 """The Ray namespace in which workers are named, so that any coordinator can find them."""
+
+FILES_FOR_EACH_PROCESS, _HEADS_OWN_FILES = 7, 35
+"""The files that Ray's head has open while nodes and workers join: journal/a-thousand-nodes.md."""
 
 
 class RayRuntime:
@@ -62,6 +66,11 @@ class RayRuntime:
         # Ray has the workers of every machine import from the folder in which this is called.
         with chdir("/"):
             ray.init(head, namespace=NAMESPACE, log_to_driver=False, **place)
+
+    @cached_property
+    def most_processes(self) -> float:
+        """Ray's head has this process's limit on open files, and stops answering if it runs out."""
+        return (raise_file_limit() - _HEADS_OWN_FILES) // FILES_FOR_EACH_PROCESS
 
     def nodes(self) -> dict[str, str]:
         alive = (each for each in ray.nodes() if each["Alive"])

@@ -94,6 +94,7 @@ class SimulatedRuntime:
     """One `Runtime` for all simulated processes. It sees for itself which of them is calling."""
 
     reply_buffers = None
+    most_processes = float("inf")
 
     def __init__(self, network: Network, open_store: Callable[[], Store]) -> None:
         self.loss_of: Callable[[str], Loss | None] = lambda method: None
