@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from fractions import Fraction
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,7 @@ from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.science.calibration.outliers import find_limits
 from skyfacet.science.calibration.sweep import Rows
 from skyfacet.science.deconvolution import restoring
-from tests.audit import long_nights, nights
+from tests.audit import long_nights, nights, polarised_nights
 from tests.audit.chains import Chain
 from tests.audit.sky import REFERENCE
 from tests.audit.users import Line
@@ -89,11 +90,15 @@ def without_ripples(model: np.ndarray, residual: np.ndarray, beam: Line) -> Iter
 class Data:
     def __init__(self, request: Line, thinned: Line | None) -> None:
         """`thinned` is the manifest of the thinned PSF, if the run has made one."""
-        seeds = [int(name[1:]) for name in (request["observation"], *request.get("combined", ()))]
+        observation, _, stokes = request["observation"].partition(".")
+        seeds = [int(name[1:]) for name in (observation, *request.get("combined", ()))]
         self.seed, self.size = seeds[0], request.get("image", {"size": nights.SIZE})["size"]
         self.long = self.size == long_nights.SIZE
         self.parent = f"/runs/{request['parent']['run']}" if "parent" in request else None
         night = long_nights.night if self.long else nights.night
+        if stokes:
+            frame = polarised_nights.on_sky if request["parang"] else polarised_nights.stored
+            night = partial(frame, stokes=stokes)
         self.everything = np.concatenate([chunk.ravel() for seed in seeds for chunk in night(seed)])
         self.samples = nights.selected(self.everything, request.get("selection", {}))
         self.bands = nights.sub_bands(self.samples, request.get("channels_out", 1))

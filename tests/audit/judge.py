@@ -19,6 +19,7 @@ from xxhash import xxh3_128_digest
 from xxhash import xxh3_128_hexdigest as digest
 
 from tests.audit import sky
+from tests.audit.features import features_of, outlasted
 from tests.audit.users import Line
 
 Case = partial[None]
@@ -132,6 +133,7 @@ class Judge:
         yield partial(self._answers_are_documented)
         yield partial(self._notes_are_sound)
         yield partial(self._commands_are_sound)
+        yield partial(self._count_what_faults_met)
         for method, path in list(self._routes):
             if method == "PUT" and (named := re.fullmatch(r"/observations/o(\d+)", path)):
                 yield partial(self._chunks_are_kept, path, int(named[1]))
@@ -153,6 +155,24 @@ class Judge:
             any(run.startswith("predict") for run in line.get("runs", ()))
             for line in self._events["fault"]
         )
+
+    def _count_what_faults_met(self) -> None:
+        """Count the complete runs that were seen running both before a fault's end and after its
+        start. They are judged elsewhere.
+        """
+        for (method, path), puts in list(self._routes.items()):
+            seen = self._got("GET", path) if method == "PUT" and path.startswith("/runs/") else []
+            running = [each["end"] for each in seen if each["answer"]["state"] == "running"]
+            if not running or not any(each["answer"]["state"] == "complete" for each in seen):
+                continue
+            first, last = min(running), max(running)
+            if any(each["start"] < last and first < each["end"] for each in self._events["fault"]):
+                self.evidence.update(map(outlasted, features_of(puts[0]["sent"])))
+            self.evidence["runs that outlasted a change of build"] += any(
+                first < each["start"] and each["end"] < last for each in self._events["upgraded"]
+            )
+        squeezed = sum(each["runs"] for each in self._events["squeezed"])
+        self.evidence["runs that ended with no room to spare"] = squeezed
 
     def _commands_are_sound(self) -> None:
         for line in self._events["command"]:

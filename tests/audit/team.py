@@ -15,7 +15,8 @@ from types import ModuleType
 import numpy as np
 from xxhash import xxh3_128_hexdigest as digest
 
-from skyfacet.errors import SkyfacetError
+from skyfacet.errors import SkyfacetError, UnavailableError
+from skyfacet.state.runs import Runs
 from tests.audit import nights
 from tests.audit.users import POINTING, Line, Load, upload
 
@@ -46,14 +47,38 @@ class Team(Load):
             self.employ(partial(_observe, self, token), seeds)
         self.employ(self._revoke, itertools.count())
 
-    def drain(self, dice: Random, kill: Callable[[Line], None]) -> str:
-        """A fault: take a node out as the runbook says, and put it back."""
+    def drain(self, dice: Random, kill: Callable[[str], None]) -> str:
+        """A fault: take some node out, and put it back."""
         nodes = self.insist("GET", "/nodes")["answer"]
         if not nodes:
             return "no-node-to-drain"
         node = dice.choice(nodes + [each for each in nodes if each["leader"]])
-        path, deadline = f"/nodes/{node['name']}/drain", time.monotonic() + PATIENCE_SECONDS
-        if (line := self.insist("PUT", path, intent="steer"))["status"] == 200:
+        self.take_out(node["name"], dice, kill)
+        return "drain-leader" if node["leader"] else "drain-node"
+
+    def upgrade(self, dice: Random, nodes: list[str], restart: Callable[[str], None]) -> None:
+        """A fault: `restart` each node with a new build, and note when the leader's changes."""
+        seen, build = time.monotonic(), self._leading_build()
+        for node in nodes:
+            self.take_out(node, dice, restart, force=True)
+            if (latest := self._leading_build()) != build:
+                self.record.note("upgraded", start=seen, build=latest)
+            seen, build = time.monotonic(), latest
+
+    def _leading_build(self) -> str:
+        while True:
+            for node in self.insist("GET", "/nodes")["answer"]:
+                if node["leader"]:
+                    return node["build"]
+            time.sleep(0.3)
+
+    def take_out(
+        self, node: str, dice: Random, kill: Callable[[str], None], force: bool = False
+    ) -> None:
+        """Drain a node as the runbook says, `kill` it unless that is refused, and undrain it."""
+        path, deadline = f"/nodes/{node}/drain", time.monotonic() + PATIENCE_SECONDS
+        line = self.insist("PUT", path + "?force=true" * force, intent="steer")
+        if line["status"] == 200:
             while line["answer"]["state"] == "draining" and time.monotonic() < deadline:
                 time.sleep(0.3)
                 line = self.insist("GET", path)
@@ -61,7 +86,6 @@ class Team(Load):
             kill(node)
             time.sleep(dice.choice([1, 8]))
         self.insist("DELETE", path)
-        return "drain-leader" if node["leader"] else "drain-node"
 
     def read_products(self, run: str) -> None:
         path = f"/runs/{run}"
@@ -81,6 +105,18 @@ class Team(Load):
                 self.insist("GET", f"{path}/gains?product={table}")["answer"]["tiles"]
             ):
                 self.insist("GET", f"{path}/gains/{index}?levels=true&product={table}")
+        if status["kind"] == "selfcal":
+            self._note_levels(run)
+
+    def _note_levels(self, run: str) -> None:
+        """Note the steps that were told to judge rows by a solve's levels, as no status does."""
+        while True:
+            with suppress(UnavailableError):
+                steps = Runs(self._catalog, self._store).get(run).steps
+                names = [step.name for step in steps if step.operation.get("levels_hold")]
+                self.record.note("levels", run=run, steps=names)
+                return
+            time.sleep(0.3)
 
     def read_image(self, run: str, product: str) -> None:
         manifest = self.insist("GET", f"/runs/{run}/manifest?product={product}")["answer"]
@@ -162,7 +198,7 @@ class Astronomer:
         for run, request in zip(runs, first, strict=False):
             self.submit(run, request)
             self._follow(run, [])
-        if last.get("subtract") or last.get("model"):
+        if self._model in map(last.get, ("subtract", "model", "continue_from")):
             needs.append(f"/models/{self._model}")
         needs += [f"/runs/{run}" for run in runs[-2:-1]]
         if self._dice.random() < 0.3:
@@ -227,10 +263,13 @@ class Astronomer:
         return {"kind": "invert", "image": IMAGE, "weighting": weighting, "selection": selection}
 
     def _ingest(self, seed: int) -> str:
-        path = f"/observations/n{seed}"
-        new = {"owner": "x", "fingerprint": str(seed), "pointing": POINTING}
-        id = self._insist("PUT", path, new | {"contents": self.NIGHTS.CONTENTS})["answer"]["id"]
-        chunks = self.NIGHTS.night(seed)
+        new = {"fingerprint": str(seed), "pointing": POINTING, "contents": self.NIGHTS.CONTENTS}
+        return self._send_observation(f"n{seed}", new, self.NIGHTS.night(seed))
+
+    def _send_observation(self, name: str, new: Line, chunks: list[nights.Samples]) -> str:
+        """Open, fill and seal an observation, and return its id."""
+        path = f"/observations/{name}"
+        id = self._insist("PUT", path, {"owner": "x"} | new)["answer"]["id"]
         for parcel in np.split(np.arange(len(chunks)), 3):
             body = b"".join(nights.encode(chunks[index]) for index in parcel)
             indices = "".join(f"&index={index}" for index in parcel)

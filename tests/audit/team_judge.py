@@ -144,7 +144,8 @@ class TeamJudge(Judge):
         data = Data(request, thinned[0]["answer"] if thinned else None)
         wished_outliers = data.outliers
         uploaded = request.get("subtract") or request.get("model")
-        model: Model | None = self._uploaded(uploaded, data.seed) if uploaded else NO_MODEL
+        start = self._starting_model(request.get("continue_from"), data.seed)
+        model: Model | None = self._uploaded(uploaded, data.seed) if uploaded else start
         # The tables that the last pass may have applied, and those that the next one may.
         applied = due = [self._table(f"/runs/{request['gains']}") if "gains" in request else None]
         finished = made(last) + last["gain_tables"] + _measured(last)
@@ -228,7 +229,8 @@ class TeamJudge(Judge):
                 self._hold(chief is not None, "self-calibration corrects clear errors", path)
         if request["kind"] == "invert" and "cleaning" in request:
             done = sum(step["statistics"].get("iterations", 0) for step in last["steps"])
-            kept = len(model.sources[0]) <= done <= request["cleaning"]["niter"]
+            added = len(model.sources[0]) - len(start.sources[0])
+            kept = added <= done <= request["cleaning"]["niter"]
             self._hold(kept, "cleaning keeps to its iterations", (path, done))
 
     def _survey_is_right(
@@ -257,6 +259,15 @@ class TeamJudge(Judge):
         spectral = "terms" in self._routes["PUT", f"/models/{id}"][0]["sent"]
         return Model((y, x, sky.with_spectra(fluxes) if spectral else fluxes))
 
+    def _starting_model(self, id: str | None, seed: int) -> Model:
+        """The upload, or the last model of the run, from which a clean goes on."""
+        if not (statuses := self._got("GET", f"/runs/{id}")):
+            return self._uploaded(id, seed) if id else NO_MODEL
+        sound = {
+            s["kind"]: s["name"] for s in statuses[-1]["answer"]["steps"] if not s["discarded"]
+        }
+        return self._components(f"/runs/{id}", sound["model"])
+
     def _twins_agree(self, path: str, other: str, data: Data) -> None:
         """The same refinements of the same data give the same chain, whatever befell either."""
         ours, theirs = (self._table(run).chain.corrected(data.samples) for run in (path, other))
@@ -282,7 +293,9 @@ class TeamJudge(Judge):
         spans = [(0, np.inf), *((each["low"], each["high"]) for each in sub_bands)]
         outs = [self._image(path, plane)[y, x] for plane in self._planes(path, name)]
         trials = []
-        for levels_hold, table in ((holds, each) for holds in (True, False) for each in tables):
+        noted = (each for each in self._events["levels"] if path == f"/runs/{each['run']}")
+        levels_hold = any(name in each["steps"] for each in noted)
+        for table in tables:
             rights = data.images(bands, step, model, table, y, x, spans, levels_hold)
             pairs = [right.beside(out) for right, out in zip(rights, outs, strict=True)]
             trials.append((sky.error(*pairs[0]), table, pairs))
@@ -294,6 +307,7 @@ class TeamJudge(Judge):
         for plane, pair in enumerate(pairs):
             if pair[1].any() or outs[plane].any():
                 self._close(label + " sub-band" * bool(plane), f"{path} {name}:{plane}", *pair)
+        self.evidence["passes that relied on levels"] += levels_hold
         self.evidence["shifted passes"] += data.shifted
         self.evidence["passes with outliers"] += "rejected_fraction" in step["statistics"]
         return table

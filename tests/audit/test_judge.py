@@ -9,11 +9,13 @@ from pathlib import Path
 
 import pytest
 
+from tests.audit.continuers import Continuer
 from tests.audit.cubers import Cuber
 from tests.audit.followers import Follower
 from tests.audit.mosaic_judge import MosaicJudge
 from tests.audit.mosaickers import Mosaicker
 from tests.audit.outsider import Outsider
+from tests.audit.polarimetrists import Polarimetrist
 from tests.audit.specialists import Specialist
 from tests.audit.surveyors import Surveyor
 from tests.audit.team import Astronomer, Team
@@ -32,6 +34,10 @@ BATCHED, ABANDONED, WEIGHTED = 950_000, 950_002, 950_003
 """A follower's seeds."""
 JOINED = 980_002
 """A mosaicker's seed, whose runs it does not cancel."""
+SNAPSHOTS_OF_U, CLEAN_OF_Q = 920_004, 920_006
+"""A polarimetrist's seeds, likewise."""
+FROM_AN_UPLOAD, FROM_A_RUN = 940_000, 940_002
+"""A continuer's."""
 
 
 def other_weights(line: Line) -> None:
@@ -202,6 +208,16 @@ MOSAIC_TAMPERINGS = {
 }
 
 
+def the_frame_of_the_feeds(line: Line) -> None:
+    if line["method"] == "PUT" and line["path"].startswith("/runs/t"):
+        line["sent"]["parang"] = False
+
+
+def another_model_to_go_on_from(line: Line) -> None:
+    if line["method"] == "PUT" and line["path"] == f"/runs/t{FROM_A_RUN}-1":
+        line["sent"]["continue_from"] = f"s{FROM_A_RUN}"
+
+
 def tampered(folder: Path, copy: Path, tamper: Callable[[Line], None]) -> Path:
     lines = [json.loads(line) for line in (folder / "record.jsonl").read_text().splitlines()]
     for line in lines:
@@ -245,6 +261,8 @@ def submissions_win(monkeypatch) -> None:
         (Cuber, [SNAPSHOTS, CLEANED, CORRECTED, SPECTRA], CUBE_TAMPERINGS),
         (HastyFollower, [BATCHED, ABANDONED, WEIGHTED], FOLLOW_TAMPERINGS),
         (Mosaicker, [JOINED], MOSAIC_TAMPERINGS),
+        (Polarimetrist, [SNAPSHOTS_OF_U, CLEAN_OF_Q], {the_frame_of_the_feeds: "within 1e-6"}),
+        (Continuer, [FROM_AN_UPLOAD, FROM_A_RUN], {another_model_to_go_on_from: "within 1e-6"}),
     ],
     ids=[
         "astronomer",
@@ -255,6 +273,8 @@ def submissions_win(monkeypatch) -> None:
         "cubes",
         "following",
         "mosaics",
+        "polarisation",
+        "continued",
     ],
 )
 def test_the_judge_passes_a_true_record_and_no_other(tmp_path, user, seeds, tamperings) -> None:

@@ -189,6 +189,14 @@ class Load:
             seconds = min(seconds + 2 * (line["answer"] == "ReadTimeout"), 40)
             time.sleep(0.3)
 
+    def upload_if_room(self, path: str, body: bytes) -> bool:
+        """Repeat an upload until it is stored, or is refused for want of room."""
+        while True:
+            line = self.ask("PUT", path, random.choice(self.urls), body, 20)
+            if line["status"] not in (0, 408, 429, 503) or "no room" in str(line["answer"]):
+                return line["status"] == 204
+            time.sleep(0.3)
+
     def witness(self, run: str, reported: float) -> None:
         """How much a coordinator that started now could keep: only what the catalog names."""
         with suppress(SkyfacetError):

@@ -36,7 +36,7 @@ AuditCount = Annotated[int, typer.Option(help="Of the audit's users.")]
 def campaign(
     seed: int = 1,
     faults: int = 40,
-    cluster: Annotated[str, typer.Option(help="directory, ceph, up or plain.")] = "directory",
+    cluster: Annotated[str, typer.Option(help="directory, ceph, s3, up or plain.")] = "directory",
     only: Annotated[str, typer.Option(help="Kinds of fault, such as 'kill-*,cut-*'.")] = "*",
     nodes: int = 3,
     cores: int = 1,
@@ -50,6 +50,8 @@ def campaign(
     cubers: AuditCount = AuditUsers.cubers,
     followers: AuditCount = AuditUsers.followers,
     mosaickers: AuditCount = AuditUsers.mosaickers,
+    polarimetrists: AuditCount = AuditUsers.polarimetrists,
+    continuers: AuditCount = AuditUsers.continuers,
     operators: Annotated[
         bool, typer.Option(help="Add the audit's users who export corrected data and scrub.")
     ] = AuditUsers.operators,
@@ -72,34 +74,48 @@ def campaign(
     vast_planes: Annotated[
         bool, typer.Option(help="Make cubes' planes in strips, with their images in the store.")
     ] = False,
+    tight: Annotated[
+        bool, typer.Option(help="Leave the store only the room that is kept for accepted runs.")
+    ] = False,
+    upgrades: Annotated[bool, typer.Option(help="Keep giving the nodes new builds.")] = False,
+    claims: Annotated[
+        bool, typer.Option(help="Fail unless faults met all that these options are there to test.")
+    ] = True,
     bug: Annotated[str, typer.Option(help="A bug to seed, from inside/bugs.py.")] = "",
     out: Out = None,
 ) -> None:
     """Start a cluster on this machine, and apply faults to it."""
     from tests.faults import sandbox
     from tests.faults.campaign import Campaign
+    from tests.faults.claims import claims_of, held_to
     from tests.faults.clusters import Setup
 
-    if cluster not in ("plain", "up", "directory", "ceph"):
-        raise typer.BadParameter("The cluster is directory, ceph, up or plain.")
+    if cluster not in ("plain", "up", "directory", "ceph", "s3"):
+        raise typer.BadParameter("The cluster is directory, ceph, s3, up or plain.")
+    audit = audit and not crowded  # there is no memory for the audit's runs
+    if tight and (cluster != "directory" or not audit):
+        raise typer.BadParameter("--tight needs the audit, and --cluster directory.")
+    if upgrades and (cluster in ("plain", "up") or not audit):
+        raise typer.BadParameter("--upgrades needs the audit, and nodes on separate hosts.")
     if strand and cluster != "ceph":
         raise typer.BadParameter("A node can be stranded only with --cluster ceph.")
     if cluster not in ("plain", "up"):
         sandbox.enter()
-    audit = audit and not crowded  # there is no memory for the audit's runs
     delay = AUDIT_CHUNK_DELAY if audit else CHUNK_DELAY
     setup = Setup(cluster, nodes, cores, facet_memory=facet_memory, chunk_delay=delay, bug=bug)
-    setup = replace(setup, vast=vast, vast_planes=vast_planes)
+    setup = replace(setup, vast=vast, vast_planes=vast_planes, tight=tight, upgrades=upgrades)
     shape = CROWDED if crowded else Shape()
     if crowded:
         cap = tight_cap(shape, nodes)
         setup, shape = replace(setup, facet_memory=str(cap)), replace(shape, room=(nodes, cap))
     team = AuditUsers(imagers, astronomers, calibrators, pushers, specialists, operators, aim)
     team = replace(team, cubers=cubers, followers=followers, mosaickers=mosaickers)
+    team = replace(team, polarimetrists=polarimetrists, continuers=continuers)
     everyone = Users(users, shape, team if audit else None)
     plan = Campaign(seed, setup, everyone, faults, only.split(","), overlap, rest, settle, strand)
     folder = new_folder(out)
-    conclude(folder, plan.run(folder))
+    owed = claims_of(setup, everyone.audit) if claims else []
+    conclude(folder, held_to(owed, plan.run(folder)))
 
 
 @app.command()

@@ -13,8 +13,9 @@ from pathlib import Path
 
 from tests.faults.checker import Verdict
 from tests.faults.clusters import Cluster, NetworkCluster, Setup, make_cluster
-from tests.faults.faults import DRAIN, FAULTS, FaultKind, MissedError, Scene
+from tests.faults.faults import DRAIN, FAULTS, UPGRADE, FaultKind, MissedError, Scene
 from tests.faults.history import History, Trouble
+from tests.faults.hoarder import Hoarder
 from tests.faults.load import Load, Users, judge
 
 log = logging.getLogger(__name__)
@@ -42,6 +43,8 @@ class Campaign:
             for name, kind in FAULTS.items()
             if self.setup.kind in kind.clusters and any(fnmatch(name, p) for p in self.kinds)
         ]
+        if self.setup.tight:  # the store's disk is then the hoarder's to resize
+            names = [name for name in names if name != "fill-store"]
         rounds = range(-(-self.faults // len(names)))
         return [name for _ in rounds for name in dealer.sample(names, len(names))][: self.faults]
 
@@ -52,9 +55,10 @@ class Campaign:
             load.start()
             try:
                 with self._stranding(cluster, load):
-                    self._apply_faults(cluster, load)
-                    log.info("The faults have stopped")
-                    cluster.start_nodes()
+                    with self._hoarding(cluster, load):
+                        self._apply_faults(cluster, load)
+                        log.info("The faults have stopped")
+                        cluster.start_nodes()
                     load.settle(self.settle)
             finally:
                 load.history.close()
@@ -88,8 +92,9 @@ class Campaign:
         def drain_nodes() -> None:
             number = len(deck)
             while load.team and not dealt.wait(2 * self.rest):
-                apply(number := number + 1, "drain-node", DRAIN)
+                apply(number := number + 1, *routine)
 
+        routine = ("upgrade-nodes", UPGRADE) if self.setup.upgrades else ("drain-node", DRAIN)
         deck, dealt = self.deck(), threading.Event()
         with ThreadPoolExecutor(1) as operator, ThreadPoolExecutor(self.overlap) as lanes:
             drains = operator.submit(drain_nodes)
@@ -98,6 +103,17 @@ class Campaign:
             finally:
                 dealt.set()
             drains.result()
+
+    @contextmanager
+    def _hoarding(self, cluster: Cluster, load: Load) -> Iterator[None]:
+        if not self.setup.tight:
+            yield
+            return
+        assert isinstance(cluster, NetworkCluster) and load.team
+        hoarder = Hoarder(cluster, load.team)
+        hoarder.start()
+        yield
+        hoarder.finish(self.settle)
 
     @contextmanager
     def _stranding(self, cluster: Cluster, load: Load) -> Iterator[None]:

@@ -2,8 +2,10 @@
 
 import os
 import secrets
+import shutil
 import signal
 import sys
+import tempfile
 from abc import ABC, abstractmethod
 from contextlib import suppress
 from dataclasses import dataclass
@@ -24,16 +26,26 @@ from skyfacet.store import Store
 from tests.audit.outsider import survivors
 from tests.faults import sandbox
 from tests.faults.inside import hooks
-from tests.faults.network import ADDRESSES, Network
+from tests.faults.network import ADDRESSES, CLIENTS, Network
 from tests.faults.servers import Server, family, kill
 from tests.support.clusters import ROLES, signal_all
-from tests.support.servers import REPOSITORY, etcd_url, make_keys, wait_until
+from tests.support.servers import (
+    CREDENTIALS,
+    REPOSITORY,
+    S3Service,
+    etcd_url,
+    fetch,
+    make_keys,
+    wait_until,
+)
 
-Kind = Literal["plain", "up", "directory", "ceph"]
+Kind = Literal["plain", "up", "directory", "ceph", "s3"]
 
 PORT = 7400
 WORKER_PORTS = f"{PORT + 4}-{PORT + 99}"
 STORE_SIZE = "32g"
+_GATEWAY_PORTS = 8333, 8334
+_SOURCES = Path(skyfacet.__file__).parents[1]
 
 
 @dataclass(frozen=True)
@@ -47,6 +59,8 @@ class Setup:
     bug: str = ""  # one of `inside.bugs`
     vast: bool = False  # see `hooks.work_as_if_vast`
     vast_planes: bool = False  # see `hooks.make_planes_as_if_vast`
+    tight: bool = False  # see `hoarder`
+    upgrades: bool = False  # the operator upgrades the nodes in turn, and does not just drain them
 
 
 class Cluster(ABC):
@@ -123,9 +137,8 @@ class Cluster(ABC):
 
     def _environment(self, store: str, catalog: str) -> dict[str, str]:
         """The nodes run the same code as the harness, with the hooks inside."""
-        path = Path(hooks.__file__).parent, Path(skyfacet.__file__).parents[1], REPOSITORY
         return {
-            "PYTHONPATH": os.pathsep.join(map(str, path)),
+            "PYTHONPATH": _python_path(_SOURCES),
             "OPENBLAS_NUM_THREADS": "1",
             hooks.CONTROL: str(self.control),
             hooks.BACKENDS: f"{store} {catalog}",
@@ -183,10 +196,13 @@ class NetworkCluster(Cluster):
         self.keys = make_keys(root, *ADDRESSES)
         self._lay_out_etcd()
         self.ceph: list[Server] = []
-        self.store_url = self._lay_out_ceph() if setup.kind == "ceph" else self._mount_store()
-        self.direct_store_url = self.store_url if self.ceph else str(self.store_disk)
+        self.gateways: list[Server] = []  # of S3
+        lay_out = {"ceph": self._lay_out_ceph, "s3": self._lay_out_s3}
+        self.store_url = lay_out.get(setup.kind, self._mount_store)()
+        self.store_servers = self.ceph + self.gateways
+        self.direct_store_url = self.store_url if self.store_servers else str(self.store_disk)
         self.store = open_store(self.direct_store_url)
-        self.backends = self.etcd + self.ceph
+        self.backends = self.etcd + self.store_servers
         token = secrets.token_hex(16)
         self.nodes = {name: self._node(name, token) for name in self.names}
         self.launchers = list(self.nodes.values())
@@ -195,6 +211,21 @@ class NetworkCluster(Cluster):
 
     def node_processes(self, node: str) -> list[psutil.Process]:
         return self.nodes[node].processes()
+
+    def make_build(self) -> Path:
+        """Copy the sources, add a module that makes them another build, and return their folder."""
+        folder = Path(tempfile.mkdtemp(prefix="build-", dir=self.root))
+        shutil.copytree(_SOURCES / "skyfacet", folder / "skyfacet")
+        (folder / "skyfacet" / "patch.py").write_text(f"NAME = {folder.name!r}\n")
+        return folder
+
+    def restart_with(self, sources: Path, name: str) -> None:
+        """Restart a node, which runs these sources from now on."""
+        node = self.nodes[name]
+        with node.lock:
+            node.kill()
+            node.environment = {**node.environment, "PYTHONPATH": _python_path(sources)}
+            node.start()
 
     def etcd_leader(self) -> Server:
         for server, member in zip(self.etcd, self._members, strict=True):
@@ -216,6 +247,8 @@ class NetworkCluster(Cluster):
         """Until every server of the store is back, and it has every copy."""
         if self.ceph:
             wait_until(lambda: not self._ceph_site.problems(self.keys), 300)
+        if self.gateways:
+            wait_until(lambda: all(fetch(url, self.keys) for url in self._s3.endpoints))
 
     def _start_backends(self) -> None:
         for server in self.etcd:
@@ -225,7 +258,23 @@ class NetworkCluster(Cluster):
             for server in self.ceph:
                 server.start("--bootstrap")
             self._ceph_site.prepare(self.keys)
-            self.await_store()
+        if self.gateways:
+            self._s3.start_objects()
+            for server in self.gateways:
+                server.start()
+        self.await_store()
+
+    def _lay_out_s3(self) -> str:
+        """Two gateways, each on its own host. The objects behind them suffer no faults."""
+        os.environ.update(CREDENTIALS)
+        self._s3 = S3Service(self.store_disk, gateways=0, host=CLIENTS.address)
+        self._s3.keys = self.keys
+        for index, port in enumerate(_GATEWAY_PORTS):
+            host = self.network.add(f"gateway{index}")
+            command = [sys.executable, "-m", *self._s3.gateway(host.address, port).arguments]
+            self.gateways.append(Server(self.root / host.name, command, host))
+            self._s3.endpoints.append(f"https://{host.address}:{port}")
+        return self._s3.url_of("")
 
     def _lay_out_ceph(self) -> str:
         """Four machines, each run by the site's own launcher. Nodes talk to all of them."""
@@ -264,10 +313,15 @@ class NetworkCluster(Cluster):
         command = self._skyfacet("node", f"--catalog={self.catalog_url}", f"--name={name}")
         command += [f"--store={self.store_url}", f"--host={host.address}", f"--scratch={disk}"]
         command += [f"--port-base={PORT}", f"--cores={self.setup.cores}"]
-        store = "store.ceph.CephStore" if self.ceph else "store.directory.DirectoryStore"
+        remote = {"ceph": "store.ceph.CephStore", "s3": "store.s3.S3Store"}
+        store = remote.get(self.setup.kind, "store.directory.DirectoryStore")
         environment = self._environment(store, "catalog.etcd.EtcdCatalog")
         environment |= {"SKYFACET_TOKEN": token, "SKYFACET_ENGINE_SECRET": token[::-1]}
         return Server(disk, command, host, environment | {hooks.NODE: name})
+
+
+def _python_path(sources: Path) -> str:
+    return os.pathsep.join(map(str, (Path(hooks.__file__).parent, sources, REPOSITORY)))
 
 
 def make_cluster(root: Path, setup: Setup) -> Cluster:

@@ -150,13 +150,22 @@ def send_random_signal(scene: Scene) -> str:
 def drain_node(scene: Scene) -> str:
     """Take a node out as the runbook says, kill it, and put it back."""
 
-    def restart(node: dict[str, Any]) -> None:
-        signal_all(scene.cluster.node_processes(node["name"]), signal.SIGKILL)
+    def restart(node: str) -> None:
+        signal_all(scene.cluster.node_processes(node), signal.SIGKILL)
         time.sleep(1)
         scene.cluster.start_nodes()
 
     assert scene.load.team
     return scene.load.team.drain(scene.random, restart)
+
+
+def upgrade_nodes(scene: Scene) -> str:
+    """Give every node a new build as the runbook says, ending with the leader."""
+    cluster, leader = scene.cluster, scene.cluster.leader()
+    nodes, sources = sorted(cluster.names, key=lambda name: name == leader), cluster.make_build()
+    assert scene.load.team
+    scene.load.team.upgrade(scene.random, nodes, partial(cluster.restart_with, sources))
+    return sources.name
 
 
 def restart_everything(scene: Scene) -> str:
@@ -383,14 +392,14 @@ def unmount_store(scene: Scene) -> str:
 
 
 def lose_store_server(how: str, scene: Scene) -> str:
-    server = scene.random.choice(scene.cluster.ceph)
+    server = scene.random.choice(scene.cluster.store_servers)
     _lose_servers([server], how, scene)
     scene.cluster.await_store()
     return server.name
 
 
 def lose_gateways(scene: Scene) -> str:
-    _lose_servers(scene.cluster.ceph, "isolate", scene)
+    _lose_servers(scene.cluster.store_servers, "isolate", scene)
     return "every gateway"
 
 
@@ -465,16 +474,16 @@ def _damage(scene: Scene, key: str, position: int) -> bool:
 @dataclass(frozen=True)
 class FaultKind:
     strike: Callable[[Scene], str]
-    clusters: tuple[Kind, ...] = ("plain", "up", "directory", "ceph")
+    clusters: tuple[Kind, ...] = ("plain", "up", "directory", "ceph", "s3")
     holds: tuple[str, ...] = ()
     """Faults that hold the same thing never overlap: together they could destroy every copy."""
 
 
 def _catalogue() -> dict[str, FaultKind]:
-    hooked = partial(FaultKind, clusters=("up", "directory", "ceph"))
-    networked = partial(FaultKind, clusters=("directory", "ceph"))
+    hooked = partial(FaultKind, clusters=("up", "directory", "ceph", "s3"))
+    networked = partial(FaultKind, clusters=("directory", "ceph", "s3"))
     of_etcd = partial(networked, holds=("etcd",))
-    of_store = partial(FaultKind, clusters=("ceph",), holds=("store",))
+    of_store = partial(FaultKind, clusters=("ceph", "s3"), holds=("store",))
     kinds = {
         "kill-node": FaultKind(kill_node),
         "pause-node": FaultKind(pause_node),
@@ -485,14 +494,14 @@ def _catalogue() -> dict[str, FaultKind]:
         "cut-one-way": networked(cut_one_way),
         "cut-workers": networked(cut_workers),
         "cut-from-etcd": networked(partial(cut_from, "etcd")),
-        "cut-from-store": FaultKind(partial(cut_from, "ceph"), ("ceph",)),
+        "cut-from-store": FaultKind(partial(cut_from, "store_servers"), ("ceph", "s3")),
         "jump-clock": networked(jump_clock),
         "skew-clock": networked(skew_clock),
         "slow-store": hooked(slow_store),
         "fill-store": FaultKind(fill_store, ("directory",), ("store",)),
         "unmount-store": FaultKind(unmount_store, ("directory",), ("store",)),
         "isolate-gateways": of_store(lose_gateways),
-        "empty-volume-disk": of_store(lose_volume_disk, holds=("etcd", "store")),
+        "empty-volume-disk": FaultKind(lose_volume_disk, ("ceph",), ("etcd", "store")),
         "damage-checkpoints": FaultKind(damage_checkpoints),
         "damage-chunk": FaultKind(damage_chunk, holds=("chunks",)),
         "withhold-chunk": FaultKind(withhold_chunk, holds=("chunks", "store")),
@@ -518,5 +527,5 @@ def _catalogue() -> dict[str, FaultKind]:
 
 
 FAULTS = _catalogue()
-DRAIN = FaultKind(drain_node)
-"""Drains are not dealt from the deck. They go on beside it, one at a time."""
+DRAIN, UPGRADE = FaultKind(drain_node), FaultKind(upgrade_nodes)
+"""These are not dealt from the deck. They go on beside it, one at a time."""

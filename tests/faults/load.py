@@ -17,11 +17,13 @@ from urllib.parse import urlsplit
 from skyfacet.client.address import Locator
 from skyfacet.state.backends import open_catalog, open_store
 from tests.audit.calibrators import start_calibrators
+from tests.audit.continuers import start_continuers
 from tests.audit.cubers import start_cubers
 from tests.audit.followers import start_followers
 from tests.audit.mosaic_judge import MosaicJudge
 from tests.audit.mosaickers import start_mosaickers
 from tests.audit.operators import start_operators
+from tests.audit.polarimetrists import start_polarimetrists
 from tests.audit.pushers import start_pushers
 from tests.audit.specialists import start_specialists
 from tests.audit.surveyors import start_surveyors
@@ -50,6 +52,8 @@ class AuditUsers:
     cubers: int = 0
     followers: int = 0
     mosaickers: int = 0
+    polarimetrists: int = 0
+    continuers: int = 0
 
 
 @dataclass(frozen=True)
@@ -97,6 +101,8 @@ class Load:
             start_cubers(self.team, self._seed, audit.cubers)
             start_mosaickers(self.team, self._seed, audit.mosaickers)
             start_followers(self.team, self._seed, audit.followers)
+            start_polarimetrists(self.team, self._seed, audit.polarimetrists)
+            start_continuers(self.team, self._seed, audit.continuers)
             if audit.operators:
                 start_operators(self.team, self._seed, self._store, self._backends)
         self.workload.start()

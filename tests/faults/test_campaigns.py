@@ -10,16 +10,23 @@ import pytest
 
 from tests.faults import sandbox
 from tests.faults.checker import Verdict
+from tests.faults.claims import claims_of, held_to
+from tests.faults.clusters import Setup
+from tests.faults.load import AuditUsers
 from tests.support.servers import REPOSITORY
 
 SMALL_MACHINE = len(os.sched_getaffinity(0)) < 8
 
 
 def campaign(folder: Path, cluster: str, seed: int, kinds: list[str], *flags: str) -> Verdict:
-    """Each kind once, by the command itself, which makes its own sandbox."""
+    """Each kind once, by the command itself, which makes its own sandbox.
+
+    So few faults may miss any one kind of run, so each test says what evidence it needs.
+    """
     options = {"cluster": cluster, "seed": seed, "only": ",".join(kinds), "faults": len(kinds)}
     options |= {"users": 2 if SMALL_MACHINE else 3, "rest": 1, "out": folder}
-    command = [sys.executable, "-m", "tests.faults", "campaign", "--no-audit", *flags]
+    command = [sys.executable, "-m", "tests.faults", "campaign", "--no-audit", "--no-claims"]
+    command += flags
     command += [f"--{name}={value}" for name, value in options.items()]
     outcome = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE)
     assert outcome.stdout, "The campaign broke down before its verdict."
@@ -56,6 +63,23 @@ def test_a_cluster_on_ceph_keeps_the_promises(tmp_path: Path) -> None:
     if not SMALL_MACHINE:
         kinds += ["pause-store-server", "restart-everything"]
     assert_promises_kept(campaign(tmp_path, "ceph", 5, kinds), kinds)
+
+
+def test_a_cluster_on_s3_keeps_the_promises(tmp_path: Path) -> None:
+    if reason := sandbox.obstacle():
+        pytest.skip(reason)
+    kinds = ["kill-store-server", "isolate-gateways", "crash-after-ingest-put"]
+    assert_promises_kept(campaign(tmp_path, "s3", 6, kinds), kinds)
+
+
+def test_a_campaign_fails_if_it_never_met_what_it_claims_to_test() -> None:
+    claims = claims_of(Setup(vast=True), AuditUsers(mosaickers=1))
+    verdict = Verdict({}, dict.fromkeys(claims, 1), {})
+    assert held_to(claims, verdict) == verdict
+    for missed in ("audit: mosaics that outlasted a fault", "audit: sharded steps seen part saved"):
+        lacking = Verdict({}, verdict.evidence | {missed: 0}, {})
+        [[problem]] = held_to(claims, lacking).violations.values()
+        assert missed in problem
 
 
 def test_a_site_gains_racks_and_then_loses_one(tmp_path: Path) -> None:

@@ -261,30 +261,39 @@ class S3Service:
     `url` opens it as a store, with `CREDENTIALS` in the environment.
     """
 
-    def __init__(self, root: Path, gateways: int = 1) -> None:
+    def __init__(self, root: Path, gateways: int = 1, host: str = HOST) -> None:
+        """`host` is the address of the server that holds the objects."""
         self.keys = make_keys(root)
         master, volume, filer, *ports = (reserve_port() for _ in range(3 + gateways))
-
-        def weed(name: str, *arguments: str) -> Server:
-            return Server(root / name, ["tests.support.weed", root / name, *arguments])
-
+        self._root, self._filer = root, f"{host}:{filer}"
         layout = f"-master.port={master}", f"-volume.port={volume}", f"-filer.port={filer}"
         layout += "-master.volumeSizeLimitMB=256", "-volume.max=64", "-volume.minFreeSpace=1GiB"
-        layout += f"-ip={HOST}", "-dir=.", "-master.telemetry=false", "-filer.localSocket=socket"
-        gateway = f"-ip.bind={HOST}", f"-filer={HOST}:{filer}", "-localSocket=socket"
-        gateway += f"-cert.file={self.keys.certificate}", f"-key.file={self.keys.key}"
-        gateway += "-iam=false", "-port.iceberg=0", "-port.lance=0", "-autoCreateBucket=false"
-        self.gateways = [weed(f"s3-{port}", "s3", f"-port={port}", *gateway) for port in ports]
-        self.servers = [weed("objects", "server", "-filer", *layout), *self.gateways]
+        layout += f"-ip={host}", "-dir=.", "-master.telemetry=false", "-filer.localSocket=socket"
+        self.gateways = [self.gateway(HOST, port) for port in ports]
+        self.servers = [self._weed("objects", "server", "-filer", *layout), *self.gateways]
         self.endpoints = [f"https://{HOST}:{port}" for port in ports]
         self.url = self.url_of("")
-        self._bucket = f"http://{HOST}:{filer}/buckets/skyfacet/"
+        self._bucket = f"http://{self._filer}/buckets/skyfacet/"
+
+    def gateway(self, host: str, port: int) -> Server:
+        """Describe a gateway, without starting it."""
+        flags = f"-port={port}", f"-ip.bind={host}", f"-filer={self._filer}", "-localSocket=socket"
+        flags += f"-cert.file={self.keys.certificate}", f"-key.file={self.keys.key}"
+        flags += "-iam=false", "-port.iceberg=0", "-port.lance=0", "-autoCreateBucket=false"
+        return self._weed(f"s3-{port}", "s3", *flags)
+
+    def start_objects(self) -> None:
+        """Start the server that holds the objects, and make the bucket."""
+        self.servers[0].start()
+        wait_until(lambda: httpx.post(self._bucket, trust_env=False).status_code in (201, 409))
+
+    def _weed(self, name: str, *arguments: str) -> Server:
+        return Server(self._root / name, ["tests.support.weed", self._root / name, *arguments])
 
     def __enter__(self) -> "S3Service":
         os.environ.update(CREDENTIALS)
         with _killed_on_failure(self.servers):
-            self.servers[0].start()
-            wait_until(lambda: httpx.post(self._bucket, trust_env=False).status_code in (201, 409))
+            self.start_objects()
             for gateway in self.gateways:
                 gateway.start()
             wait_until(lambda: all(fetch(url, self.keys) for url in self.endpoints))

@@ -16,10 +16,14 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from skyfacet.errors import UnavailableError
+
 CONTROL = "SKYFACET_FAULTS_CONTROL"
 NODE = "SKYFACET_FAULTS_NODE"
 BUG = "SKYFACET_FAULTS_BUG"
 BACKENDS = "SKYFACET_FAULTS_BACKENDS"
+OVERFLOWS = "overflows"
+"""The file in the control folder that lists the puts which found the store full."""
 
 STEPS = {
     "ingest-put": r"put observations/.*/chunks/",
@@ -122,7 +126,13 @@ def _wrap(backend: type, method: str, control: Path, describe: Callable[..., str
         if line.startswith("get observations/") and "/chunks/" in line and _is_worker():
             time.sleep(_setting(control / "chunk-delay"))
         _spring(control, "before", steps)
-        outcome = original(self, *arguments, **keywords)
+        try:
+            outcome = original(self, *arguments, **keywords)
+        except UnavailableError as error:
+            if "The store is full" in str(error):
+                with (control / OVERFLOWS).open("a") as overflows:
+                    print(line, file=overflows)
+            raise
         _spring(control, "after", steps)
         return outcome
 
