@@ -17,6 +17,9 @@ WORKERS ?= $(shell $(BIN)/python -c 'from skyfacet.system.machine import *; \
 SEED ?= $(shell date +%s)
 SEED := $(SEED)
 CHAOS ?= --faults 40
+# The fewest users who between them make every kind of run.
+FEATURES := --users 1 --imagers 1 --astronomers 2 --calibrators 1 --pushers 1 --specialists 0 \
+	--no-operators --cubers 3 --followers 1 --mosaickers 1 --polarimetrists 1 --continuers 1
 SIMULATION ?= --faults 1000000 --jobs $(shell nproc)
 
 .PHONY: install wheel demo docs lint check test chaos simulation pins clean build-tools test-tools
@@ -56,7 +59,10 @@ test: test-tools lint docs $(PEERS)
 chaos: test-tools .venv/dev.stamp
 	$(COMPILE)
 	$(BIN)/python -m tests.faults campaign --seed $(SEED) $(CHAOS)
-	$(BIN)/python -m tests.faults campaign --seed $(SEED) --vast --cubers 2 $(CHAOS)
+	$(BIN)/python -m tests.faults campaign --seed $(SEED) --vast --cubers 3 $(CHAOS)
+	$(BIN)/python -m tests.faults campaign --seed $(SEED) --upgrades --vast-planes $(FEATURES) $(CHAOS)
+	$(BIN)/python -m tests.faults campaign --seed $(SEED) --cluster s3 $(FEATURES) $(CHAOS)
+	$(BIN)/python -m tests.faults campaign --seed $(SEED) --tight $(FEATURES) $(CHAOS)
 	$(BIN)/python -m tests.faults campaign --seed $(SEED) --cluster plain --only random-signal \
 		--faults 15 --overlap 1 --rest 12
 	$(BIN)/python -m tests.faults campaign --seed $(SEED) --cluster up --only random-signal \

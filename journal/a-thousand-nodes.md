@@ -98,6 +98,6 @@ The price is that among 8,000, a worker that died with the leader can hold the r
 - **Runs wait while nodes join**, for up to 62 s when the 980 were added. We did not measure that again with the 16 threads.
 - **Pass 4 duplicated 9,287 units.** Adopted units that had already finished return at once, which probably makes all later ones look overdue. Pass 5 duplicated none, but spent 20 s on its last 1%.
 - **In pass 3, Ray took two minutes to start 83 of the replacements.** We did not find out why.
-- **A head that runs out of files stops answering.** That happened with TLS at 2,840 workers, which is seven files for each. Its supervisor replaced it, and the rest then joined.
-- **In pass 6, five gridders passed their cap** of 620 MiB and were replaced. The plan said 570, and has no term for the number of sources that are generated, which may be why.
+- **A head that runs out of files stops answering.** That happened with TLS at 2,840 workers, which is seven files for each. Its supervisor replaced it, and the rest then joined. [That is mended](bugs/head-runs-out-of-files.md).
+- **In pass 6, five gridders passed their cap** of 620 MiB and were replaced. The plan said 570, and has no term for the number of sources that are generated, which we took for the cause. [It is not](bugs/head-runs-out-of-files.md#gridders-that-passed-their-cap).
 - We did not try 64 hosts or shards, a self-calibration, a lost rack, or gridders that read the store, at this size. More hosts would give a new head more to answer.

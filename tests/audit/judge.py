@@ -249,11 +249,14 @@ class Judge:
         answers, ends = [s["answer"] for s in statuses], np.array([s["end"] for s in statuses])
         marks = np.array([(a["progress"] or 0, RANKS[a["state"]], len(made(a))) for a in answers])
         harms = [s["start"] for s in self._events["fault"] if f"{path[1:]}/" in s.get("target", "")]
+        spoilt = [s["end"] for s in self._events["spoilt"] if path == f"/runs/{s['run']}"]
+        harms += spoilt
+        # A run warns of lost scratch once the planes that do not need it have been made.
+        tells = answers[-1]["state"] == "cancelled" or "scratch" in str(answers[-1]["warnings"])
         for line, mark in zip(statuses, marks, strict=True):
             answer, withheld = line["answer"], line["answer"]["progress"] is None
-            redoing = answer["lost_progress"] > 1e-9 and any(
-                "redone" in x for x in answer["warnings"]
-            )
+            warns = "redone" in str(answer["warnings"]) or (bool(spoilt) and tells)
+            redoing = answer["lost_progress"] > 1e-9 and warns
             self._hold(withheld == redoing, "progress is null just while work is redone", line)
             damaged = min(harms, default=np.inf) < line["end"]
             self._hold(damaged or not withheld, "progress is null only after damage", line)

@@ -4,10 +4,10 @@ import itertools
 from collections.abc import Callable
 from functools import partial
 
-from tests.audit import polarised_nights
+from tests.audit import nights, polarised_nights
 from tests.audit.cubers import Cuber
-from tests.audit.team import Team
-from tests.audit.users import POINTING, Line
+from tests.audit.team import IMAGE, Team
+from tests.audit.users import POINTING, Line, upload
 
 
 def start_polarimetrists(team: Team, seed: int, count: int) -> None:
@@ -38,6 +38,9 @@ class Polarimetrist(Cuber):
         new["contents"] = polarised_nights.CONTENTS
         chunks = polarised_nights.stored(self._seed, stokes)
         return self._send_observation(f"n{self._seed}.{stokes}", new, chunks)
+
+    def upload_model(self, id: str) -> Line:
+        return upload(self._insist, id, IMAGE, nights.sources(self._seed), stokes=self._imaged)
 
     def _programmes(self) -> list[Callable[[], list[Line]]]:
         return [self._snapshots, self._cleaning, self._cleaned]

@@ -129,6 +129,7 @@ class Team(Load):
             if keys := sorted(self._store.keys(f"runs/{run}/pieces/")):
                 data = bytearray(self._store.get(key := dice.choice(keys)))
                 data[dice.randrange(len(data))] ^= 0x10
+                self.record.note("spoilt", run=run)
                 self._store.put(key, data) if dice.random() < 0.5 else self._store.delete(key)
             return bool(keys)
         return True

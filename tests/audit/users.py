@@ -43,6 +43,7 @@ def upload(
     image: Line,
     sources: tuple[np.ndarray, np.ndarray, np.ndarray],
     centre: Sequence[float] | None = None,
+    stokes: str = "I",
 ) -> Line:
     """Upload a model of one tile, or of one for each term if the fluxes are [term, source]."""
     (y, x, fluxes), size, tiles = sources, image["size"], []
@@ -52,7 +53,8 @@ def upload(
         insist("POST", f"/models/{id}/tiles?tile={size}&dtype=float32", pixels.tobytes())
         tiles.append(digest(pixels.tobytes()))
     direction = dict(zip(("right_ascension", "declination"), centre or sky.DIRECTION, strict=True))
-    new = {"geometry": image, "pointing": POINTING | direction, "tile": size, "dtype": "float32"}
+    pointing = POINTING | direction | {"stokes": stokes}
+    new = {"geometry": image, "pointing": pointing, "tile": size, "dtype": "float32"}
     if fluxes.ndim > 1:
         new["terms"] = {"reference": sky.REFERENCE, "count": len(fluxes)}
     return insist("PUT", f"/models/{id}", new | {"tiles": tiles})

@@ -1,0 +1,23 @@
+# Ray's head ran out of files, and stopped answering
+
+Scripts: none. State: fixed.
+
+Found by: [the trial of a thousand nodes](../a-thousand-nodes.md).
+
+**How it showed.** With a hard limit of 20,000 files, the head fell silent at 2,840 workers, and its supervisor replaced it. The same happened on one machine, under `ulimit -n 140` with 4 nodes of 5 cores.
+
+**Cause.** A node already raised its soft limit to the hard one, but the coordinator started a worker for every core whatever that was. The head needs up to seven files for each node and worker while they join.
+
+**Fix.** The coordinator runs beside the head, with the same limit. Every node gets its facet worker and one gridder, and further gridders start only while the limit allows. The log says when some do not, and they start when others leave or a node with a higher limit leads.
+On the same machine the head then had 121 files open, was not replaced, and an invert completed. We do not raise the hard limit, which is the operator's choice.
+
+**Test.** `tests/simulation/test_open_files.py`
+
+**Cost.** A hard limit of 1,024 allows 141 nodes and workers together, and one of 20,000 allows 2,852. A few more used to fit once they had all joined. The site's units allow 150,000.
+A limit below 21 files for each node is still too low.
+
+## Gridders that passed their cap
+
+In the same trial five of some 2,000 gridders passed a cap of 620 MiB, where the plan said 570. They were replaced, and the image was right.
+We had blamed the 200 generated sources, for which the plan has no term. But generating one of that pass's chunks takes 11 MiB with 7 sources, 9 with 200 and 21 with 5,000, by `tracemalloc`.
+So that was not the cause. We have not found it, and have not repeated the pass.
