@@ -77,6 +77,8 @@ class Stepped:
         manifest = Ref(f"manifest-{len(self.finished)}", 0, "")
         step = replace(self.run.step, manifest=manifest, statistics=STEP_FIGURES | found)
         after = Stepped(self.workflow, (*self.run.steps[:-1], step))
+        stored = [each.name for each in self.run.steps[:-1]]  # in records that never change
+        assert [each.name for each in after.run.steps[: len(stored)]] == stored
         steps = after.run.all_steps
         assert len({each.name for each in steps}) == len(steps)
         assert after.over or abs(sum(each.share for each in steps) - 1) < 1e-9

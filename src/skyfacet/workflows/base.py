@@ -186,6 +186,8 @@ class StepHistory:
         return next(each for each in names if not self.has(each))
 
     def rename(self, step: StepOutcome, name: str) -> None:
+        """Rename the latest step. The records of earlier ones never change."""
+        assert step is self.outcomes[-1]
         step.name = self.unused(name)
 
 

@@ -135,12 +135,10 @@ def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
     objection = attempt.alone and judge.objection(evidence)
     if not objection:
         return replace(attempt, verdict=Verdict.SETTLED)
-    restored = attempt.last
+    imager.history.rename(attempt.last, "calibrated-image")
     fair = _with_flagged_rival(imager, attempt)
     if fair.alone and attempt.alone and fair.alone.residual is not attempt.alone.residual:
-        imager.history.rename(restored, "second-image")  # interference may have made false sources
-        return judged(imager, fair, name)
-    imager.history.rename(restored, "calibrated-image")
+        return judged(imager, fair, name)  # interference may have made false sources
     return fair.without_gains(objection)
 
 
