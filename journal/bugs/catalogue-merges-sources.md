@@ -1,6 +1,6 @@
 # The catalogue merged sources that lay behind diffuse emission, or whose wings overlapped
 
-Scripts: `science/catalogue-merges-sources`. State: fixed, but for a limit that has no fix.
+Scripts: `science/catalogue-merges-sources`. State: fixed, but for a limit that has no fix, and for tight lattices of discs.
 
 Found by: the independent review of commit 30df955.
 
@@ -54,5 +54,16 @@ But such an island had as few as 20 rows, and one held up to 113 sources' flux. 
 In four drawn islands of 144 sources, the worst flux had been 100 to 660% wrong. It is 0.2% for Gaussians and 5.4% for discs, and an island takes 2 to 10 s in place of 0.25.
 The test is `test_an_island_with_too_many_peaks_for_one_fit_is_fitted_in_parts`.
 
-**What is left.** An island whose profiles' windows hold over 2^21 pixels is still not fitted, as one of 441 resolved sources was not. Lattices of 121 that are only 8 or 10 pixels apart, under a beam of 5, still give 22 and 34 rows, which was not traced.
-Those rows are marked as blended, and have their island's flux.
+**Lattices and larger islands.** Each part was fitted as though the sources around it were not there, so in a tight crowd its profiles spread to hold their light, and the fit was given up. A part is now fitted to what all the other profiles leave, in two sweeps, from first guesses that are no wider than the gaps between the peaks.
+The limit of 2^21 pixels now holds for each hundred peaks, and for the whole island only after each fitted profile has been cut to where it has light.
+
+| drawn Gaussians, under a beam of 5 pixels | rows before | rows now | worst flux now |
+|---|---|---|---|
+| 121, of 4 pixels, 8 apart | 20 | 121 | 4.2% |
+| the same, 10 apart | 34 | 121 | 0.1% |
+| 121, of 6 pixels, 10 apart | 15 | 121 | 1.0% |
+| 441, of 7 pixels, about 15 apart | 393, one with 245 times its flux | 441 | 0.1% |
+
+The tests are the second case of that above, and `test_so_is_one_with_too_many_pixels_for_one_fit`. An island of 121 takes 5 to 12 s in place of 3 to 9, and that of 441 takes 21 s in place of 7.
+
+**What is left.** A lattice of 121 exponential discs, 6 pixels wide and 10 apart, is still one row. Their wings add up to a plateau from which no peak falls to half, so the windows are too large, as those of diffuse emission are. The expected failure is `test_a_lattice_of_discs_whose_wings_make_a_plateau_is_fitted`.

@@ -6,6 +6,7 @@ import scipy
 
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.operations.cleaning_memory import _BOX_PIXEL_BYTES
+from skyfacet.science.deconvolution import blends
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, CleaningBox
 from skyfacet.science.deconvolution.restoring import add_far_wings, find_sources, restore
 
@@ -141,11 +142,26 @@ def test_each_source_of_a_crowded_island_has_its_own_flux(seed):
         assert own["flux"] == pytest.approx(flux, rel=0.03)
 
 
-def test_an_island_with_too_many_peaks_for_one_fit_is_fitted_in_parts():
-    places = 30 + 13 * np.indices((11, 11)).reshape(2, -1).T
+@pytest.mark.parametrize("step", [13, 10])
+def test_an_island_with_too_many_peaks_for_one_fit_is_fitted_in_parts(step):
+    places = 30 + step * np.indices((11, 11)).reshape(2, -1).T
     found = listed(sum(gaussian(y, x, 4, 3000) for y, x in places))
     assert list(found["island_sources"]) == [121] * 121
     assert found["flux"] == pytest.approx(3000, rel=0.01)
+
+
+def test_so_is_one_with_too_many_pixels_for_one_fit(monkeypatch):
+    for name, value in {"_MAX_PEAKS": 10, "_PART": 25, "_MIDDLE": 9, "_MAX_PIXELS": 2**17}.items():
+        monkeypatch.setattr(blends, name, value)
+    places = 50 + 13 * np.indices((6, 6)).reshape(2, -1).T
+    found = listed(sum(gaussian(y, x, 6, 3000) for y, x in places))
+    assert list(found["flux"]) == pytest.approx([3000] * 36, rel=0.01)
+
+
+@NOT_FITTED
+def test_a_lattice_of_discs_whose_wings_make_a_plateau_is_fitted():
+    places = 30 + 10 * np.indices((11, 11)).reshape(2, -1).T
+    assert len(listed(sum(disc(y, x, 6, 3000) for y, x in places))) == 121
 
 
 @pytest.mark.parametrize("count", [12, 13])

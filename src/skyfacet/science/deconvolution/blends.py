@@ -7,6 +7,7 @@ of the fit are sparse.
 """
 
 import math
+from collections.abc import Iterable
 from itertools import zip_longest
 from typing import NamedTuple
 
@@ -22,6 +23,8 @@ _Samples = tuple[NDArray, Floats, Floats]  # pixels' places, their heights and t
 
 _MAX_PEAKS = 100  # in one fit, whose time grows as their cube
 _PART, _MIDDLE = 48, 12  # the peaks in each fit of an island with more, and those that are kept
+_SWEEPS = 2  # over those parts
+_FAINTEST_WING = 1e-4  # of a profile's peak
 _MAX_SAMPLES = 2000  # pixels that are fitted, besides those around each peak
 _MAX_PIXELS = 2**21  # in all windows: only the many wide lumps of diffuse emission have more
 _MAX_STEPS = 50
@@ -85,13 +88,14 @@ def fit_group(
     places = _sample(own, peaks, beam)
     samples = places, image[*places], allowed[*places]
     start = [_first_guess(image, heights, each, beam, least) for each in peaks]
-    if sum(own[each.window].size for each in start) > _MAX_PIXELS:
+    fits = max(len(peaks) / _MAX_PEAKS, 1)
+    if sum(own[each.window].size for each in start) > _MAX_PIXELS * fits:
         return []
     if len(peaks) > _MAX_PEAKS:
         profiles = _fit_in_parts(start, samples, own, peaks)
     else:
         profiles = _fit_whole(start, samples, image, own, least)
-    if not profiles:
+    if not 0 < sum(own[each.window].size for each in profiles) <= _MAX_PIXELS + own.size:
         return []
     misfit, total = image.copy(), np.zeros(own.shape)
     with np.errstate(all="ignore"):
@@ -131,20 +135,51 @@ def _fit_in_parts(
 ) -> list[_Profile]:
     """Fit a crowded island's profiles in overlapping parts, and keep those in the middle of each.
 
+    Each part is fitted to what the other profiles leave. Those are only guesses in the first sweep.
     Gives nothing as soon as one leaves its peak, as those of artefacts and diffuse emission do.
     """
-    tree, fitted = scipy.spatial.KDTree(peaks), dict[int, _Profile]()
-    places, values, allowed = samples
-    nearest = tree.query(places.T)[1]
-    for first in (each for each in range(len(peaks)) if each not in fitted):
-        part = tree.query(peaks[first], _PART)[1]
-        is_near, guesses = np.isin(nearest, part), [fitted.get(each, start[each]) for each in part]
-        profiles, _ = _fit(guesses, places[:, is_near], values[is_near], allowed[is_near])
-        for number, profile in zip(part[:_MIDDLE], profiles, strict=False):
-            if not _is_in_place(profile, profile.drawn(), own, peaks[number]):
-                return []
-            fitted.setdefault(number, profile)
-    return [fitted[each] for each in range(len(peaks))]
+    tree, (places, values, allowed) = scipy.spatial.KDTree(peaks), samples
+    nearest, gaps = tree.query(places.T)[1], tree.query(peaks, 2)[0][:, 1]
+    profiles, total = list(map(_narrowed, start, gaps / 2)), np.zeros(own.shape)
+
+    def add(numbers: Iterable[int], factor: int) -> None:
+        for each in map(profiles.__getitem__, numbers):
+            total[each.window] += factor * each.sign * each.drawn()
+
+    add(range(len(peaks)), 1)
+    for _ in range(_SWEEPS):
+        done = set[int]()
+        for first in (each for each in range(len(peaks)) if each not in done):
+            part = tree.query(peaks[first], _PART)[1]
+            add(part, -1)
+            is_near, guesses = np.isin(nearest, part), [profiles[each] for each in part]
+            near = places[:, is_near]
+            fitted, _ = _fit(guesses, near, values[is_near] - total[*near], allowed[is_near])
+            for number, profile in zip(part[:_MIDDLE], fitted, strict=False):
+                if not _is_in_place(profile, profile.drawn(), own, peaks[number]):
+                    return []
+                profiles[number] = profile
+                done.add(number)
+            add(part, 1)
+    return list(map(_trimmed, profiles))
+
+
+def _narrowed(guess: _Profile, half_width: float) -> _Profile:
+    """Limit the width of a first guess, since a peak in a crowd need never fall to half."""
+    shape = guess.shape.copy()
+    shape[3:5] = np.maximum(shape[3:5], _gaussian(1, shape[1:3], half_width)[3:5])
+    return guess._replace(shape=shape)
+
+
+def _trimmed(profile: _Profile) -> _Profile:
+    """Shrink a fitted profile's window to where it has any light, which saves memory."""
+    pixels = profile.drawn()
+    [lit] = scipy.ndimage.find_objects(np.int8(pixels > _FAINTEST_WING * pixels.max()))
+    y, x = (
+        slice(whole.start + part.start, whole.start + part.stop)
+        for whole, part in zip(profile.window, lit, strict=True)
+    )
+    return profile._replace(window=(y, x))
 
 
 def _first_guess(
