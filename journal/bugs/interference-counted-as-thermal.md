@@ -55,3 +55,11 @@ Data with only Stokes I have no such bounds unless their sender declares `noise`
 - On an east-west array, a jet raises all the baselines of a few dumps, so the levels rejected it and it never entered the model. Three of ten such skies had errors of 19.0, 7.9 and 14.8 sigmas, and the first two gave up their gains.
   Where a dump's rows lie on a line, a loud row must now also be abrupt, rough across its channels, or 2.5 times the model. They have 13.0, 1.1 and 6.8 (`test_nor_is_it_rejected_while_it_fills_the_fan_beam_of_an_east_west_array`).
   Without the roughness, `test_a_refinement_hands_a_smooth_burst_to_the_next_pass` left 5.1 times the noise. The rule needs four rows of the dump in one neighbourhood, so it may not protect a jet in a very large image.
+
+**Files with only Stokes I.** Ingest now looks for Hanning smoothing in Stokes I itself. Since that holds the sky, it gives bounds only if the variogram is within 0.03 of smoothed noise's at each lag.
+Of 400 random skies with 8 to 32 channels, none passed for smoothed when it was not. Smoothed, 136 got bounds, and for nine in ten of those the lower one was 0.99 to 1.07 of the true noise. The highest was 10 times it, and a pass ignores a bound so far above its own estimate.
+The test is `tests/formats/test_noise.py::test_smoothing_does_not_hide_the_noise_of_a_file_with_only_stokes_i`. It costs such a file's ingest the same 16,384 samples as any other's.
+
+**What is open.** With only Stokes I, smoothing still hides the noise of a few channels if the sky changes across them, or if the data were pushed with no `noise`. Several far sources still raise the estimate there.
+The lower quartile of each row's windowed delay spectrum was tried for those. With two fringes of 3 sigmas in 16 channels it gave 1.29 times the truth, where differences give 2.5. But it gave 0.21 for smoothed noise, where they give 0.6, and 68 for two bright fringes in four channels. So it was not kept.
+The expected failures are the two tests marked `ONLY_STOKES_I` in `tests/science/test_thermal_noise.py`.

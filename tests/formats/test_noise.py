@@ -38,9 +38,24 @@ def test_data_with_no_noise_apart_from_stokes_i_give_no_bounds(tmp_path, hands, 
     assert written(tmp_path / "a.ms", hands, 8, sigma).contents.noise is None
 
 
-def test_a_clean_reports_the_noise_that_the_ingest_measured(tmp_path):
-    file = written(tmp_path / "a.ms", "RR LL", 4)
+@pytest.mark.parametrize("channels", [8, 16])
+def test_smoothing_does_not_hide_the_noise_of_a_file_with_only_stokes_i(tmp_path, channels):
+    setup = replace(PLAIN, frequencies=1e9 + 1e6 * np.arange(channels), correlations="I")
+    white = SIGMA * np.random.default_rng(1).normal(size=(ROWS, channels + 2, 1, 2)) @ [1, 1j]
+    noise = (white[:, :-2] + 2 * white[:, 1:-1] + white[:, 2:]) / 4
+    with edit(build(tmp_path / "a.ms", (setup,), ROWS, blemished=False)) as main:
+        main.putcol("DATA", (1 + noise).astype(np.complex64))
+        main.putcol("WEIGHT_SPECTRUM", np.full(noise.shape, WEIGHT, np.float32))
+    found = reported_noise(MeasurementSet(tmp_path / "a.ms"))
+    assert found == pytest.approx(SIGMA / np.sqrt(ROWS * channels), rel=0.1)  # or 0.26 and 0.6
+
+
+def reported_noise(file: MeasurementSet) -> float:
     service = InlineService(file.pointing, file.contents, all_chunks(file))
     run = service.clean(image=ImageGeometry(32, 2e-5), cleaning=Cleaning(niter=5))
-    found = run.history.latest("image").statistics["thermal_noise"]
+    return run.history.latest("image").statistics["thermal_noise"]
+
+
+def test_a_clean_reports_the_noise_that_the_ingest_measured(tmp_path):
+    found = reported_noise(written(tmp_path / "a.ms", "RR LL", 4))
     assert 1 < found / (SIGMA / np.sqrt(2 * ROWS * 4)) < 1.2
