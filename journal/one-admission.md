@@ -22,4 +22,6 @@ The same function then plans it early or late, and tests compare the two workflo
 
 If the run does not fit those workers, the present ones are tried, since the cluster may have grown. At first that was not done for a clean that fitted only with a flat model. An independent review showed that [a restart at submission](bugs/restart-at-submission-flattens-a-following-clean.md) then flattened it. If it fits neither, it fails. A run that begins again under a new version waits instead, because it has work to lose and an operator can add memory.
 
+A run that is planned at once cannot wait for a later look at the cluster. If it would be flattened or refused within five minutes of a node's stop, [it is told to try again](bugs/restart-at-submission-flattens-a-clean.md).
+
 Batches of a plain image and plans with a finer kernel give the same result on any workers. So those try the present ones first, and need not wait.

@@ -12,7 +12,7 @@ from skyfacet.api.schemas import NewInvert, NewObservation
 from skyfacet.client.models import Model
 from skyfacet.coordinator import planning
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.planning import planner
 from skyfacet.planning.faceting import FINE_KERNELS
 from skyfacet.science.deconvolution import Cleaning
@@ -21,8 +21,8 @@ from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.state import runs
 from skyfacet.state.commits import FencedRun
-from skyfacet.state.nodes import LIVE_BEATS, report, withdraw
-from skyfacet.state.records import HeldResult, Node, Run
+from skyfacet.state.nodes import LEASE, LIVE_BEATS, RESTART_BEATS, leave, report
+from skyfacet.state.records import HeldResult, Lease, Node, Run, encode
 from skyfacet.workflows import workflow_of
 from tests.support.planning import plan_once
 from tests.support.plans import new_epoch
@@ -54,7 +54,7 @@ class Night:
 
     def stop_large_nodes(self) -> None:
         for name in "large", "larger":
-            withdraw(self.service.catalog, name)
+            leave(self.service.catalog, name)
 
     def request(self, size: int, **settings) -> NewInvert:
         image = ImageGeometry(size, SIMULATION.image.pixel * SIMULATION.image.size / size)
@@ -120,6 +120,29 @@ def test_a_predict_of_format_4_is_planned_again_unless_it_has_chunks(night, prog
         plan_once(night.context, FencedRun(night.context.runs, old, fence))
         new = night.context.runs.get(old.id)
         assert (new.lacks_plan, new.format, new.workflow) == (False, run.format, run.workflow)
+
+
+@pytest.mark.parametrize("terms", [None, 3])
+def test_a_clean_that_needs_a_restarting_node_is_neither_flattened_nor_refused(night, terms):
+    night.seal()
+    new = night.request(1024, cleaning=replace(CLEANING, spectral_terms=terms))
+    whole = admission.quick_submission(night.context, "run", new).run
+    night.stop_large_nodes()
+
+    with pytest.raises(UnavailableError, match="while large restarts"):
+        admission.quick_submission(night.context, "run", new)
+
+    assert admission.quick_submission(night.context, "small", night.request(64)).run
+    night.add_large_node()
+    assert admission.quick_submission(night.context, "run", new).run.workflow == whole.workflow
+
+
+def test_a_node_that_stays_away_is_no_longer_waited_for(night):
+    night.seal()
+    night.stop_large_nodes()
+    night.context.catalog.commit({}, {LEASE: encode(Lease(RESTART_BEATS + 1))})
+    made = admission.quick_submission(night.context, "run", night.request(1024, cleaning=CLEANING))
+    assert "flat" in made.run.warnings[0]
 
 
 def test_nodes_that_have_crashed_do_not_flatten_a_clean_that_is_submitted_meanwhile(night):

@@ -62,7 +62,7 @@ from skyfacet.planning.memory import SLACK
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.drains import all_drains, end_drain
 from skyfacet.state.identity import IdentifiedStore, open_cluster_store
-from skyfacet.state.nodes import LEASE, all_nodes, withdraw
+from skyfacet.state.nodes import LEASE, all_nodes, forget_nodes
 from skyfacet.state.records import Lease, decode, encode
 from skyfacet.state.runs import Runs
 from skyfacet.state.versions import require_known_format
@@ -262,8 +262,7 @@ def _share_catalog(home: Path, url: str | None, stack: ExitStack) -> tuple[Catal
     require_known_format(catalog)
     if not url.startswith("sqlite:"):
         return catalog, url
-    for node in all_nodes(catalog):  # left by a cluster that was killed
-        withdraw(catalog, node.name)
+    forget_nodes(catalog)
     if lease := read_view(catalog).lease:  # neither its holder nor a standby is left to wait for
         catalog.commit({}, {LEASE: encode(Lease(lease.beat, released=True))})
     return catalog, stack.enter_context(serve_catalog(catalog, home / "catalog.sock"))

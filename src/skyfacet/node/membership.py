@@ -35,7 +35,16 @@ from skyfacet.state.builds import build_to_lead, own_build
 from skyfacet.state.drains import DRAINS, all_drains, possible_next_leaders
 from skyfacet.state.fences import WATCH_SECONDS, FenceWatch
 from skyfacet.state.identity import MARK_SECONDS, IdentifiedStore, OldStoreError, WrongStoreError
-from skyfacet.state.nodes import LEADER, LEASE, ROSTERS, lease_beat, live_nodes, report, withdraw
+from skyfacet.state.nodes import (
+    LEADER,
+    LEASE,
+    ROSTERS,
+    lease_beat,
+    leave,
+    live_nodes,
+    report,
+    withdraw,
+)
 from skyfacet.state.records import (
     Drain,
     Leader,
@@ -137,9 +146,10 @@ class Membership:
         self._threads: list[threading.Thread] = []
 
     def __enter__(self) -> "Membership":
+        depart = leave if self._settings.cores else withdraw
         self._threads = [
             self._repeat(self._take_part_in_election, STEP_SECONDS, self._resign),
-            self._repeat(self._report, 0.1, lambda: withdraw(self._catalog, self._settings.name)),
+            self._repeat(self._report, 0.1, lambda: depart(self._catalog, self._settings.name)),
         ]
         self._repeat(self._check_store, _STORE_CHECK_SECONDS, lambda: None)
         self._repeat(self._mark_store_if_leading, MARK_SECONDS, lambda: None)

@@ -21,7 +21,7 @@ from skyfacet.api.schemas import (
     SelfcalPlanRequest,
 )
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, capacity
 from skyfacet.planning.parts import (
     LastTable,
@@ -30,7 +30,7 @@ from skyfacet.planning.parts import (
 )
 from skyfacet.planning.planner import too_little_memory_error
 from skyfacet.planning.request import TooLittleMemoryError
-from skyfacet.service.clusters import Cluster, as_recorded, present_cluster
+from skyfacet.service.clusters import Cluster, as_recorded, present_cluster, require_whole
 from skyfacet.service.context import Context
 from skyfacet.service.following import (
     early_submission,
@@ -51,6 +51,7 @@ from skyfacet.service.regrouping import regrouping_workflow
 from skyfacet.service.sampling import SampledContext, on_a_sample_if_vast
 from skyfacet.service.workflows import build_workflow
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
+from skyfacet.service.workflows.clean import NO_ROOM_FOR_SPECTRA
 from skyfacet.service.workflows.cube_costs import cube_figures
 from skyfacet.state.observations import copy_bytes
 from skyfacet.state.records import Observation, Provenance, Run, Step
@@ -115,8 +116,24 @@ def _submit_regrouping(
 
 
 def quick_submission(context: Context, id: str, new: NewRun) -> Submission:
-    """Check a request, and plan its run, or only a sample of its chunks if they are many."""
+    """Check a request, and plan its run, or only a sample of its chunks if they are many.
 
+    No run is refused or given a flat model for want of a node that is restarting.
+    """
+    cluster: Cluster = ()
+    with suppress(UnavailableError):  # which must not hide a mistake in the request
+        cluster = present_cluster(context.catalog)
+    try:
+        made = _for_present_cluster(context, id, new)
+    except TooLittleMemoryError:
+        require_whole(context.catalog, cluster)
+        raise
+    if NO_ROOM_FOR_SPECTRA in made.run.warnings:
+        require_whole(context.catalog, cluster)
+    return made
+
+
+def _for_present_cluster(context: Context, id: str, new: NewRun) -> Submission:
     def build(context: Context) -> Submission:
         made = build_submission(context, id, new)
         return context.provisional(made) if isinstance(context, SampledContext) else made

@@ -10,7 +10,7 @@ from skyfacet.catalog import Catalog
 from skyfacet.errors import UnavailableError
 from skyfacet.planning import WorkerResources
 from skyfacet.state.drains import all_drains
-from skyfacet.state.nodes import all_nodes, live_nodes
+from skyfacet.state.nodes import all_nodes, live_nodes, restarting_nodes
 from skyfacet.state.records import Node, Run
 
 Cluster = tuple[WorkerResources, ...]
@@ -35,6 +35,15 @@ def present_cluster(catalog: Catalog) -> Cluster:
         for left_out in (_FEW_NODES, _MOST_LEFT_OUT)
     )
     return *dict.fromkeys(each for each in better if each != last), last
+
+
+def require_whole(catalog: Catalog, cluster: Cluster) -> None:
+    """Raise `UnavailableError` if nodes that this cluster lacks are restarting, or are back."""
+    if (away := restarting_nodes(catalog)) or present_cluster(catalog)[-1:] != cluster[-1:]:
+        raise UnavailableError(
+            f"The cluster lacks the memory for this run while {away[0] if away else 'a node'} "
+            "restarts: try again when that is back, or five minutes after it stopped."
+        )
 
 
 def accepting_cluster(run: Run) -> Cluster:

@@ -11,7 +11,7 @@ from dataclasses import replace
 from functools import partial
 from statistics import median_high
 
-from skyfacet.catalog import Catalog
+from skyfacet.catalog import Catalog, delete_all
 from skyfacet.errors import UnreadableError
 from skyfacet.state import versions
 from skyfacet.state.records import (
@@ -28,17 +28,44 @@ LEADER = "leader"
 LEASE = "lease"
 NODES = "nodes/"
 ROSTERS = "rosters/"
+_STOPPED = "stopped/"
 
 LIVE_BEATS = 15
 """A node counts as alive until its last report is this many beats of the leader's lease old."""
 
+RESTART_BEATS = 300
+"""A node that has stopped cleanly is expected back for this many."""
+
 
 def report(catalog: Catalog, node: Node) -> None:
-    catalog.commit({}, {NODES + node.name: encode(node)})
+    catalog.commit({}, {NODES + node.name: encode(node)}, [_STOPPED + node.name])
 
 
 def withdraw(catalog: Catalog, name: str) -> None:
     catalog.commit({}, {}, [NODES + name, ROSTERS + name])
+
+
+def leave(catalog: Catalog, name: str) -> None:
+    """Withdraw a node that has workers, and note that it may only be restarting."""
+    expected = restarting_nodes(catalog)
+    gone = [key for key in catalog.versions(_STOPPED) if key.removeprefix(_STOPPED) not in expected]
+    delete_all(catalog, gone)
+    since = {_STOPPED + name: encode(lease_beat(catalog))}
+    catalog.commit({}, since, [NODES + name, ROSTERS + name])
+
+
+def restarting_nodes(catalog: Catalog) -> list[str]:
+    """Name the nodes that have stopped cleanly of late, and are not back yet."""
+    beat = lease_beat(catalog)
+    stopped = decode_readable_entries(catalog.scan(_STOPPED), partial(decode, int))
+    recent = (key for key, since in stopped.items() if abs(beat - since) <= RESTART_BEATS)
+    return [key.removeprefix(_STOPPED) for key in recent]
+
+
+def forget_nodes(catalog: Catalog) -> None:
+    """Forget the nodes of a cluster that has ended, none of which will come back."""
+    prefixes = NODES, ROSTERS, _STOPPED
+    delete_all(catalog, [key for each in prefixes for key in catalog.versions(each)])
 
 
 def all_nodes(catalog: Catalog) -> list[Node]:

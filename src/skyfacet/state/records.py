@@ -5,6 +5,7 @@ lease                   Lease        rewritten by the leader's supervisor to sho
 format                  (number)     see `versions`
 store                   (hex)        the store's identity: see `identity`
 nodes/NAME              Node
+stopped/NAME            (number)     the beat at which the node stopped cleanly
 drains/NAME             Drain        the node is to be given no work
 observations/NAME       Observation
 chunks/ID/PAGE/INDEX    (a row of the chunk table) until its page is stored
