@@ -207,7 +207,11 @@ def print_reports(
 
 
 def check_kind(run: RunStatus, residual: bool, with_flags: bool) -> None:
-    """Refuse the choices that have no meaning for a predict."""
+    """Refuse the choices that have no meaning for a predict or a mosaic."""
+    if run.kind == "mosaic":
+        raise BadInputError(
+            f"Run {run.id} is a mosaic, which has no visibilities: name the run of one pointing."
+        )
     if run.kind == "predict" and residual:
         raise BadInputError(f"Run {run.id} is a predict: for --residual, name one that cleaned.")
     if run.kind == "predict" and with_flags:

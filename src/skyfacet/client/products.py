@@ -17,6 +17,7 @@ from skyfacet.client.primary_beam import BeamCorrected
 from skyfacet.client.results import RemoteImage, fetch_sources, spectral_products
 from skyfacet.client.wording import beside
 from skyfacet.data import quantities
+from skyfacet.data.planes import PlaneProduct
 from skyfacet.data.quantities import Written
 from skyfacet.data.sky import Direction, check_direction
 from skyfacet.errors import BadInputError, ConflictError
@@ -95,6 +96,7 @@ class Products:
         if status.state != "complete":
             raise ConflictError(f"Run {run} is {status.state}: name one that is complete.")
         self._stored, last = dict[str, str](), status.steps[-1]
+        self._planes = status.planes
         self._is_cleaned = last.kind == "restored" and not status.planes
         if self._is_cleaned:
             self._stored = spectral_products(api, run) | {"psf": status.description.psf}
@@ -142,6 +144,12 @@ class Products:
         if name in _DERIVED and not self._is_cleaned:
             raise BadInputError(
                 f"Run {self._run} has no {name}: name one that has cleaned a single image."
+            )
+        if self._planes and not self._planes.has_one_image and (own := self._planes.called(name)):
+            first = self._planes.name(PlaneProduct(0, own[0]))
+            raise BadInputError(
+                f"Run {self._run} has one {name} for each of its planes: name those that you "
+                f"want, as in --products {first}."
             )
         stored = "image" if name in _DERIVED else self._stored.get(name, name)
         return RemoteImage(self._api, self._run, stored)

@@ -48,6 +48,11 @@ class PlaneNames:
     def count(self) -> int:
         return self.intervals * self.channels
 
+    @property
+    def has_one_image(self) -> bool:
+        """Whether a single image stands for all the planes: the only one, or their mean."""
+        return self.intervals == 1 and (self.channels == 1 or self.has_means)
+
     def called(self, kind: str) -> list[str]:
         """List the products of a kind, such as `image`, which has one for each Stokes parameter."""
         return [each for each in self.products if kind in (each, each.partition("-")[2])]

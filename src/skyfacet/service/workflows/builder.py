@@ -264,7 +264,7 @@ class WorkflowBuilder:
                     )
                 cube = run.agenda.planes
                 cleans = run.cleans or (cube and cube.called("model"))
-                if cube and cube.count > 1 and (cube.intervals > 1 or not cube.has_means):
+                if cube and not cube.has_one_image:
                     raise BadInputError(
                         f"Run {id} has {'a model' if cleans else 'an image'} for each of its "
                         "planes: give the files of a cleaned cube's model, or name a run that "
