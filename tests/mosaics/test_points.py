@@ -176,8 +176,8 @@ def test_a_point_between_pixels_counts_where_it_lies_and_not_where_its_drawing_r
         points = [ListedSource("", at, (1e-3**k, 0, 0, 0)) for k, at in enumerate(places)]
         return imaged(client, north, psf=True, subtract=SourceList(points))
 
-    assert client.wait(client.mosaic([plain, less(76.5)]).id).state == "complete"
-    for rows in [55.5], [76.5, 40.5]:  # the overlap ends at row 64
+    assert client.wait(client.mosaic([plain, less(86.5)]).id).state == "complete"
+    for rows in [55.5], [86.5, 40.5]:  # the overlap ends at row 64
         with pytest.raises(BadInputError, match="different skies"):
             client.mosaic([plain, less(*rows)])
 

@@ -48,15 +48,9 @@ def shows_in(store: Store, model: StoredImage, places: Sequence[Footprint], beam
 
     `beam` is the width in radians of the restoring beam with which it is seen.
     """
-
-    def is_shared(own: SkyGrid, y: ArrayLike, x: ArrayLike, radius: float) -> bool:
-        return bool(np.all([each.holds(own, y, x, radius) for each in places], axis=0).any())
-
-    middle, pixel = [model.geometry.size / 2], model.geometry.pixel
-    for source in model.listed:
-        about = SkyGrid(model.geometry, source.direction)
-        if is_shared(about, middle, middle, _REACH * math.hypot(source.major, beam)):
-            return True
+    if any(source_shows_in(e.direction, places, math.hypot(e.major, beam)) for e in model.listed):
+        return True
+    pixel = model.geometry.pixel
     own, width = grid_of(model), float(np.clip(beam / pixel, *_WIDTHS))
     margin, halo = 1 + _REACH * max(beam / pixel - width, 0), math.ceil(4 * width)
     outlines = [each.grid.bounds_in(own) for each in places]  # NaN if they pass the horizon
@@ -75,9 +69,22 @@ def shows_in(store: Store, model: StoredImage, places: Sequence[Footprint], beam
         for plane in map(model.plane, model.term_planes):
             if (pixels := read_region(store, plane, *wider)).any():
                 rows, columns = _showing(pixels, width)[inner].nonzero()
-                if is_shared(own, rows + first[0], columns + first[1], margin * pixel):
+                if _is_shared(places, own, rows + first[0], columns + first[1], margin * pixel):
                     return True
     return False
+
+
+def source_shows_in(source: Direction, places: Sequence[Footprint], width: float) -> bool:
+    """Likewise for one source, which is restored with so many radians between its half peaks."""
+    about = SkyGrid(places[0].grid.geometry, source)
+    middle = [about.geometry.size / 2]
+    return _is_shared(places, about, middle, middle, _REACH * width)
+
+
+def _is_shared(
+    places: Sequence[Footprint], own: SkyGrid, y: ArrayLike, x: ArrayLike, radius: float
+) -> bool:
+    return bool(np.all([each.holds(own, y, x, radius) for each in places], axis=0).any())
 
 
 def _showing(pixels: NDArray[np.floating], width: float) -> NDArray[np.bool_]:
@@ -87,6 +94,6 @@ def _showing(pixels: NDArray[np.floating], width: float) -> NDArray[np.bool_]:
     """
     sigma = width / math.sqrt(2 * HALF_POWER)
     gross = scipy.ndimage.gaussian_filter(np.abs(pixels), sigma, mode="constant")
-    scipy.ndimage.maximum_filter(gross, 2 * math.ceil(2 * width) + 1, output=gross)
+    scipy.ndimage.maximum_filter(gross, 2 * math.ceil(1.5 * width) + 1, output=gross)
     net = scipy.ndimage.gaussian_filter(pixels, sigma, mode="constant")
     return np.asarray(np.abs(net, out=net) > _FAINTEST * gross)

@@ -4,14 +4,22 @@ import math
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from itertools import combinations
+from itertools import combinations, permutations
 
 import numpy as np
 
 from skyfacet.api.beams import beam_for
 from skyfacet.api.schemas import NewMosaic, RunDescription
+from skyfacet.data.directions import direction_at
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames, PlaneProduct
-from skyfacet.data.sky import SAME_POINTING, SMALLEST_IMAGE, Direction, ImageGeometry, separation
+from skyfacet.data.sky import (
+    SAME_POINTING,
+    SMALLEST_IMAGE,
+    Direction,
+    ImageGeometry,
+    direction_text,
+    separation,
+)
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.planning import WorkerResources, task_plan
@@ -23,7 +31,7 @@ from skyfacet.science.primary_beam import beam_called
 from skyfacet.service.context import Context
 from skyfacet.service.description import describe
 from skyfacet.service.inputs import frames_differ_in
-from skyfacet.service.model_cover import Footprint, shows_in
+from skyfacet.service.model_cover import Footprint, shows_in, source_shows_in
 from skyfacet.service.planes import Planes
 from skyfacet.service.repeats import require_no_shared_samples
 from skyfacet.service.views import run_status
@@ -32,7 +40,8 @@ from skyfacet.state.artifacts import StoredImage, refs_in
 from skyfacet.state.planes import PLANES
 from skyfacet.state.records import Observation, Run, derived_id, encode
 from skyfacet.state.runs import Runs, folders_of
-from skyfacet.store import Ref
+from skyfacet.store import Ref, Store
+from skyfacet.workflows import Cube, Image, workflow_of
 from skyfacet.workflows.mosaic import (
     KEPT_BEAMS,
     PRODUCTS,
@@ -70,6 +79,11 @@ class _Imaged:
         return self.made.model.is_subtracted or self.made.continuum_order is not None
 
     @property
+    def beam_width(self) -> float:
+        image = self.image
+        return image.beam.major if image.beam else _BEAM_PIXELS * image.geometry.pixel
+
+    @property
     def bands(self) -> tuple[AxisCell, ...]:
         where = self.image.pointing
         return self.axes.bands or (AxisCell(0, where.frequency, where.bandwidth),)
@@ -93,7 +107,9 @@ def mosaic_workflow(
     if new.cube:
         first.axes.require_one_file()
     joined = [_joined(builder, each, new.primary_beam, grid) for each in found]
-    _require_one_sky(builder, found, joined, grid)
+    places = [(each, _footprint(each, own)) for each, own in zip(found, joined, strict=True)]
+    _require_one_sky(builder, places, grid)
+    _require_same_sources(builder.context.store, places, grid)
     window = np.transpose([(each.start, each.stop) for each in grid.geometry.window])
     covered = sum(np.ptp(np.clip(each.bounds, *window), axis=0).prod() for each in joined)
     if not covered:
@@ -237,25 +253,55 @@ def _has_turning_feeds(context: Context, observation: Observation) -> bool:
 
 
 def _require_one_sky(
-    builder: WorkflowBuilder, found: list[_Imaged], joined: list[JoinedRun], grid: SkyGrid
+    builder: WorkflowBuilder, runs: list[tuple[_Imaged, Footprint]], grid: SkyGrid
 ) -> None:
     """Refuse runs of which only one has lost sources that both would add to the mosaic."""
-    runs = [(each, _footprint(each, own)) for each, own in zip(found, joined, strict=True)]
     whole = [(each, place) for each, place in runs if not each.lacks_continuum]
     for one, ours in ((each, place) for each, place in runs if each.lacks_continuum and whole):
         model = None  # so it may have lost any
         if one.made.continuum_order is None and one.made.model.given:
             with suppress(NotFoundError, ConflictError):
                 model = builder.stored_image(one.made.model.given)
-        beam = one.image.beam.major if one.image.beam else _BEAM_PIXELS * one.image.geometry.pixel
         for other, theirs in whole:
             shared = Footprint(grid), ours, theirs
-            if not model or shows_in(builder.context.store, model, shared, beam):
+            if not model or shows_in(builder.context.store, model, shared, one.beam_width):
                 raise BadInputError(
                     f"Runs {one.run.id} and {other.run.id} are of different skies, since only one "
                     "lacks a model or its continuum: give --subtract or --fit-order to both, or to "
                     "neither."
                 )
+
+
+def _require_same_sources(
+    store: Store, runs: list[tuple[_Imaged, Footprint]], grid: SkyGrid
+) -> None:
+    """Likewise if only one lacks a source because its gains subtract it."""
+    whole = [(e, place, _unrestored(store, e)) for e, place in runs if not e.lacks_continuum]
+    for (one, ours, lost), (other, theirs, also_lost) in permutations(whole, 2):
+        for source in lost:
+            if any(separation(source, each) < one.beam_width for each in also_lost):
+                continue
+            if source_shows_in(source, (Footprint(grid), ours, theirs), one.beam_width):
+                raise BadInputError(
+                    f"Runs {one.run.id} and {other.run.id} are of different skies, since the gains "
+                    f"of the first subtract a source at {direction_text(source)}: give it --niter, "
+                    "which restores that source."
+                )
+
+
+def _unrestored(store: Store, found: _Imaged) -> list[Direction]:
+    """List the sources that a run's gains subtract, unless its images have them again."""
+    if found.made.gains in (None, found.run.id) or found.run.cleans:
+        return []
+    gains, where = None, found.image.pointing
+    with suppress(ConflictError):  # a run of the first format has no workflow
+        if isinstance(workflow := workflow_of(store, found.run), Image):
+            gains = workflow.gains
+        elif isinstance(workflow, Cube) and not workflow.recipe.gains:
+            gains = workflow.scatter.gains
+    stored = gains.read(store).gains if gains else None
+    sources = stored.chain.outside_for(where) if stored and stored.chain else ()
+    return [direction_at(each.l, each.m, where.direction) for each in sources]
 
 
 def _footprint(found: _Imaged, run: JoinedRun) -> Footprint:
