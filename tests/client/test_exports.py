@@ -361,3 +361,12 @@ def test_an_h5parm_is_the_same_once_its_observation_is_deleted(client, tmp_path,
         with pytest.raises(NotFoundError, match="needs the channels of the deleted"):
             tables()
     np.testing.assert_equal(tables(), before)
+
+
+def test_a_copy_is_made_of_a_set_that_the_caller_has_open_to_write(client, path):
+    run = done(client, client.solve(ingested(client, path), sky()))
+    client.export_corrected(run, path, copy_to=(before := path.with_name("before.ms")))
+    with edit(path) as main:
+        main.putcol("FLAG", main.getcol("FLAG"))
+        client.export_corrected(run, path, copy_to=(during := path.with_name("during.ms")))
+    np.testing.assert_array_equal(column(during, "DATA"), column(before, "DATA"))

@@ -565,7 +565,7 @@ def test_an_export_overwrites_no_file_of_a_table_that_was_displaced(tmp_path):
 
 def test_of_two_threads_that_find_a_set_closed_only_one_may_write(tmp_path, monkeypatch):
     path = build(tmp_path / "a.ms")
-    monkeypatch.setattr(swap, "_is_open_here", lambda _: False)  # each looked before either opened
+    monkeypatch.setattr(swap, "is_open_here", lambda _: False)  # each looked before either opened
     with swap.open_for_swap(path), pytest.raises(BadInputError, match="open in this program"):
         check_model_target(path)
     check_model_target(path)

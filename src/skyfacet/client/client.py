@@ -10,6 +10,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import replace
 from functools import cache
 from itertools import chain, islice
+from operator import call
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
@@ -494,6 +495,7 @@ class Client(Jobs):
         from skyfacet.client.apart import apart
         from skyfacet.formats.ms import write_corrected_column, write_corrected_copy
         from skyfacet.formats.ms.corrected import check_every_sample
+        from skyfacet.formats.ms.swap import is_open_here
 
         if scale_weights and not copy_to:
             raise BadInputError("Weights are scaled only in a new set: add --copy-to NEW.ms.")
@@ -555,7 +557,8 @@ class Client(Jobs):
                 given = corrections, pairs if models else None
                 if copy_to:
                     scale = scale_weights is not False
-                    reports[path] = apart(write_corrected_copy, path, copy_to, *given, scale)
+                    write = call if is_open_here(path) else apart  # no child shares the lock
+                    reports[path] = write(write_corrected_copy, path, copy_to, *given, scale)
                 else:
                     reports[path] = apart(write_corrected_column, path, *given, write_flags)
         return reports

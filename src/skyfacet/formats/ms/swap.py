@@ -141,9 +141,9 @@ def _claimed(path: Path) -> Iterator[None]:
 
 @contextmanager
 def _open_alone(path: Path) -> Iterator[Table]:
-    if _is_open_here(path):
+    if is_open_here(path):
         gc.collect()
-        if _is_open_here(path):
+        if is_open_here(path):
             raise BadInputError(f"{path} is open in this program: close its table and try again.")
     if whole := joined_set_with(path):
         raise BadInputError(
@@ -503,7 +503,7 @@ def _drop_views(error: BaseException | None) -> None:
         error = error.__context__
 
 
-def _is_open_here(path: Path) -> bool:
+def is_open_here(path: Path) -> bool:
     """Return whether this process has the table open, which casacore's locks do not show."""
     return bool(_descriptors_in(path))
 
