@@ -1,6 +1,7 @@
 """Applying a chain that has directions to data other than those that it was solved on."""
 
 import math
+import shutil
 from collections.abc import Iterator
 from copy import copy
 from dataclasses import replace
@@ -18,7 +19,7 @@ from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import write_simulation
-from skyfacet.science.calibration import SkyCircle
+from skyfacet.science.calibration import Calibration, SkyCircle
 from skyfacet.science.calibration.chain import towards
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.simulate import Simulation
@@ -162,6 +163,53 @@ def test_planes_restore_a_subtracted_source_unless_the_continuum_stays_out(clien
         assert client.image(whole, plane + "I-image")[106, 16] == pytest.approx(FLUX, rel=0.05)
         assert abs(client.image(whole, plane + "Q-image")[106, 16]) < FLUX / 20
         assert abs(client.image(lines, plane + "image")[106, 16]) < FLUX / 20
+
+
+def with_outside_flux(path: Path, copy: Path, fluxes: np.ndarray, later: float = 0.0) -> Path:
+    """Copy the set, with these fluxes of the source outside in its dumps."""
+    with edit(shutil.copytree(path, copy)) as main:
+        data, paths = main.getcol("DATA"), main.getcol("UVW") @ towards(OUTSIDE.l, OUTSIDE.m)
+        turns, times = np.outer(paths, SKY.frequencies / SPEED_OF_LIGHT), main.getcol("TIME")
+        added = fluxes[np.unique(times, return_inverse=True)[1], None] - FLUX
+        data[..., [0, -1]] += (added * np.exp(2j * np.pi * turns))[..., None]
+        main.putcol("DATA", data)
+        main.putcol("TIME", times + later)
+    return copy
+
+
+def test_a_subtracted_source_is_restored_with_its_flux_in_the_imaged_times(client, path, tmp_path):
+    fluxes = FLUX * np.array([1.3, 1.3, 0.7, 0.7])
+    client.ingest(with_outside_flux(path, tmp_path / "varying.ms", fluxes), "varying")
+    passes = [Refinement(regions=(OUTSIDE,))] * 6
+    solved = client.solve("varying", model_of(PIXELS), Calibration(seconds=0), refinements=passes)
+
+    def cleaned(**how) -> str:
+        run = client.invert("varying", WIDE, gains=client.wait(solved.id).id, cleaning=DEEP, **how)
+        return client.wait(run.id).id
+
+    both, late = cleaned(intervals_out=2), cleaned(selection=Selection(dumps=(2, 4)))
+    images = (both, "t0000-image"), (both, "t0001-image"), (late, "image")
+    found = [client.image(*each)[106, 16] for each in images]
+    assert found == pytest.approx(fluxes[1:], rel=0.05)
+
+
+@pytest.mark.parametrize("planes", [{}, {"channels_out": 2, "cube": True}])
+def test_a_mosaic_joins_no_run_that_lacks_a_source_with_one_that_has_it(
+    client, chain, path, tmp_path, planes
+) -> None:
+    later = with_outside_flux(path, tmp_path / "later.ms", np.full(4, FLUX), later=86400)
+    name = client.ingest(later, f"later{len(planes)}").name
+
+    def imaged(name: str, image=WIDE, **how) -> str:
+        return client.wait(client.invert(name, image, psf=True, **planes, **how).id).id
+
+    lacking, whole = imaged("sky", gains=chain), imaged(name)
+    with pytest.raises(BadInputError, match="gains of the first subtract a source"):
+        client.mosaic([whole, lacking], primary_beam="none")
+    client.wait(client.mosaic([lacking, imaged(name, IMAGE)], primary_beam="none").id)
+    runs = imaged("sky", gains=chain, cleaning=DEEP), imaged(name, cleaning=DEEP)
+    joined = client.wait(client.mosaic(runs, size=192, primary_beam="none").id).id
+    assert client.image(joined)[106, 16] == pytest.approx(FLUX, rel=0.1)
 
 
 def test_a_run_that_would_show_a_subtracted_source_says_so(client, chain) -> None:

@@ -171,6 +171,13 @@ class PlaneAxes:
                 "select one window, and a number of channels that they divide, or leave out --cube."
             )
 
+    def times_of(self, plane: int) -> tuple[float, float] | None:
+        """Return the span of a plane's rows, in seconds since MJD 0, if there are intervals."""
+        if not self.intervals:
+            return None
+        own = self.intervals[plane // self.band_count]
+        return own.first, max(own.middle + own.width / 2, own.first)
+
     def pointing_of(self, plane: int, whole: Pointing, is_mean: bool = False) -> Pointing:
         """Narrow the band and the start of all the data to those of one plane, or of one mean."""
         interval, band = (plane, None) if is_mean else divmod(plane, self.band_count)

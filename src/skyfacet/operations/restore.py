@@ -8,7 +8,7 @@ from itertools import chain
 
 import numpy as np
 
-from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.data.spectra import weight_shares, weighted_bands
 from skyfacet.operations.base import Facet, Input, Job, PassResults, Result
 from skyfacet.operations.invert import fitted_beam
@@ -22,6 +22,7 @@ from skyfacet.operations.survey import (
     residual_statistics,
 )
 from skyfacet.science.calibration.chain import flux_of
+from skyfacet.science.calibration.gain_table import Floats, GainTable
 from skyfacet.science.calibration.outside import on_pixels
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.deconvolution import median_noise
@@ -35,7 +36,12 @@ from skyfacet.science.deconvolution.restoring import (
 )
 from skyfacet.science.noise_map import LEAST_NOISE, CleaningDepth, least_noise
 from skyfacet.state.artifacts import StoredGains
+from skyfacet.state.gains import open_gains
+from skyfacet.state.records import Observation
+from skyfacet.state.sources import whole_source
 from skyfacet.store import Ref, Store
+
+_MOST_TIMES = 512  # at which a subtracted source's gains are read
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -72,7 +78,7 @@ class Restore(ResidualOperation):
         materials, psf = super().prepare(job, store), self.psf.image(store)
         beams = tuple(fitted_beam(psf.plane(plane), store) for plane in materials.joined)
         gains = self.gains.read(store).gains if self.gains else None
-        outside = _outside_sources(gains, job.observation.pointing, materials) if gains else ()
+        outside = _outside_sources(store, gains, job, materials) if gains else ()
         transients = self.residual.read(store).transients
         return replace(materials, band_beams=beams, outside=tuple(outside), transients=transients)
 
@@ -166,15 +172,43 @@ class Restore(ResidualOperation):
 
 
 def _outside_sources(
-    gains: StoredGains, data: Pointing, materials: CleaningInputs
+    store: Store, gains: StoredGains, job: Job, materials: CleaningInputs
 ) -> Iterator[tuple[float, ...]]:
     """Yield what some gains took out of these data, in the form of `CleaningInputs.outside`."""
     residual, spectra = materials.residual, materials.spectra
     bands = spectra.bands if spectra else weighted_bands(residual.band_weights, residual.pointing)
     frequencies = np.array([band.frequency for band in bands])
-    for each in gains.chain.outside_for(data) if gains.chain else ():
+    data, are_anothers = job.observation, bool(gains.chain and gains.chain.centre)
+    for each in gains.chain.outside_for(data.pointing) if gains.chain else ():
         fluxes = flux_of(each, gains.solving.intervals.bands[0], frequencies)
+        if are_anothers and on_pixels(job.layout.image, each.l, each.m):
+            table = open_gains(store, gains, data.pointing)
+            where = _times_of(store, data), frequencies, table.directions.index(each)
+            fluxes = fluxes * _mean_brightening(table, *where)
         yield each.l, each.m, *fluxes.tolist(), float(weight_shares(bands) @ fluxes)
+
+
+def _times_of(store: Store, data: Observation) -> Floats:
+    """Return the selected dumps, or an even sample of them."""
+    found = list[float]()
+    for contents in (whole_source(store, each).contents for each in data.originals):
+        first, last = data.selection.times_of(contents)
+        first, last = max(first, contents.times[0]), min(last, contents.times[1])
+        dumps = contents.dumps or np.linspace(first, last, _MOST_TIMES).tolist()
+        found += [each for each in dumps if first <= each <= last]
+    return np.array(found[:: 1 + len(found) // _MOST_TIMES])
+
+
+def _mean_brightening(
+    table: GainTable, times: Floats, frequencies: Floats, direction: int
+) -> Floats | float:
+    """Return the mean factor by which a direction's own gains scale its flux, as [frequency]."""
+    factors = []
+    for time in times[:, None]:
+        own, common = (np.abs(table.evaluate(time, frequencies, k)[0]) for k in (direction, None))
+        if (good := common.all(axis=0)).any():
+            factors.append((own[:, good] / common[:, good]).mean(axis=1, dtype=float) ** 2)
+    return np.mean(factors, axis=0) if factors else 1.0
 
 
 def _points_to_list(materials: CleaningInputs, image: ImageGeometry) -> Iterator[tuple[float, ...]]:

@@ -245,6 +245,8 @@ class _PlaneSteps(StepHistory):
     ) -> StepOutcome:
         if isinstance(operation, Restore):  # the plane's own passes apply no gains
             operation = replace(operation, gains=self._recipe.gains)
+            originals = self._job.observation.originals  # whose dumps it reads them at
+            data = replace(data, observation=replace(data.observation, members=originals))
         described = describe(operation)
         step = Step(name, operation.kind, data.observation, data.plan, described, series=series)
         done = self._work.step(

@@ -286,11 +286,15 @@ class ImagePlanes(FromPieces, _ImageTasks):
         if recipe.list_bytes > self.recipe.memory.for_lists:
             recipe.require_room()
         self._require_all_samples(unit, [each.sums for each in samples])
-        where = unit.cached(self._read_axes).pointing_of(plane, unit.job.observation.pointing)
+        axes, data = unit.cached(self._read_axes), unit.job.observation
+        where = axes.pointing_of(plane, data.pointing)
+        if times := axes.times_of(plane):
+            data = replace(data, selection=replace(data.selection, times=times))
+        job = replace(unit.job, observation=data)
         pointings = [replace(where, stokes=each) for each in self.stokes]
         remainders = work.remainders if recipe.precision.keeps_remainder else None
         means = InProcess(work, unit.cached(self._workspace), unit.check, remainders)
-        record, warnings = make_plane(recipe, samples, pointings, unit.job, means, work)
+        record, warnings = make_plane(recipe, samples, pointings, job, means, work)
         left_out = [each.left_out_of(plane) for each in unit.cached(self._scratch)]
         own = dict[str, Tally](zip(self.stokes, left_out, strict=True))
         images = {k: _counting(v, own.get(k[0], left_out[0])) for k, v in record.images.items()}
