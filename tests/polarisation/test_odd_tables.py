@@ -1,11 +1,13 @@
 """A set is ingested whatever it says of its feeds, mounts and positions."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 import pytest
 from casacore.tables import makearrcoldesc, makescacoldesc
 
+from skyfacet.data.parallactic import FeedRotation
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import MeasurementSet, write_corrected_column, write_corrected_copy
 from skyfacet.formats.ms.ownership import KEPT
@@ -166,3 +168,12 @@ def test_the_fields_that_an_export_leaves_stay_turned(tmp_path):
     write_corrected_column(path, correction(path, 0, field=1))
     with edit(path) as main:
         assert turned_fields(main, "CORRECTED_DATA") == {0}
+
+
+@pytest.mark.parametrize("days", [47, 3650])
+def test_a_night_has_the_same_angles_whatever_other_nights_its_set_holds(path, days):
+    file = MeasurementSet(path)
+    night, aim = file.contents, file.pointing.direction
+    both = replace(night, times=(night.times[0], night.times[1] + 86400 * days))
+    alone, joined = (FeedRotation(e, aim).angles(np.array(night.dumps)) for e in (night, both))
+    np.testing.assert_allclose(joined, alone, rtol=0, atol=1e-6)

@@ -45,15 +45,16 @@ class FeedRotation:
         assert contents.site and contents.feed_angle is not None
         self._feed_angle = contents.feed_angle + change_of_north(aim, north or aim)
         self._longitude, self._latitude, *_ = ufunc.gc2gd(WGS84, contents.site)
-        to_date = ufunc.c2i06a(_MJD_ZERO, sum(contents.times) / 2 / 86400)
-        self._axes = uvw_axes(aim) @ to_date.T
+        self._axes, self._middle = uvw_axes(aim), sum(contents.times) / 2 / 86400
 
     def zenith(self, times: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return the zenith's (l, m, n) about the aim as [3, time], for seconds since MJD 0."""
         from erfa import ufunc
 
         around = ufunc.era00(_MJD_ZERO, times / 86400) + self._longitude
-        return self._axes @ ufunc.s2c(around, self._latitude).T
+        days, places = np.unique(np.rint(times / 86400 - self._middle), return_inverse=True)
+        to_dates = ufunc.c2i06a(_MJD_ZERO, self._middle + days)  # the pole moves 3e-7 in a day
+        return self._axes @ ufunc.trxp(to_dates[places], ufunc.s2c(around, self._latitude)).T
 
     def angles(self, times: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return chi, in radians."""
