@@ -260,12 +260,10 @@ def settings(case):
     anew = {"name": "another"} if first.kind == "regroup" else {}
     words = re.search("# skyfacet (.*) THIS-FILE", text)[1].split()
     run = command(*words, path, "--detach", *(f"--{k}={v}" for k, v in anew.items())).strip()
-    again = case.client.status(run).provenance.settings
-    case.client.wait(run)
-    return sum(
-        again[k] != v and not print(k, v, again[k])
-        for k, v in (first.provenance.settings | anew).items()
-    ), 0
+    again, asked = case.client.wait(run).provenance.settings, first.provenance.settings | anew
+    for cleaning in (each.get("cleaning") or {} for each in (again, asked)):
+        cleaning |= {each: cleaning.get(each) or 0 for each in ("auto_threshold", "auto_mask")}
+    return sum(again[name] != value for name, value in asked.items()), 0
 
 
 class User(NamedTuple):

@@ -147,6 +147,9 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 done = group["parent"]["cycle"] if group["parent"] else 0
                 yield name, len(value)
                 yield "cycle", [cycle_text(*each) for each in enumerate(value, done + 1)]
+            case "cleaning" if group["kind"] == "selfcal":  # whose command has defaults for these
+                off = {each: 0 for each in ("auto_threshold", "auto_mask") if not value[each]}
+                yield from _request_options(value | off)
             case "parent":
                 yield "from", f"{value['run']}:{value['cycle']}"
             case "psf" | "channels_out" | "intervals_out" | "parang" if group["kind"] == "selfcal":
