@@ -174,6 +174,6 @@ def test_the_fields_that_an_export_leaves_stay_turned(tmp_path):
 def test_a_night_has_the_same_angles_whatever_other_nights_its_set_holds(path, days):
     file = MeasurementSet(path)
     night, aim = file.contents, file.pointing.direction
-    both = replace(night, times=(night.times[0], night.times[1] + 86400 * days))
+    both = replace(night, times=(night.times[0], night.times[1] + 86400 * days), dumps=())
     alone, joined = (FeedRotation(e, aim).angles(np.array(night.dumps)) for e in (night, both))
     np.testing.assert_allclose(joined, alone, rtol=0, atol=1e-6)
