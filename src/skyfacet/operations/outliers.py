@@ -19,7 +19,8 @@ from skyfacet.operations.base import (
     Unit,
     Visibilities,
 )
-from skyfacet.operations.refine import ONE_FIT, coarse_image
+from skyfacet.operations.fitting import turn_to_fit
+from skyfacet.operations.refine import coarse_image
 from skyfacet.operations.residual import Residual
 from skyfacet.operations.sky_survey import FacetSample, with_sample
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
@@ -88,7 +89,7 @@ class MeasureOutliers(Residual):
     def _measure(self, facet: Facet, samples: Samples) -> tuple[tuple[Spared, ...], float, float]:
         """Return what is to be spared, and the weighted sums that give the two statistics."""
         known = surveyed_sky(self.survey, facet.store).transients if self.survey else ()
-        with ONE_FIT:
+        with turn_to_fit(facet):
             spared, fluxes = find_sky(samples, facet.job.layout.image, coarse_image, known)
         rate = min(SAMPLES / _count_for(facet.job), 1)  # short baselines have further samples
         even = samples["rank"] < rate

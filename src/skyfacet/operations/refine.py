@@ -7,9 +7,7 @@ also fits the bright patches of its own part of the model. See docs/calibration.
 """
 
 import math
-import threading
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Any, NamedTuple
@@ -23,6 +21,7 @@ from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.imaging import invert
 from skyfacet.operations.base import Facet, Job, Visibilities
+from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.refine_memory import SEARCH_BYTES
 from skyfacet.operations.slow_sums import SparseFloats, shares_of, shares_slow_sums
 from skyfacet.planning import PlanOptions
@@ -92,7 +91,6 @@ from skyfacet.science.calibration.transients import share_of_power
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import TILE_BYTES, open_gains
 from skyfacet.store import Ref, Store
-from skyfacet.system.killable import StoppedError
 from skyfacet.transform import Subgrid
 
 MIN_DIRECTION_SNR = 3.0
@@ -110,9 +108,6 @@ MIN_SOURCE_SNR = 5.0
 
 _EDGE_REACH = 8  # pixels, which are two or three beams
 _MAX_REMNANT = 0.25  # of a source's model: what the first round of cleaning leaves, by its `mgain`
-
-ONE_FIT = threading.Lock()
-"""The lock that lets a worker make one fit at a time, which is all that it has memory for."""
 
 
 class _Terms(NamedTuple):
@@ -489,7 +484,7 @@ class _FacetSums:
         if not self._is_last:
             return shard._replace(slow=self._share)
         slow = self._whole_slow_sums()
-        with self._turn_to_fit():
+        with turn_to_fit(self._facet):
             bandpasses, sources = self._bandpasses(slow), self._outside_sources(slow)
             shard = self._with_lines(self._with_flares(shard))
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
@@ -521,14 +516,6 @@ class _FacetSums:
         shares = ((each if isinstance(each, _RefinedShard) else each[-1]).slow for each in results)
         return SlowSums(*self._slow_shape, np.concatenate([*shares, self._share]))
 
-    @contextmanager
-    def _turn_to_fit(self) -> Iterator[None]:
-        """Wait for the worker's other fits, and give up if the run has ended meanwhile."""
-        with ONE_FIT:
-            if not self._facet.wanted():
-                raise StoppedError
-            yield
-
     def _sums_of(self, block: range) -> Floats:
         return self._fast[block.start - self._blocks[0].start :][: len(block)]
 
@@ -543,7 +530,7 @@ class _FacetSums:
         calibration = self._refinement.solving.calibration
         cautious = calibration.cautious
         power = self._refinement.chain.typical_power
-        with self._turn_to_fit():
+        with turn_to_fit(self._facet):
             known, elsewhere = self._refinement.hosts.subtracted(block)
             flares = np.zeros_like(known)
             if cautious:

@@ -24,8 +24,9 @@ from skyfacet.operations.base import (
     Unit,
     Visibilities,
 )
+from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.invert import ImageAndOtherSums, Invert
-from skyfacet.operations.refine import ONE_FIT, as_chain, coarse_image, sample_of
+from skyfacet.operations.refine import as_chain, coarse_image, sample_of
 from skyfacet.operations.solve import Solver
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
 from skyfacet.science.calibration import GainSummary, transients
@@ -89,7 +90,7 @@ class SkySurvey(Reduce):
         known = surveyed_sky(self.survey, store) if self.survey else SurveyedSky(band)
         if len(samples) < FEWEST_SAMPLES:
             return known
-        with ONE_FIT:
+        with turn_to_fit(facet):
             sky = Pursuit(samples, job.layout.image, band, coarse_image)
             if not (self.model or self.survey):
                 first = surveyed_sky(self.uncorrected, store) if self.uncorrected else known

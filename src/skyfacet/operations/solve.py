@@ -28,8 +28,9 @@ from skyfacet.operations.base import (
     Visibilities,
 )
 from skyfacet.operations.density import gain_table
+from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.invert import INTERVAL_AXES_BYTES, ImageAndOtherSums
-from skyfacet.operations.refine import ONE_FIT, ChainRefinement
+from skyfacet.operations.refine import ChainRefinement
 from skyfacet.operations.residual import Residual
 from skyfacet.operations.slow_sums import shares_slow_sums
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
@@ -325,7 +326,7 @@ class _GainSums:
         tiles, fits, step = [], [], intervals_per_tile(self._solving)
         calibration, reference = self._solving.calibration, self._solving.reference
         for first in range(0, self._shard.intervals, step):
-            with ONE_FIT:
+            with turn_to_fit(self._facet):
                 solved = [
                     solve(self._shard.interval(index), calibration, reference)
                     for index in range(self._shard.intervals)[first : first + step]
