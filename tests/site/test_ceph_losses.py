@@ -10,6 +10,7 @@ from skyfacet.site import ceph_losses
 from skyfacet.site.description import Site
 from skyfacet.state.backends import open_store
 from skyfacet.store import find_damage
+from skyfacet.store.ceph import _IndexEntry
 from tests.site.test_ceph_disks import assert_all_kept, is_up, put_objects
 from tests.site.test_five_voters import cut_power
 from tests.support.ceph import Ceph, plain_store
@@ -59,6 +60,42 @@ def test_the_third_copy_serves_after_the_two_that_stopped_last_come_back_empty(t
             osd.wipe()
         for osd in ceph.osds:
             osd.start()
+        assert_all_kept(ceph, refs)
+
+
+@pytest.mark.parametrize(
+    ("unfound", "unheard", "more", "missed"),
+    [
+        (["kept#first.7", "new#only.0"], "1(2)", False, {1}),
+        (["kept#first.7", "kept#second.7"], "1(2)", False, None),
+        (["new#only.0"], "4(2)", False, None),  # 4 is merely away
+        (["new#only.0"], "1(2)", True, None),
+        (["index.12"], "1", False, None),
+    ],
+)
+def test_unfound_stripes_are_given_up_only_if_no_object_has_any(unfound, unheard, more, missed):
+    entry = msgspec.msgpack.encode(_IndexEntry(9, b"", "second", 9, [7]))
+    index = Mock(entry=lambda _, key: entry if key == "kept" else None)
+    osds = [{"osd": "3(0)", "status": "already probed"}, {"osd": unheard, "status": "osd is down"}]
+    found = {"objects": [{"oid": {"oid": name}} for name in unfound], "more": more}
+    found |= {"available_might_have_unfound": True, "might_have_unfound": osds}
+    admin, group = Mock(osd=Mock(return_value=found)), {"pgid": "1.0", "acting_primary": 0}
+    wait = ceph_losses.wait_for_torn_writes(admin, index, group, {1, 2})
+    assert (wait and wait.missed) == missed
+
+
+def test_a_coded_site_heals_although_a_write_that_never_finished_is_lost(tmp_path):
+    with Ceph(tmp_path, osds=4, redundancy="2+2") as ceph:
+        refs, (first, _, *last) = put_objects(ceph), ceph.osds
+        first.stop()
+        wait_until(lambda: not is_up(ceph, first))
+        data = ceph.site.connect(ceph.keys, 120).pool(ceph.site.pool)
+        data.write("torn#upload.0", memoryview(bytes(2**16)))
+        for osd in last:
+            osd.wipe()
+        for osd in (first, *last):
+            osd.start()
+        wait_until(lambda: not ceph.site.problems(ceph.keys), 300)
         assert_all_kept(ceph, refs)
 
 

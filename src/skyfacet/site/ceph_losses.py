@@ -13,8 +13,9 @@ from functools import lru_cache
 from tempfile import NamedTemporaryFile
 from typing import Any, NamedTuple
 
+from skyfacet.store.ceph import is_leftover
 from skyfacet.store.ceph_maps import SAFE_COPIES
-from skyfacet.store.rados import Connection
+from skyfacet.store.rados import Connection, Pool
 
 LOST = "skyfacet/lost/"
 """In the monitors' own keys: the OSDs that nobody should wait for."""
@@ -68,6 +69,26 @@ def _held_by(admin: Connection, lost: frozenset[int], epoch: int) -> frozenset[s
     return frozenset(
         name for name, osds in groups if len(names & {*osds.split(",")}) >= SAFE_COPIES
     )
+
+
+def wait_for_torn_writes(
+    admin: Connection, index: Pool, group: Mapping[str, Any], lost: Collection[int]
+) -> Wait | None:
+    """Return what a group misses, if all its unfound stripes are of puts that never finished.
+
+    A coded pool takes a write on fewer parts than Skyfacet acknowledges, so a loss that every
+    stored object survives can leave such a stripe beyond repair.
+    """
+    found = admin.osd(group["acting_primary"], "pg", pgid=group["pgid"], cmd="list_unfound")
+    stripes = [each["oid"]["oid"] for each in found["objects"]]
+    if found["more"] or not (stripes and found["available_might_have_unfound"]):
+        return None
+    # Ceph itself gives nothing up while an OSD that is up may have it.
+    unheard = (each for each in found["might_have_unfound"] if each["status"] == "osd is down")
+    missed = frozenset(int(each["osd"].partition("(")[0]) for each in unheard)
+    if missed.issubset(lost) and all(is_leftover(index, each) for each in stripes):
+        return Wait(missed, has_a_copy=True)
+    return None
 
 
 def needless(waits: Collection[Wait]) -> set[int]:

@@ -90,7 +90,7 @@ def run(site: CephSite, host: str, keys: Keys) -> None:
         duties.append((LostStripes(admin, site.pool).publish, 2 * period))
         duties.append((lambda: read_around_bad_copies(admin), 2 * period))
         duties.append((HealthLog(admin).report, 2.0))
-        duties.append((lambda: free_down_groups(admin), 5 * period))
+        duties.append((NeedlessWaits(admin, site.pool).end, 5 * period))
         duties.append((lambda: remove_replaced(admin), 10 * period))
     threads = [threading.Thread(target=_repeat, args=duty, daemon=True) for duty in duties]
     for thread in threads:
@@ -422,27 +422,48 @@ class HealthLog:
         self._failing = failing
 
 
-def free_down_groups(admin: Connection) -> None:
-    """Tell Ceph not to wait for OSDs that have been given up, if others have all their writes."""
-    states = admin.monitor_command("status")["pgmap"].get("pgs_by_state", [])
-    if not any("down" in each["state_name"].split("+") for each in states):
-        return
-    cluster, lost = admin.monitor_command("osd dump"), ceph_losses.given_up(admin)
-    up = [osd["osd"] for osd in cluster["osds"] if osd["up"]]
-    if not lost or len(reports := request_reports(admin, up)) < len(up):
-        return
-    groups = [(each, set(each["state"].split("+"))) for each in fresh_groups(admin, reports)]
-    if any(found & {"peering", "stale", "unknown"} for _, found in groups):
-        return  # nobody can say what such a group misses
-    stuck = (group for group, found in groups if found & {"down", "incomplete"})
-    waits = [ceph_losses.wait_of(admin, group, frozenset(lost)) for group in stuck]
-    needless = ceph_losses.needless(waits)
-    if admin.monitor_command("osd stat")["epoch"] != cluster["epoch"]:
-        return
-    for osd in cluster["osds"]:
-        if osd["osd"] in needless and osd["lost_at"] < osd["down_at"]:
-            admin.monitor_command("osd lost", id=osd["osd"], yes_i_really_mean_it=True)
-            _say(f"No placement group waits for osd.{osd['osd']} now, since others have its writes")
+class NeedlessWaits:
+    """Tells Ceph not to wait for OSDs that have been given up, if others have all that counts."""
+
+    def __init__(self, admin: Connection, pool: str) -> None:
+        self._admin, self._pool = admin, pool
+        self._index: Any = None
+
+    def end(self) -> None:
+        admin = self._admin
+        summary = admin.monitor_command("status")["pgmap"]
+        states = (each["state_name"].split("+") for each in summary.get("pgs_by_state", []))
+        if not (summary.get("unfound_objects") or any("down" in each for each in states)):
+            return
+        cluster, lost = admin.monitor_command("osd dump"), frozenset(ceph_losses.given_up(admin))
+        up = [osd["osd"] for osd in cluster["osds"] if osd["up"]]
+        if not lost or len(reports := request_reports(admin, up)) < len(up):
+            return
+        groups = [(each, set(each["state"].split("+"))) for each in fresh_groups(admin, reports)]
+        if any(found & {"peering", "stale", "unknown"} for _, found in groups):
+            return  # nobody can say what such a group misses
+        stuck = (group for group, found in groups if found & {"down", "incomplete"})
+        waits = [ceph_losses.wait_of(admin, group, lost) for group in stuck]
+        # While any group is down, the index may be out of reach.
+        unfound = [group for group, _ in groups if "unfound" in group["state"] and not waits]
+        torn = [(each, own) for each in unfound if (own := self._wait_if_torn(each, lost))]
+        if admin.monitor_command("osd stat")["epoch"] != cluster["epoch"]:
+            return
+        needless = ceph_losses.needless(waits + [own for _, own in torn])
+        awaited = {osd["osd"] for osd in cluster["osds"] if osd["lost_at"] < osd["down_at"]}
+        for number in needless & awaited:
+            admin.monitor_command("osd lost", id=number, yes_i_really_mean_it=True)
+            _say(f"No placement group waits for osd.{number} now, since others have its writes")
+        for group, _ in torn if needless.isdisjoint(awaited) else ():
+            primary, name = group["acting_primary"], group["pgid"]
+            admin.osd(primary, "pg", pgid=name, cmd="mark_unfound_lost", mulcmd="delete")
+            _say(f"Deleted the remains of unfinished writes in placement group {name}")
+
+    def _wait_if_torn(
+        self, group: Mapping[str, Any], lost: Collection[int]
+    ) -> ceph_losses.Wait | None:
+        self._index = self._index or self._admin.pool(index_pool(self._pool))
+        return ceph_losses.wait_for_torn_writes(self._admin, self._index, group, lost)
 
 
 def remove_replaced(admin: Connection) -> None:

@@ -48,7 +48,7 @@ from skyfacet.store import Bytes, Health, check_key, holds, needs_putting, ref_t
 from skyfacet.store.ceph_maps import ClusterMap, ClusterMaps
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Table
 from skyfacet.store.pacing import LARGE_BYTES, TypicalRequestTime
-from skyfacet.store.rados import Connection
+from skyfacet.store.rados import Connection, Pool
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -136,6 +136,15 @@ _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.Decoder(_IndexEntry).
 
 def index_pool(pool: str) -> str:
     return f"{pool}-index"
+
+
+def is_leftover(index: Pool, name: str) -> bool:
+    """Whether this names a stripe that is a part of no stored object."""
+    key, is_stripe, _ = name.partition("#")
+    if not is_stripe:
+        return False
+    value = index.entry(_shard(key), key)
+    return not value or name not in _decode(value).stripes(key)
 
 
 def connect(monitors: Sequence[str], user: str, keyring: Path, seconds: float) -> Connection:
