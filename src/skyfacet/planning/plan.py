@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.parts import PART, ChunkOrPart, ChunkPart
+from skyfacet.planning.arrays import load_array, load_arrays
 from skyfacet.planning.bundles import NO_BUNDLES, bundles_of
 from skyfacet.transform import Layout
 
@@ -170,7 +171,7 @@ class Plan:
 
     @classmethod
     def decode(cls, data: bytes | memoryview) -> Self:
-        return cls._of_arrays(dict(np.load(io.BytesIO(data), allow_pickle=False)))
+        return cls._of_arrays(load_arrays(data))
 
     @classmethod
     def decode_header(cls, start: bytes) -> Self | None:
@@ -180,9 +181,9 @@ class Plan:
         """
         with suppress(struct.error, ValueError, EOFError):
             crc, name, extra = struct.unpack_from("<14xI8xHH", start)  # as in any zip file
-            member = io.BytesIO(start[30 + name + extra :])
-            header = np.lib.format.read_array(member, allow_pickle=False)
-            if zlib.crc32(member.getvalue()[: member.tell()]) == crc:
+            member = start[30 + name + extra :]
+            header, length = load_array(member)
+            if zlib.crc32(member[:length]) == crc:
                 none = dict.fromkeys(("chunks", "edges", "costs"), np.empty(0))
                 return cls._of_arrays({"header": header} | none)
         return None

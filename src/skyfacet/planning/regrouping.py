@@ -23,6 +23,7 @@ from skyfacet.data import ordering
 from skyfacet.data.chunks import LARGEST_CHUNK, Sampling
 from skyfacet.data.contents import Contents
 from skyfacet.data.regrouping import SubBands, bucket_key
+from skyfacet.planning.arrays import load_arrays
 from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.tasks import task_plan
@@ -111,7 +112,7 @@ class RegroupPlan:
 
     @classmethod
     def decode(cls, data: bytes | memoryview) -> Self:
-        arrays = np.load(io.BytesIO(data), allow_pickle=False)
+        arrays = load_arrays(data)
         values = {name: each if each.ndim else each.item() for name, each in arrays.items()}
         return cls(bands=SubBands(values.pop("bands"), values.pop("final")), **values)
 

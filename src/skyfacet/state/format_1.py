@@ -14,6 +14,7 @@ import numpy as np
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.planning import Plan
+from skyfacet.planning.arrays import load_arrays
 from skyfacet.state import records
 from skyfacet.state.artifacts import ArtifactKind
 from skyfacet.state.chunk_format import ArrayReader
@@ -64,7 +65,7 @@ def decode_chunk(data: Bytes) -> Chunk:
 
 def decode_plan(data: Bytes) -> Plan:
     """Decode a plan, to show it and to find predicted chunks. Its version keeps it from running."""
-    arrays = dict(np.load(io.BytesIO(data), allow_pickle=False))
+    arrays = load_arrays(data)
     values = msgspec.json.decode(arrays["header"].tobytes()) | {"sample_bytes": 0}
     values["layout"]["format_version"] = values["layout"]["edition"]
     arrays["header"] = np.frombuffer(msgspec.json.encode(values), np.uint8)
