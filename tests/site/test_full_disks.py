@@ -11,7 +11,7 @@ import httpx
 import psutil
 import pytest
 
-from skyfacet.errors import UnavailableError
+from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.network.certificates import Keys
 from skyfacet.site import ceph_keys, etcd_backup, positions
 from skyfacet.site.ceph_rekeying import take_keyring
@@ -180,6 +180,15 @@ def test_one_damaged_copy_of_a_monitors_key_is_not_taken_for_an_earlier_key(tmp_
     (tmp_path / "keyring").write_text(damaged)
     take_keyring(tmp_path, keyring)  # which has no database to change
     assert (tmp_path / "keyring").read_text() == keyring
+
+
+@pytest.mark.parametrize("exists", [True, False])
+def test_a_monitor_without_its_key_cannot_tell_whether_its_secrets_are_old(tmp_path, exists):
+    ceph_keys.complete(keys := Keys(tmp_path))
+    if exists:
+        (tmp_path / "keyring").touch()
+    with pytest.raises(DamagedError):
+        take_keyring(tmp_path, ceph_keys.monitor_keyring(keys))
 
 
 def test_a_disk_lacks_room_unless_a_second_copy_would_fit(tmp_path):

@@ -51,7 +51,7 @@ def take_keyring(folder: Path, keyring: str) -> None:
         _carry_out(plan, tool)
     known = file.read_text(errors="replace") if file.exists() else ""
     present = ceph_keys.first_secret(keyring)
-    if known and present not in known:  # which has its key twice, so that one may be damaged
+    if present not in known:  # which has its key twice, so that one may be damaged
         earlier = {*re.findall(r"key = (\S+)", known)}
         if len(earlier) != 1 or not re.fullmatch(r"[A-Za-z0-9+/]+=*", min(earlier)):
             raise DamagedError(f"{file} is damaged")
