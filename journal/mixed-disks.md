@@ -25,7 +25,7 @@ The deletion was of an observation whose user was past that deadline, and its th
 
 **The store that stayed down** was a bug. A rack of two machines and a third machine came back empty, and 66 placement groups waited for them.
 [The first rule for that wait](bugs/two-empty-disks-after-a-shutdown-strand-data.md) counted machines. We paused the campaign, mended the rule, and restarted only the watchers.
-The same site then healed, and its last three rounds and its judge passed. That seed has not been run from its start on the mended code.
+The same site then healed, and its last three rounds and its judge passed. That seed [has since passed from its start](late-campaigns.md).
 
 `python -m tests.faults.absences --seed 7311 --rounds 5` kept all 1,219 commits and 455 objects. With one of five machines away, a second restarted on a snapshot, and the site served after 16 to 30 s.
 When all restarted, etcd served nothing for the 30 s that the fifth stayed away, and the site served 24 to 32 s after an empty machine had taken its name.

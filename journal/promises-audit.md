@@ -128,10 +128,10 @@ The first four had that user added to their commits, and seeds 6613 and 6614 als
 | 6615 | 32d87d02 | a folder; the load of seed 6611 without mosaics | 32 | 77,140 | 5.7e-7 | no breach; the last run ended after 191 s |
 
 **Seed 6611.** The two late runs were branches of self-calibrations, of 60 and 67 steps. Once begun they advanced steadily, and they completed, but too late for their results to be read and judged.
-Two users had been added to the usual load, and other trials shared the cores. That is the likely cause, and the seed was not run again.
+Two users had been added to the usual load, and other trials shared the cores. [A later trace](late-campaigns.md) bears that out.
 
-**A stall in seed 6612.** One survey took 173 s to finish, and solves of other users took up to 88 s meanwhile. A facet worker makes one fit at a time, so they probably waited for it. Why it took so long was not traced.
-Nor was the 5.7e-7 of seed 6615, in a residual with a chain of gains, where the other campaigns had about 1e-7.
+**A stall in seed 6612.** One survey took 173 s to finish, and solves of other users took up to 88 s meanwhile. A facet worker made one fit at a time, and they waited for it. [That is mended](late-campaigns.md).
+We did not trace the 5.7e-7 of seed 6615, in a residual with a chain of gains, where the other campaigns had about 1e-7.
 
 | new promise | verdict | evidence |
 |---|---|---|

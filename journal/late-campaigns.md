@@ -1,0 +1,40 @@
+# Why some campaigns ended late
+
+## The problem
+
+Every run must end within 300 s of a campaign's last fault. [Seed 6611](promises-audit.md) missed that by 17 s, and in seed 6612 one survey held up other users' solves for 88 s.
+[Seeds 7301 and 7303](mixed-disks.md) missed it too. A lack of cores had been suspected, and never shown.
+
+## The method
+
+We ran the seeds again, sampled the cores that each kind of process used, and added up what each run's status said that it was waiting for. No limit, timing or seed was changed.
+The flags of 6611 and 6612 had not been recorded, so we rebuilt them from their description and their counts of faults, which include drains. Both had five cores, as before.
+
+    python -m tests.faults campaign --seed 6611 --faults 26 --cubers 1 --followers 1 --mosaickers 2 --no-claims
+    python -m tests.faults campaign --seed 6612 --faults 20 --cubers 1 --followers 1 --mosaickers 2 --no-claims \
+        --cluster ceph --calibrators 0 --no-operators
+    python -m tests.faults.mixtures --seed 7305 --rounds 8 --no-audit
+
+`--no-claims` leaves out a check that is newer than these seeds.
+
+## Every try
+
+| seed | code | cores that it got after the faults | of which workers | faults | the last run ended after | outcome |
+|---|---|---|---|---|---|---|
+| 6611 | before the fixes below | 3.0, beside seed 7305 and some tests | 0.8 | 29 noted | over 369 s | **failed**: four self-calibrations were still advancing |
+| 6611 | with a lock for each run | 4.4 | 1.4 | 32 | 255 s | **failed**: one of the audit's threads [could not decode a plan](bugs/decoding-a-plan-can-fail.md) |
+| 6612 | with both fixes | 4.6 | 1.3 | 25 | 216 s | no breach |
+| 7305 | before them | four, shared | | 8 rounds | | no breach: all 2,494 commits and 992 objects were kept, and each round healed in 37 to 74 s |
+
+None lost data or gave a wrong answer.
+
+## What we found
+
+**The deadline depends on the cores.** They are all busy until the last runs end, and workers get under a third of them. The users make 60 to 80 requests a second, mostly for statuses and unfinished products.
+Making and answering those, with the coordinator's own work, took 2.7 cores in seed 6611. Workers run at a lower priority, so they get what is left: only 0.2 of a core while the first try's faults went on.
+The two default self-calibrations make only six or seven steps during the faults, so they and their branches have some 200 to make afterwards. Each advanced steadily, and nothing was stuck.
+The first two tries differ in their cores and in the lock, so we cannot say how much each gained. Cheaper statuses would help, and we have not worked on speed.
+
+**The stall was a bug.** All runs on a facet worker [shared one lock for their fits](bugs/one-survey-holds-up-every-solve.md). With a lock for each run, no solve that began after the faults of seed 6612 took over 18 s, although a survey was under way for three minutes.
+
+**That survey is slow because it plans.** By itself its first search took 15 s under a profiler, of which 13 s went on planning its 18 rough images, and 1 s on making them. Its worker had about a fifth of a core. That now delays only its own run, and we left it.
