@@ -235,3 +235,11 @@ def test_no_source_is_subtracted_by_both_the_gains_and_a_model(client, chain) ->
     pixels[106, 16] = FLUX
     with pytest.raises(BadInputError, match="which the gains subtract too"):
         client.invert("sky", IMAGE, gains=chain, subtract=model_of(pixels, WIDE))
+
+
+@pytest.mark.parametrize(("margin", "share"), [(18, 1), (32, 0.2)])
+def test_nor_is_one_at_a_models_edge_or_a_part_of_one(client, chain, margin, share) -> None:
+    pixels, image = np.pad(PIXELS, margin), replace(IMAGE, size=128 + 2 * margin)
+    pixels[74 + margin, margin - 16] = share * FLUX
+    with pytest.raises(BadInputError, match="which the gains subtract too"):
+        client.invert("sky", IMAGE, gains=chain, subtract=model_of(pixels, image))

@@ -4,25 +4,30 @@ Those belong to the gains, whatever this run shows: see journal/sources-that-gai
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from itertools import compress
 
 import numpy as np
 
 from skyfacet.api.schemas import NewInvert
-from skyfacet.data.directions import direction_at
+from skyfacet.data.directions import direction_at, direction_cosines
 from skyfacet.data.sky import Direction, separation
 from skyfacet.errors import BadInputError
+from skyfacet.planning import Plan
 from skyfacet.science.calibration.chain import flux_of
 from skyfacet.science.calibration.outside import is_outside, on_pixels
+from skyfacet.science.mosaic import Floats, SkyGrid
 from skyfacet.service.description import describe
 from skyfacet.service.extents import extent_of
 from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.images import read_region
+from skyfacet.store import read
 
 _BEAMS = 2.0  # within which a place or a listed source is that of a subtracted one
 _PIXELS = 4  # likewise, for a model's pixels
 _HELD = 0.5  # of a source's flux: a model with more has that source
+_HELD_BEYOND = 0.05  # likewise, beyond the image of the solve
 
 
 def heed_subtracted_sources(
@@ -33,13 +38,13 @@ def heed_subtracted_sources(
 ) -> None:
     """Refuse to subtract a source twice, and say if the image or its `places` would have one."""
     data = builder.observation.pointing
-    if not (gains and gains.chain and (sources := gains.chain.outside_for(data))):
+    if not (new.gains and gains and gains.chain and (sources := gains.chain.outside_for(data))):
         return
     if new.subtract:
         model, context = builder.stored_image(new.subtract), builder.context
         is_run = not context.models.find(new.subtract)
         if not (is_run and describe(context.runs.get(new.subtract)).gains == new.gains):
-            _require_model_lacks(builder, gains, model)
+            _require_model_lacks(builder, gains, model, _grid_of_solve(builder, new.gains))
         return
     for each in sources:
         at = direction_at(each.l, each.m, data.direction)
@@ -60,27 +65,49 @@ def _are_at(builder: WorkflowBuilder, source: Direction, places: Sequence[Direct
     return [separation(source, each) * longest < _BEAMS for each in places]
 
 
-def _require_model_lacks(builder: WorkflowBuilder, gains: StoredGains, model: StoredImage) -> None:
+def _grid_of_solve(builder: WorkflowBuilder, id: str) -> SkyGrid:
+    run = builder.context.runs.get(id)
+    plan = Plan.decode(read(builder.context.store, run.finished_with("gains")[0].plan))
+    return SkyGrid(plan.layout.image, run.observation.pointing.direction)
+
+
+def _require_model_lacks(
+    builder: WorkflowBuilder, gains: StoredGains, model: StoredImage, solved: SkyGrid
+) -> None:
     """Raise if a model holds one of the sources too.
 
-    Its outermost pixels do not count, since the solve's own model may have a neighbour there.
+    Within the image that was `solved` on, it may rightly have a neighbour of the source. So there
+    it is allowed more flux, and any at all at its own edge.
     """
     assert gains.chain
-    band, image = gains.solving.intervals.bands[0], model.geometry
-    data, frequencies = model.pointing, np.linspace(*band)
-    for each in gains.chain.outside_for(data):
-        held = 0.0
-        if model.listed:
-            at = direction_at(each.l, each.m, data.direction)
-            near = _are_at(builder, at, [source.direction for source in model.listed])
-            own = (source for source, is_near in zip(model.listed, near, strict=True) if is_near)
-            held = sum(float(source.flux(data.stokes, frequencies).mean()) for source in own)
-        if not is_outside(image, each.l, each.m, rim=-_PIXELS):
-            y, x = (round(image.size / 2 + e / image.pixel) for e in (each.m, -each.l))
-            region = (slice(e - _PIXELS, e + _PIXELS + 1) for e in (y, x))
-            held += float(read_region(builder.context.store, model, *region).sum())
-        if held / (float(flux_of(each, band, frequencies).mean()) or math.inf) > _HELD:
+    band = gains.solving.intervals.bands[0]
+    frequencies = np.linspace(*band)
+    for each in gains.chain.outside_for(model.pointing):
+        whole, held, beyond = float(flux_of(each, band, frequencies).mean()) or math.inf, 0.0, 0.0
+        is_at_edge = not model.listed and is_outside(model.geometry, each.l, each.m, rim=-_PIXELS)
+        for place, flux in _components_near(builder, model, each.l, each.m, frequencies):
+            l, m, _ = direction_cosines(*place, solved.centre).tolist()
+            held += flux / whole
+            beyond += flux / whole * is_outside(solved.geometry, l, m, rim=0.5)
+        if beyond > _HELD_BEYOND or (held > _HELD and not is_at_edge):
             raise BadInputError(
                 f"The model has the source {each.name}, which the gains subtract too: take it out "
                 "of the model, or subtract a run that was cleaned with these gains."
             )
+
+
+def _components_near(
+    builder: WorkflowBuilder, model: StoredImage, l: float, m: float, frequencies: Floats
+) -> Iterator[tuple[Direction, float]]:
+    """Yield the direction and the Jy of each listed source and pixel that is about this place."""
+    data, image = model.pointing, model.geometry
+    if places := [each.direction for each in model.listed]:
+        near = _are_at(builder, direction_at(l, m, data.direction), places)
+        for source in compress(model.listed, near):
+            yield source.direction, float(source.flux(data.stokes, frequencies).mean())
+    middles = (round(image.size / 2 + each / image.pixel) for each in (m, -l))
+    rows, columns = (slice(max(e - _PIXELS, 0), max(e + _PIXELS + 1, 0)) for e in middles)
+    pixels = read_region(builder.context.store, model, rows, columns)
+    for y, x in np.argwhere(pixels).tolist():
+        north, west = image.pixel * (np.add([y, x], [rows.start, columns.start]) - image.size / 2)
+        yield direction_at(-west, north, data.direction), float(pixels[y, x])
