@@ -25,7 +25,7 @@ from skyfacet.science.calibration.samples import Samples, rough_images
 FEWEST_BINS = 8  # from which a light curve has a level and a scatter
 CLEAR, LIT = 8.0, 3.0  # sigmas: of a flare's peak, and of the other bins that it has
 _KEPT = CLEAR - LIT  # sigmas, that a flare which was once clear must still have as a ridge
-_LOUD = 3.0  # times the usual size of a residual
+LOUD = 3.0  # times the usual size of a residual
 _MOST_FLARES = 3
 _LEAST_DISTINCT = 0.01  # of a point's power: a model that differs less from it is that very point
 
@@ -82,7 +82,7 @@ def _is_drowned(sky: Pursuit, flare: Transient) -> bool:
     if not own.any():
         return False
     left = np.abs(sky.left - fluxes * sky.wave(flare.l, flare.m)) * np.sqrt(sky.samples["weight"])
-    least = max(_LOUD * np.median(sizes), np.mean(sizes[own]) / 2)
+    least = max(LOUD * np.median(sizes), np.mean(sizes[own]) / 2)
     return bool(np.mean(left[own]) > least)
 
 

@@ -90,7 +90,8 @@ def _is_in_all_dumps(samples: Samples, turned: Visibilities) -> bool:
     dumps = np.unique(samples["time"], return_inverse=True)[1]
     counts, sums = np.bincount(dumps), np.bincount(dumps, turned.real)
     scatter = np.linalg.norm(sums - counts * turned.real.mean())
-    return bool(len(counts) >= _FEWEST_DUMPS and sums.sum() > _LASTING_SIGMAS * scatter)
+    filled = round(counts.sum() ** 2 / (counts @ counts))  # noise adds strays to every dump
+    return bool(filled >= _FEWEST_DUMPS and sums.sum() > _LASTING_SIGMAS * scatter)
 
 
 def _new_share(samples: Samples, phases: Visibilities) -> float:

@@ -47,8 +47,9 @@ def following_a_flare(
 ) -> NDArray[np.bool_]:
     """Return the solutions whose phases have moved a flare onto the model's brightest source.
 
-    They look random, unlike those of most intervals, and they make the data brighter than in most.
+    They look random, unlike those of most intervals, and their data are brighter than in most.
     So may a true glitch, but its phases restore the steady sky, which these leave as a misfit.
+    A transmitter draws the phases just as a flare does.
 
     Args:
         sums: [interval, antenna, column], for the whole sky.
@@ -61,8 +62,9 @@ def following_a_flare(
         return good
     totals = (sums * good[..., None]).sum(axis=1)
     excess = totals[:, columns.REAL.start] / totals[:, columns.POWER.start].clip(1e-300)
-    scales = (1 + excess) * np.exp(2 * (old.real * good).sum(axis=1) / counts)
     misfits = totals[:, columns.SCATTER] / totals[:, columns.POWER_SQUARES].clip(1e-300) - excess**2
+    sizes = np.sqrt((1 + excess) ** 2 + misfits.clip(0))  # of the data, which no phase changes
+    scales = sizes * np.exp(2 * (old.real * good).sum(axis=1) / counts)
     coherences = np.abs((np.exp(1j * old.imag) * good).sum(axis=1) / counts) ** 2
     scale, coherence, misfit = np.median(
         np.array([scales, coherences, misfits])[:, present], axis=1
