@@ -512,7 +512,10 @@ class Client(Jobs):
             )
         if product and not solved:
             raise BadInputError(f"Run {run} has no gains named {product}: leave out --product.")
-        table = self.gain_table(solved, product) if solved else None
+        table = written = None
+        if solved:
+            info = self.gains_info(solved, product)
+            table, written = corrected.gain_tables(self, status, info, residual)
         api, names = self.pinned(status.observations), [each.name for each in status.observations]
         flag_outliers = flag_outliers and calibrated and made.outliers > 0
         if residual:
@@ -544,9 +547,8 @@ class Client(Jobs):
                 corrections, models = [], []
                 for target in fields:
                     own = target.correction
-                    if solved and table:
-                        info = self.gains_info(solved, product)
-                        own = corrected.with_gains(api, target, table, info, peel)
+                    if written:
+                        own = corrected.with_gains(api, target, written, info, peel)
                     corrections.append(replace(own, subtract=residual))
                     if residual or flag_outliers:
                         choices = table, residual, flag_outliers

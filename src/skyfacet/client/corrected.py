@@ -14,7 +14,13 @@ from skyfacet.api.schemas import GainsInfo, RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.display import print_kept
 from skyfacet.client.parallel import in_threads
-from skyfacet.client.results import all_predicted, chunks_of_files, origin_of, source_files
+from skyfacet.client.results import (
+    all_predicted,
+    chunks_of_files,
+    fetch_gain_table,
+    origin_of,
+    source_files,
+)
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
@@ -31,7 +37,7 @@ from skyfacet.formats.ms import (
     may_share_rows,
 )
 from skyfacet.science.calibration.directions import SurveyedSky
-from skyfacet.science.calibration.gain_table import GainTable
+from skyfacet.science.calibration.gain_table import ChainTable, GainTable
 from skyfacet.science.calibration.sky_survey import visibilities_of
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.weighting import Weighting
@@ -91,6 +97,24 @@ def destinations(
                 check_correction(path, correction, write_flags)
             fields.append(Destination(name, chunks, correction))
     return found
+
+
+def gain_tables(
+    api: Api, run: RunStatus, info: GainsInfo, residual: bool
+) -> tuple[GainTable, GainTable]:
+    """Fetch the gains that `info` describes as a run applied them, and as its export does.
+
+    A self-calibration images a variable source as if it were steady, and so that is how its
+    residual is. But its corrected data serve any later use, and keep the source's changes.
+    """
+    made = run.description
+    assert made.gains
+    solved = fetch_gain_table(api, made.gains, info)
+    if not (isinstance(solved, ChainTable) and info.solving.calibration.cautious):
+        return solved, solved
+    true_to_sky = solved.without_light_curves()
+    applied = true_to_sky if made.leaves_changes else solved
+    return applied, true_to_sky if made.gains == run.id and not residual else applied
 
 
 def with_gains(

@@ -41,6 +41,9 @@ GAIN_CACHE_BYTES = 32 * 2**20
 CHAIN_CACHE_BYTES = 512 * 2**20
 """The most for a chain of gains, which is larger by its slopes and its directions."""
 
+LIGHT_CURVES = "light curves"
+"""An input in a run's provenance, if the gains that it was given leave them in its data."""
+
 
 def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, StoredGains]:
     """Return the name and contents of a run's table of gains, by default the one its

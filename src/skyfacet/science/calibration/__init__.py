@@ -161,6 +161,17 @@ class SolutionIntervals:
         channels = (middle for middle, _ in selection.channels_of(contents))
         return _all_within_spans(times, self.times) and _all_within_spans(channels, self.bands)
 
+    def all_hold_data(self, contents: Iterable[Contents], selection: Selection) -> bool:
+        """Return whether every interval of time has some of the selected data."""
+        places = set[int]()
+        for each in contents:
+            first, last = selection.times_of(each)
+            ends = max(first, each.times[0]), min(last, each.times[1])
+            times = _selected_times(each, selection) if each.dumps else ends * (ends[0] <= ends[1])
+            own = [bisect_right(self.times, (time, math.inf)) for time in times]
+            places.update(own if each.dumps or not own else range(own[0], own[-1] + 1))
+        return len(places - {0}) == len(self.times)
+
     def times_with(self, contents: Contents, selection: Selection) -> tuple[Span, ...]:
         """Return the spans of the runs of successive intervals that hold some selected data."""
         times = _selected_times(contents, selection) if contents.dumps else contents.times

@@ -2,8 +2,9 @@
 
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from copy import copy
 from dataclasses import replace
-from functools import lru_cache
+from functools import cache, lru_cache
 from typing import Any
 
 import numpy as np
@@ -305,6 +306,21 @@ class ChainTable(GainTable):
             own["snr"], own["flag"] = row["snr"], row["flag"]
         bands = tuple((each, each) for each in frequencies.tolist())
         return replace(intervals, bands=bands), table.reshape(-1, len(intervals.antennas))
+
+    def without_light_curves(self) -> "ChainTable":
+        """Return a table that leaves the sources in the image their changes with time."""
+
+        @cache
+        def row(interval: int) -> NDArray[np.void]:
+            solutions = self.row(interval).copy()
+            if "directions" in (solutions.dtype.names or ()):
+                solved = self.directions[: solutions["directions"].shape[1]]
+                take_out_light_curves(solutions[None], [each.inside for each in solved])
+            return solutions
+
+        table = copy(self)
+        table.row, table._last_rows = row, None
+        return table
 
     def constant_within(self, times: tuple[Span, ...]) -> "ChainTable":
         """Return a table with one solution in each of these spans, which is this one if it has.

@@ -31,7 +31,7 @@ def get_gains(context: Shared, id: Identifier, product: Table = None) -> GainsIn
     """Get the axes of a run's table of gains, and statistics of how well it fits."""
     run = context.runs.get(id)
     name, gains = gains_of(context.runs, run, product)
-    gains = for_all_times(gains)  # exported data must give the run's own image
+    gains = for_all_times(gains)  # as they were solved
     return GainsInfo(
         product=name,
         solving=setup_of(context.store, run, gains),

@@ -17,7 +17,6 @@ from skyfacet.service.workflows.predict import predict_workflow
 from skyfacet.service.workflows.selfcal import selfcal_workflow
 from skyfacet.service.workflows.solve import solve_workflow
 from skyfacet.service.workflows.subtracted_sources import heed_subtracted_sources
-from skyfacet.state.gains import for_all_times
 from skyfacet.workflows.base import Workflow
 
 
@@ -36,9 +35,7 @@ def build_workflow(
     builder.warnings += inputs.warnings
     if isinstance(new, NewSelfcal):
         return selfcal_workflow(builder, new, inputs)
-    found = builder.find_gains(new.gains)
-    if found and new.intervals_out == 1 and not (new.selection.dumps or new.selection.times):
-        found = for_all_times(found)
+    found = builder.find_gains(new.gains, splits_times=new.intervals_out > 1)
     gains = builder.documents.gains(found) if found else None
     duties = duties_of(new).needing(builder.chain_size(found))
     heed_subtracted_sources(builder, found, new)

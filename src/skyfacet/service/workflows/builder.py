@@ -51,7 +51,7 @@ from skyfacet.service.inputs import ImageData
 from skyfacet.service.model_planes import suited_to_data
 from skyfacet.service.spares import SpareOrder, finer_kernels
 from skyfacet.state.artifacts import StoredGains, StoredImage
-from skyfacet.state.gains import covers, gains_of
+from skyfacet.state.gains import LIGHT_CURVES, covers, for_all_times, gains_of
 from skyfacet.state.migration import setup_of, shares_clock
 from skyfacet.state.records import Observation, Run, decode, encode
 from skyfacet.state.sources import ChunkSource
@@ -293,11 +293,12 @@ class WorkflowBuilder:
         return model
 
     def find_gains(
-        self, id: str | None, refined_on: ImageGeometry | None = None
+        self, id: str | None, refined_on: ImageGeometry | None = None, splits_times: bool = False
     ) -> StoredGains | None:
         """Return the final gains of the run `id`, or raise if they do not suit the observation.
 
         `refined_on` has the pixels of the model against which they are to be improved, if any.
+        They leave sources their light curves if the job `splits_times`, or has only some of theirs.
         """
         if id is None:
             return None
@@ -329,6 +330,11 @@ class WorkflowBuilder:
         manifest = run.result_of(name)
         assert manifest
         self.fingerprints["gains"] = manifest.checksum
+        if not (gains.chain and gains.chain.leaves_changes):
+            return gains
+        if not splits_times and intervals.all_hold_data(contents, observation.selection):
+            return for_all_times(gains)
+        self.fingerprints[LIGHT_CURVES] = manifest.checksum
         return gains
 
     def _require_directions_suit(
