@@ -10,7 +10,7 @@ A source's change is exactly an amplitude that all the antennas share towards it
 
 1. Each part of the sky says what shared amplitude it would want in each interval. The common gains take a weighted mean of those curves and of 0. Each counts for as much as another agrees with it, so two steady sources correct a true drift, and one variable source counts for nothing.
 2. A direction still fits what is left, so the run's image has no artefacts of it. Its model is scaled to the mean flux, and not to the mean logarithm.
-3. When the gains leave the run, reading takes that curve out of them. This needs no detection, so it holds for any shape. An image of all the times keeps it in, and so do exports. Taking it out of those left WSClean's image of an exported residual 100 times further from ours than is promised.
+3. When the gains leave the run, reading takes that curve out of them. This needs no detection, so it holds for any shape. An image of all the times keeps it in, and so does [an exported residual](bugs/light-curves-go-to-the-wrong-uses.md), whose image was otherwise 100 times further from ours than is promised.
 4. Large data are fitted in blocks of intervals, between which the same is done by a median.
 
 | tried | what happened |

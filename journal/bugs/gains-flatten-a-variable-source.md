@@ -20,5 +20,12 @@ It also found a false light curve of 0.8% on a steady source. The solve took the
 **Cost.** A turning beam changes a source in the same way, and now stays in light curves too. So does a true drift of all the gains in a field with only one bright source.
 With 20 antennas or more, a compact source now has gains of its own even if it is the only one. With fewer, with `--directions 0`, or if it is extended, the common gains still follow such a source.
 
-**Open.** One of twelve unseen skies kept 0.82 of its swing, as it had 0.80 before, and was not traced. The expected failure is `test_a_fainter_variable_source_keeps_its_changes`.
-Exported data and the H5parm still lack the changes of a source that has gains of its own, since they must give the run's own image.
+**Neighbours.** One unseen sky kept 0.82 of its swing. Its source was 23 pixels from one seven times as bright, and so shared that one's gains and curve. With 20 antennas or more, sources now share only if their patches overlap, and it keeps 0.96.
+The test is `test_a_fainter_variable_source_keeps_its_changes`. [Corrected data keep the changes too](light-curves-go-to-the-wrong-uses.md).
+
+**Open.**
+
+- A source with no gains of its own has no curve in the model, so the antennas' gains in every other direction each take a few percent of its changes. One beside extended emission kept 0.74, where 61a1122a kept 0.47. The expected failure is `test_a_variable_source_beside_an_extended_one_keeps_its_changes`.
+- If such a source is bright, the judge may give up the gains, and warn. Sky 323 so kept 0.95 of its flare at 13 times the noise, where 61a1122a kept 0.17 at 4 times.
+- A dominant source that trebled for nearly half of the time was taken for a flare. That solve flagged those dumps as weak, for a reason that we have not found. The cycles diverged, and the run ended with no gains and a warning, as at 61a1122a. The expected failure is `test_a_run_keeps_its_gains_though_its_brightest_source_trebles`.
+- Cycles end when the image stops improving, which may be before the curve has settled. Two skies kept 0.92 and 0.93. Forcing more major cycles took the second to 0.98, but not the first, whose clean had nothing left to gain.

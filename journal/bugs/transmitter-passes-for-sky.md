@@ -26,9 +26,17 @@ The search for faint flares took its highest peak, and now wants a flare to expl
 
 **Cost.** One small fit for each bin that passes the older test. On about eight antennas or fewer, one dump of a transmitter can fit a place in the image as well as a flare does, and is then kept.
 
-**Open.** Three kinds still stay in, by other ways than this one. The expected failure for the first two is `test_a_transmitter_is_never_taken_for_a_flare_or_a_line`.
+**Half of the band.** Such a transmitter is the median of its rows, so the solves keep it. It then passed for sky in three ways. The test is `test_a_transmitter_in_half_of_the_band_does_not_pass_for_sky`.
 
-- One that fills half of a row's channels or more, at only a few times the sky's flux, is not left out of the solves. Its dumps get wrong gains, and may then be taken for a flare. Such runs ended at 4 to 9 times the noise, and warned of it.
+| sky | times the noise | cause | fix |
+|---|---|---|---|
+| 210 | 22, and now 0.9 | Its three dumps counted as the four that a line of many sources needs, since noise put stray outliers in the others | A dump counts by its share of the outliers |
+| 301 | 15, and now 1.1 | The gains turned it into the brightest source. They were not set aside as following a flare, since that made the source only 18% brighter | The data's whole amplitude is judged, which no phase can raise |
+| 103 | 3.6, and now 0.9 | The gains turned a part of it into that source, which so seemed to flare | A loud interval has a flare only if the sources' brightness explains half of its power |
+
+**Open.** Three kinds still stay in. The expected failure for the first two is `test_a_transmitter_is_never_taken_for_a_flare_or_a_line`.
+
+- On 12 antennas, one that fills a single dump can pass the first survey as a flare, since its best peak explains as much as a true flare's does before there are gains. Sky 204 ends at 13.6 times the noise, with a warning, and had 13.5 by the same path at 61a1122a.
 - One whose phases never change can pass the first survey as a line near the phase centre. That was seen once, on 12 antennas. Before there are gains, it equals a true line with steady errors of phase.
 - One that only six of 24 antennas hear, over the whole band and for over half of the time, is rejected only in part. The review had 31 times the noise, with a warning, and 71 at 61a1122a. Its expected failure is `test_a_lasting_transmitter_that_six_antennas_hear_stays_out`.
 

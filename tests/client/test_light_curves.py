@@ -12,6 +12,9 @@ from skyfacet.formats.ms import write_simulation
 from skyfacet.science.calibration.chain import towards
 from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.simulate import Simulation
+from skyfacet.state.artifacts import StoredGains
+from skyfacet.state.gains import for_other_runs
+from skyfacet.state.records import decode, encode
 from tests.support.clusters import local_cluster
 from tests.support.measurement_sets import edit
 
@@ -82,6 +85,7 @@ def flux_in(image):
         (["monday"], None, 0.6),
         (["tuesday"], (0, 4), -0.6),
         (list(NIGHTS), None, 0),
+        (list(NIGHTS), (0, 8), 0),
     ],
 )
 def test_an_image_has_the_flux_of_its_own_times_and_so_has_its_export(
@@ -103,3 +107,17 @@ def test_a_selfcals_corrected_data_keep_the_changes_and_its_residual_is_its_own(
     np.testing.assert_allclose(left, client.image(solved, "residual"), atol=5e-6)
     monday, tuesday = (flux_in(exported_image(client, folder, solved, [e])) for e in NIGHTS)
     assert monday - tuesday == pytest.approx(1.2, rel=0.07)
+
+
+def test_the_gains_of_the_whole_field_have_no_part_of_the_change(client, solved):
+    table = client.gain_table(solved)
+    gains = table.evaluate(np.mean(table.intervals.times, axis=1), SKY.frequencies)
+    assert np.abs(gains).mean(axis=(1, 2)) == pytest.approx(1, abs=0.005)  # or else 10% off
+
+
+def test_no_light_curve_is_taken_from_the_gains_of_an_earlier_release(client, solved):
+    info, pointing = client.gains_info(solved), client.observation("monday").pointing
+    now = encode(StoredGains(info.solving, info.summary, (), chain=info.chain))
+    earlier = now.replace(b'"has_light_curves":true,', b"")
+    chains = (for_other_runs(decode(StoredGains, each), pointing).chain for each in (now, earlier))
+    assert [each.leaves_changes for each in chains] == [True, False]

@@ -110,7 +110,7 @@ def gain_tables(
     made = run.description
     assert made.gains
     solved = fetch_gain_table(api, made.gains, info)
-    if not (isinstance(solved, ChainTable) and info.solving.calibration.cautious):
+    if not (isinstance(solved, ChainTable) and info.chain and info.chain.has_light_curves):
         return solved, solved
     true_to_sky = solved.without_light_curves()
     applied = true_to_sky if made.leaves_changes else solved

@@ -264,6 +264,7 @@ class ChainRefinement:
         offset = None if self.settings.is_late else pooled_offset(pools, self.settings.first_model)
         settled = (0.0, 0.0) if self.sky_offset else None
         chain = replace(chain, levels=levels, sky_offset=offset or settled)
+        chain = replace(chain, has_light_curves=self.solving.calibration.cautious)
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
         tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
         least_shift, possible_shift = total.possible_shifts(antennas)

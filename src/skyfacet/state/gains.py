@@ -66,7 +66,7 @@ def for_other_runs(gains: StoredGains, solved: Pointing) -> StoredGains:
     if not gains.chain:
         return gains
     chain = replace(gains.chain, centre=solved.direction, stokes=solved.stokes)
-    return replace(gains, chain=replace(chain, leaves_changes=gains.solving.calibration.cautious))
+    return replace(gains, chain=replace(chain, leaves_changes=chain.has_light_curves))
 
 
 def for_all_times(gains: StoredGains) -> StoredGains:

@@ -79,9 +79,11 @@ class Chain:
     """The shift of the sky that the phases still hold, in radians for each metre of u and v. It is
     None until a table of several blocks has shown one: see `pooled_track`."""
 
+    has_light_curves: bool = False
+    """Whether the amplitude that all the antennas share towards a source in the image is that
+    source's own. In format 4, and in a plain solve, it may only undo what G took of another."""
     leaves_changes: bool = False
-    """Whether reading takes out the amplitude that all the antennas share towards a source in the
-    image. That is its light curve, which only an image of all the times is better without."""
+    """Whether reading takes those curves out. An image of all the times is better with them."""
 
     @property
     def solved(self) -> int:
