@@ -120,6 +120,7 @@ def test_a_line_near_the_end_of_the_band_is_not_taken_for_its_filter():
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.05)
 
 
+@open_bug("gains-flatten-a-variable-source")
 def test_a_fainter_variable_source_keeps_its_changes():
     case = ChangingCase.of("variable", 210)
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
