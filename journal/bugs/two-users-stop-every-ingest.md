@@ -14,4 +14,4 @@ make room. Downloads follow the same rule.
 **Test.** `tests/service/test_fair_turns.py::test_two_slow_uploads_make_way_for_a_user_who_holds_nothing`
 
 **Cost.** When the budget is full, a transfer that has lasted over a second may be ended, and must be repeated. A newcomer's
-transfer of over half a share can still be kept waiting.
+transfer of over half a share could still be kept waiting, until [budgets gave turns](five-users-hold-every-place.md).

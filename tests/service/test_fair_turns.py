@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, ExitStack, suppress
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
@@ -190,9 +191,6 @@ def test_no_run_may_fill_the_catalog_with_its_own_receipts(service, monkeypatch)
         service.user("ann").regroup("obs", "copy")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=BusyError, reason="journal/bugs/user-without-a-quota-fills-the-store.md"
-)
 def test_several_users_together_cannot_take_every_place_for_planning():
     async def crowd():
         budget = Budget("planning", Limits().plans, SLOT_SHARES, 0)
@@ -205,3 +203,35 @@ def test_several_users_together_cannot_take_every_place_for_planning():
             await held.enter_async_context(budget.room())
 
     asyncio.run(crowd())
+
+
+@pytest.mark.parametrize(("users", "share"), [(8, 1), (2, 100)])
+def test_a_full_budget_gives_turns_and_lets_its_oldest_work_finish(users, share):
+    """Each user holds no more than the newcomers ask for, which may be a whole share."""
+
+    async def crowd():
+        budget, holdings = Budget("work", share, users, 0.01), []
+
+        async def enter(user):
+            REQUESTER.set(Requester(user))
+            stack = await held.enter_async_context(AsyncExitStack())
+            holdings.append((await stack.enter_async_context(budget.room(share)), stack))
+
+        async with AsyncExitStack() as held:
+            for number in range(users):
+                await enter(f"user{number}")
+            refused = "ann"  # until the others have had a turn; and then whoever has made way
+            for newcomer in ("ann", "bob", "cat"):
+                clock.now += 0.05
+                with pytest.raises(BusyError):
+                    await enter(refused)
+                clock.now += 0.1
+                await enter(newcomer)
+                last, stack = holdings.pop(-2)
+                assert last.makes_way and not any(each.makes_way for each, _ in holdings)
+                await stack.aclose()
+                refused = last.user
+
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    with patch("skyfacet.service.limits.time", clock):
+        asyncio.run(crowd())

@@ -175,6 +175,21 @@ def test_planning_holds_one_users_share_and_is_killed_when_its_client_leaves(tmp
         assert "slow" not in {each.name for each in service.client.observations()}
 
 
+def test_a_plan_is_killed_to_give_a_newcomer_a_turn(tmp_path, monkeypatch):
+    monkeypatch.setattr("skyfacet.service.context.SLOT_SHARES", 1)
+    limits = replace(NO_TIMEOUTS, plans=1, wait_seconds=0.01)
+    with running_service(tmp_path, limits, killable=True) as service:
+        mallory, ann = Caller(service, "mallory"), Caller(service, "ann")
+        body = httpx.Request("PUT", "/", json=recipe("cored", SLOW_RECIPE)).content
+        headers = f"Content-Length: {len(body)}", "Content-Type: application/json"
+        with mallory.begin("PUT /observations/slow/streamed", *headers) as peer:
+            peer.sendall(body)
+            wait_for(busy_planners, "planning to begin")
+            assert ann.stream("first").is_success
+            assert peer.recv(100).split()[1] == b"429"
+            wait_for(lambda: not busy_planners(), "planning to be killed")
+
+
 @pytest.mark.parametrize(
     ("limit", "word"), [({"plan_seconds": 1}, "seconds"), ({"plan_bytes": 32 * MIB}, "memory")]
 )

@@ -7,8 +7,9 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import TypeVar
 
+from skyfacet.api.schemas import BusyError
 from skyfacet.errors import BadInputError, UnavailableError
-from skyfacet.service.limits import MIB, REQUESTER, Limits
+from skyfacet.service.limits import HOLDING, MIB, REQUESTER, Limits
 from skyfacet.system.killable import Child, ChildDiedError, DeadlineError, ForkServer, StoppedError
 
 T = TypeVar("T")
@@ -35,8 +36,8 @@ class ChildProcessPool:
         _FORK_SERVER.start()
 
     def call(self, work: Callable[[], T], deadline: bool) -> T:
-        """Run `work` in a child process, which is killed at the deadline or if the client
-        disconnects.
+        """Run `work` in a child process, which is killed at the deadline, if the client
+        disconnects, or if it must make way for another user's.
         """
         child, began, disconnected = (
             self._take_child(),
@@ -44,14 +45,21 @@ class ChildProcessPool:
             REQUESTER.get().disconnected,
         )
         seconds = self._limits.plan_seconds if deadline else math.inf
+        holding = HOLDING.get()
+
+        def makes_way() -> bool:
+            return bool(holding and holding.makes_way)
+
         try:
-            return child.call(work, seconds, lambda: not disconnected.is_set())
+            return child.call(work, seconds, lambda: not (disconnected.is_set() or makes_way()))
         except DeadlineError:
             raise _too_large(f"{seconds:,.0f} seconds") from None
         except MemoryError:
             child.close()
             raise _too_large(f"{self._limits.plan_bytes // MIB:,} MiB of memory") from None
         except (StoppedError, ChildDiedError):
+            if makes_way():
+                raise BusyError("This work made way for another user's: try again.") from None
             raise UnavailableError("The work was interrupted: ask again.") from None
         finally:
             if child.usable and time.monotonic() - began < REUSE_SECONDS:

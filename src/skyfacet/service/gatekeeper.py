@@ -49,7 +49,9 @@ class Gatekeeper:
         self._app = app
         self._callers = callers
         self._limits = limits
-        self._requests = Budget("requests", limits.requests, REQUEST_SHARES, limits.wait_seconds)
+        self._requests = Budget(
+            "requests", limits.requests, REQUEST_SHARES, limits.wait_seconds, can_stop=False
+        )
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         with suppress(_SlowReaderError):  # leaving an answer unfinished closes its connection

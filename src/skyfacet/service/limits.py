@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
+from itertools import accumulate
 from typing import TypeVar
 
 import anyio
@@ -79,6 +80,12 @@ class Holding:
     cost: int
     since: float
     deadline: asyncio.Timeout | None = None  # while it waits for its client
+    makes_way: bool = False  # its room has been given to another user, so its work is to stop
+
+    def make_way(self) -> None:
+        self.makes_way = True
+        if self.deadline:
+            self.deadline.reschedule(0)
 
     @asynccontextmanager
     async def waiting_for_client(self) -> AsyncIterator[None]:
@@ -92,6 +99,16 @@ class Holding:
             self.deadline = None
 
 
+HOLDING = ContextVar[Holding | None]("holding", default=None)
+"""The room in which `Budget.run` does the present work."""
+
+TURN_IN_WAITS = 10
+"""A turn in a full budget lasts this many times as long as a request waits for room."""
+
+REST_IN_TURNS = 6
+"""For so long, a user who has had to make way can make nobody else do so."""
+
+
 class Budget:
     """A limit on one kind of heavy work in the API, shared fairly among users.
 
@@ -99,19 +116,24 @@ class Budget:
 
     A user may hold up to `share`, and never more than is still free. So the more users are busy,
     the less each gets, and some room is left for a newcomer. (Network switches share their buffers
-    in this way, under the name of dynamic thresholds.) A few large, slow transfers can still fill
-    it. One of them is then ended for a newcomer who needs at most half of what its user holds.
+    in this way, under the name of dynamic thresholds.) Enough users can still fill it, and
+    must then take turns with a newcomer: see `_make_way`.
     """
 
-    def __init__(self, work: str, share: int, shares: int, wait_seconds: float) -> None:
+    def __init__(
+        self, work: str, share: int, shares: int, wait_seconds: float, can_stop: bool = True
+    ) -> None:
         """Let one user hold up to `share`, and all users together `shares` times as much.
 
-        `work` names it in a refusal.
+        `work` names it in a refusal. Unless it `can_stop`, as a child process can, it makes way
+        only while it waits for its client.
         """
         self._work = work
         self._share = share
         self._wait_seconds = wait_seconds
-        self._free = shares * share
+        self._can_stop = can_stop
+        self._size = self._free = shares * share
+        self._resting: dict[str, float] = {}  # the users who have made way, and until when
         self._held = Counter[str]()
         self._holdings: dict[Holding, None] = {}  # oldest first
         self._freed = asyncio.Event()
@@ -131,7 +153,7 @@ class Budget:
                 while self._held[user] + cost > min(self._share, self._free):
                     await self._freed.wait()
         except TimeoutError:
-            if self._held[user] or not self._make_way(cost):
+            if self._held[user] or not self._make_way(user, cost):
                 sentence = f"The service is busy with {self._work}: try again shortly."
                 raise BusyError(sentence) from None
         holding = Holding(user, cost, time.monotonic())
@@ -147,18 +169,36 @@ class Budget:
             self._freed.set()
             self._freed.clear()
 
-    def _make_way(self, cost: int) -> bool:
-        """End enough slow transfers of those who hold most to free `cost`, if that can be done."""
-        held, free, ending = self._held.copy(), self._free, []
-        lately = time.monotonic() - self._wait_seconds
-        for each in sorted(self._holdings, key=lambda each: -self._held[each.user]):
-            is_slow = each.deadline and each.deadline.when() is None and each.since <= lately
-            if free < cost and is_slow and held[each.user] >= 2 * cost:
+    def _make_way(self, user: str, cost: int) -> bool:
+        """End enough of others' work to free `cost` for a newcomer, if that can be done.
+
+        First goes the work of those who hold at least twice as much, and then any that has had its
+        turn, youngest first. The latter spares the older half, so that long work can finish.
+        """
+        now, turn = time.monotonic(), TURN_IN_WAITS * self._wait_seconds
+        self._resting = {name: until for name, until in self._resting.items() if now < until}
+        if user in self._resting:
+            return False
+        staying = [each for each in self._holdings if not each.makes_way]
+        totals = dict(zip(staying, accumulate(each.cost for each in staying), strict=True))
+        slow = [each for each in staying if each.since <= now - self._wait_seconds]
+        slow = [each for each in slow if self._can_stop or each.deadline]
+        users = list(dict.fromkeys(each.user for each in slow))
+        held, free, ending = self._held.copy(), self._free, list[Holding]()
+        slow.reverse()
+        for each in sorted(slow, key=lambda each: (-held[each.user], users.index(each.user))):
+            if free < cost and held[each.user] >= 2 * cost:
                 held[each.user] -= each.cost
                 free += each.cost
-                ending.append(each.deadline)
-        for deadline in filter(None, ending) if free >= cost else ():
-            deadline.reschedule(0)
+                ending.append(each)
+        for each in slow:
+            is_due = each.since <= now - turn and 2 * totals[each] > self._size
+            if free < cost and is_due and each not in ending:
+                free += each.cost
+                ending.append(each)
+        for each in ending if free >= cost else ():
+            each.make_way()
+            self._resting[each.user] = now + REST_IN_TURNS * turn
         return free >= cost
 
     async def in_thread(self, work: Callable[[], T]) -> T:
@@ -166,5 +206,9 @@ class Budget:
         return await anyio.to_thread.run_sync(work, limiter=self._threads)
 
     async def run(self, work: Callable[[], T]) -> T:
-        async with self.room():
-            return await self.in_thread(work)
+        async with self.room() as holding:
+            outer = HOLDING.set(holding)
+            try:
+                return await self.in_thread(work)
+            finally:
+                HOLDING.reset(outer)
