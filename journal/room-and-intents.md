@@ -2,6 +2,8 @@
 
 ## Room
 
+[One account](one-account.md) has since replaced what this section says of admins, of checkpoints and of S3.
+
 **Problem.** [A user without a quota filled the store](bugs/user-without-a-quota-fills-the-store.md), and an accepted run stood still.
 
 | option | outcome |

@@ -10,7 +10,7 @@ Found by: an independent review of commit 61a1122a.
 
 **Fix.** Each step records the size of a result that is kept by receipts, whatever its kind, and a run that ends is charged its share of that. The sweep then notes the true size of every object that it keeps, from the inventory that scrubs, copies and deletion use. The owner is charged the greater of the two.
 
-**Test.** `tests/simulation/test_scratch.py::test_all_that_a_cancelled_cube_keeps_is_charged`
+**Test.** `tests/simulation/test_scratch.py::test_all_that_a_cancelled_cube_keeps_is_charged`. `tests/simulation/test_charges.py` shows the same for 22 kinds of run, each completed, cancelled and failed.
 
 **Cost.** One more key and commit for each run. Plans and manifests now count against a quota.
 

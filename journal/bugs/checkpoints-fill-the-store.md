@@ -8,7 +8,7 @@ Found by: the independent review of commit 30df955.
 
 **Cause.** A checkpoint was repeated until it fitted, and nothing kept room for the result, whose commit alone frees the checkpoints.
 
-**Fix.** The coordinator asks the store for its free space before each checkpoint, and skips it with a warning unless 1.5 times the step's result would still fit. S3 does not report its space, so nothing changes there. Each run keeps room only for itself, and a pause still waits for room to save.
+**Fix.** The coordinator asks the store for its free space before each checkpoint, and skips it with a warning unless 1.5 times the step's result would still fit. [One account](../one-account.md) has since replaced this rule, and covers S3 too.
 
 **Test.** `tests/simulation/test_store_faults.py::test_checkpoints_leave_room_for_the_result`
 

@@ -14,4 +14,4 @@ Found by: an independent review of commit 61a1122a.
 
 **Cost.** Each checkpoint lists the queue, if the store tells its free space. In a nearly full store there are fewer checkpoints, a small run waits for a large one's step, and a paused run may go on to the end of its step.
 
-**What is left.** Two runs that save at the same moment each see the same free space. S3 tells none.
+**Later.** Two runs that saved at the same moment each saw the same free space, and S3 told none. [One account](../one-account.md) mends both.

@@ -8,10 +8,8 @@ Found by: an independent review of commit 61a1122a.
 
 **Cause.** A run that works in batches keeps room for nine images. That was granted without a look at the chunks still to come, and was then held against them.
 
-**Fix.** A run works in batches only if they fit beside what its ingest has announced, and otherwise waits for the seal with room for one image. An upload may also take the room of runs that await its own ingest, since those cannot end before it does.
+**Fix.** A run works in batches only if they fit beside what its ingest has announced, and otherwise waits for the seal with room for one image. If the ingest needs their room all the same, [the run gives its batches up](ingest-and-follower-take-anothers-room.md).
 
 **Test.** `tests/service/test_users.py::test_an_ingest_is_not_held_back_by_the_room_of_a_run_that_awaits_it`, and the test after it.
 
 **Cost.** Submitting such a run reads the queue and the ingest's counts.
-
-**What is left.** If an ingest has announced no size, or has sent nothing yet, its chunks and the batches can together fill the store. Both then wait for room, as for any full store.

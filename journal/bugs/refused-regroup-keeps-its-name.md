@@ -22,4 +22,5 @@ It found the changed test weaker, since that no longer showed that a reservation
 Such a request now [commits an intent first](../room-and-intents.md), by which the leader finds and voids it. That also replaces the deletion by an `open` that loses a race.
 `test_an_open_that_fails_to_commit_leaves_no_object` and `tests/service/test_intents.py` test it.
 
-**What is left.** A request that freezes for over an hour between its intent and its writes is refused, but those writes stay: [the audit](../promises-audit.md) saw 12 kB.
+**Writes after the sweep.** A request that froze for over an hour between its intent and its writes was refused, but those writes stayed: [the audit](../promises-audit.md) saw 12 kB.
+Such a request now puts the folder in the trash, which the leader empties (`tests/service/test_intents.py::test_a_request_that_writes_after_its_sweep_leaves_nothing`). The objects stay only if it also dies, or loses the catalog, just then.

@@ -2,9 +2,11 @@
 
 import pytest
 
-from skyfacet.errors import UnavailableError
+from skyfacet.errors import ConflictError, UnavailableError
+from skyfacet.state.deletion import Deletion
 from skyfacet.state.intents import collect_idle_intents
 from skyfacet.state.scrub import scrub
+from tests.support.service import NEW, SIMULATION
 
 REGROUP = {"kind": "regroup", "owner": "ann", "observation": "obs", "name": "copy"}
 
@@ -61,6 +63,28 @@ def test_a_submission_that_wakes_after_its_sweep_commits_nothing(service):
     before_commit_of(service, "runs/", lambda: collect(service, collect(service, {})))
     assert submit(service) == 409
     assert service.client.runs() == [] and len(service.client.observations()) == 1
+
+
+@pytest.mark.parametrize("frozen_at", ["contents", "workflow", "opening"])
+def test_a_request_that_writes_after_its_sweep_leaves_nothing(service, frozen_at):
+    (_, before), put = service.contents(), service.store.put
+
+    def put_late(key, *parts):
+        if frozen_at in key or frozen_at == "opening":
+            collect(service, collect(service, {}))
+        put(key, *parts)
+
+    service.store.put = put_late
+    if frozen_at == "opening":
+        with pytest.raises(ConflictError):
+            service.client.open("late", NEW.model_copy(update={"contents": SIMULATION.contents}))
+    else:
+        assert submit(service) == 409
+    collect(service, collect(service, {}))
+    deletion = Deletion(service.catalog, service.store)
+    for place in deletion.list_deleted_folders():
+        deletion.empty(place)
+    assert service.contents()[1] == before and not problems(service)
 
 
 def test_a_sweeper_that_wakes_after_the_submission_deletes_nothing(service):

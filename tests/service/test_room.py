@@ -7,8 +7,11 @@ import pytest
 
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import StoreFullError
-from skyfacet.state.room import StoreRoom
+from skyfacet.state import room as account
+from skyfacet.state.charges import Charge
+from skyfacet.state.room import Room
 from skyfacet.state.runs import Runs
+from skyfacet.state.users import User
 from skyfacet.store import Health
 from skyfacet.store.memory import MemoryStore
 
@@ -16,11 +19,13 @@ SIZE, UPLOAD = 17 * 10**8, 10**6
 
 
 @pytest.mark.parametrize("processes", [1, 2, 64])
-def test_one_user_gets_sixteen_seventeenths_through_any_number_of_processes(processes):
+def test_one_user_gets_sixteen_seventeenths_through_any_number_of_processes(processes, monkeypatch):
     store, held = MemoryStore(), 0
     store.health = lambda: Health(held, SIZE - held)
+    monkeypatch.setattr(account, "charges", lambda *_: [Charge("ann", None, held)])
+    monkeypatch.setattr(account, "trusted_until", lambda _: 0.0)
     with suppress(StoreFullError):
-        for room in cycle([StoreRoom(Runs(MemoryCatalog(), store)) for _ in range(processes)]):
-            room.require(UPLOAD, lambda: store.health().used_bytes)
-            held += UPLOAD
+        for room in cycle([Room(Runs(MemoryCatalog(), store)) for _ in range(processes)]):
+            with room.taking(UPLOAD, User("ann")):
+                held += UPLOAD
     assert held == pytest.approx(16 * 10**8, abs=UPLOAD)

@@ -71,7 +71,8 @@ def test_it_ends_up_with_the_plans_that_the_request_would_have_made(service, con
 
     run, direct = planned(context, "run"), admission.build_submission(context, "run", new)
 
-    assert run == replace(direct.run, submitted=run.submitted)
+    granted = status.stored_bytes if status.stored_bytes < run.stored_bytes else None
+    assert run == replace(direct.run, submitted=run.submitted, room_bytes=granted)
     assert context.runs.tickets()["run"] == replace(direct.ticket, accepted=place)
     assert all(context.store.get(ref.key) == data for ref, data in direct.documents.items())
 

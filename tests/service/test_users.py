@@ -14,15 +14,20 @@ from skyfacet.client.models import Model, upload_model
 from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, UnavailableError
 from skyfacet.formats.ms import write_simulation
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.service import callers
+from skyfacet.service.admission import submit
 from skyfacet.service.app import create_app
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.service.quotas import StorageUsage
 from skyfacet.service.server import serving
 from skyfacet.state.observations import Observations
+from skyfacet.state.room import read_account
 from skyfacet.state.runs import Runs
-from skyfacet.store import checksum, directory
+from skyfacet.state.users import User
+from skyfacet.store import Health, checksum, directory
+from tests.service.test_intents import before_commit_of
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
 
 IMAGE = SIMULATION.image
@@ -212,9 +217,16 @@ def test_stokes_q_of_another_owner_or_source_is_never_taken(service, owner, same
         ann.invert("obs", IMAGE, stokes="Q")
 
 
-@pytest.fixture
-def free_bytes(service, tmp_path, monkeypatch):
-    """Make the store one of 4 MiB, and give a function that tells what is free."""
+@pytest.fixture(params=["measured", "stated"])
+def free_bytes(service, tmp_path, monkeypatch, request):
+    """Make the store one of 4 MiB, and give a function that tells what is free.
+
+    It tells its free space as a folder does, or else only a capacity, as S3 does.
+    """
+    if request.param == "stated":
+        monkeypatch.setattr(service.store, "health", lambda: Health(capacity_bytes=2**22))
+        files = partial((tmp_path / "store").rglob, "*")
+        return lambda: 2**22 - sum(each.stat().st_size for each in files() if each.is_file())
 
     def small_disk(_):
         used = sum(path.stat().st_size for path in (tmp_path / "store").rglob("*"))
@@ -269,7 +281,7 @@ def test_an_ingest_is_not_held_back_by_the_room_of_a_run_that_awaits_it(service,
     service.add_node()
     client, chunk = service.client, SIMULATION.chunk(0)
     followed, other = client.open("obs", NEW), client.open("other", NEW)
-    assert not following(service, 320).warnings
+    assert not following(service, 256).warnings
     client.connection.patience = 0
     with pytest.raises(UnavailableError, match="kept for queued runs"):
         for index in range(1000):
@@ -301,18 +313,55 @@ def test_a_run_is_refused_if_its_result_would_not_fit_beside_those_accepted(serv
     ann.invert("obs", image)
 
 
-def test_an_admin_may_try_a_run_that_seems_too_large_unless_others_need_the_room(
-    service, free_bytes
-):
+def test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit(service, free_bytes):
     service.add_node()
     service.simulate(streamed=True)
-    admin, large = service.client, replace(IMAGE, size=2048, pixel=IMAGE.pixel / 16)
-    admin.connection.patience = 0
-    accepted = service.user("ann").invert("obs", IMAGE)
+    admin, ann = service.client, service.user("ann")
+    admin.connection.patience = ann.connection.patience = 0
     with pytest.raises(UnavailableError, match="no room"):
-        admin.invert("obs", large)
-    admin.cancel(accepted.id)
-    assert admin.invert("obs", large).state == "queued"
+        admin.invert("obs", replace(IMAGE, size=2048, pixel=IMAGE.pixel / 16))
+    image = replace(IMAGE, size=512, pixel=IMAGE.pixel / 4)
+    deep = NewInvert(
+        owner="ann", observation="obs", image=image, cleaning=Cleaning(niter=1000, spectral_terms=1)
+    )
+    with pytest.raises(UnavailableError, match="no room"):
+        ann.submit("anns", deep)
+    assert admin.submit("run", deep).stored_bytes > free_bytes()
+    assert read_account(Runs(service.catalog, service.store)).spare() >= 0
+
+
+def test_an_ingest_and_its_follower_together_take_no_other_runs_room(service, free_bytes):
+    service.add_node()
+    service.simulate("anns", streamed=True)
+    service.user("ann").invert("anns", replace(IMAGE, size=256, pixel=IMAGE.pixel / 2))
+    client, runs = service.client, Runs(service.catalog, service.store)
+    followed, client.connection.patience = client.open("obs", NEW), 0
+    assert not following(service, 192).warnings
+    with pytest.raises(UnavailableError, match="kept for queued runs"):
+        for index in range(1000):
+            client.put_chunk(followed, index, SIMULATION.chunk(0))
+    results = 4 * (256**2 + 192**2)
+    assert results < free_bytes() < 3 * results and runs.get("run").drops_batches
+
+
+def test_a_run_that_waits_for_the_seal_has_room_kept_for_all_its_images(service, free_bytes):
+    service.add_node()
+    service.client.open("obs", NEW)
+    planes = {"channels_out": 8, "psf": True, "follow": True}
+    service.client.submit("run", NewInvert(owner="ann", observation="obs", image=IMAGE, **planes))
+    assert read_account(Runs(service.catalog, service.store)).kept["run"] > 16 * 4 * IMAGE.size**2
+
+
+def test_of_two_runs_that_are_submitted_at_once_only_one_gets_the_last_room(service, free_bytes):
+    service.add_node()
+    service.simulate(streamed=True)
+    ann, image = service.user("ann"), replace(IMAGE, size=768, pixel=IMAGE.pixel / 6)
+    other_node, ann.connection.patience = Context(service.catalog, service.store, Limits()), 0
+    rival = NewInvert(owner="bob", observation="obs", image=image)
+    before_commit_of(service, "runs/", lambda: submit(other_node, "bobs", rival, User("bob")))
+    with pytest.raises(UnavailableError, match="no room"):
+        ann.invert("obs", image)
+    assert [run.id for run in ann.runs()] == ["bobs"]
 
 
 def test_a_user_whose_quota_is_full_may_repeat_an_ingest(service, tmp_path, monkeypatch):

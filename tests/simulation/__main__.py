@@ -17,6 +17,7 @@ SLOW_IMPORTS = "radler", "astropy.io.fits", "scipy.optimize", "scipy.signal", "s
 
 def main() -> int:
     from tests.faults.inside.bugs import BUGS
+    from tests.simulation import users
     from tests.simulation.commands import DEFENCES
     from tests.simulation.episode import Episode, play
     from tests.simulation.faults import BY_KIND
@@ -93,6 +94,10 @@ def main() -> int:
                 print(f"To replay it, add --episode {episode.number} --trace", flush=True)
                 if not flags.keep_going:
                     break
+    if not failures and flags.episode is None:
+        for name in (each for each in users.REQUIRED if not counts[each]):
+            failures += 1
+            print(f"The campaign has not met what it is to test: there are 0 {name}.")
     print(summary(counts))
     print(f"{time.monotonic() - started:>12,.0f} real seconds, with {flags.jobs} jobs")
     print(f"{failures:>12,} violations")

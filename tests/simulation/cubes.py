@@ -57,6 +57,7 @@ class CubeUser(users.User):
                     f"{number:04}-residual",
                     self._read_image(run.id, f"{number:04}-model"),
                 )
+                users.require_cleaned(run.id, self._read_image(run.id, product), right)
             if model is not None:
                 right = reference.invert_blocks(
                     reference.minus_model(blocks, model, pixel), size, pixel

@@ -150,6 +150,7 @@ def _use(cluster: Cluster, episode: Episode, counts: Counter[str]) -> None:
     if episode.late_commands:
         users += [Commander(f"subject{i}", cluster, counts) for i in range(8)]
     for user in users:
+        user.episode = episode.number
         world.process(Machine("desk"), "user").spawn(user.work)
     faults, last_fault = Faults(cluster, judge, counts, episode.faults, episode.by_kind), world.now
     while not all(user.gone for user in users):

@@ -51,7 +51,7 @@ class Judge:
         self.runs = Runs(cluster.catalog.contents, cluster.store.synced)
         self.latest: dict[str, Run] = {}
         """The record of each run that has not been deleted."""
-        self._lost_scratch = set[str]()  # the runs that have found that
+        self._lost_scratch = set[str]()  # the runs that have found that, or dropped batches
         self._saved: dict[str, float] = {}  # the progress that each run's objects have justified
         self._named: dict[str, dict[Ref, int]] = {}  # by run: objects, with the promise at stake
         self._ledgers: dict[Ref, float] = {}  # the share of the pass in each checkpoint
@@ -148,7 +148,7 @@ class Judge:
     def _check(self, run: Run) -> None:
         id, before = run.id, self.latest.get(run.id)
         self.latest[id] = run
-        self._lost_scratch |= {id} if run.lacks_scratch else set()
+        self._lost_scratch |= {id} if run.lacks_scratch or run.drops_batches else set()
         if before:
             require(not before.finished, 2, f"Run {id} changed after it had ended.")
             require(run.progress >= before.progress, 5, f"The progress of run {id} fell.")
@@ -179,7 +179,7 @@ class Judge:
 
     def _require_sound_copies_kept(self, before: Run, run: Run) -> None:
         """Within a step, a sound copy of a checkpoint gives way only to a later checkpoint."""
-        if run.finished or run.steps_done > before.steps_done:
+        if run.finished or run.steps_done > before.steps_done or before.drops_batches:
             return
         for facet, old in before.checkpoints.items():
             new = run.checkpoints.get(facet)

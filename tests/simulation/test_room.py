@@ -1,9 +1,64 @@
 """Every accepted run ends on a store that has room for results, but not for checkpoints."""
 
+import subprocess
+import sys
+import time
+from collections import Counter
+from copy import copy
+from functools import wraps
+from pathlib import Path
+
+import pytest
+
+from skyfacet.runtime.simulated.world import this_thread
+from skyfacet.service.following import drop_batches
+from skyfacet.state.commits import FencedRun
+from skyfacet.state.pieces import PieceWriter
+from skyfacet.state.room import kept_bytes
+from skyfacet.state.runs import Runs
+from skyfacet.state.users import CLUSTER
+from skyfacet.workers.facet_worker import FacetWorker
+from skyfacet.workers.gridder import Gridder
 from tests.simulation.data import SHAPE
+from tests.simulation.every_kind import KINDS
+from tests.simulation.room import CrampedUser, RoomJudge, cramp
 from tests.simulation.scenarios import Desk, play
+from tests.simulation.test_following import Ingest
+from tests.simulation.test_scratch import ask_for
+from tests.simulation.test_sick_nodes import before
+from tests.simulation.test_store_faults import Scene
 
 RESULT = 4 * SHAPE.pixels**2
+
+
+def simulate(*flags: object) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-m", "tests.simulation.room", "--by-kind=nothing", *map(str, flags)]
+    return subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("flags", [["--seed=1"], ["--seed=2", "--shards"]], ids=" ".join)
+def test_every_kind_of_run_ends_after_faults_in_a_store_that_is_barely_large_enough(flags) -> None:
+    outcome = simulate("--faults=3000", "--jobs=2", *flags)
+    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+
+
+def test_a_campaign_that_has_not_met_every_kind_of_run_fails() -> None:
+    outcome = simulate("--faults=5")
+    assert outcome.returncode == 1 and "has not met" in outcome.stdout, outcome.stderr
+
+
+def every_kind_runs_without_faults(desk: Desk) -> None:
+    cramp()
+    counts, user = Counter[str](), copy(desk)
+    user.__class__, user._judge, user._counts = CrampedUser, RoomJudge(desk.cluster, counts), counts
+    user.leaving = True  # so that it cancels nothing
+    for kind in KINDS:
+        user._run(kind, kind)
+    assert counts["runs complete"] >= len(KINDS) and counts["requests refused for lack of room"]
+
+
+def test_without_faults_no_run_stores_more_than_was_kept_for_it() -> None:
+    play(every_kind_runs_without_faults, 2)
 
 
 def pause(desk: Desk, run: str) -> None:
@@ -13,8 +68,8 @@ def pause(desk: Desk, run: str) -> None:
 def a_checkpoint_would_take_a_paused_runs_room(desk: Desk) -> None:
     for number in range(24):
         pause(desk, desk.submit("invert", f"kept{number}"))
-    kept = sum(run.stored_bytes for run in desk.judge.runs.queued())
-    desk.cluster.store.leave_room(kept + 2 * RESULT)
+    kept = sum(map(kept_bytes, desk.judge.runs.queued()))
+    desk.cluster.store.leave_room(kept + 3 * RESULT)
     status = desk.completed(desk.submit("invert", "run", checkpoint_seconds=1))
     assert "checkpoints were skipped" in "".join(status.warnings)
     assert not status.statistics.get("checkpoints")
@@ -34,3 +89,152 @@ def a_run_that_cannot_save_is_asked_to_stop(desk: Desk) -> None:
 
 def test_a_run_that_has_no_room_to_save_goes_on_until_it_can_free_its_memory() -> None:
     play(a_run_that_cannot_save_is_asked_to_stop, 2)
+
+
+def room_is_freed_for_a_pause(desk: Desk) -> None:
+    before(Gridder, "grid", lambda *_: time.sleep(15))
+    desk.cluster.store.leave_room(3 * RESULT)
+    run = desk.submit("invert", "run", checkpoint_seconds=3000)
+    desk.wait(lambda: (live := desk.status(run).live) and live.streamed)
+    pause(desk, run)
+    desk.wait(lambda: desk.status(run).warnings)
+    time.sleep(5)
+    desk.cluster.store.leave_room(None)
+    desk.wait(lambda: (now := desk.status(run)).ended or "resume" in now.live.waiting_for)
+    assert 0 < desk.status(run).progress < 1
+
+
+def test_a_pause_that_found_no_room_takes_effect_once_there_is_some() -> None:
+    play(room_is_freed_for_a_pause, 2)
+
+
+def an_admins_clean_outgrows_the_store(desk: Desk, is_freed: bool) -> None:
+    desk.cluster.store.leave_room(10 * RESULT)
+    run = desk.submit("clean", "run")
+    desk.wait(lambda: (live := desk.status(run).live) and "no room" in live.waiting_for)
+    if is_freed:
+        desk.cluster.store.leave_room(20 * RESULT)
+        desk._check_image(desk.completed(run), "clean")
+    else:
+        status = desk.ended(run)
+        assert "The store has no room" in status.error and "psf" in status.products
+
+
+@pytest.mark.parametrize("is_freed", [False, True])
+def test_a_run_that_outgrows_its_room_goes_on_if_some_is_freed_or_else_ends(is_freed) -> None:
+    play(an_admins_clean_outgrows_the_store, 1, is_freed)
+
+
+def an_ingest_needs_the_room_of_batches(desk: Desk, is_gridding: bool) -> None:
+    ingest, store, latest = Ingest(desk), desk.cluster.store, desk.judge.latest
+    ingest.send_a_batch(0, 1)
+    ingest.send_a_batch(2, 3)
+    if is_gridding:
+        ingest.send(*range(4, 15))
+        desk.wait(lambda: not latest["run"].awaits_ingest)
+    store.leave_room(kept_bytes(latest["run"]))
+    assert desk._ask(lambda api: drop_batches(api, "live", RESULT, CLUSTER))
+    desk.wait(lambda: latest["run"].beginnings and not list(store.contents.keys("runs/run/tiles/")))
+    assert latest["run"].stored_bytes == RESULT
+    ingest.send(*range(16))
+    ingest.seal()
+    assert ingest.require_right() == desk.status("run").products == ["image"]
+    desk._scrub()
+
+
+@pytest.mark.parametrize("is_gridding", [False, True])
+def test_a_follower_gives_its_batches_room_to_its_ingest(is_gridding: bool) -> None:
+    play(an_ingest_needs_the_room_of_batches, 2, is_gridding)
+
+
+def a_crash_leaves_orphans(desk: Desk, kind: str, victim: str) -> None:
+    """The store has just the room that was kept, and each try is lost with its last object."""
+    store, crashes = desk.cluster.store, list[None]()
+    run = desk.submit(kind, "run", facets=4, checkpoint_seconds=3000)
+    store.leave_room(kept_bytes(desk.judge.latest[run]))
+
+    def crash(*_: object) -> None:
+        if len(crashes) < 3:
+            crashes.append(None)
+            for process in desk.cluster.processes():
+                if victim in process.name:
+                    desk.cluster.world.after(0, process.kill)
+            time.sleep(1)
+
+    def finish_and_crash(worker: FacetWorker, *arguments):
+        result = finish(worker, *arguments)
+        time.sleep(2)
+        crash()
+        return result
+
+    finish = FacetWorker.finish
+    if victim == "coordinator":
+        before(FencedRun, "write_manifest", crash)
+    else:
+        FacetWorker.finish = wraps(finish)(finish_and_crash)
+    desk._check_image(desk.completed(run), kind)
+    assert desk.judge.latest[run].clearings and not desk.judge.runs.verify(desk.judge.latest[run])
+
+
+@pytest.mark.parametrize("victim", ["coordinator", "FacetWorker"])
+def test_a_runs_orphans_are_freed_when_it_needs_their_room(victim: str) -> None:
+    play(a_crash_leaves_orphans, 4, "invert", victim)
+
+
+def scratch_is_written_twice(desk: Desk) -> None:
+    store, latest, finish = desk.cluster.store, desk.judge.latest, PieceWriter.finish
+
+    def finish_and_die(writer: PieceWriter):
+        """Have one gridder leave as much as many that die one after another would."""
+        if latest["run"].checkpoints:
+            PieceWriter.finish = finish
+            store.put("runs/run/pieces/orphan", bytes(store.health().free_bytes - RESULT))
+            this_thread().process.kill()
+        time.sleep(5)
+        return finish(writer)
+
+    PieceWriter.finish = finish_and_die
+    ask_for(desk, "invert", channels_out=8)
+    store.leave_room(kept_bytes(latest[desk.submit("cube", "run", checkpoint_seconds=1)]))
+    desk.wait(lambda: latest["run"].state == "complete", 400)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/orphans-take-a-runs-room.md"
+)
+def test_scratch_that_is_written_twice_after_a_checkpoint_is_freed() -> None:
+    play(scratch_is_written_twice, 2)
+
+
+def a_follower_outlives_a_backup(desk: Desk, kind: str, is_sealed_first: bool) -> None:
+    ingest, runs = Ingest(desk, kind), desk.judge.runs
+    for indices in (0, 1), (2, 3):
+        (ingest.send_a_batch if kind == "invert" else ingest.send)(*indices)
+    backup = runs.catalog.scan("")
+    ingest.send(*range(4, 16))
+    ingest.seal()
+    desk.completed("run")
+    desk.wait(lambda: not runs.unswept())
+    time.sleep(15)
+    for node in desk.cluster.nodes.values():
+        node.supervisor.kill()
+    Scene._restore(desk, backup)
+    runs = desk.judge.runs = Runs(runs.catalog, runs.store)
+    if not is_sealed_first:
+        desk.wait(lambda: runs.get("run").lacks_objects)
+        desk.wait(lambda: (run := runs.get("run")).finished or not run.lacks_objects)
+        ingest.send(4, 5)
+        time.sleep(60)
+    ingest.send(*range(4, 16))
+    ingest.seal()
+    desk.wait(lambda: runs.get("run").finished)
+    names = ingest.require_right(kind)
+    assert is_sealed_first or kind == "clean" or names[:2] == ["batch-1", "batch-2"]
+    desk._scrub()
+
+
+@pytest.mark.parametrize(
+    ("kind", "is_sealed_first"), [("invert", False), ("invert", True), ("clean", False)]
+)
+def test_a_restored_follower_that_has_been_swept_begins_again(kind, is_sealed_first) -> None:
+    play(a_follower_outlives_a_backup, 2, kind, is_sealed_first)

@@ -70,6 +70,9 @@ KINDS = {
 }
 """The kinds of run, and how often each is asked for. The later ones have many more steps."""
 
+REQUIRED: tuple[str, ...] = ()
+"""The counts that must not be 0 after a whole campaign, which otherwise fails."""
+
 CLEANING = Cleaning(niter=200, nmiter=2, mgain=0.2, spectral_terms=1)
 SPECTRAL_CLEANING = replace(CLEANING, spectral_terms=2, sub_bands=3)
 REFINING = {
@@ -82,11 +85,18 @@ CHAIN_TOLERANCE = 1e-4
 """Sums are sent in single precision, and a fit to 5% of bandwidth magnifies their rounding."""
 
 
+def require_cleaned(name: str, residual: np.ndarray, dirty: np.ndarray) -> None:
+    """An empty model has a right residual too, so cleaning must also have lowered the peak."""
+    left = abs(residual).max() / abs(dirty).max()
+    require(left < 0.95, 1, f"Cleaning has left {left:.0%} of the peak of {name}.")
+
+
 class User:
     def __init__(self, name: str, cluster: Cluster, judge: Judge, counts: Counter[str]) -> None:
         self.leaving = False
         """Set this, and the user leaves once the present runs have ended."""
         self.gone = False
+        self.episode = 0  # its number
         self._name, self._cluster, self._judge, self._counts = name, cluster, judge, counts
         self._random = random.Random(cluster.world.random.random())
         self._numbers = count()
@@ -107,7 +117,7 @@ class User:
         self._upload_model()
         for _ in range(self._random.randint(1, 4)):
             at_once = 0 if self.leaving else self._random.randint(1, 2)
-            kinds = self._random.choices(list(KINDS), list(KINDS.values()), k=at_once)
+            kinds = self._choose_kinds(at_once)
             with ThreadPoolExecutor(2) as threads:
                 runs = [threads.submit(self._run, kind, self._new_id(kind)) for kind in kinds]
                 for each in runs:
@@ -119,6 +129,9 @@ class User:
         self._ask(lambda api: api.deletion.delete_observation(name, id, CLUSTER))
         self._ask(lambda api: api.deletion.delete_model(flat, CLUSTER))
         self._ask(lambda api: api.deletion.delete_model(spectral, CLUSTER))
+
+    def _choose_kinds(self, count: int) -> list[str]:
+        return self._random.choices(list(KINDS), list(KINDS.values()), k=count)
 
     def _report_failure(self, future) -> None:
         self._cluster.world.after(0, future.result)
@@ -325,6 +338,10 @@ class User:
             error = reference.error(scale + (found - right), scale)
             require(
                 error <= TOLERANCE, 1, f"Plane {plane} of run {run.id} is wrong by {error:.1e}."
+            )
+        if cleans:
+            require_cleaned(
+                run.id, self._read_image(run.id, "residual"), self._data.dirty_image(gains=gains)
             )
         self._counts["images checked with gains"] += gains is not None
         self._counts["sub-bands checked"] += len(bands)

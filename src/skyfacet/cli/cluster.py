@@ -47,7 +47,7 @@ LogFormat = Annotated[
 ]
 _STORE_HELP = (
     "A folder that every node sees, ceph://HOST:PORT[,HOST:PORT...]/POOL?keyring=FILE, "
-    "or s3://BUCKET[/PREFIX][?endpoint=URL[&ca=PEM]]."
+    "or s3://BUCKET[/PREFIX]?capacity=SIZE[&endpoint=URL[&ca=PEM]]."
 )
 _CATALOG_HELP = (
     "etcd://HOST:PORT[,HOST:PORT...][/NAMESPACE][?ca=PEM&cert=PEM&key=PEM], "

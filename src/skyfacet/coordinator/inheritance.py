@@ -28,8 +28,9 @@ def _job_id_prefix(run: Run) -> str:
     """Return the prefix of the ids of all jobs that carry out the run's present step.
 
     Two jobs with the same prefix compute the same thing, even if a run's id is used again.
+    One from before the run's orphans were freed has another, since what it has written may be gone.
     """
-    return f"{run.id}/{checksum(encode(run.step), encode(run.submitted))}/"
+    return f"{run.id}/{checksum(encode(run.step), encode((run.submitted, run.clearings)))}/"
 
 
 @dataclass(frozen=True)

@@ -52,7 +52,7 @@ from skyfacet.state.commits import (
 from skyfacet.state.drains import all_drains
 from skyfacet.state.nodes import all_nodes, all_rosters, leader_of, live_nodes, write_rosters
 from skyfacet.state.records import QueueState
-from skyfacet.state.room import CheckpointRoom
+from skyfacet.state.room import Room
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import Users
 from skyfacet.workers.facet_worker import FacetWorker
@@ -122,7 +122,7 @@ class Coordinator:
             watch.table,
             watch.store_watch,
             Errands(fleet, watch.sound),
-            CheckpointRoom(runs),
+            Room(runs),
         )
         planner = RunPlanner(context, self._may_be_planned)
         self._steps = StepRunner(

@@ -17,7 +17,7 @@ from skyfacet.coordinator.passes.base import (
 from skyfacet.coordinator.run_queue import RETRY_SECONDS
 from skyfacet.scheduler.messages import describe_error
 from skyfacet.state.commits import FencedRun
-from skyfacet.state.records import BATCH, Run
+from skyfacet.state.records import Run
 from skyfacet.state.runs import Refusal, Submission
 from skyfacet.store import Ref
 from skyfacet.system.killable import ChildDiedError
@@ -37,11 +37,8 @@ _OF_A_NODE = OSError, MemoryError, ImportError, RuntimeError, ChildDiedError
 def _refusal_of(run: Run) -> str:
     if run.lacks_objects:
         return "The service was restored from a backup, and the run cannot begin again. "
-    return "Skyfacet was upgraded, and this version refuses the run. " * run.must_begin_again
-
-
-def _is_in_batches(run: Run) -> bool:
-    return run.steps[0].kind == BATCH
+    is_outdated = run.must_begin_again and not run.drops_batches
+    return "Skyfacet was upgraded, and this version refuses the run. " * is_outdated
 
 
 class RunPlanner:
@@ -49,7 +46,7 @@ class RunPlanner:
 
     def __init__(self, context: PassContext, may_go_on: Callable[[str], bool]) -> None:
         """`may_go_on` says whether a run is not paused, and the cluster has gridders."""
-        self._errands, self._now, self._may_go_on = context.errands, context.clock.now, may_go_on
+        self._errands, self._now, self.may_go_on = context.errands, context.clock.now, may_go_on
         self._errors: dict[str, tuple[str, int]] = {}  # by run: the latest, and how often it came
 
     async def advance(self, fenced: FencedRun) -> None:
@@ -58,6 +55,7 @@ class RunPlanner:
         if run.held and not (run.held.order or run.must_begin_again):
             return await self._end_held_step(fenced)
         cause = "the service was restored" if run.lacks_objects else "Skyfacet was upgraded"
+        cause = "its ingest needs the room of its batches" if run.drops_batches else cause
         wanted = f"its new plan, since {cause}" if run.must_begin_again else "its plan"
         wanted = "a plan with a finer kernel" if run.held else wanted
         await say_waiting(fenced, wanted)
@@ -73,7 +71,7 @@ class RunPlanner:
         rest = max(RETRY_SECONDS, REST_FOR_EACH_SECOND * (self._now() - began))
         await self._await_turn(run.id)
         match made:
-            case Submission() if run.awaits_ingest and _is_in_batches(made.run):
+            case Submission() if run.awaits_ingest and made.run.has_batches:
                 await retry_until_available(fenced.take_batch, made)
             case Submission():
                 await retry_until_available(fenced.begin_again, made)
@@ -107,5 +105,5 @@ class RunPlanner:
             await retry_until_available(fenced.delete, spent)
 
     async def _await_turn(self, id: str) -> None:
-        while not self._may_go_on(id):
+        while not self.may_go_on(id):
             await asyncio.sleep(POLL_SECONDS)

@@ -9,6 +9,7 @@ from functools import partial
 from skyfacet.coordinator.dispatcher import UnitDispatcher
 from skyfacet.coordinator.failures import FailureWatch, UnconfirmedError
 from skyfacet.coordinator.following import await_ingest
+from skyfacet.coordinator.granting import await_room
 from skyfacet.coordinator.housing import FacetHousing
 from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
 from skyfacet.coordinator.pacing import RUN
@@ -48,6 +49,7 @@ from skyfacet.state.commits import (
     StepEndedError,
 )
 from skyfacet.state.records import Run
+from skyfacet.state.room import granted_bytes
 from skyfacet.state.runs import Runs, is_lost_to_restore, knows_of_restore
 
 log = logging.getLogger(__name__)
@@ -76,6 +78,7 @@ class StepRunner:
         self._runs, self._context, self._queue, self._staffing = runs, context, queue, staffing
         self._housing, self._dispatcher, self._watch = housing, dispatcher, watch
         self._fleet, self._clock, self._planner = context.fleet, context.clock, planner
+        self._cleared = set[str]()  # runs that have had no pass since their orphans were freed
         self._checked = set[str]()  # runs that a restore has not left without their objects
 
     async def run_step(self, id: str, entry: QueuedRun, delay: Delay | None) -> None:
@@ -158,15 +161,19 @@ class StepRunner:
             self._checked.add(run.id)
         if fenced.run.lacks_plan:
             entry.reserved = None
-            if fenced.run.awaits_ingest:
+            if fenced.run.awaits_ingest and not fenced.run.drops_batches:
                 await await_ingest(self._runs, fenced, self._clock.now)
             await self._planner.advance(fenced)
             return
         demand, gridder_bytes = await retry_until_available(self._memory_needs_of, fenced.run)
         entry.reserved = None
+        if granted_bytes(run) < max(run.stored_bytes, run.agenda.needed_bytes):
+            await await_room(self._runs, self._context, fenced, partial(self._may_wait, run.id))
         await self._await_gridder(fenced, gridder_bytes)
         await self._rest(fenced)
         inherited = await self._claim_inherited_job(fenced.run)
+        if not inherited and await self._free_orphans(fenced):
+            return
         entry.wants = inherited.occupied_demand(demand) if inherited else demand
         try:
             if inherited:  # it has its memory, and is given homes for any other facets later
@@ -199,6 +206,19 @@ class StepRunner:
         finally:
             self._queue.passes.remove(active)
             self._housing.admit()
+
+    async def _free_orphans(self, fenced: FencedRun) -> bool:
+        """Free a run's orphans if less is free than is kept. It must then queue again."""
+        run = fenced.run
+        if run.id in self._cleared:  # so that an object which cannot be deleted stops nothing
+            self._cleared.remove(run.id)
+        elif run.started and await asyncio.to_thread(self._context.room.is_overdrawn):
+            self._cleared |= {run.id} if await retry_until_available(fenced.free_orphans) else set()
+        return run.id in self._cleared
+
+    def _may_wait(self, id: str) -> bool:
+        """Tell whether a run that lacks room is paused, or another's work may yet free some."""
+        return bool(self._queue.passes) or not self._planner.may_go_on(id)
 
     async def _claim_inherited_job(self, run: Run) -> InheritedJob | None:
         """Return what the workers hold of the run's step from an earlier coordinator, if any."""

@@ -33,7 +33,7 @@ from skyfacet.operations.density import gain_table
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.state.pieces import PieceWriter
-from skyfacet.state.records import PIECES, decode, encode
+from skyfacet.state.records import PIECES, VISIBILITY_BYTES, decode, encode
 from skyfacet.state.run_keys import pieces_folder, write_document
 from skyfacet.state.scratch import ROW_BYTES, Page, Scratch, ScratchTable
 from skyfacet.store import Ref, Store, read
@@ -98,7 +98,8 @@ class ScatterPlanes(Reduce):
         pages, sums = zip(*gathered.parts, strict=True)
         scratch = Scratch.of(axes.band_count, [*chain(*pages)], reduce(np.add, sums))
         stored = write_document(store, gathered.job.run, "scratch", encode(scratch))
-        return Result(gathered.manifest(scattered=(stored,)), {})
+        least = VISIBILITY_BYTES * sum(each.samples for each in scratch.sums)
+        return Result(gathered.manifest(scattered=(stored,)), {"least_scratch_bytes": least})
 
     def _reaches_grid(self, sampling: Sampling, shift: PhaseShift | None) -> bool:
         u, v, _ = np.abs(shift.uvw(sampling.uvw) if shift else sampling.uvw).T

@@ -1,6 +1,6 @@
 """Checking and planning a submitted run, before it joins the queue."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -20,6 +20,7 @@ from skyfacet.api.schemas import (
     RunOptions,
     SelfcalPlanRequest,
 )
+from skyfacet.catalog import Change
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, capacity
@@ -55,7 +56,7 @@ from skyfacet.service.workflows.clean import NO_ROOM_FOR_SPECTRA
 from skyfacet.service.workflows.cube_costs import cube_figures
 from skyfacet.state.observations import copy_bytes
 from skyfacet.state.records import Observation, Provenance, Run, Step
-from skyfacet.state.room import unwritten_bytes
+from skyfacet.state.room import granted_bytes, kept_bytes
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.users import User
@@ -87,11 +88,33 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     records = record_bytes(run) + steps_bytes(run, len(run.agenda.forecast))
     if not (isinstance(new, NewRegroup) and _has_reserved(context, new, id)):
         usage = Usage(run.stored_bytes, records, receipt_bytes(run))
-        context.holdings.require_room(caller, usage, to_write=unwritten_bytes(run))
+        context.holdings.require_quota(caller, usage)
+    submission, keep_room = _with_room(context, submission, caller)
     context.catalog.admit()  # planning may have taken long
     if isinstance(new, NewRegroup):
-        return _require_same_request(_submit_regrouping(context, new, submission, caller), new)
-    return _require_same_request(context.runs.submit(submission), new)
+        queued = _submit_regrouping(context, new, submission, caller, keep_room)
+        return _require_same_request(queued, new)
+    return _require_same_request(context.runs.submit(submission, keep_room), new)
+
+
+def _with_room(
+    context: Context, submission: Submission, caller: User
+) -> tuple[Submission, Callable[[], Change]]:
+    """Return a run with its grant of room, and the check to make before each try to commit it.
+
+    A run's size is an upper estimate, so an admin may try with the room for its largest step.
+    The coordinator grants it more as it goes.
+    """
+    run, documents = submission.run, submission.document_bytes
+    whole = documents + kept_bytes(run)
+    if caller.admin and context.room.left(whole, caller, run.id) < 0:
+        run = replace(run, room_bytes=min(submission.largest_step, run.stored_bytes))
+    wanted, sizes = replace(run, stored_bytes=granted_bytes(run)), iter([documents])
+
+    def keep_room() -> Change:  # after the first try, the documents have been stored
+        return context.room.grant(wanted, caller, granted_bytes(run), next(sizes, 0))[1]
+
+    return replace(submission, run=run), keep_room
 
 
 def _has_reserved(context: Context, new: NewRegroup, run: str) -> bool:
@@ -103,15 +126,24 @@ def _has_reserved(context: Context, new: NewRegroup, run: str) -> bool:
 
 
 def _submit_regrouping(
-    context: Context, new: NewRegroup, submission: Submission, caller: User
+    context: Context,
+    new: NewRegroup,
+    submission: Submission,
+    caller: User,
+    keep_room: Callable[[], Change],
 ) -> Run:
     """Reserve the regrouped copy's name and quota, in the commit that queues its run."""
     run, observations = submission.run, context.observations
     observations.require_own_stokes_siblings(new.name, new.owner)
     usage = Usage(copy_bytes(run.observation), record_bytes(run.observation))
     if not _has_reserved(context, new, run.id):
-        context.holdings.require_room(caller, usage, to_write=0)  # the run has been given that
-    reservation = partial(observations.reservation, new.name, new.owner, run.observation, run.id)
+        context.holdings.require_quota(caller, usage)
+
+    def reservation() -> Change:
+        room = keep_room()
+        expect, put, delete = observations.reservation(new.name, new.owner, run.observation, run.id)
+        return expect | room[0], put | room[1], delete
+
     return context.runs.submit(submission, reservation)
 
 
@@ -141,8 +173,16 @@ def _for_present_cluster(context: Context, id: str, new: NewRun) -> Submission:
     if not (isinstance(new, NewInvert | NewSelfcal) and is_early(context, new)):
         return on_a_sample_if_vast(context, new, build)
     cluster = present_cluster(context.catalog)
-    made = early_submission(_builder_for(context, id, new, cluster), new)
+    made = following_submission(context, id, new, cluster)
     require_room_for_image(new, cluster)
+    return made
+
+
+def following_submission(
+    context: Context, id: str, new: NewInvert | NewSelfcal, cluster: Cluster, may_batch: bool = True
+) -> Submission:
+    """Return a run that waits for an ingest, and is then planned for this cluster."""
+    made = early_submission(_builder_for(context, id, new, cluster), new, may_batch)
     return replace(made, run=replace(made.run, accepted_by=as_recorded(cluster)))
 
 

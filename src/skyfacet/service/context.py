@@ -1,6 +1,7 @@
 """What the routes of one API process share: the backends, the budgets, and no state."""
 
 from collections.abc import Callable
+from contextlib import ExitStack
 from functools import lru_cache, partial
 from typing import Annotated, Any, TypeVar
 
@@ -12,7 +13,7 @@ from skyfacet.service.children import ChildProcessPool
 from skyfacet.service.fencing import FencedCatalog
 from skyfacet.service.limits import Budget, Limits
 from skyfacet.service.listing import RunListCache, SharedListing, observations_as_json
-from skyfacet.service.quotas import StorageUsage
+from skyfacet.service.quotas import StorageUsage, Usage
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.identity import open_cluster_store
@@ -20,10 +21,11 @@ from skyfacet.state.models import Models
 from skyfacet.state.observations import Observations
 from skyfacet.state.pyramids import Pyramids
 from skyfacet.state.records import Observation
+from skyfacet.state.room import Room
 from skyfacet.state.runs import Runs
 from skyfacet.state.senders import DeclaredFiles, UnmergedDeclarations
 from skyfacet.state.sources import WholeSource, whole_source
-from skyfacet.state.users import Users
+from skyfacet.state.users import User, Users
 from skyfacet.state.versions import FormatFencedCatalog
 from skyfacet.store import Store
 
@@ -66,19 +68,31 @@ class Context:
         self.observation_list = SharedListing(partial(observations_as_json, self.observations))
         self.users = Users(catalog)
         self.holdings = StorageUsage(catalog, store, limits.catalog_bytes)
+        self.room = Room(self.runs)
         self.deletion = Deletion(catalog, store)
-        self.uploads = Budget("uploads", limits.upload_bytes, BYTE_SHARES, limits.wait_seconds)
-        self.downloads = Budget(
-            "downloads", limits.download_bytes, BYTE_SHARES, limits.wait_seconds
-        )
+        brief = partial(Budget, wait_seconds=limits.wait_seconds, can_stop=False)
+        self.uploads = brief("uploads", limits.upload_bytes, BYTE_SHARES)
+        self.downloads = brief("downloads", limits.download_bytes, BYTE_SHARES)
         self.planning = Budget("planning", limits.plans, SLOT_SHARES, limits.wait_seconds)
         self.verifying = Budget("verifying", limits.verifications, SLOT_SHARES, limits.wait_seconds)
-        self.viewing = Budget("viewing", limits.views, SLOT_SHARES, limits.wait_seconds)
-        self.confirming = Budget("second opinions", MAX_OPINIONS, 2, limits.wait_seconds)
+        self.viewing = brief("viewing", limits.views, SLOT_SHARES)
+        self.confirming = brief("second opinions", MAX_OPINIONS, 2)
         self.writers: set[tuple[str, str]] = set()
         """Pairs of a user and an observation that they were lately found to own."""
         self.pyramids = Pyramids(store)
         self._sources: dict[str, WholeSource] = {}
+
+    def require_room(
+        self, user: User, wanted: Usage, afresh: bool = True, writing: ExitStack | None = None
+    ) -> None:
+        """Raise `ForbiddenError` or `StoreFullError`, unless the user may upload this much more.
+
+        Its room is held until `writing` ends. `afresh` is as for `StorageUsage.require_quota`.
+        """
+        self.holdings.require_quota(user, wanted, afresh)
+        with ExitStack() as briefly:
+            if wanted.store:
+                (writing or briefly).enter_context(self.room.taking(wanted.store, user))
 
     def run_in_child_process(self, work: Callable[[], T], deadline: bool = True) -> T:
         """Do work whose cost the user chooses in a child process, and wait for its result.

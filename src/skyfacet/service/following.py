@@ -7,6 +7,7 @@ planned like any other provisional run: see `planning`.
 
 import math
 from contextlib import suppress
+from copy import deepcopy
 from dataclasses import replace
 
 import numpy as np
@@ -15,7 +16,7 @@ from skyfacet import __version__
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.data.chunks import footprints
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import PIXEL_BYTES, Precision
+from skyfacet.operations.base import Precision
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.tasks import task_plan
@@ -24,14 +25,17 @@ from skyfacet.service.context import Context
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.state.records import Observation, Provenance, Run
-from skyfacet.state.room import spare_bytes
+from skyfacet.state.room import Room, kept_bytes
 from skyfacet.state.runs import Submission, folder, folders_of
 from skyfacet.state.sources import simulation_of, whole_source
+from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import read
 from skyfacet.workflows import new_submission
+from skyfacet.workflows.base import RunDocuments
 from skyfacet.workflows.following import JOINED_AT_ONCE, Batch, Follow, joined
 
 _BATCHES_SHARE = 0.98  # of the run's progress; the rest is for their mean
+_IMAGES_OF_A_CLEAN = 5  # the dirty one, the PSF, the model, the residual and the restored one
 _PLANE_PIXEL_BYTES = 12  # the least that a gridder needs: a plane's sums, and its image
 
 _NO_ROOM = (
@@ -50,7 +54,9 @@ def is_early(context: Context, new: NewInvert | NewSelfcal) -> bool:
     return new.follow and "open" in states
 
 
-def early_submission(builder: WorkflowBuilder, new: NewInvert | NewSelfcal) -> Submission:
+def early_submission(
+    builder: WorkflowBuilder, new: NewInvert | NewSelfcal, may_batch: bool
+) -> Submission:
     """Return a run that waits for its first batch, or for the seal. This stores nothing."""
     documents = builder.documents
     members = [
@@ -61,25 +67,39 @@ def early_submission(builder: WorkflowBuilder, new: NewInvert | NewSelfcal) -> S
         observation = replace(observation, name=", ".join(new.observations), members=tuple(members))
     _keep_inputs(builder, new)
     is_plain = _is_plain(new) and not observation.made_by
-    in_batches = is_plain and _batches_fit(builder.context, members[0], new.image.size**2)
     stand_in = documents.dataset(observation, task_plan(np.ones(1, np.int64), np.ones(1), 0))
     precision = Precision(new.options.accuracy, new.options.accuracy)
-    stand_in = replace(stand_in, pixels=new.image.size**2, precision=precision)
-    workflow = Follow(whole=stand_in, awaited_bytes=int(in_batches))
-    submission = new_submission(
-        workflow,
-        documents,
-        owner=new.owner,
-        kind=new.kind,
-        observation=observation,
-        checkpoint_seconds=new.options.checkpoint_seconds,
-        provenance=Provenance(__version__, new.model_dump(mode="json")),
-        priority=new.options.priority,
-        provisional=True,
-    )
-    run, warnings = submission.run, () if in_batches else (_NO_ROOM if is_plain else _WAITS,)
+    stand_in = replace(stand_in, pixels=_least_images(new) * new.image.size**2, precision=precision)
+
+    def queued(documents: RunDocuments, in_batches: bool) -> Submission:
+        return new_submission(
+            Follow(whole=stand_in, awaited_bytes=int(in_batches)),
+            documents,
+            owner=new.owner,
+            kind=new.kind,
+            observation=observation,
+            checkpoint_seconds=new.options.checkpoint_seconds,
+            provenance=Provenance(__version__, new.model_dump(mode="json")),
+            priority=new.options.priority,
+            provisional=True,
+        )
+
+    if is_plain and may_batch:
+        submission = queued(deepcopy(documents), in_batches=True)
+        if _batches_fit(builder.context, submission, members[0]):
+            return submission
+    submission = queued(documents, in_batches=False)
+    run, warnings = submission.run, (_NO_ROOM if is_plain else _WAITS,)
     agenda = replace(run.agenda, warnings=warnings)  # so that they end with the wait
     return replace(submission, run=replace(run, agenda=agenda, warnings=warnings))
+
+
+def _least_images(new: NewInvert | NewSelfcal) -> int:
+    """Return how many images a run will keep, as far as that can be told without its data."""
+    if isinstance(new, NewSelfcal):
+        return _IMAGES_OF_A_CLEAN
+    each = _IMAGES_OF_A_CLEAN if new.cleaning else 1 + new.psf
+    return each * new.plane_count * max(len(new.stokes), 1)
 
 
 def require_room_for_image(new: NewInvert | NewSelfcal, cluster: Cluster) -> None:
@@ -114,14 +134,39 @@ def _is_plain(new: NewInvert | NewSelfcal) -> bool:
     return new.model_dump() == NewInvert(**kept, pointing=new.pointing, follow=True).model_dump()
 
 
-def _batches_fit(context: Context, observation: Observation, pixels: int) -> bool:
+def drop_batches(context: Context, name: str, size: int, user: User) -> bool:
+    """Have an ingest's followers give up their batches, if their room is what an upload lacks.
+
+    They cannot end before the ingest has. Each keeps the room for its result, and waits for the
+    seal. Returns whether there were any.
+    """
+
+    def dropping(run: Run) -> Run:
+        if run.drops_batches or not (run.has_batches or run.agenda.awaited_bytes):
+            return run
+        room = run.agenda.held_bytes + run.stored_bytes // (1 + JOINED_AT_ONCE)
+        return replace(run, drops_batches=True, room_bytes=room)
+
+    followers = context.runs.followers(context.observations.versioned(name)[0])
+    ids = [run.id for run in followers if dropping(run) != run]
+    if not ids or context.room.left(size, user, *ids) < 0:
+        return False
+    for id in ids:
+        context.runs.change_follower(id, dropping)
+    context.room.refresh(math.inf)
+    return True
+
+
+def _batches_fit(context: Context, submission: Submission, observation: Observation) -> bool:
     """Tell whether the store has room for a run's batches, and for the chunks still to come."""
-    if math.isinf(spare := spare_bytes(context.runs)):
+    run, room = submission.run, Room(context.runs)  # a process that plans may have an old account
+    size = submission.document_bytes + kept_bytes(run)
+    if math.isinf(left := room.left(size, context.users.find(run.owner) or CLUSTER, run.id)):
         return True
     arrived = sum(map(len, context.observations.received_ranges(observation.name)))
     each = context.observations.accepted_bytes(observation) / max(arrived, 1)
     to_come = each * max(_announced_chunks(context, observation) - arrived, 0)
-    return spare >= to_come + PIXEL_BYTES * pixels * (1 + JOINED_AT_ONCE)
+    return left >= to_come
 
 
 def _keep_inputs(builder: WorkflowBuilder, new: NewInvert | NewSelfcal) -> None:

@@ -21,14 +21,18 @@ from skyfacet.errors import (
     ForbiddenError,
     MissingObjectError,
     SkyfacetError,
-    StoreFullError,
     SuspectObjectError,
     UnavailableError,
 )
 from skyfacet.planning.parts import TooManyPartsError
 from skyfacet.planning.planner import GridderMemoryError
 from skyfacet.planning.request import TooLittleMemoryError
-from skyfacet.service.admission import batch_submission, build_submission, plan_pass
+from skyfacet.service.admission import (
+    batch_submission,
+    build_submission,
+    following_submission,
+    plan_pass,
+)
 from skyfacet.service.clusters import Cluster, accepting_cluster, present_cluster
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
@@ -73,14 +77,15 @@ def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
         new: NewRun = TypeAdapter(NewRun).validate_python(run.provenance.settings)
     except ValidationError:
         return Refusal("Submit it again with the options that this version has.", may_pass=False)
+    follows = run.observation.state == "open"
     try:
-        submission = (_follow if run.awaits_ingest else _build)(context, run, new)
-    except (ForbiddenError, StoreFullError) as no_room:
+        submission = (_follow if follows else _build)(context, run, new)
+    except ForbiddenError as no_room:
         return Refusal(str(no_room), may_pass=True)
     except SkyfacetError as error:
         if isinstance(error, UnavailableError) and not isinstance(error, SuspectObjectError):
             raise
-        for each in run.observation.originals if run.awaits_ingest else ():
+        for each in run.observation.originals if follows else ():
             if context.observations.is_gone(each):
                 return Refusal(abandonment(each), may_pass=False)
         is_gone = run.lacks_objects and isinstance(error, MissingObjectError)  # its input too
@@ -90,17 +95,25 @@ def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
 
 
 def _follow(context: Context, run: Run, new: NewRun) -> Submission:
-    """Plan the next batch of a run that was submitted early, or all of it if it has had none."""
+    """Plan the next batch of a run that was submitted early, or all of it if it has had none.
+
+    One that must begin again before the seal goes back to waiting, as when it was submitted.
+    """
+    assert isinstance(new, NewInvert | NewSelfcal)
     found = [context.observations.get(each.name, each.id) for each in run.observation.originals]
-    flow = workflow_of(context.store, run)
-    assert isinstance(flow, Follow)
-    if flow.batches or any(each.state == "open" for each in found):
-        assert isinstance(new, NewInvert)
+    is_open = any(each.state == "open" for each in found)
+    if run.must_begin_again:
+        if is_open:
+            cluster, may_batch = accepting_cluster(run), not run.drops_batches
+            return following_submission(context, run.id, new, cluster, may_batch)
+    elif is_open or run.has_batches:
+        flow = workflow_of(context.store, run)
+        assert isinstance(flow, Follow) and isinstance(new, NewInvert)
         return batch_submission(context, run, new, flow, _any_cluster(context, run))
     submission = _build(context, run, new)
     more = max(submission.run.stored_bytes - run.stored_bytes, 0)  # than it was accepted with
     owner = context.users.find(run.owner) or CLUSTER
-    context.holdings.require_room(owner, Usage(more, receipts=receipt_bytes(submission.run)))
+    context.holdings.require_quota(owner, Usage(more, receipts=receipt_bytes(submission.run)))
     return submission
 
 

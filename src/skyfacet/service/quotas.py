@@ -6,24 +6,19 @@ import time
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import astuple, dataclass, field
-from functools import partial
 
 from skyfacet.api.schemas import BusyError
 from skyfacet.catalog import Catalog
 from skyfacet.errors import ForbiddenError
-from skyfacet.state.models import Models
-from skyfacet.state.observations import Observations
-from skyfacet.state.records import QueueEntry, Run, encode
-from skyfacet.state.room import StoreRoom
+from skyfacet.state.charges import charges
+from skyfacet.state.records import Observation, QueueEntry, Run, encode
+from skyfacet.state.room import trusted_until
 from skyfacet.state.runs import Runs
 from skyfacet.state.senders import RECORD_BYTES
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Store
 
 QUEUE_RETRY_SECONDS = 5.0
-RECOUNT_SECONDS = 2.0
-RECOUNT_REST = 20.0
-"""A count of usage is trusted for this many times as long as it took, or for `RECOUNT_SECONDS`."""
 
 RECORD_OVERHEAD = 500
 """Bytes that a record is charged beyond its value, for its keys and for the catalog's index."""
@@ -95,13 +90,9 @@ class StorageUsage:
         """Take the backends, and the bytes of catalog records that a user who is no
         admin may have.
         """
-        self._observations = Observations(catalog, store)
-        self._models = Models(catalog, store)
         self._runs = Runs(catalog, store)
         self._catalog_share = catalog_share
         self._accounts: dict[str, _CachedUsage] = {}
-        self._in_store: dict[str, _CachedUsage] = {}  # counted only while it is nearly full
-        self._room = StoreRoom(self._runs)
 
     def count(self, only: str | None = None, stored: bool = True) -> dict[str, Usage]:
         """Count the storage used by each owner, or by `only` one.
@@ -109,48 +100,21 @@ class StorageUsage:
         Without `stored`, just records are counted.
         """
         usage = defaultdict[str, Usage](Usage)
-        for each in self._observations.all():
-            if only in (None, each.owner):
-                size = self._observations.stored_bytes(each) if stored else 0
-                usage[each.owner] += Usage(size, record_bytes(each) + each.senders * RECORD_BYTES)
-        models, uploads = self._models.all(), self._models.uploads()
-        for model, claim in self._models.claims().items():
-            if only in (None, claim.owner):
-                _, image = models.get(model, (claim, None))
-                size = sum(tile.size for tile in set(image.tiles) if tile) if image else 0
-                if stored and model in uploads:
-                    size = max(size, self._models.uploaded_bytes(model))
-                usage[claim.owner] += Usage(size, record_bytes(image))
-        kept = self._runs.kept_bytes() if stored else {}
-        for run in self._runs.without_earlier_steps():
-            if only in (None, run.owner):
-                earlier = run.agenda.step_number - bool(run.step.manifest)
-                records = record_bytes(run) + steps_bytes(run, earlier)
-                size = max(run.stored_bytes, kept.get(run.id, 0))
-                usage[run.owner] += Usage(size, records, receipt_bytes(run))
+        for owner, record, size in charges(self._runs, only, stored):
+            usage[owner] += Usage(size, record_bytes(record))
+            if isinstance(record, Observation):
+                usage[owner] += Usage(catalog=record.senders * RECORD_BYTES)
+            elif isinstance(record, Run):
+                earlier = record.agenda.step_number - bool(record.step.manifest)
+                usage[owner] += Usage(0, steps_bytes(record, earlier), receipt_bytes(record))
         return dict(usage)
 
-    def require_room(
-        self,
-        user: User,
-        wanted: Usage,
-        afresh: bool = True,
-        to_write: int | None = None,
-        ingest: str = "",
-    ) -> None:
-        """Raise `ForbiddenError` or `StoreFullError`, unless the user may store this much more.
+    def require_quota(self, user: User, wanted: Usage, afresh: bool = True) -> None:
+        """Raise `ForbiddenError`, unless the user may store this much more.
 
         A recent count is used for the catalog's share, and unless `afresh` also for the user's
-        quota. Give `to_write` if the store needs other room than a quota is charged for, and
-        the name of the `ingest` for an upload.
+        quota. Nothing is refused without a new count. Data of a user with no quota cost no read.
         """
-        self._require_quota(user, wanted, afresh)
-        if size := wanted.store if to_write is None else to_write:
-            held = None if user.admin else partial(self._stored_bytes, user, size)
-            self._room.require(size, held, ingest)
-
-    def _require_quota(self, user: User, wanted: Usage, afresh: bool) -> None:
-        """Nothing is refused without a new count. Data of a user with no quota cost no read."""
         has_quota = user.max_bytes is not None
         if not has_quota and (user.admin or not wanted.catalog):
             return
@@ -163,20 +127,10 @@ class StorageUsage:
                 raise ForbiddenError(sentence)
             account.usage += wanted
 
-    def _stored_bytes(self, user: User, size: int) -> int:
-        """Return what a user stores, and count `size` more until the next count."""
-        account = self._in_store.setdefault(user.name, _CachedUsage())
-        with account.lock:
-            if time.monotonic() > account.expires:
-                self._recount(user, account, stored=True)
-            account.usage += Usage(size)
-            return account.usage.store - size
-
     def _recount(self, user: User, account: _CachedUsage, stored: bool) -> None:
         began = time.monotonic()
         account.usage = self.count(user.name, stored).get(user.name, Usage())
-        now = time.monotonic()
-        account.expires = now + max(RECOUNT_SECONDS, RECOUNT_REST * (now - began))
+        account.expires = trusted_until(began)
 
     def _refusal(self, user: User, held: Usage, wanted: Usage) -> str | None:
         if user.max_bytes is not None and held.total + wanted.total > user.max_bytes:

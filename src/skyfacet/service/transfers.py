@@ -1,7 +1,7 @@
 """Binary bodies, in and out: checksummed, and held in memory only against a budget."""
 
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import Annotated, Any
 
 import numpy as np
@@ -33,16 +33,23 @@ async def upload(
     request: Request,
     budget: Budget,
     expected: str,
-    authorise: Callable[[int], object],
+    authorise: Callable[[int, ExitStack], object],
     keep: Callable[[memoryview], object],
 ) -> None:
     """Read a request's body once the budget has room, check its checksum, and pass it to `keep`.
 
     No memory is reserved until `authorise`, which is given the body's size in bytes, has returned.
-    It may block.
+    It may block, and may put on the stack what is to be held until the upload has ended.
     """
     size = int(request.headers.get("content-length", 0))
-    await budget.run(lambda: authorise(size))
+    with ExitStack() as writing:
+        await budget.run(lambda: authorise(size, writing))
+        await _receive(request, budget, size, expected, keep)
+
+
+async def _receive(
+    request: Request, budget: Budget, size: int, expected: str, keep: Callable[[memoryview], object]
+) -> None:
     async with budget.room(size) as holding:
         body, filled = np.empty(size, np.uint8).data, 0
         with suppress(ClientDisconnect):

@@ -6,6 +6,7 @@ from pathlib import Path
 from urllib.parse import parse_qsl, urlsplit
 
 from skyfacet.catalog import Catalog
+from skyfacet.data.quantities import byte_size
 from skyfacet.errors import BadInputError
 from skyfacet.store import Store
 from skyfacet.store.hedged import HedgedStore
@@ -24,7 +25,7 @@ def open_store(
 
         /path, or file:///path
         ceph://monitor:port[,more]/pool[/prefix]?keyring=FILE[&user=NAME]
-        s3://bucket[/prefix][?endpoint=https://host:port[,more][&ca=PEM]]
+        s3://bucket[/prefix][?endpoint=https://host:port[,more][&ca=PEM]][&capacity=SIZE]
 
     Without `cache_puts` it is opened for a gridder, which writes much and has no use for it. A
     folder then writes past the page cache, and a remote store does not send a large put twice.
@@ -46,9 +47,12 @@ def open_store(
         options = dict(parse_qsl(parts.query))
         endpoints = options.pop("endpoint").split(",") if "endpoint" in options else []
         ca = _require_readable(options.pop("ca")) if "ca" in options else None
+        capacity = byte_size(options.pop("capacity")) if "capacity" in options else None
         usable = all(endpoint.startswith(("http://", "https://")) for endpoint in endpoints)
         if parts.netloc and usable and not options:
-            store = S3Store(parts.netloc, parts.path.strip("/"), endpoints, ca=ca)
+            store = S3Store(
+                parts.netloc, parts.path.strip("/"), endpoints, ca=ca, capacity=capacity
+            )
             return HedgedStore(store, store.alternative(), hedges_large_puts=cache_puts)
     raise BadInputError(
         "Give the store as a folder, as ceph://host:port/pool?keyring=FILE or as "

@@ -22,7 +22,7 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
-from skyfacet.catalog import ABSENT, MAX_KEYS, Catalog, Prefix, is_nearly_full
+from skyfacet.catalog import ABSENT, MAX_KEYS, Catalog, Change, Prefix, is_nearly_full
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -32,6 +32,7 @@ from skyfacet.errors import (
 )
 from skyfacet.state.artifacts import Manifest, Receipt, refs_in
 from skyfacet.state.nodes import cluster_time
+from skyfacet.state.orphans import find_orphans, orphans_among
 from skyfacet.state.records import (
     EARLIER,
     NEARLY_COMPLETE,
@@ -48,6 +49,7 @@ from skyfacet.state.records import (
     decode,
     encode,
 )
+from skyfacet.state.room import granted_bytes
 from skyfacet.state.rules import own_rules
 from skyfacet.state.run_keys import pieces_folder
 from skyfacet.state.runs import (
@@ -72,9 +74,10 @@ ADMINS_RESERVE = 0.5
 MAX_WARNINGS = 100
 
 _KEPT_ON_BEGINNING_AGAIN = "submitted", "started", "state", "priority", "paused", "progress"
-_TAKEN_WITH_A_BATCH = "workflow", "agenda", "observation", "provenance", "dishes"
+_TAKEN_WITH_A_BATCH = "workflow", "observation", "provenance", "dishes"
 _BEGUN_AGAIN = "Skyfacet was upgraded, so this run has begun again."
 _OUTLIVED = "The backup lacks objects that this run had since deleted, so it has begun again."
+_BATCHES_DROPPED = "The ingest needed the room of this run's batches, so the run has begun again."
 _PRODUCTS_KEPT = f" Each product that it had finished is kept as {EARLIER}NAME."
 _NO_ROOM = "The catalog was nearly full, so the run had to wait for room: delete old predictions."
 
@@ -88,7 +91,7 @@ class RunEndedError(Exception):
 
 
 class StepEndedError(Exception):
-    """A commit came too late, because the run has gone on to a later step."""
+    """A commit came too late, because the run has gone on to a later step or pass."""
 
 
 def check_fence(catalog: Catalog, fence: int) -> None:
@@ -113,7 +116,7 @@ class FencedRun:
         self.record_bytes = 0  # as that commit wrote it
         self.store, self._runs = runs.store, runs
         self._fence = fence
-        self._step = run.agenda.step_number
+        self._step, self._clearings = run.agenda.step_number, run.clearings
         self._off_grid: int | None = None
 
     def start(self) -> bool:
@@ -273,6 +276,36 @@ class FencedRun:
         self._commit(lambda run: run)
         delete_many(self.store, keys)
 
+    def may_have_orphans(self) -> bool:
+        return bool(find_orphans(self._runs, self.run))
+
+    def free_orphans(self) -> bool:
+        """Delete what lost passes have left, and return whether there was any.
+
+        The commit comes between the listing and the search for names. After it, no earlier pass can
+        commit or be adopted, so nothing that was listed can gain a name. This handle is void too.
+        """
+        with suppress(DamagedError):  # orphans can then not be told from results
+            if not (listed := find_orphans(self._runs, self.run)):
+                return False
+            self._commit(lambda run: replace(run, clearings=run.clearings + 1))
+            orphans = orphans_among(listed, self._runs, self.run)
+            delete_many(self.store, orphans)
+        return self.run.clearings != self._clearings
+
+    def extend_grant(self, find_room: Callable[[Run], tuple[int, Change]]) -> None:
+        """Record the room that `find_room` gives the run, with the change that it asks for."""
+        while True:
+            run, version = self._require_step_under_way()
+            granted, (expect, put, _) = find_room(run)
+            granted = max(granted, granted_bytes(run))
+            run = replace(run, room_bytes=granted, stored_bytes=max(run.stored_bytes, granted))
+            expect |= {"leader": self._fence, f"runs/{run.id}": version}
+            if self._runs.catalog.commit(expect, put | catalog_changes_for(run)[0]) is not None:
+                self.run = run
+                return
+            check_fence(self._runs.catalog, self._fence)
+
     def hold(self, result: HeldResult) -> None:
         """Keep the step's result, so that no fault loses it while a spare plan is sought."""
         self._commit(lambda run: replace(run, held=result))
@@ -299,10 +332,10 @@ class FencedRun:
         its progress is withheld until it has been regained.
         """
         before, new = self.run, submission.run
-        is_in_parts = before.is_made_in_parts or before.kind == "predict"
+        is_in_parts = before.is_made_in_parts or before.has_batches or before.kind == "predict"
         drops_parts = is_in_parts and before.started is not None
         lost = before.agenda.abandoned.lost
-        if before.lacks_objects:
+        if before.lacks_objects or before.has_batches:
             every = tuple(range(before.agenda.step_number))
             lost = every if drops_parts else self._runs.lost_steps(before)
         parts = self._runs.stored_parts(before.id) if drops_parts else []
@@ -312,17 +345,21 @@ class FencedRun:
                 return run
             old, held = run.agenda, 0 if drops_parts else run.agenda.held_bytes
             expired = (s.manifest for s in run.steps_ever if s.manifest and run.has_expired(s.name))
+            granted = granted_bytes(run)  # any more is sought before its first step
             abandoned = AbandonedSteps(old.step_number, (), tuple(expired), held, lost)
             run = replace(
                 new,
                 agenda=replace(new.agenda, abandoned=abandoned, held_bytes=held),
                 stored_bytes=new.stored_bytes + held,
+                room_bytes=granted if granted < new.stored_bytes + held else None,
                 rules=own_rules(),
+                clearings=run.clearings,
                 beginnings=run.beginnings + (run.started is not None),
                 warnings=tuple(each for each in run.warnings if each not in old.warnings),
                 **{name: getattr(run, name) for name in _KEPT_ON_BEGINNING_AGAIN},
             )
             why = _BEGUN_AGAIN + _PRODUCTS_KEPT * (not drops_parts)
+            why = _BATCHES_DROPPED if before.drops_batches else why
             notice = [_OUTLIVED if before.lacks_objects else why] if run.started else []
             return _with_saved_share(_with_warnings(run, [*notice, *new.warnings]), 0)
 
@@ -340,9 +377,10 @@ class FencedRun:
         new = submission.run
 
         def change(run: Run) -> Run:
-            if not run.awaits_ingest:
+            if run.must_begin_again or not run.awaits_ingest:
                 return run
             fields = {name: getattr(new, name) for name in _TAKEN_WITH_A_BATCH}
+            fields["agenda"] = replace(new.agenda, abandoned=run.agenda.abandoned)
             return _with_warnings(replace(run, provisional=False, **fields), new.warnings)
 
         ticket = partial(self._runs.ticket_with_effort, new.id, submission.ticket.effort)
@@ -377,7 +415,7 @@ class FencedRun:
             raise RunEndedError from None
         if run.state not in ACTIVE:
             raise RunEndedError
-        if run.agenda.step_number != self._step:
+        if (run.agenda.step_number, run.clearings) != (self._step, self._clearings):
             raise StepEndedError
         return run, version
 

@@ -9,11 +9,13 @@ A request cannot delete those itself, since a commit that got no answer may yet 
 
 Both of the request's commits expect that neither the record nor `deleted/FOLDER` exists. So either
 the record is committed or the objects are deleted, and never both, however slow anyone is.
+A request that froze before step 2 stores its objects after that sweep. It finds `deleted/FOLDER`,
+and then has the folder emptied again.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
-from skyfacet.catalog import Catalog
+from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.store import Store, delete_many
 
 _PREFIX = "intents/"
@@ -21,6 +23,13 @@ _PREFIX = "intents/"
 
 def intent_key(place: str) -> str:
     return _PREFIX + place
+
+
+def abandon_late_objects(catalog: Catalog, intents: Iterable[str]) -> None:
+    """Put in the trash each folder whose deletion has overtaken a request with these intents."""
+    for place in (key.removeprefix(_PREFIX) for key in intents):
+        if catalog.get(f"deleted/{place}"):
+            catalog.commit({f"trash/{place}": ABSENT}, {f"trash/{place}": b""})
 
 
 def collect_idle_intents(catalog: Catalog, store: Store, seen: Mapping[str, int]) -> dict[str, int]:

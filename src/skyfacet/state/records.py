@@ -23,6 +23,7 @@ predicted/ID/STEP/UNIT  Receipt
 kept/ID                 (number)     the bytes that the sweep found an ended run to keep
 sweep/ID                (empty)      the run has ended, and its orphans are yet to be deleted
 recent/ID               Run          a copy, for as long as it is among the last to have ended
+grants                  (empty)      see `room`
 standing                Standing     how the cluster has been shared of late
 users/NAME              User         see `users`
 fences/NAME/SUBJECT     (a mark)     their versions fence a user's commands: see `service.fencing`
@@ -324,6 +325,12 @@ class Agenda:
     awaited_bytes: int | None = None
     """If the step under way only waits for an ingest: the bytes of chunks that must have been
     accepted for there to be another batch, or 0 if nothing but the seal will do."""
+    step_bytes: int = 0  # of the result of the step under way, and of the run's scratch
+
+    @property
+    def needed_bytes(self) -> int:
+        """The room in the store without which the step under way cannot end."""
+        return self.held_bytes + self.step_bytes
 
     @property
     def step_number(self) -> int:
@@ -388,6 +395,9 @@ class Run:
     lacks_objects: bool = False  # its record was restored, and names what it has since deleted
     beginnings: int = 0  # how often it has begun again
     lacks_scratch: bool = False  # some has been found lost, and it has yet to be written again
+    room_bytes: int | None = None  # that it has been granted in the store, if not `stored_bytes`
+    clearings: int = 0  # how often its orphans have been freed, which voids all earlier passes
+    drops_batches: bool = False  # since the ingest that it follows needs their room
 
     @property
     def steps(self) -> tuple[Step, ...]:
@@ -437,22 +447,30 @@ class Run:
 
     @property
     def must_begin_again(self) -> bool:
-        """Whether it has yet to end, and lacks its objects or follows the rules of another version.
+        """Whether it has yet to end, and gives up its objects or follows another version's rules.
 
         A predict, a regrouping and the batches of an ingest have one right answer, so they go on.
         So does a plain invert of format 4 or before, whose weights have not changed since. But a
         predict of format 4 is not checked by its result, so it begins again if it has no chunk yet.
         """
         if self.kind == "invert" and not (self.cleans or self.is_made_in_parts):
-            is_in_batches = self.awaits_ingest or self.steps[0].kind == BATCH
+            is_in_batches = self.awaits_ingest or self.has_batches
             has_rules = not is_in_batches and bool(self.rules or "gains" in self.provenance.inputs)
         else:
             has_rules = self.kind not in ("predict", "regroup")
         is_unchecked = self.kind == "predict" and self.format == 4 and not self.progress
         is_outdated = (
-            self.lacks_objects or is_unchecked or (has_rules and self.rules != own_rules())
+            self.lacks_objects
+            or self.drops_batches
+            or is_unchecked
+            or (has_rules and self.rules != own_rules())
         )
         return self.state in ("queued", "running") and is_outdated
+
+    @property
+    def has_batches(self) -> bool:
+        """Whether it has begun to image an ingest in batches."""
+        return self.steps[0].kind == BATCH
 
     @property
     def is_made_in_parts(self) -> bool:

@@ -1,133 +1,278 @@
-"""Keeping room in the store for work that has been accepted, whatever the users' quotas are.
+"""The one account of the store's room, whatever the users' quotas are. See journal/one-account.md.
 
-The room that queued runs have yet to fill is given neither to anything new nor to a checkpoint. Of
-the rest, a user who is no admin must leave free a share of what they store. So whoever has most is
-stopped first.
-Like a quota, this is not exact. It needs a store that tells its free space, which S3 does not.
+Each queued run has been granted room for its results and scratch, and what it has yet to fill is
+kept for it. The rest of the free space is spare. Uploads, new runs, checkpoints and runs that
+outgrow their grant all take only spare room. A user who is no admin must also leave spare a share
+of what they store, so whoever has most is stopped first.
 """
 
 import math
 import threading
 import time
-from collections import Counter
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field, replace
 
+from skyfacet.catalog import ABSENT, Change
 from skyfacet.errors import StoreFullError, UnavailableError
+from skyfacet.state.charges import charges
 from skyfacet.state.observations import copy_bytes
-from skyfacet.state.records import Run
+from skyfacet.state.records import PIECES, Run
 from skyfacet.state.runs import ACTIVE, Runs, bytes_written
+from skyfacet.state.users import CLUSTER, User
 
 LEFT_FREE = 1 / 16
 """The bytes that a user must leave free for others, for each that they store."""
 
 MEASURE_SECONDS = 10.0
-"""How long the spare room is trusted, unless this process has given away its share of it."""
+"""How long the account is trusted, unless this process has given away its share of the room."""
+
+RECOUNT_SECONDS = 2.0
+RECOUNT_REST = 20.0
+"""A count of usage is trusted for this many times as long as it took, or for `RECOUNT_SECONDS`."""
 
 SHARES = 256
 """A process's share is one of so many, since all the others may be giving room away as well."""
 
+SMALL_RUNS_SLACK = 2**28
+"""A run's slack is a quarter of its grant, up to so many bytes, or a sixteenth if that is more."""
+
+STEP_OVERHEAD, RECEIPT_OVERHEAD, PREDICTION_OVERHEAD = 2**13, 2**10, 2**12
+"""The bytes for a step's manifest, for a unit's index, and for padding a predicted chunk."""
+
+GRANTS_KEY = "grants"
+"""Rewritten with each grant that passes a process's share, so that of two at once, one loses."""
+
 _RETRY_SECONDS = 5.0
+_LONGEST_WAIT = 2.0  # seconds, for another thread's measurement
+
+
+def granted_bytes(run: Run) -> int:
+    """Return the room that a run has been given for its results and scratch, written or not."""
+    if run.kind == "regroup":
+        has_scratch = run.provenance.settings.get("shuffle", True)
+        return copy_bytes(run.observation) // (1 if has_scratch else 2)
+    return run.stored_bytes if run.room_bytes is None else run.room_bytes
 
 
 def unwritten_bytes(run: Run) -> int:
-    """Estimate the bytes that a run has yet to store, apart from its checkpoints."""
+    """Estimate the part of its grant that a run has yet to fill."""
     if run.kind == "regroup":
-        share = 1 if run.provenance.settings.get("shuffle", True) else 1 / 2  # without scratch
-        return round(share * copy_bytes(run.observation) * (1 - run.saved_progress))
-    return max(run.stored_bytes - bytes_written(run), 0)
+        return round(granted_bytes(run) * (1 - run.saved_progress))
+    return max(granted_bytes(run) - bytes_written(run) - _scratch_bytes(run), 0)
 
 
-def promises(runs: Runs) -> list[tuple[Run, int]]:
-    """List each run in the queue, with the room that is kept for it."""
-    return [(run, unwritten_bytes(run)) for run in runs.queued() if run.state in ACTIVE]
+def _scratch_bytes(run: Run) -> int:
+    """Return the least that a run's scatters have stored. A later try replaces the first."""
+    first = (each for each in run.steps if each.name.endswith(PIECES) and not run.lacks_scratch)
+    return round(sum(each.statistics.get("least_scratch_bytes", 0) for each in first))
 
 
-def spare_bytes(runs: Runs) -> float:
-    """Return the room that is free and is promised to no run, which may be without limit."""
-    free = runs.store.health().free_bytes
-    return math.inf if free is None else free - sum(size for _, size in promises(runs))
+def slack_bytes(run: Run) -> int:
+    """Return the room for what a grant leaves out: manifests, padding, and work done twice."""
+    granted, chunks = granted_bytes(run), run.observation.accepted.chunks
+    overheads = STEP_OVERHEAD * len(run.all_steps) + RECEIPT_OVERHEAD * run.receipts
+    padding = PREDICTION_OVERHEAD * chunks * (run.kind == "predict")
+    return overheads + padding + max(min(granted // 4, SMALL_RUNS_SLACK), granted // 16)
 
 
-class CheckpointRoom:
-    """The coordinator's view of the same room. Safe to share between threads."""
+def kept_bytes(run: Run) -> int:
+    """Return the free room that is kept for a queued run.
+
+    Its checkpoints go when their step ends, so the later steps can have their room.
+    """
+    unwritten = unwritten_bytes(run)
+    later = max(unwritten - (run.agenda.step_bytes or unwritten), 0)
+    return unwritten - min(later, _checkpoint_bytes(run)) + slack_bytes(run)
+
+
+def _checkpoint_bytes(run: Run) -> int:
+    return sum(copy.size for each in run.checkpoints.values() for copy in each.copies)
+
+
+@dataclass(frozen=True)
+class Account:
+    """The store's room at one moment, in bytes."""
+
+    free: float = math.inf
+    used: int = 0
+    kept: Mapping[str, int] = field(default_factory=dict)  # by the id of each queued run
+
+    def spare(self, *own: str) -> float:
+        """Return the room that is free, and is kept for no run but these."""
+        return self.free - sum(size for id, size in self.kept.items() if id not in own)
+
+
+def read_account(runs: Runs) -> Account:
+    """Ask the store for its free space, and the catalog for what is kept."""
+    # The queue is read first, so what is written meanwhile counts twice, and is not missed.
+    active = [run for run in runs.queued() if run.state in ACTIVE]
+    kept = {run.id: kept_bytes(run) for run in active}
+    health = runs.store.health()
+    if health.free_bytes is not None:
+        return Account(health.free_bytes, health.used_bytes or 0, kept)
+    if health.capacity_bytes is None:
+        return Account()
+    used = sum(_used_by(each.record, each.size) for each in charges(runs))
+    used += sum(map(_scratch_bytes, active))
+    return Account(health.capacity_bytes - used, used, kept)
+
+
+def _used_by(record: object, charged: int) -> int:
+    if not (isinstance(record, Run) and record.state in ACTIVE):
+        return charged
+    if record.kind == "regroup":  # whose copy is charged in full from the start
+        return -unwritten_bytes(record)
+    return bytes_written(record) + _checkpoint_bytes(record)
+
+
+def no_room_error(size: int) -> StoreFullError:
+    return StoreFullError(
+        f"The store has no room for {size:,} bytes more of yours, since it is full or what is free "
+        "is kept for queued runs and other users: use `skyfacet delete`, or add disks.",
+        _RETRY_SECONDS,
+    )
+
+
+class Room:
+    """One process's view of the account, with what it has given out since reading that.
+
+    Safe to share between threads.
+    """
 
     def __init__(self, runs: Runs) -> None:
         self._runs = runs
-        self._promised: dict[str, int] = {}
-        self._queue: dict[str, int] | None = None  # the tickets' versions, when that was read
-        self._expires = 0.0
-        self._reading = threading.Lock()
+        self._account = Account()
+        self._given = 0  # bytes, since the account was read
+        self._under_way = 0  # bytes that have been given, and may yet be written
+        self._unseen = 0  # those that were under way when it was read
+        self._expires = -math.inf
+        self._held: dict[str, tuple[int, float]] = {}  # by user: bytes stored, and until when
+        self._measuring, self._counting, self._giving = (threading.Lock() for _ in range(3))
 
-    def allows(self, run: str, size: float) -> bool:
-        """Tell whether a run may store `size` more bytes, and leave the others their room."""
-        with suppress(UnavailableError):
-            if (free := self._runs.store.health().free_bytes) is not None:
-                return free >= size + self._kept_for_others(run)
-        return True
-
-    def _kept_for_others(self, run: str) -> int:
-        with self._reading, suppress(UnavailableError):
-            queue = self._runs.catalog.versions("queue/")
-            if queue != self._queue or time.monotonic() > self._expires:
-                self._promised = {run.id: size for run, size in promises(self._runs)}
-                self._queue = queue
-                self._expires = time.monotonic() + MEASURE_SECONDS
-        return sum(kept for id, kept in self._promised.items() if id != run)
-
-
-class StoreRoom:
-    """One API process's estimate of the store's spare room. Safe to share between threads."""
-
-    def __init__(self, runs: Runs) -> None:
-        self._runs = runs
-        self._spare, self._used = math.inf, 0  # bytes, when they were measured
-        self._is_needed = False  # whether queued runs had anything to store then
-        self._awaiting = Counter[str]()  # the part of that for the runs that follow each ingest
-        self._given = 0  # since then
-        self._expires = 0.0
-        self._measuring = threading.Lock()
-
-    def require(self, size: int, held: Callable[[], int] | None, ingest: str = "") -> None:
-        """Raise `StoreFullError`, unless a user who stores `held()` bytes may add `size`.
-
-        `held` may be slow, so it is called only when the store is nearly full. It is None for
-        an admin, who may try whatever takes nothing from queued runs, since sizes are estimates.
-        An upload to an `ingest` may take the room of runs that cannot end until that has.
-        """
-        if time.monotonic() > self._expires or SHARES * (self._given + size) > self._spare:
+    def refresh(self, size: float) -> None:
+        """Read the account again, unless it is good enough for giving out `size` bytes."""
+        if time.monotonic() >= self._expires or self._is_much(self._given + size):
             self._measure()
-        left = self._spare + self._awaiting[ingest] - self._given - size
-        is_plenty = left >= LEFT_FREE * (self._used + self._given + size)
-        if held is None:
-            is_refused = left < 0 and self._is_needed
-        else:
-            is_refused = not is_plenty and (left < 0 or left < LEFT_FREE * (held() + size))
-        if is_refused:
-            self._expires = 0.0  # the next try should see what has been freed
-            raise StoreFullError(
-                f"The store has no room for {size:,} bytes more of yours, since what is free is "
-                "kept for queued runs and other users: use `skyfacet delete`, or add disks.",
-                _RETRY_SECONDS,
-            )
-        self._given += size
+
+    def left(self, size: int, user: User = CLUSTER, *own: str) -> float:
+        """Return the room that a user could still take after `size` bytes. It may be negative.
+
+        The room that is kept for the `own` runs counts as spare.
+        """
+        self.refresh(size)
+        return self._left(size, self._margin(size, user), *own)
+
+    def is_overdrawn(self) -> bool:
+        """Tell whether less is free than is kept, as when runs have used their slack."""
+        self.refresh(sum(self._account.kept.values()) / SHARES)
+        return self._account.spare() < 0
+
+    @contextmanager
+    def taking(self, size: int, user: User, *own: str) -> Iterator[None]:
+        """Hold room for what the block writes, or raise `StoreFullError` if none is `left`."""
+        self.refresh(size)
+        with self.holding(size, self._margin(size, user), *own):
+            if held := self._held.get(user.name):
+                self._held[user.name] = held[0] + size, held[1]
+            yield
+
+    @contextmanager
+    def holding(self, size: int, margin: float, *own: str) -> Iterator[None]:
+        """Do the same by the account as it was last read, leaving `margin`. This never blocks."""
+        with self._giving:
+            if self._left(size, margin, *own) < 0:
+                self._expires = min(self._expires, time.monotonic())  # to see what is freed
+                raise no_room_error(size)
+            self._given += size
+            self._under_way += size
+        try:
+            yield
+        finally:
+            with self._giving:
+                self._under_way -= size
+
+    def grant(self, run: Run, user: User, least: int, documents: int = 0) -> tuple[int, Change]:
+        """Find room for all that a run may store, or failing that for as much as there is.
+
+        Args:
+            run: A new run, or a queued one that wants more than it has been granted.
+            user: Who is to leave their share free.
+            least: The smallest grant that is of any use.
+            documents: The bytes that are stored before the grant is committed.
+
+        Returns:
+            The grant, and the change that must be in the commit which records it.
+
+        Raises:
+            StoreFullError: There is no room for the least.
+        """
+        whole = replace(run, room_bytes=max(run.stored_bytes, least))
+        size, wanted = documents + kept_bytes(whole), granted_bytes(whole)
+        self.refresh(0)
+        if not self._is_much(size):
+            with suppress(StoreFullError), self.taking(size, user, run.id):
+                return wanted, ({}, {}, [])
+        last = self._runs.catalog.get(GRANTS_KEY)
+        with self._measuring:
+            self._read()
+        # Only the excess is new to an owner who is charged for the run already.
+        margin = self._margin(size, user, run.stored_bytes * (run.id in self._account.kept))
+        left = self._left(documents, margin, run.id)
+        if left < (needed := kept_bytes(replace(run, room_bytes=least))):
+            raise no_room_error(documents + needed)
+        granted = max(wanted - math.ceil(max(kept_bytes(whole) - left, 0)), least)
+        self._expires = time.monotonic()  # so that the next request sees this grant
+        return granted, ({GRANTS_KEY: last.version if last else ABSENT}, {GRANTS_KEY: b""}, [])
+
+    def _is_much(self, size: float) -> bool:
+        return SHARES * size > self._account.spare()
+
+    def _left(self, size: int, margin: float, *own: str) -> float:
+        return self._account.spare(*own) - self._unseen - self._given - size - margin
+
+    def _margin(self, size: int, user: User, charged: int = 0) -> float:
+        """Return what a user must leave free. It is counted only if the store is nearly full."""
+        most = LEFT_FREE * (self._account.used + self._given + size)
+        if user.admin or self._left(size, most) >= 0:
+            return 0.0
+        with self._counting:
+            held, expires = self._held.get(user.name, (0, -math.inf))
+            if (began := time.monotonic()) > expires:
+                held = sum(each.size for each in charges(self._runs, user.name))
+                self._held[user.name] = held, trusted_until(began)
+        return LEFT_FREE * max(held + size - charged, 0)
 
     def _measure(self) -> None:
-        """Measure the room. No request waits for another's measurement, or fails with its own."""
-        if not self._measuring.acquire(blocking=False):
-            return
+        """Read the account. If that fails, the last one stands, so an outage refuses nothing.
+
+        A thread waits for another's reading only if the last one is long out of date.
+        """
+        account, is_old = self._account, time.monotonic() > self._expires + _LONGEST_WAIT
+        if (
+            self._measuring.acquire(timeout=_LONGEST_WAIT)
+            if is_old
+            else self._measuring.acquire(blocking=False)
+        ):
+            try:
+                with suppress(UnavailableError):
+                    if self._account is account:
+                        self._read()
+            finally:
+                self._measuring.release()
+
+    def _read(self) -> None:
+        with self._giving:
+            given, under_way = self._given, self._under_way
         try:
-            with suppress(UnavailableError):
-                health, spare, needed = self._runs.store.health(), math.inf, 0
-                awaiting = Counter[str]()
-                if health.free_bytes is not None:
-                    for run, size in promises(self._runs):
-                        needed += size
-                        followed = (e for e in run.observation.originals if e.state == "open")
-                        awaiting.update({each.name: size for each in followed})
-                    spare = health.free_bytes - needed
-                self._is_needed, self._awaiting = needed > 0, awaiting
-                self._spare, self._used, self._given = spare, health.used_bytes or 0, 0
+            account = read_account(self._runs)
         finally:
             self._expires = time.monotonic() + MEASURE_SECONDS
-            self._measuring.release()
+        with self._giving:
+            self._account, self._unseen, self._given = account, under_way, self._given - given
+
+
+def trusted_until(began: float) -> float:
+    """Return until when to trust a count of usage that has just ended."""
+    now = time.monotonic()
+    return now + max(RECOUNT_SECONDS, RECOUNT_REST * (now - began))

@@ -22,7 +22,7 @@ from skyfacet.errors import (
     UnreadableError,
 )
 from skyfacet.state import chunk_objects
-from skyfacet.state.intents import intent_key
+from skyfacet.state.intents import abandon_late_objects, intent_key
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.records import (
     BATCH,
@@ -147,6 +147,11 @@ class Submission:
     ticket: QueueEntry
     documents: dict[Ref, bytes]
     max_facets: int
+    largest_step: int = 0  # bytes in the store, which it needs however early it ends
+
+    @property
+    def document_bytes(self) -> int:
+        return sum(ref.size for ref in self.documents)
 
     def require_room_to_grow(self) -> None:
         """Raise if the run's record could grow too large for one commit to the catalog.
@@ -189,6 +194,10 @@ def folders_needed(run: Run, ticket: QueueEntry) -> set[str]:
         *(ticket.needs or ()),
         *(f"{kind}/{id}/" for kind in ("models", "runs") for id in named),
     }
+
+
+def _is_following(run: Run) -> bool:
+    return run.state in ACTIVE and run.observation.state == "open"
 
 
 def _decode_ticket(entry: Entry) -> QueueEntry:
@@ -265,6 +274,7 @@ class Runs(RunResults):
             put |= dict.fromkeys(map(use_key, needs), b"")
             if self.catalog.commit(expect | more[0], put | more[1], [intent, *more[2]]):
                 return new
+            abandon_late_objects(self.catalog, [intent, *more[2]])
         run = self.get(id)
         if (run.owner, run.kind, run.observation.id) != (new.owner, new.kind, observation.id):
             raise ConflictError(f"Another run has the id {id}: submit this one under a new id.")
@@ -353,16 +363,30 @@ class Runs(RunResults):
 
     def fail_followers(self, abandoned: Observation) -> None:
         """Fail every run that follows this ingest, whatever it is doing, and even if paused."""
+
+        def failed(run: Run) -> Run:
+            ended = with_final_state(run, "failed", cluster_time(self.catalog))
+            return replace(ended, error=abandonment(abandoned))
+
+        for run in self.followers(abandoned):
+            self.change_follower(run.id, failed)
+
+    def followers(self, observation: Observation) -> list[Run]:
+        """List the runs that follow this ingest, and have yet to see its seal."""
+        found = []
         for id, ticket in self.tickets().items():
-            if chunk_objects.folder(abandoned.id) not in (ticket.needs or ()):
-                continue
-            with suppress(NotFoundError, UnreadableError):
+            if chunk_objects.folder(observation.id) in (ticket.needs or ()):
+                with suppress(NotFoundError, UnreadableError):
+                    found.append(self.get(id))
+        return list(filter(_is_following, found))
+
+    def change_follower(self, id: str, change: Callable[[Run], Run]) -> None:
+        """Commit a change to a run's record, unless the run has ended or seen its seal."""
+        with suppress(NotFoundError, UnreadableError):
+            run, version = self.versioned(id)
+            while _is_following(run) and (changed := change(run)) != run:
+                self.catalog.commit({f"runs/{id}": version}, *catalog_changes_for(changed))
                 run, version = self.versioned(id)
-                while run.state in ACTIVE and run.observation.state == "open":
-                    failed = with_final_state(run, "failed", cluster_time(self.catalog))
-                    failed = replace(failed, error=abandonment(abandoned))
-                    self.catalog.commit({f"runs/{id}": version}, *catalog_changes_for(failed))
-                    run, version = self.versioned(id)
 
     def versioned_or_placeholder(self, id: str) -> tuple[Run, int]:
         """Return a run and its version, with a placeholder if its record is unreadable.

@@ -51,6 +51,8 @@ class Health:
     missing_copies: int | None = None
     """Copies, or erasure-coded parts, that have yet to be rebuilt."""
     servers_down: int | None = None
+    capacity_bytes: int | None = None
+    """How much it may hold, as stated by an operator for a store that cannot tell its space."""
 
 
 class Store(Protocol):

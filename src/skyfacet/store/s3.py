@@ -41,6 +41,7 @@ class S3Store:
     seconds.
 
     `ca` is a PEM file of an authority that may vouch for the gateways, beside the system's.
+    `capacity` is the number of bytes that may be stored.
     """
 
     remote = True
@@ -52,8 +53,9 @@ class S3Store:
         endpoints: Sequence[str],
         timeout: float = 20.0,
         ca: Path | None = None,
+        capacity: int | None = None,
     ) -> None:
-        self._name = f"s3://{bucket}"
+        self._name, self._capacity = f"s3://{bucket}", capacity
         buckets = [
             _connect(bucket, prefix, endpoint, timeout, ca) for endpoint in endpoints or [""]
         ]
@@ -101,8 +103,8 @@ class S3Store:
         self._request_with_failover(lambda bucket: bucket.delete(key))
 
     def health(self) -> Health:
-        """Return an empty report, since S3 has no way to ask about space or copies."""
-        return Health()
+        """Report only the stated capacity, since S3 has no way to ask about space or copies."""
+        return Health(capacity_bytes=self._capacity)
 
     def _require_condition(self, send: _Upload) -> None:
         """Raise unless the server can refuse a put to a key that is taken.

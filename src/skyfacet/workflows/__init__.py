@@ -60,7 +60,8 @@ def new_submission(
     ticket = QueueEntry(
         run.owner, run.priority, needs=tuple(sorted(documents.needs)), effort=effort
     )
-    return Submission(run, ticket, documents.contents, documents.max_facets)
+    largest_step = max(map(workflow.step_bytes, history.forecast), default=0)
+    return Submission(run, ticket, documents.contents, documents.max_facets, largest_step)
 
 
 def register_workflow(workflow: Workflow, documents: RunDocuments) -> Ref:

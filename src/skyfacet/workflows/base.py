@@ -212,6 +212,10 @@ class Workflow(ABC):
         """Return the bytes that a new run reserves from its owner's quota."""
         return sum(each.stored_bytes for each in forecast)
 
+    def step_bytes(self, step: StepOutcome) -> int:
+        """Return the room that a step needs in the store, beside the earlier steps' results."""
+        return step.stored_bytes + getattr(self, "scratch_bytes", 0)
+
     def share_done(self, history: StepHistory) -> float:
         """Return the least that the finished steps count for, if the run can end early."""
         return 0.0
@@ -278,6 +282,7 @@ class Workflow(ABC):
             warnings=tuple(history.warnings),
             held_bytes=sum(each.stored_bytes for each in done),
             planes=self.plane_names,
+            step_bytes=self.step_bytes(ahead[0]) if ahead else 0,
         )
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
@@ -9,6 +10,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from contextvars import copy_context
 from dataclasses import dataclass, field, replace
+from functools import wraps
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 
 from skyfacet.coordinator.clock import PauseAwareClock
@@ -50,10 +52,11 @@ from skyfacet.scheduler.schedule import (
     Schedule,
     UnitAttempt,
 )
-from skyfacet.state.commits import DeposedError, FencedRun
+from skyfacet.state.commits import DeposedError, FencedRun, StepEndedError
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.records import LivePassProgress
-from skyfacet.state.room import CheckpointRoom
+from skyfacet.state.room import Room
+from skyfacet.state.users import CLUSTER
 from skyfacet.store import Ref, Store, exists
 from skyfacet.system.killable import ChildDiedError
 from skyfacet.workers.actor import WorkerActor
@@ -75,6 +78,9 @@ SLOWEST_CORE = 100.0  # times the planner's estimate
 SLOWEST_STORE = 1e6  # bytes/s
 CONTROL_SECONDS = 60.0
 FAREWELL_SECONDS = 0.5
+ORPHAN_SECONDS = 15.0
+"""How long a pass whose write has failed waits for room, before it looks for orphans."""
+
 SUSPECT_SECONDS = 10.0  # for which one object fails before the run names it
 NUMBERS_PER_FENCE = 1 << 32
 """How many numbers each coordinator has for a pass's attempts, and for its facets' incarnations."""
@@ -141,7 +147,7 @@ class PassContext:
     failures: FailureTable
     store_watch: StoreWatch
     errands: Errands
-    room: CheckpointRoom
+    room: Room
     locality: ChunkCacheLocations = field(default_factory=ChunkCacheLocations)
     budgets: dict[str, CommitBudget] = field(default_factory=lambda: defaultdict(CommitBudget))
     """By owner. They outlast passes, or pausing and resuming a run would renew them."""
@@ -177,6 +183,7 @@ class Pass(ABC, Generic[S, O]):
         self._missing: dict[str, MissingObjectError] = {}  # what workers have not found, by message
         self._suspects: dict[str, float] | None = {}  # when each first failed; None after a warning
         self._used: set[Worker] = set()
+        self._is_adopted = self._seeks_orphans = False
         self._ledgers_read = asyncio.Event()  # of the facets that it has adopted
         self._variables = copy_context()  # its step's, whichever task hands out its units
         self._tasks: set[asyncio.Task[None]] = set()
@@ -202,6 +209,7 @@ class Pass(ABC, Generic[S, O]):
         Call this once, before `run`.
         """
         self._used.update(job.holdings)
+        self._is_adopted = True
         adopted = job.facets
         for incarnation in adopted.values():
             self.schedule.adopt(incarnation)
@@ -241,10 +249,10 @@ class Pass(ABC, Generic[S, O]):
                 task.cancel()
             peaks = {} if self._fleet.deposed else await self._end_job()
         await self._require_saved_work()
-        manifest, findings = await retry_until_available(
+        manifest, findings = await self._write_at_end(
             self.operation.conclude, self._gather_results()
         )
-        ref = await retry_until_available(self._fenced.write_manifest, manifest)
+        ref = await self._write_at_end(self._fenced.write_manifest, manifest)
         statistics = self._report.statistics(peaks, self._fleet.gridders, self._now()) | findings
         await self._await_budget()
         await self._discard(
@@ -443,11 +451,45 @@ class Pass(ABC, Generic[S, O]):
         """Pause the pass. Name the first object that fails again while the store serves others."""
         self._store_watch.suspect(node, error.unwritten_bytes)
         self.schedule.pause(self._now())
+        if error.unwritten_bytes and self._has_lost_work and not self._seeks_orphans:
+            self._seeks_orphans = True
+            self._spawn_task(self._look_for_orphans(error))
         if isinstance(error, SuspectObjectError) and self._suspects is not None:
             first_failed = self._suspects.setdefault(str(error), self._now())
             if self._now() - first_failed >= SUSPECT_SECONDS:
                 self._suspects = None
                 self._spawn_task(self._warn(f"The run has had to wait. {error}"))
+
+    @property
+    def _has_lost_work(self) -> bool:
+        return self._is_adopted or not self._used <= self._fleet.members.keys()
+
+    async def _look_for_orphans(self, error: UnavailableError) -> None:
+        await asyncio.sleep(ORPHAN_SECONDS)
+        await asyncio.to_thread(self._end_if_orphans_may_have_the_room, error)
+        self._seeks_orphans = False
+
+    def _end_if_orphans_may_have_the_room(self, error: UnavailableError) -> None:
+        """Raise `StepEndedError` in that case, since they can be freed only between passes."""
+        with suppress(UnavailableError, DamagedError):
+            is_full = self._room.left(error.unwritten_bytes, CLUSTER, self.job.run) < 0
+            if is_full and self._fenced.may_have_orphans():
+                raise StepEndedError from error
+
+    async def _write_at_end(self, write: Callable[[Any], T], argument: object) -> T:
+        """Repeat one of the coordinator's own writes until it succeeds, or orphans end the pass."""
+        patience = time.monotonic() + ORPHAN_SECONDS if self._has_lost_work else math.inf
+
+        @wraps(write)
+        def attempt() -> T:
+            try:
+                return write(argument)
+            except UnavailableError as error:
+                if error.unwritten_bytes and time.monotonic() > patience:
+                    self._end_if_orphans_may_have_the_room(error)
+                raise
+
+        return await retry_until_available(attempt)
 
     async def _warn(self, warning: str) -> None:
         async with self._committing:

@@ -4,7 +4,7 @@ import asyncio
 import random
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from itertools import compress, starmap
 
 import numpy as np
@@ -22,7 +22,7 @@ from skyfacet.coordinator.passes.base import (
     PassContext,
     retry_until_available,
 )
-from skyfacet.errors import DamagedError, SuspectObjectError, UnavailableError
+from skyfacet.errors import DamagedError, StoreFullError, SuspectObjectError, UnavailableError
 from skyfacet.operations.base import Dataset, Job, PassResults, Reduce
 from skyfacet.planning import Plan
 from skyfacet.planning.units import UNHURRIED_GRIDDERS
@@ -42,6 +42,8 @@ from skyfacet.state.artifacts import StoredImage, refs_in
 from skyfacet.state.checkpoints import COPIES, Ledger
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import Checkpoint
+from skyfacet.state.room import slack_bytes
+from skyfacet.state.users import CLUSTER
 from skyfacet.store import Ref
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
@@ -59,8 +61,8 @@ LONGEST_PERIOD = 2.5
 BACKLOG_SECONDS = 0.25
 """Even then, a host that is far behind is asked only so often, and not once for each unit."""
 
-ROOM_FOR_RESULT = 1.5
-"""Checkpoints leave this many times the step's result free, since its size is an estimate."""
+ROOM_POLL_SECONDS = 2.0
+"""How often a pass that should stop, but had no room to save, looks whether it now has."""
 
 SAVE_ATTEMPTS = 5
 """How often the saving of a finished facet may fail, other than by an outage of the store."""
@@ -92,6 +94,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         self._gridders_idle = asyncio.Event()
         self._failed_saves = Counter[int]()  # of each finished facet
         self._holders: ChunkHolders | None = None
+        self._is_seeking_room = False
         self._unnamed: dict[FacetIncarnation, tuple[tuple[Ref, ...], NDArray[np.bool_]]] = {}
         """The copies and the ledger of each checkpoint that is written, and waits for a commit."""
 
@@ -109,6 +112,10 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
 
     def tick(self) -> None:
         self.schedule.tick(self._now())
+        wants_room = self.schedule.winding_down and self.schedule.lacks_room_to_save
+        if wants_room and self.streaming and not self._is_seeking_room:
+            self._is_seeking_room = True
+            self._spawn_task(self._seek_room_to_stop())
         super().tick()
 
     async def _perform_order(self, action: object) -> None:
@@ -234,12 +241,13 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         """Save a facet's checkpoint: write its copies, commit them, and then delete those they
         replace.
         """
-        if not await self._has_room_for_checkpoint():
-            await asyncio.sleep(STORE_PAUSE)  # a facet that is to move asks again at once
-            return
-        copies, ledger = await self._call_facet_worker(
-            incarnation, FacetWorker.save, self.job.id, incarnation
-        )
+        with ExitStack() as writing:
+            if not await self._take_room(writing, 1):
+                await asyncio.sleep(STORE_PAUSE)  # a facet that is to move asks again at once
+                return
+            copies, ledger = await self._call_facet_worker(
+                incarnation, FacetWorker.save, self.job.id, incarnation
+            )
         await self._confirm(copy.key for copy in copies)
         self._unnamed[incarnation] = copies, ledger
         self.schedule.on_checkpoint_written(incarnation)
@@ -264,10 +272,10 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             self.schedule.counts["checkpoints"] += len(checkpoints)
         return garbage
 
-    async def _has_room_for_checkpoint(self, more: int = 0) -> bool:
-        """Tell whether the checkpoints under way, and `more`, leave room for all results, or warn.
+    def _checkpoint_and_result_bytes(self) -> tuple[int, int]:
+        """Estimate the room for a facet's checkpoint, and what all must leave for the result.
 
-        Only the step's end frees them, so it could never end if they took that room.
+        Only the step's end frees them, so it could never end if they took that.
         """
         run, layout = self._fenced.run, self.job.layout
         pixels = layout.facet_count * layout.facet_size**2
@@ -276,8 +284,27 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         )
         known = (copy.size for each in run.checkpoints.values() for copy in each.copies)
         size = max(known, default=2 * result // self.schedule.shards.summing)  # in double precision
-        wanted = COPIES * size * (self.schedule.saves_under_way + more) + ROOM_FOR_RESULT * result
-        has_room = await asyncio.to_thread(self._room.allows, run.id, wanted)
+        return COPIES * size, result + slack_bytes(run)
+
+    async def _seek_room_to_stop(self) -> None:
+        """Let the pass wind down again, if the store now has room to save all its facets."""
+        (size, result), count = self._checkpoint_and_result_bytes(), self.schedule.shards.summing
+        # A worker saves one facet at a time, and the checkpoint that it replaces is then freed.
+        more = count - len(self._fenced.run.checkpoints) + len(self.schedule.facets.hosts)
+        wanted = size * min(count, more) + result
+        if await asyncio.to_thread(self._room.left, wanted, CLUSTER, self.job.run) >= 0:
+            self.schedule.lacks_room_to_save = False
+        await asyncio.sleep(ROOM_POLL_SECONDS)
+        self._is_seeking_room = False
+
+    async def _take_room(self, writing: ExitStack, checkpoints: int) -> bool:
+        """Hold room for so many checkpoints until `writing` ends, or warn and return False."""
+        (size, result), room, id = self._checkpoint_and_result_bytes(), self._room, self.job.run
+        await asyncio.to_thread(room.refresh, checkpoints * size + result)
+        has_room = False
+        with suppress(StoreFullError):
+            writing.enter_context(room.holding(checkpoints * size, result, id))
+            has_room = True
         self.schedule.lacks_room_to_save = not has_room
         if has_room:
             return True
@@ -299,14 +326,19 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
     async def _save_finished_facets(self, facets: Sequence[int]) -> list[int]:
         """Save one of these finished facets on each worker, and return those that are settled.
 
-        A facet that cannot be saved holds up no pause. It goes on from its last checkpoint.
+        A facet that cannot be saved holds up no pause. It goes on from its last checkpoint. But
+        without room the pass goes on, since there would be none to write its result again.
         """
         # The run's own hosts have memory set aside for a checkpoint.
         hosts = sorted(self.schedule.facets.counts() or self._fleet.facet_workers)
         batch = dict(zip(facets, random.sample(hosts, len(hosts)), strict=False))
-        if not (batch and await self._has_room_for_checkpoint(len(batch))):
+        if not batch:
             return list(facets)
-        settled = await asyncio.gather(*starmap(self._save_finished_facet, batch.items()))
+        with ExitStack() as writing:
+            if not await self._take_room(writing, len(batch)):
+                await asyncio.sleep(STORE_PAUSE)
+                return []
+            settled = await asyncio.gather(*starmap(self._save_finished_facet, batch.items()))
         return list(compress(batch, settled))
 
     async def _save_finished_facet(self, facet: int, host: Worker) -> bool:

@@ -1,5 +1,6 @@
 """Models: put the tiles that are not empty, then commit the list of them."""
 
+from contextlib import ExitStack
 from typing import Annotated
 
 from fastapi import APIRouter, Query, Request
@@ -34,9 +35,9 @@ async def add_tile(
 ) -> None:
     """Upload a tile of a model: little-endian [y, x] in Jy/pixel, zero-padded to `tile` a side."""
 
-    def authorise(size: int) -> None:
+    def authorise(size: int, writing: ExitStack) -> None:
         claim = 0 if context.models.is_claimed(model, caller) else record_bytes(None)
-        context.holdings.require_room(caller, Usage(size, claim), afresh=False)
+        context.require_room(caller, Usage(size, claim), afresh=False, writing=writing)
 
     def keep(body: memoryview) -> None:
         context.models.accept(model, tile, dtype, body, caller)
@@ -56,7 +57,7 @@ async def commit_model(
             record = record_bytes((*parts, *new.sources)) + _TILE_RECORD_BYTES * sum(
                 map(bool, new.tiles)
             )
-            context.holdings.require_room(caller, Usage(catalog=record))
+            context.holdings.require_quota(caller, Usage(catalog=record))
         return context.models.commit(model, *parts, caller, new.terms, new.max_uv, new.sources)
 
     return image_info(await context.planning.run(commit))

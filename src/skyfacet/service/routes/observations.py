@@ -1,7 +1,7 @@
 """Ingest: open an observation, put its chunks in any order through any nodes, seal it."""
 
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import Annotated
 
@@ -26,6 +26,7 @@ from skyfacet.data.merging import SourceFile
 from skyfacet.errors import BadInputError, ForbiddenError, NotFoundError, StoreFullError
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
+from skyfacet.service.following import drop_batches
 from skyfacet.service.quotas import Usage, record_bytes
 from skyfacet.service.transfers import (
     BINARY_REQUEST,
@@ -98,7 +99,7 @@ def declare_files(
     It is safe to repeat.
     """
     try:
-        context.holdings.require_room(caller, Usage(len(encode(new.description))), afresh=False)
+        context.require_room(caller, Usage(len(encode(new.description))), afresh=False)
     except (ForbiddenError, StoreFullError):
         observation = context.observations.versioned(name)[0]
         if not context.observations.deliveries(observation).of(sender):  # it can only repeat itself
@@ -137,7 +138,7 @@ def _require_room_if_new(context: Context, caller: User, name: str, wanted: Usag
     with suppress(NotFoundError):
         context.observations.get(name)
         return
-    context.holdings.require_room(caller, wanted)
+    context.require_room(caller, wanted)
     context.catalog.admit()
 
 
@@ -149,22 +150,25 @@ def _remember_writer(context: Context, caller: User, name: str) -> None:
 
 def _upload_check(
     context: Context, caller: User, name: str, indices: list[int]
-) -> Callable[[int], None]:
+) -> Callable[[int, ExitStack], None]:
     """Return the check of ownership and room to make before an upload.
 
     Remembering the owner saves each chunk a read of the catalog. Accepting it checks again.
     """
     known = caller.admin or (caller.name, name) in context.writers
 
-    def authorise(size: int) -> None:
+    def authorise(size: int, writing: ExitStack) -> None:
         if not known:
             context.observations.versioned(name, by=caller)
             _remember_writer(context, caller, name)
         try:
-            context.holdings.require_room(caller, Usage(size), afresh=False, ingest=name)
-        except (ForbiddenError, StoreFullError):
-            if not context.observations.has_accepted(name, indices):  # a repeat takes no room
+            context.require_room(caller, Usage(size), afresh=False, writing=writing)
+        except (ForbiddenError, StoreFullError) as refusal:
+            if context.observations.has_accepted(name, indices):  # a repeat takes no room
+                return
+            if isinstance(refusal, ForbiddenError) or not drop_batches(context, name, size, caller):
                 raise
+            writing.enter_context(context.room.taking(size, caller))
 
     return authorise
 

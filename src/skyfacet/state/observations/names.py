@@ -12,7 +12,7 @@ from skyfacet.data.merging import FileSetDescription
 from skyfacet.data.sky import Pointing, stokes_sibling_names
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.state.chunk_objects import folder
-from skyfacet.state.intents import intent_key
+from skyfacet.state.intents import abandon_late_objects, intent_key
 from skyfacet.state.migration import encodings
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.observations.keys import deleted_key, record_key
@@ -216,6 +216,7 @@ class Names:
             observation, (expect, put, delete) = self._creation(wanted, contents)
             if not put or self._catalog.commit(expect, put, delete) is not None:
                 return observation
+            abandon_late_objects(self._catalog, delete)
 
     def _creation(
         self, wanted: Observation, contents: Callable[[], Contents | None]

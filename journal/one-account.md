@@ -1,0 +1,37 @@
+# One account of the store's room
+
+**Problem.** Uploads, submissions, checkpoints and late planning each had a rule of their own for the room, and each exception let one of them take what another had been promised.
+[An ingest took its follower's room](bugs/ingest-and-follower-take-anothers-room.md). [An admin's run that could not fit](bugs/accepted-runs-that-cannot-fit.md) was accepted, and so were two runs that each fitted alone. [A pause](bugs/pause-is-not-retried-when-room-is-freed.md) remembered an old answer.
+
+## The choice
+
+`state/room.py` has one rule: a run has a grant, and everything else takes only what is spare. Nobody borrows. A follower may give room back, by a commit to its own record.
+
+| question | options | chosen |
+|---|---|---|
+| An ingest needs its follower's room | Lend it: the follower later takes another run's. Grant each batch separately: the batches that are stored can still stop the ingest. Give the batches up. | The last. It uses the path by which a restored run begins again. |
+| An admin's run seems too large | Accept it: it may never end. Refuse it: [one self-calibration](what-a-run-keeps.md#the-room) reserves 486 GB and needs 121. Grant it room step by step. | The last. Runs that are planned late, or that repeat a step more finely, ask in the same way. |
+| No room comes for such a step | Wait for ever, or fail at once, or fail after ten minutes in which nothing else was at work. | The last. A run whose room was granted never fails for a full disk, since that may pass. |
+| Two processes grant at once | A total in the catalog can drift, and every upload would rewrite it. One key that large grants expect and rewrite cannot drift. | The key, for grants of over 1/256 of the spare room. Small runs do not contend. |
+| Writes that are under way | They were forgotten at each reading. | Each process counts its own until they end. Other processes' are covered only by the runs' slack. |
+
+## Slack
+
+A grant is the run's charge against a quota, which counts pixels and visibilities. The simulation measured what runs of 64 pixels and 16 chunks really store, with no fault:
+
+| run | granted, kB | stored, kB | why |
+|---|---|---|---|
+| invert | 16 | 27 | 9 of plans, and a manifest |
+| predict | 14 | 57 | each chunk is padded to a page |
+| solve | 0.2 | 11 | plans and manifests |
+| dynamic spectra | 24 | 44 | plans, and the pieces' headers |
+| a continued clean | 115 | 167 | 25 of manifests, and a copy of the PSF |
+
+So plans are now counted at submission, and the slack has 8 KiB for each step, 1 KiB for each receipt and 4 KiB for each predicted chunk. A first try had one constant for every run, which refused a small invert that fitted. A second kept half as much again for work that is done twice, which refused runs that had room for 1.3 times their size. It is a quarter now that [orphans are freed](bugs/orphans-take-a-runs-room.md).
+Scratch was never counted as written, so it was kept a second time once it was there. Eight bytes for each sample that a scatter has sent now count, which is a lower bound.
+
+## S3
+
+Listing a bucket of millions of objects every ten seconds is out of the question. So the operator states a capacity, and the use is the sum of the charges that quotas use, with the checkpoints.
+An earlier page rejected this because quotas that add up to the store do as much. They do not: they leave out checkpoints and admins, and they forbid sharing.
+The capacity is optional only because the URLs of the last release must go on working.

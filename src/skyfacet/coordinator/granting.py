@@ -1,0 +1,53 @@
+"""Granting a run more of the store's room, before a step that would outgrow what it has.
+
+An admin's run may have been accepted with less than it might need. A run that is planned late, or
+that has to repeat a step more finely, may need more than was known when it was accepted.
+"""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+
+from skyfacet.coordinator.passes.base import PassContext, retry_until_available, say_waiting
+from skyfacet.errors import StoreFullError
+from skyfacet.state.commits import FencedRun, RunEndedError
+from skyfacet.state.room import Room, granted_bytes
+from skyfacet.state.runs import Runs
+from skyfacet.state.users import CLUSTER, Users
+
+POLL_SECONDS = 5.0
+PATIENCE = 600.0
+"""A run fails once it has lacked room for so long, while no other's work might free any."""
+
+
+async def await_room(
+    runs: Runs, context: PassContext, fenced: FencedRun, may_wait: Callable[[], bool]
+) -> None:
+    """Return once the run has been granted room for its present step. It holds no memory meanwhile.
+
+    Raises:
+        RunEndedError: No room came, so the run has failed.
+    """
+    began = context.clock.now()
+    while refusal := await retry_until_available(_extend_grant, runs, context.room, fenced):
+        if may_wait():
+            began = context.clock.now()
+        if context.clock.now() > began + PATIENCE:
+            kept = " What the run had finished can still be read." * bool(fenced.run.products)
+            await retry_until_available(fenced.fail, refusal + kept)
+            raise RunEndedError
+        await say_waiting(fenced, f"room, without which it will fail. {refusal}".removesuffix("."))
+        await asyncio.sleep(POLL_SECONDS)
+
+
+def _extend_grant(runs: Runs, room: Room, fenced: FencedRun) -> str:
+    """Commit a larger grant if there is room for one. Return a refusal if the step cannot begin."""
+    run, granted = fenced.run, granted_bytes(fenced.run)
+    owner, needed = Users(runs.catalog).find(run.owner) or CLUSTER, run.agenda.needed_bytes
+    if not (owner.admin or run.started):  # as if it were submitted now
+        needed = max(needed, run.stored_bytes)
+    try:
+        fenced.extend_grant(partial(room.grant, user=owner, least=max(needed, granted + 1)))
+    except StoreFullError as refusal:
+        return str(refusal) if needed > granted else ""
+    return ""
