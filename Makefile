@@ -74,6 +74,10 @@ chaos: test-tools .venv/dev.stamp
 
 simulation: build-tools .venv/dev.stamp
 	$(BIN)/python -m tests.simulation --seed $(SEED) --keep-going $(SIMULATION)
+	for users in following cubes room "room --shards"; do \
+		$(BIN)/python -m tests.simulation.$$users --seed $(SEED) --keep-going \
+			--by-kind nothing --faults 20000 --jobs $(shell nproc) || exit; \
+	done
 
 # Take the newest versions that pyproject.toml allows. Run the tests before committing them.
 pins: build-tools

@@ -5,15 +5,21 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.state.records import Step
 from skyfacet.workflows.cube.plane import _PlaneSteps
+from tests.simulation.cubes import CubeUser
+from tests.simulation.judge import ViolationError
 from tests.simulation.scenarios import Desk, play
+from tests.simulation.test_scratch import ask_for
 from tests.simulation.test_sick_nodes import before
+from tests.simulation.users import CLEANING
 
 
 def test_faults_and_lost_scratch_spoil_no_plane() -> None:
@@ -22,6 +28,18 @@ def test_faults_and_lost_scratch_spoil_no_plane() -> None:
     assert outcome.returncode == 0, outcome.stdout + outcome.stderr
     for count in ("planes checked", "cubes scattered again"):
         assert re.search(rf"[1-9]\d* {count}", outcome.stdout), outcome.stdout
+
+
+def test_a_cleaned_plane_whose_model_is_empty_is_caught() -> None:
+    play(a_plane_is_not_cleaned, 1)
+
+
+def a_plane_is_not_cleaned(desk: Desk) -> None:
+    """Its residual is then rightly its dirty image."""
+    idle = replace(CLEANING, threshold=1e6)
+    ask_for(desk, "clean", channels_out=2, cleaning=idle)
+    with pytest.raises(ViolationError, match="Cleaning has left 100%"):
+        CubeUser._check_image(desk, desk.completed(desk.submit("cube", "run")), "cleaned-cube")
 
 
 def test_long_aligned_planes_outlast_faults_and_the_loss_of_their_saved_work() -> None:
