@@ -13,4 +13,6 @@ To plan for the absent node instead would have made such runs wait for ever afte
 
 **Test.** `tests/service/test_late_planning.py::test_a_clean_that_needs_a_restarting_node_is_neither_flattened_nor_refused`
 
+**Review.** An independent review found that the check before a model's upload still refused for good. It now shares this code.
+
 **Cost.** A run that is truly too large learns of that up to five minutes later. A node that is away for longer counts as gone.

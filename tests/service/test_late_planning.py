@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from skyfacet.api.schemas import NewInvert, NewObservation
+from skyfacet.api.schemas import NewInvert, NewObservation, PlanRequest
 from skyfacet.client.models import Model
 from skyfacet.coordinator import planning
 from skyfacet.data.sky import ImageGeometry
@@ -135,6 +135,15 @@ def test_a_clean_that_needs_a_restarting_node_is_neither_flattened_nor_refused(n
     assert admission.quick_submission(night.context, "small", night.request(64)).run
     night.add_large_node()
     assert admission.quick_submission(night.context, "run", new).run.workflow == whole.workflow
+
+
+def test_nor_is_a_model_refused_before_its_upload(night):
+    night.seal()
+    request = PlanRequest(observation="obs", image=night.request(8192).image)
+    admission.check_fit(night.context, request)
+    night.stop_large_nodes()
+    with pytest.raises(UnavailableError, match="while large restarts"):
+        admission.check_fit(night.context, request)
 
 
 def test_a_node_that_stays_away_is_no_longer_waited_for(night):

@@ -22,7 +22,7 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.catalog import Change
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, capacity
 from skyfacet.planning.parts import (
     LastTable,
@@ -31,7 +31,7 @@ from skyfacet.planning.parts import (
 )
 from skyfacet.planning.planner import too_little_memory_error
 from skyfacet.planning.request import TooLittleMemoryError
-from skyfacet.service.clusters import Cluster, as_recorded, present_cluster, require_whole
+from skyfacet.service.clusters import Cluster, as_recorded, minding_restarts, present_cluster
 from skyfacet.service.context import Context
 from skyfacet.service.following import (
     early_submission,
@@ -152,16 +152,10 @@ def quick_submission(context: Context, id: str, new: NewRun) -> Submission:
 
     No run is refused or given a flat model for want of a node that is restarting.
     """
-    cluster: Cluster = ()
-    with suppress(UnavailableError):  # which must not hide a mistake in the request
-        cluster = present_cluster(context.catalog)
-    try:
+    with minding_restarts(context.catalog) as require_whole:
         made = _for_present_cluster(context, id, new)
-    except TooLittleMemoryError:
-        require_whole(context.catalog, cluster)
-        raise
     if NO_ROOM_FOR_SPECTRA in made.run.warnings:
-        require_whole(context.catalog, cluster)
+        require_whole()
     return made
 
 
@@ -188,7 +182,8 @@ def following_submission(
 
 def check_fit(context: Context, request: PlanRequest) -> None:
     """Raise if a pass would be refused, as quickly as a submission does."""
-    on_a_sample_if_vast(context, request, partial(forecast, request=request))
+    with minding_restarts(context.catalog):
+        on_a_sample_if_vast(context, request, partial(forecast, request=request))
 
 
 def _builder_for(

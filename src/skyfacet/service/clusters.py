@@ -4,11 +4,14 @@ A run keeps the `Cluster` that accepted it. Whenever it is planned, it is planne
 the nodes that are away just then change neither what it computes nor whether it can.
 """
 
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import astuple
 
 from skyfacet.catalog import Catalog
 from skyfacet.errors import UnavailableError
 from skyfacet.planning import WorkerResources
+from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.state.drains import all_drains
 from skyfacet.state.nodes import all_nodes, live_nodes, restarting_nodes
 from skyfacet.state.records import Node, Run
@@ -37,13 +40,29 @@ def present_cluster(catalog: Catalog) -> Cluster:
     return *dict.fromkeys(each for each in better if each != last), last
 
 
-def require_whole(catalog: Catalog, cluster: Cluster) -> None:
-    """Raise `UnavailableError` if nodes that this cluster lacks are restarting, or are back."""
-    if (away := restarting_nodes(catalog)) or present_cluster(catalog)[-1:] != cluster[-1:]:
-        raise UnavailableError(
-            f"The cluster lacks the memory for this run while {away[0] if away else 'a node'} "
-            "restarts: try again when that is back, or five minutes after it stopped."
-        )
+@contextmanager
+def minding_restarts(catalog: Catalog) -> Iterator[Callable[[], None]]:
+    """Turn a lack of memory into `UnavailableError` if a node restarts, or has meanwhile.
+
+    Yields:
+        A function that raises the same, for a lack of memory that is no error.
+    """
+    before = None
+    with suppress(UnavailableError):  # which must not hide a mistake in the request
+        before = present_cluster(catalog)[-1]
+
+    def require_whole() -> None:
+        if (away := restarting_nodes(catalog)) or present_cluster(catalog)[-1] != before:
+            raise UnavailableError(
+                f"The cluster lacks the memory for this run while {away[0] if away else 'a node'} "
+                "restarts: try again when that is back, or five minutes after it stopped."
+            )
+
+    try:
+        yield require_whole
+    except TooLittleMemoryError:
+        require_whole()
+        raise
 
 
 def accepting_cluster(run: Run) -> Cluster:
