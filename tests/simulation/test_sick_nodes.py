@@ -20,7 +20,7 @@ from skyfacet.state.chunk_objects import StoredChunk
 from skyfacet.state.drains import request_drain
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.runs import Runs
-from skyfacet.system.killable import ChildDiedError
+from skyfacet.system.killable import ChildDiedError, ChildKilledError
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
@@ -303,6 +303,23 @@ def cleaners_are_killed(desk: Desk) -> None:
 
 def test_outside_kills_of_the_process_that_cleans_fail_no_run() -> None:
     play(cleaners_are_killed, 1)
+
+
+def only_the_cleaner_is_killed(desk: Desk) -> None:
+    def kill(*_: object) -> None:
+        if len(kills) < 20:
+            kills.append(None)
+            raise ChildKilledError
+
+    kills: list[None] = []
+    before(simulated._Child, "call", kill)
+    desk.completed(desk.submit("clean", "run", facets=1))
+    assert len(kills) == 20
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_kills_that_strike_nothing_but_the_process_that_cleans_fail_no_run(nodes: int) -> None:
+    play(only_the_cleaner_is_killed, nodes)
 
 
 def the_store_hangs(desk: Desk) -> None:

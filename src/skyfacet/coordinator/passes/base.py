@@ -58,7 +58,7 @@ from skyfacet.state.records import LivePassProgress
 from skyfacet.state.room import Room
 from skyfacet.state.users import CLUSTER
 from skyfacet.store import Ref, Store, exists
-from skyfacet.system.killable import ChildDiedError
+from skyfacet.system.killable import ChildDiedError, ChildKilledError
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
@@ -403,6 +403,7 @@ class Pass(ABC, Generic[S, O]):
                 self._note_if_missing(error.__cause__)
                 now, died = self._now(), isinstance(error.__cause__, ChildDiedError)
                 lasted, counts = now - began if died else None, not isinstance(error, MisreadError)
+                counts &= not isinstance(error.__cause__, ChildKilledError)
                 self.schedule.on_facet_error(incarnation, str(error), now, lasted, counts)
         return None
 
