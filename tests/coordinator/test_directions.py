@@ -243,3 +243,27 @@ def test_nor_is_one_at_a_models_edge_or_a_part_of_one(client, chain, margin, sha
     pixels[74 + margin, margin - 16] = share * FLUX
     with pytest.raises(BadInputError, match="which the gains subtract too"):
         client.invert("sky", IMAGE, gains=chain, subtract=model_of(pixels, image))
+
+
+@pytest.fixture(scope="module")
+def flaring(client: Client, path: Path) -> dict:
+    """The options that take the steady sky from data in which the source outside doubles once."""
+    fluxes = FLUX * np.array([1, 1, 2, 1])
+    client.ingest(with_outside_flux(path, path.with_name("flare.ms"), fluxes), "flare")
+    how, passes = Calibration(seconds=0, cautious=True), [Refinement(regions=(OUTSIDE,))] * 6
+    run = client.solve("flare", model_of(PIXELS), how, refinements=passes)
+    return {"gains": client.wait(run.id).id, "subtract": model_of(PIXELS)}
+
+
+def test_a_dynamic_spectrum_of_a_subtracted_source_has_its_flare(client, flaring) -> None:
+    place = direction_at(OUTSIDE.l, OUTSIDE.m, client.observation("flare").pointing.direction)
+    run = client.wait(client.dynspec("flare", [place], **flaring).id).id
+    curve = client.dynamic_spectra(run)[0].mean(axis=1)
+    assert curve[2] - np.median(curve) == pytest.approx(FLUX, rel=0.07)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_snapshots_that_subtract_the_sky_have_a_subtracted_sources_flare(client, flaring) -> None:
+    run = client.wait(client.invert("flare", WIDE, intervals_out=4, **flaring).id).id
+    before, during = (client.image(run, f"t000{each}-image")[106, 16] for each in (1, 2))
+    assert during - before == pytest.approx(FLUX, rel=0.07)

@@ -139,7 +139,8 @@ def _read_chain_tile(store: Store, stored: StoredGains, chain: Chain, index: int
     flag_overflowed_gains(solutions)
     rows = solutions.reshape(-1, antennas)
     if chain.solved and chain.leaves_changes:
-        take_out_light_curves(rows, [each.inside for each in chain.directions[: chain.solved]])
+        seen = [each.inside or each.name in chain.watched for each in chain.directions]
+        take_out_light_curves(rows, seen[: chain.solved])
     return rows
 
 

@@ -84,6 +84,8 @@ class Chain:
     source's own. In format 4, and in a plain solve, it may only undo what G took of another."""
     leaves_changes: bool = False
     """Whether reading takes those curves out. An image of all the times is better with them."""
+    watched: tuple[str, ...] = ()
+    """The sources outside whose curves it then takes out too, since a job looks right at them."""
 
     @property
     def solved(self) -> int:

@@ -9,7 +9,7 @@ from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.service.workflows.cube import plan_scatter, scratch_bytes, tasks_of
-from skyfacet.service.workflows.subtracted_sources import heed_subtracted_sources
+from skyfacet.service.workflows.subtracted_sources import heed_subtracted_sources, watching
 from skyfacet.state.records import encode
 from skyfacet.workflows.cube.dynspec import DynamicSpectra, Places, SumPlaces
 
@@ -23,7 +23,7 @@ def dynspec_workflow(builder: WorkflowBuilder, new: NewDynspec) -> DynamicSpectr
     inputs = InvertInputs(builder.context, reading, by_channel=True)
     builder.observation, whole = inputs.whole.observation, inputs.whole
     builder.warnings += inputs.warnings
-    found = builder.find_gains(new.gains, splits_times=True)
+    found = watching(builder, builder.find_gains(new.gains, splits_times=True), new.places)
     gains = builder.documents.gains(found) if found else None
     duties = duties_of(reading).needing(builder.chain_size(found))
     heed_subtracted_sources(builder, found, reading, new.places)

@@ -5,6 +5,7 @@ Those belong to the gains, whatever this run shows: see journal/sources-that-gai
 
 import math
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from itertools import compress
 
 import numpy as np
@@ -45,19 +46,42 @@ def heed_subtracted_sources(
         is_run = not context.models.find(new.subtract)
         if not (is_run and describe(context.runs.get(new.subtract)).gains == new.gains):
             _require_model_lacks(builder, gains, model, _grid_of_solve(builder, new.gains))
-        return
     for each in sources:
         at = direction_at(each.l, each.m, data.direction)
-        if places and any(_are_at(builder, at, places)):
+        is_seen = (
+            any(_are_at(builder, at, places)) if places else on_pixels(new.image, each.l, each.m)
+        )
+        keeps_changes = each.name in gains.chain.watched
+        wants_changes = places or gains.chain.leaves_changes
+        if not is_seen or (new.subtract and (keeps_changes or not wants_changes)):
+            continue
+        start = f"The gains of run {new.gains} subtract the source {each.name}"
+        if places or new.subtract:
             builder.warnings.append(
-                f"The gains of run {new.gains} subtract the source {each.name}, so the spectra "
-                "lack it: to keep it, name gains that were solved with it inside their image."
+                f"{start}, so the {'spectra' if places else 'images'} lack "
+                f"{'its steady flux' if keeps_changes else 'it and its changes'}: to keep it, name "
+                "gains that were solved with it inside their image."
             )
-        elif not places and on_pixels(new.image, each.l, each.m):
+        else:
             builder.warnings.append(
-                f"The gains of run {new.gains} subtract the source {each.name}, which is within "
-                "this image. Only a restored image and its catalogue have it."
+                f"{start}, which is within this image. Only a restored image and its catalogue "
+                "have it."
             )
+
+
+def watching(
+    builder: WorkflowBuilder, gains: StoredGains | None, places: Sequence[Direction]
+) -> StoredGains | None:
+    """Return gains that subtract only the steady flux of any source at these places."""
+    if not (gains and gains.chain and gains.chain.leaves_changes):
+        return gains
+    data = builder.observation.pointing
+    watched = tuple(
+        each.name
+        for each in gains.chain.outside_for(data)
+        if any(_are_at(builder, direction_at(each.l, each.m, data.direction), places))
+    )
+    return replace(gains, chain=replace(gains.chain, watched=watched))
 
 
 def _are_at(builder: WorkflowBuilder, source: Direction, places: Sequence[Direction]) -> list[bool]:
