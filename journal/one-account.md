@@ -28,6 +28,7 @@ A grant is the run's charge against a quota, which counts pixels and visibilitie
 | a continued clean | 115 | 167 | 25 of manifests, and a copy of the PSF |
 
 So plans are now counted at submission, and the slack has 8 KiB for each step, 1 KiB for each receipt and 4 KiB for each predicted chunk. A first try had one constant for every run, which refused a small invert that fitted. A second kept half as much again for work that is done twice, which refused runs that had room for 1.3 times their size. It is a quarter now that [orphans are freed](bugs/orphans-take-a-runs-room.md).
+The campaign then found that a run which is planned at the seal stored that plan in no room of its own, so followers get 16 KiB more.
 Scratch was never counted as written, so it was kept a second time once it was there. Eight bytes for each sample that a scatter has sent now count, which is a lower bound.
 
 ## S3

@@ -11,8 +11,9 @@ Found by: an independent review of commit 8cf52825, and by `tests.simulation.roo
 **Fix.** Before a pass begins in a store that has less free than is kept, the coordinator deletes the run's tiles, checkpoints and predicted chunks that nothing names, and its scratch if none has been saved.
 It lists them, commits a count that voids every earlier pass, and only then looks for their names. So it may freeze at any point without harm.
 A pass that has lost a worker or a leader, and has then found no room for 15 s, ends so that this can happen. The first version missed the case in which it was the manifest that found none.
+The real invert then still waited, because a folder kept the killed writers' temporary files for an hour. A put that finds no room now deletes those that have been idle for 30 s.
 
-**Test.** `tests/simulation/test_room.py::test_a_runs_orphans_are_freed_when_it_needs_their_room`. In the campaigns of that file, the judge checks every deletion against the records.
+**Test.** `tests/simulation/test_room.py::test_a_runs_orphans_are_freed_when_it_needs_their_room`, and `tests/store/test_directory_store.py::test_a_full_store_soon_deletes_the_files_of_killed_writers`. In the campaigns of the former, the judge checks every deletion against the records.
 
 **Cost.** A pass that is ended in this way goes back to its checkpoints, even if it was another program that filled the disk. Until its orphans are freed, a run may store more than was kept for it, and others may wait.
 

@@ -1,5 +1,6 @@
 """Several API processes together keep the store's room, although none sees what the others give."""
 
+import math
 from contextlib import suppress
 from itertools import cycle
 
@@ -8,6 +9,7 @@ import pytest
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import StoreFullError
 from skyfacet.state import room as account
+from skyfacet.state.backends import open_store
 from skyfacet.state.charges import Charge
 from skyfacet.state.room import Room
 from skyfacet.state.runs import Runs
@@ -16,6 +18,13 @@ from skyfacet.store import Health
 from skyfacet.store.memory import MemoryStore
 
 SIZE, UPLOAD = 17 * 10**8, 10**6
+
+
+def test_s3_has_the_capacity_that_its_url_states(monkeypatch):
+    monkeypatch.setattr("skyfacet.store.s3._connect", lambda *_: object())
+    url = "s3://bucket/prefix?endpoint=http://gateway.invalid"
+    for more, free in ("&capacity=2GB", 2 * 10**9), ("", math.inf):
+        assert account.read_account(Runs(MemoryCatalog(), open_store(url + more))).free == free
 
 
 @pytest.mark.parametrize("processes", [1, 2, 64])

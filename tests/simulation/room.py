@@ -45,8 +45,11 @@ KINDS_IN_AN_EPISODE = 2  # at the least
 UNCHECKED_UPLOADS = 2**18
 """The bytes that are lent for uploads that go past the API's check of the room, and for a seal."""
 
+KINDS = *every_kind.KINDS, "following-cramped"
+"""The last one's ingest never finds spare room, so it must take that of the batches."""
+
 REQUIRED = (
-    *(f"kinds tried: {kind}" for kind in every_kind.KINDS),
+    *(f"kinds tried: {kind}" for kind in KINDS),
     "requests refused for lack of room",
     "runs that skipped checkpoints",
     "runs that saved checkpoints",
@@ -77,6 +80,9 @@ class RoomJudge(judge.Judge):
             yield
         finally:
             self._lent -= size
+
+    def leave_nothing_spare(self) -> None:
+        self._cluster.store.leave_room(sum(map(room.kept_bytes, self.runs.queued())))
 
     def _shrink(self) -> None:
         dice = self._cluster.world.random
@@ -158,9 +164,9 @@ class CrampedUser(every_kind.VersatileUser):
     _kinds: Iterator[str] | None = None  # which all users share, so that each kind has its turn
 
     def _choose_kinds(self, count: int) -> list[str]:
-        if CrampedUser._kinds is None:  # each episode begins further on, so eleven meet them all
+        if CrampedUser._kinds is None:  # each episode begins further on, so twelve meet them all
             count, first = KINDS_IN_AN_EPISODE, KINDS_IN_AN_EPISODE * self.episode
-            CrampedUser._kinds = islice(cycle(every_kind.KINDS), first, None)
+            CrampedUser._kinds = islice(cycle(KINDS), first, None)
         return [next(CrampedUser._kinds) for _ in range(count)]
 
     def _run(self, kind: str, id: str) -> None:
@@ -194,6 +200,9 @@ def send_if_room(user: CrampedUser, id: str, indices: list[int]) -> None:
     """Upload chunks as the API's route does."""
     name = user._observation
     body = b"".join(part for index in indices for part in encode_chunk(user._chunks[index]))
+
+    if "cramped" in name:
+        user._judge.leave_nothing_spare()
 
     def upload(api: Context) -> None:
         with ExitStack() as writing:

@@ -36,6 +36,12 @@ def simulate(*flags: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
 
 
+@pytest.mark.parametrize("flags", [["--seed=1"], ["--seed=2", "--shards"]], ids=" ".join)
+def test_every_kind_of_run_ends_after_faults_in_a_store_that_is_barely_large_enough(flags) -> None:
+    outcome = simulate("--faults=3000", "--jobs=2", *flags)
+    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+
+
 def test_a_campaign_that_has_not_met_every_kind_of_run_fails() -> None:
     outcome = simulate("--faults=5")
     assert outcome.returncode == 1 and "has not met" in outcome.stdout, outcome.stderr

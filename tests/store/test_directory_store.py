@@ -91,6 +91,21 @@ def test_only_old_temporary_files_are_swept(tmp_path):
     assert list(store.keys("")) == ["object"]
 
 
+def test_a_full_store_soon_deletes_the_files_of_killed_writers(tmp_path, monkeypatch):
+    store = DirectoryStore(tmp_path)
+    old, recent = tmp_path / ".incoming/old", tmp_path / ".incoming/recent"
+    for path, age in (old, 60), (recent, -600):
+        path.touch()
+        os.utime(path, (0, path.stat().st_mtime - age))
+    store.put("object", b"data")
+    assert old.exists()
+    disk = shutil.disk_usage(tmp_path)._replace(free=0)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: disk)
+    with pytest.raises(UnavailableError, match="full"):
+        store.put("new", b"data")
+    assert sorted(files_in(tmp_path)) == ["object", "recent"]
+
+
 def test_an_unmounted_store_is_unavailable_rather_than_empty(tmp_path):
     root = tmp_path / "store"
     store = DirectoryStore(root)

@@ -71,7 +71,8 @@ def _scratch_bytes(run: Run) -> int:
 def slack_bytes(run: Run) -> int:
     """Return the room for what a grant leaves out: manifests, padding, and work done twice."""
     granted, chunks = granted_bytes(run), run.observation.accepted.chunks
-    overheads = STEP_OVERHEAD * len(run.all_steps) + RECEIPT_OVERHEAD * run.receipts
+    late = 2 * bool(run.provenance.settings.get("follow"))  # a plan and a workflow, at the seal
+    overheads = STEP_OVERHEAD * (len(run.all_steps) + late) + RECEIPT_OVERHEAD * run.receipts
     padding = PREDICTION_OVERHEAD * chunks * (run.kind == "predict")
     return overheads + padding + max(min(granted // 4, SMALL_RUNS_SLACK), granted // 16)
 

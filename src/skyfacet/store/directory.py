@@ -27,6 +27,9 @@ ABANDONED_SECONDS = 3600
 """The age at which a temporary file is deleted as abandoned. A writer that still lives fails
 cleanly."""
 
+ABANDONED_IF_FULL_SECONDS = 30
+"""That age when a put finds no room, since a killed writer's file may be what holds it."""
+
 SMALLEST_DIRECT = 2**18
 """The fewest bytes that are written past the page cache. For fewer, the copy is cheaper."""
 
@@ -201,6 +204,7 @@ class DirectoryStore:
 
     def _require_room(self, size: int) -> None:
         if size and size > self._room():  # an empty one may be needed before any can be deleted
+            self._delete_temporaries(ABANDONED_IF_FULL_SECONDS)
             raise UnavailableError("The store is full: free some space on its disk.", 5.0)
 
     def _require_mounted(self) -> None:
@@ -217,9 +221,12 @@ class DirectoryStore:
         if time.monotonic() < self._next_sweep:
             return
         self._next_sweep = time.monotonic() + ABANDONED_SECONDS / 10
+        self._delete_temporaries(ABANDONED_SECONDS)
+
+    def _delete_temporaries(self, age: float) -> None:
         for path in self._incoming.iterdir():
             with suppress(FileNotFoundError):
-                if path.stat().st_mtime < time.time() - ABANDONED_SECONDS:
+                if path.stat().st_mtime < time.time() - age:
                     path.unlink()
 
     @contextmanager
