@@ -6,5 +6,28 @@ State: partly fixed. Found by: `benchmarks/edge_points.py`, with offsets further
 
 **Cause and fix.** The PSF was cut off, a box's padding was taken for data, and no point near the edge was fitted between pixels. [The journal](../cut-psf-and-edges.md) has each.
 
-**What is open.** Seed 904200 has six antennas and a point of about 30,000 sigmas, 1.5 pixels from the edge. It went from 88 sigmas to 2.7, and what is left was not traced.
-The expected failure is `test_a_very_bright_point_beside_the_last_pixel_is_cleaned_to_the_noise`.
+## The exceptions to the fit
+
+Seeds 931000 to 931079 have a point 0.3 to 20.5 pixels inside, and no errors of gain. Each was cleaned once with `--auto-mask 5 --auto-threshold 1`, and with its weights, `--mgain`, `--multiscale` and `--spectral-terms` drawn at random. Of the 80, 25 ended at over 1.5 times the thermal noise, and two diverged. Nearly all fell under an exception to [the fit between pixels](../between-pixels.md).
+
+| cause | fix | a seed, before and after |
+|---|---|---|
+| There was no fit if far sidelobes passed 0.06, since radler had then diverged | It begins once a clean with fixed gains finds over twice the thermal noise. One band then uses Clark's CLEAN, which continues the PSF | 931041: 5.99, 1.03. 931050, which diverged: 4.46, 1.21 |
+| There was none with `--multiscale` on one band | There is | 931021: 1.86, 0.85 |
+| There was none on the image's last pixels | There is | 931014: 1.58, 1.22 |
+| A lopsided kernel is wrong just beyond the longest baselines, where the restoring beam still sees it | Restoring takes those scales from a true Gaussian, as it did for narrow beams | 931023: about 1.5 with the other fixes, and 0.78 with this too |
+
+Ten of those 25 still pass 1.5, and none diverges. With radler in place of Clark's CLEAN, the fit made 12 of 18 diverge. Without an automatic mask, Clark's CLEAN did no better than radler on 18 of the worst, so radler still cleans there.
+
+Two other rules were tried for high sidelobes. Fitting only points of over 500 sigmas left 15 misses. Fitting in every round, even while the gains change, took the self-calibration of seed 820145 from 15.2 sigmas to 9.7. But it failed three tests, one of them by a false second flare in seed 902441, and was not kept.
+
+Seeds 904217 and 904229, with one spectral term on a wide band, already ended at 1.02 before these changes. Seed 7047 has a source of 73 Jy two pixels beyond the edge, which no clean of that image can hold. Without its errors of gain it does not diverge.
+
+**Test.** `tests/science/test_convergence.py`.
+
+**Cost.** A round's record has one more field. The 25 cleans took 7% fewer major cycles.
+
+## What is open
+
+- **Grating lobes beyond the PSF's edge.** An evenly spaced line of antennas with a few dumps has high sidelobes that lie over half the image from a bright source, and the PSF's known part does not foretell them. They are cleaned as sources, which later rounds undo only slowly. Seeds 904374 and 931045 end at 80 and 45 sigmas. Continuing the PSF did not help. A direct sum of the PSF at twice the width gave 9.9 and 0.96, but a run would need a second plan with four times the pixels for that, which was not built. The expected failure is `test_grating_lobes_beyond_the_psfs_edge_are_not_taken_for_sources`.
+- **A very bright point within two pixels of the edge.** The other nine misses are such points, at 1.5 to 8.4 times the noise. Seed 904200, of 28,000 sigmas, went from 88 to 2.7, and now has 2.25. Its residual is at the noise, and its error is a hollow of 0.07% of the point's flux, from faint negative components around it. It is the same without Gaussians. The likely cause is that no kernel with so few pixels on one side is exact enough, and that cleaning makes up for it where six antennas see nothing. The expected failure is `test_a_very_bright_point_beside_the_last_pixel_is_cleaned_to_the_noise`.

@@ -39,9 +39,11 @@ from skyfacet.science.deconvolution.minor_cycles import (
     far_sidelobe,
     has_pedestal,
     highest_sidelobe,
+    is_sparse,
     psf_spike_height,
     widest_box,
 )
+from skyfacet.science.deconvolution.subpixel import FAINTEST
 from skyfacet.state.images import read_region
 from skyfacet.state.runs import write_document
 from skyfacet.store import Ref, Store, holds, read
@@ -91,6 +93,7 @@ class MinorCycle(ResidualOperation):
     noise_before: float | None = None  # Jy/beam, which tells whether the noise is still falling
     floor: NoiseFloor | None = None  # if the residual has reached it, nothing is cleaned
     forgets: bool = False  # it only takes what is below the cleaning's threshold out of the model
+    even_if_sparse: bool = False  # it fits bright points between pixels under high sidelobes too
 
     @property
     def planes(self) -> int:
@@ -122,6 +125,7 @@ class MinorCycle(ResidualOperation):
         orders = choose_minor_cycle_limits(
             self.cleaning, surveys, sidelobe, left, before, bool(materials.joined)
         )
+        orders = replace(orders, even_if_sparse=self.even_if_sparse)
         return replace(orders, iterations=0) if self._nothing_to_gain(job, reports) else orders
 
     def finish(self, facet: Facet, state: FacetBoxes, orders: MinorCycleLimits) -> _CleanedFacet:
@@ -138,11 +142,12 @@ class MinorCycle(ResidualOperation):
         clean = partial(self._clean_box, facet, psf, orders)
         if self.forgets:
             clean = partial(BoxImages.forget_below, least=self.cleaning.threshold)
-        elif joined or has_pedestal(psf):  # which radler would cut off
+        elif joined or _needs_continued_psf(psf, state.model_peak, orders):
             bands = spectra if spectra and joined else BandModel.flat()
             psf = psf if joined else np.broadcast_to(psf, (2, side, side))
             multiscale = bool(self.cleaning.multiscale)
-            prepared = bands.prepare(psf, state.widest_box, state.beam, multiscale)
+            field = layout.image.size * layout.image.pixel
+            prepared = bands.prepare(psf, state.widest_box, state.beam, multiscale, field)
             clean = partial(self._clean_joined_box, facet, psf, prepared, orders)
         results = state.map_boxes(lambda scene: facet.saved(_name_of(scene), partial(clean, scene)))
         for place, (components, iterations, ending) in results:
@@ -229,6 +234,15 @@ def in_child(facet: Facet, work: Callable[[], T], seconds: float) -> T:
             return child.call(work, seconds, facet.wanted)
     except UnavailableError as error:  # of this node, so waiting for the store would not help
         raise ChildDiedError(str(error)) from error
+
+
+def _needs_continued_psf(psf: Pixels, model_peak: float, orders: MinorCycleLimits) -> bool:
+    """Return whether one band's major cycles would diverge with radler, which cuts the PSF off.
+
+    They do on a pedestal, and on a sparse array once points are fitted between pixels.
+    """
+    has_kernels = orders.refits and orders.even_if_sparse and model_peak > FAINTEST * orders.noise
+    return has_pedestal(psf) or (has_kernels and is_sparse(psf))
 
 
 def _name_of(scene: BoxImages) -> str:

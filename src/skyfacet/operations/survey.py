@@ -112,6 +112,11 @@ class FacetBoxes:
         """The longest side of any box with its margin, in pixels."""
         return max(max(scene.residual.shape) for scene in self._scenes)
 
+    @property
+    def model_peak(self) -> float:
+        """The model's highest pixel in any box or its margin, in Jy."""
+        return max(float(scene.model.max()) for scene in self._scenes)
+
     def map_boxes(self, work: Callable[[BoxImages], T]) -> Iterator[tuple[Region, T]]:
         """Apply `work` to every box. Yield each result with the box's place in the facet."""
         places = (relative_slices(scene.box.core, self._box.core) for scene in self._scenes)

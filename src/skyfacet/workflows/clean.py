@@ -257,11 +257,21 @@ class Cleaner(Generic[C]):
         ]
         alike = alike if candidate.model else []  # the noise is then all sidelobes again
         own, back = (each for each in candidate.rounds if each.series == series), max(lag, 1)
+        before = alike[-back] if len(alike) >= back else None
+        is_far = bool(before and not lag and _began_far_above_noise(before, candidate.residual))
+        # A shallow round may only have put the sidelobes of its mistakes in place of the sky's.
+        if before and is_far and not _went_deep(before):
+            before = None
+        # On a sparse array the fit between pixels begins only with fixed gains, and then stays.
+        has_begun = any(
+            isinstance(e.operation, MinorCycle) and e.operation.even_if_sparse for e in alike
+        )
         operation = MinorCycle(
             **self._images(candidate),
             cleaning=cleaning,
             iterations_done=int(sum(each.statistics["iterations"] for each in own)),
-            noise_before=alike[-back].statistics["noise"] if len(alike) >= back else None,
+            noise_before=before.statistics["noise"] if before else None,
+            even_if_sparse=is_far or has_begun,
             floor=self.noise_floor(candidate, cleaning, series, solves=bool(lag)),
         )
         data = self._cleaning_dataset(candidate)
@@ -290,6 +300,18 @@ class Cleaner(Generic[C]):
 
     def _cleaning_dataset(self, candidate: C) -> Dataset:
         return replace(candidate.residual.data, plan=self.settings.cleaning_plan)
+
+
+def _began_far_above_noise(round: StepOutcome, residual: StepOutcome) -> bool:
+    """Return whether a round found far more than the thermal noise of this residual, if known."""
+    thermal = residual.statistics.get("thermal_noise")
+    return bool(thermal and round.statistics["noise"] > NEARLY * thermal)
+
+
+def _went_deep(round: StepOutcome) -> bool:
+    """Return whether a round cleaned down to its automatic threshold, or nearly."""
+    found, sigmas = round.statistics, cleaning_of(round).auto_threshold or 0
+    return found["threshold"] <= NEARLY * sigmas * found["noise"]
 
 
 def _with_any_shortfall(finished: C) -> C:

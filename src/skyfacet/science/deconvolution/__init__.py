@@ -28,6 +28,10 @@ _MOST_LEVERAGE_OF_A_SLOPE = 64.0
 SIDELOBE_MARGIN = 1.5
 """A box cleans no deeper than this many times the sidelobes of sources that it cannot see."""
 
+VERY_WIDE_FIELD = 0.35
+"""Radians. Towards the horizon of a wider field, the array is so foreshortened that a wide Gaussian
+can be many times as bright as the central PSF says. See journal/bugs/wide-field-gaussians.md."""
+
 MAX_ITERATIONS = 2**53
 
 ITERATIONS_PER_PIXEL = 1.0
@@ -205,6 +209,7 @@ class MinorCycleLimits:
     refits: bool = False  # bright points may be moved between pixels, for an iteration a box
     every_box: bool = False  # has iterations, since a Gaussian may stand above pixels that do not
     is_starved: bool = False  # too few iterations are left for all the boxes that need some
+    even_if_sparse: bool = False  # `refits` holds under a PSF with high sidelobes too
 
 
 class Ending(IntEnum):
@@ -260,7 +265,6 @@ def choose_minor_cycle_limits(
     if every_box := joined and bool(cleaning.multiscale) and left >= 3 * len(peaks):
         boxes = len(peaks)
     deep = bool(mask_level) and cleaning.negative and not cleaning.afresh
-    deep &= joined or not cleaning.multiscale
     if refits := deep and left >= 3 * len(peaks):
         left -= len(peaks) - boxes  # boxes below the threshold refit too
     is_starved = left < 2 * boxes

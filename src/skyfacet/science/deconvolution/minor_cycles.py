@@ -34,7 +34,7 @@ _PADDING = 2.0  # with radler's 1.1, the wings of a smoothed PSF wrap round, and
 _FEWEST_PIXELS = 2**14  # whose noise is known to about 2%, though neighbours share it
 _SIGMAS_PER_DEVIATION = 1.4826
 _PEDESTAL = 0.75  # of the rms sidelobe on the PSF's rim: harm began at a mean there of 0.95
-_SPARSE = 0.06  # a far sidelobe: with more, the wide masks of points between pixels can diverge
+_SPARSE = 0.06  # a far sidelobe: with more, deep rounds diverge if the PSF is cut off
 
 
 @dataclass(frozen=True)
@@ -88,6 +88,11 @@ def highest_sidelobe(psf: Pixels) -> float:
     maxima = psf == scipy.ndimage.maximum_filter(psf, 3)
     maxima[len(psf) // 2, len(psf) // 2] = False
     return float(psf.max(initial=0, where=maxima))
+
+
+def is_sparse(psf: Pixels) -> bool:
+    """Return whether the PSF has high sidelobes everywhere, as that of few baselines has."""
+    return far_sidelobe(psf) > _SPARSE
 
 
 def has_pedestal(psf: Pixels) -> bool:
@@ -182,12 +187,12 @@ class BoxImages:
     def _subpixel_correction(self, psf: Pixels, orders: MinorCycleLimits) -> Pixels | None:
         """Return the change that moves the model's bright points to positions between pixels.
 
-        It is None except in deep rounds of Hogbom cleaning.
+        It is None except in deep rounds.
         """
         if not (orders.refits and orders.iterations):
             return None
         change = refit_bright_points(self._sub_bands(psf), self.model, self.mask, orders.noise)
-        if change is None or far_sidelobe(self._whole_band_psf(psf)) > _SPARSE:
+        if change is None or (not orders.even_if_sparse and is_sparse(self._whole_band_psf(psf))):
             return None
         return change.reshape(self.components.shape)
 

@@ -68,15 +68,19 @@ def refit_bright_points(
     return change if change.any() else None
 
 
-def bright_patches(model: Floats, level: float) -> Iterator[Patch]:
-    """Yield disjoint patches of the model, each centred on a local peak above `level`."""
+def bright_patches(model: Floats, level: float) -> Iterator[tuple[tuple[int, int], Floats, bool]]:
+    """Yield each local peak above `level`, the square about it, and whether an edge cuts that.
+
+    The squares are disjoint, and are 0 beyond the model's edges.
+    """
     for peak in _bright_peaks(model, level):
-        if _sides_around(peak, model.shape) == _WHOLE:
-            yield _square_around(*peak, _REACH)
+        sides = _sides_around(peak, model.shape)
+        beyond = [(_REACH + each[0], _REACH - each[-1]) for each in sides]
+        yield peak, np.pad(model[_square_around(*peak, _REACH)], beyond), sides != _WHOLE
 
 
 def _bright_peaks(model: Floats, level: float) -> Iterator[tuple[int, int]]:
-    for y, x in (np.argwhere(model[1:-1, 1:-1] > level) + 1).tolist():
+    for y, x in np.argwhere(model > level).tolist():
         if model[y, x] == model[_square_around(y, x, 2 * _REACH)].max():
             yield y, x
 

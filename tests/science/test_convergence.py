@@ -1,0 +1,72 @@
+"""Plain cleans that have diverged, or stopped far above the noise."""
+
+from dataclasses import replace
+
+import pytest
+
+from benchmarks.edge_points import OFFSETS, with_edge_point
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.simulate import Simulation
+from tests.support.inline_runs import Finished, InlineService
+from tests.support.random_skies import NOISE
+from tests.support.true_sky import FlatSky
+
+DEEP = replace(FINAL_CLEANING, mgain=0.8)
+INSIDE = [-20.5, -8.3, -1.5, -3.3, -0.3]
+BRIGGS, UNIFORM = Weighting("briggs", 0), Weighting("uniform")
+
+
+def thermal_noise(run: Finished) -> float:
+    return run.history.latest("image").statistics["thermal_noise"]
+
+
+@pytest.mark.parametrize(
+    ("seed", "weighting", "multiscale"),
+    [(931041, UNIFORM, False), (931021, UNIFORM, True), (931014, BRIGGS, False)],
+    ids=["high sidelobes", "multiscale on one band", "on the last pixel"],
+)
+def test_a_very_bright_point_is_fitted_between_pixels(seed, weighting, multiscale):
+    case = replace(with_edge_point(seed, INSIDE, degrees=0), weighting=weighting)
+    cleaning = replace(DEEP, multiscale=multiscale, spectral_terms=1)
+    run = case.service.clean(**case.request, cleaning=cleaning)
+    assert case.errors(run).image * NOISE < 1.35 * thermal_noise(run)  # or 6.0, 1.9 and 1.6
+
+
+def test_a_point_beside_the_edge_is_restored_without_the_ripples_of_its_lopsided_kernel():
+    case = replace(with_edge_point(931023, INSIDE, degrees=0), weighting=BRIGGS)
+    run = case.service.clean(**case.request, cleaning=replace(FINAL_CLEANING, spectral_terms=1))
+    assert case.errors(run).image * NOISE < 1.15 * thermal_noise(run)  # or 1.5
+
+
+def test_deep_rounds_do_not_diverge_on_four_dumps_of_a_line_of_antennas():
+    case = replace(with_edge_point(931050, INSIDE, degrees=0), weighting=NATURAL, dumps=4)
+    run = case.service.clean(**case.request, cleaning=replace(FINAL_CLEANING, spectral_terms=1))
+    assert not run.history.warnings and case.errors(run).image < 2  # or 4.5
+
+
+@pytest.fixture(scope="module")
+def error_with_grating_lobes():
+    case = with_edge_point(904374, OFFSETS, degrees=0)
+    return case.errors(case.service.clean(**case.request, cleaning=FINAL_CLEANING)).image
+
+
+def test_a_first_round_that_raises_the_noise_does_not_end_the_clean(error_with_grating_lobes):
+    assert error_with_grating_lobes < 150  # or 521
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/bright-point-near-the-edge.md"
+)
+def test_grating_lobes_beyond_the_psfs_edge_are_not_taken_for_sources(error_with_grating_lobes):
+    assert error_with_grating_lobes < 15  # a PSF of twice the width gives 9.9
+
+
+def test_gaussians_do_not_diverge_in_a_field_that_reaches_towards_the_horizon():
+    sky = {"size": 192, "field": 36, "sources": 30, "extended": 2}
+    simulation = Simulation("wide", 14, antennas=40, channels=8, dumps=16, **sky)
+    chunks = map(simulation.chunk, range(simulation.chunk_count))
+    service = InlineService(simulation.pointing, simulation.contents, chunks)
+    run = service.clean(image=simulation.image, cleaning=replace(DEEP, multiscale=True))
+    assert not run.history.warnings
+    assert FlatSky(simulation, thermal_noise(run)).judge(run.image, run.beam).error < 1.2  # or 7.4
