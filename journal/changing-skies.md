@@ -43,6 +43,26 @@ Seeds 100 to 111 showed more faults, which were mended. Nothing was tuned on see
 | a variable source keeps its changes within 7% | 2 | 11 |
 | an absorption line keeps its depth within 5% | 6 | 12 |
 
-Two are worse. Transmitter 210, in half the band on 64 antennas, went from 14.2 times the noise to 22.4, and transmitter 204 from 13.5 to 13.7. The two others that miss have 12 antennas, and went from 13 to 1.5 and from 109 to 3.7.
+Two were worse at that point. Transmitter 210, in half the band on 64 antennas, went from 14.2 times the noise to 22.4, and transmitter 204 from 13.5 to 13.7. The two others that miss have 12 antennas, and went from 13 to 1.5 and from 109 to 3.7.
 Seeds 5000 to 5059 of `benchmarks.no_harm` came to no harm before or after, and only 5017 was over 4% worse, with 3.34 sigmas for 2.85. That trial preceded the last fixes.
 Nothing was compared with `111f88ec`, and the guide's six skies were not run again.
+
+## The cases that were worse
+
+| sky | 61a1122a | now | cause |
+|---|---|---|---|
+| transmitter 210 | 14.2 | 0.94 | [mended](bugs/transmitter-passes-for-sky.md) |
+| transmitter 204 | 13.5 | 13.6 | Both take it for a flare in the first survey |
+| `no_harm` 5017, on five antennas | 2.85 | 3.34 | The solves move the sky to and fro between two places. 61a1122a did so twice in its last cycle, and slightly different amplitudes now keep that going to the end. We did not find what decides it. Cleaning with the true gains gives 8.5 |
+| flare 902427 | lost 9.0% | 9.9% | More major cycles give 8.9%. On the twelve skies from 902420, the mean error fell from 4.1% to 3.3%, and five were worse, by at most 2.1% of the flare |
+
+Seeds 300 to 329 were used for the last fixes. Those from 400 were then run once, on both releases.
+
+| | 61a1122a | now | misses |
+|---|---|---|---|
+| of 8 transmitters, under 1.2 times the noise | 1 | 6 | 400 has 1.7, and 402 has 30, in both. That one fills a dump of 27 antennas in a Y, and was not traced |
+| of 8 variable sources, changes within 7% | 3 | 8 | 401 and 404 keep them only because both releases give up their gains, at 7 and 9 times the noise |
+| of 4 absorption lines, depth within 5% | 2 | 3 | 401 keeps 0.86, and kept 0.64 |
+
+The most that any got worse was the noise of variable sky 406, from 0.94 to 0.98.
+In sky 404 the gains reached the noise, but a step of the brightest source had been taken for a flare. The judge then found 10% of the flux lost, probably since it does not count that flare's mean.

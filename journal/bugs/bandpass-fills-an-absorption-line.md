@@ -17,4 +17,4 @@ Found by: an independent review of commit 61a1122a.
 **Cost.** A narrow error that all the antennas share in mid-band stays in the data, as a strong one already did.
 
 **Open.** Three of the 18 still lose 7 to 11%. Two are only 5% deep, so that an error of 0.1% in the shared ripple is 4% of them. Two lie on the second brightest source, of which the antennas' own bandpasses and the continuum take a part.
-The expected failure is `test_a_line_on_a_fainter_source_keeps_its_depth`.
+One of 16 unseen skies lost 14%. The expected failure is `test_a_line_on_a_fainter_source_keeps_its_depth`.

@@ -36,7 +36,7 @@ The search for faint flares took its highest peak, and now wants a flare to expl
 
 **Open.** Three kinds still stay in. The expected failure for the first two is `test_a_transmitter_is_never_taken_for_a_flare_or_a_line`.
 
-- On 12 antennas, one that fills a single dump can pass the first survey as a flare, since its best peak explains as much as a true flare's does before there are gains. Sky 204 ends at 13.6 times the noise, with a warning, and had 13.5 by the same path at 61a1122a.
+- On 12 antennas, one that fills a single dump can pass the first survey as a flare, since its best peak explains as much as a true flare's does before there are gains. Sky 204 ends at 13.6 times the noise, with a warning, and had 13.5 by the same path at 61a1122a. Such a one on a Y of 27 antennas left 30 times the noise in both, and was not traced.
 - One whose phases never change can pass the first survey as a line near the phase centre. That was seen once, on 12 antennas. Before there are gains, it equals a true line with steady errors of phase.
 - One that only six of 24 antennas hear, over the whole band and for over half of the time, is rejected only in part. The review had 31 times the noise, with a warning, and 71 at 61a1122a. Its expected failure is `test_a_lasting_transmitter_that_six_antennas_hear_stays_out`.
 

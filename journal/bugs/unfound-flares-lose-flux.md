@@ -22,7 +22,7 @@ Every solve [measures a faint flare again](../flaring-sources.md#measuring-a-fla
 
 With few antennas or an east-west array, the survey [fits the flare with the sources and the gains](../flares-on-few-antennas.md), before any model can take it.
 
-**Open.** That fit needs six antennas, and a sky of up to 32 compact sources that share their gains. Without it, five of six flares lost 81 to 95% with 8 antennas, and two of 24 lost 32 and 14% with 14. Beside sources whose own gains were wrong, one of 12 lost 9% with 32.
+**Open.** That fit needs six antennas, and a sky of up to 32 compact sources that share their gains. Without it, five of six flares lost 81 to 95% with 8 antennas, and two of 24 lost 32 and 14% with 14. Beside sources whose own gains were wrong, two of 12 on the brightest source lost 10 and 12% with 32.
 The sample has a fixed size, and so misses a faint flare if it has few of the rows, unless that is on a direction. With a sample of 2^8, four lost 14 to 21%. It takes none at the time of a known flare.
 On an east-west array [most faint flares keep their flux](../flares-on-ridges.md) even without that fit. One that is not told from steady sky in time then loses nearly all of it, and one sky got a false second flare.
 Directions still take any change that is not 8 times their own scatter, or that fills half a block of intervals. If two of a direction's sources flare, its sums give both flares to the first.
