@@ -13,6 +13,7 @@ The flags of 6611 and 6612 had not been recorded, so we rebuilt them from their 
     python -m tests.faults campaign --seed 6611 --faults 26 --cubers 1 --followers 1 --mosaickers 2 --no-claims
     python -m tests.faults campaign --seed 6612 --faults 20 --cubers 1 --followers 1 --mosaickers 2 --no-claims \
         --cluster ceph --calibrators 0 --no-operators
+    python -m tests.faults.mixtures --seed 7301 --rounds 6
     python -m tests.faults.mixtures --seed 7305 --rounds 8 --no-audit
 
 `--no-claims` leaves out a check that is newer than these seeds.
@@ -24,17 +25,30 @@ The flags of 6611 and 6612 had not been recorded, so we rebuilt them from their 
 | 6611 | before the fixes below | 3.0, beside seed 7305 and some tests | 0.8 | 29 noted | over 369 s | **failed**: four self-calibrations were still advancing |
 | 6611 | with a lock for each run | 4.4 | 1.4 | 32 | 255 s | **failed**: one of the audit's threads [could not decode a plan](bugs/decoding-a-plan-can-fail.md) |
 | 6612 | with both fixes | 4.6 | 1.3 | 25 | 216 s | no breach |
+| 7301 | with both fixes | 3.5 of its four | 0.5 | 6 rounds | over 304 s | **failed**: four self-calibrations had not ended. All 2,831 commits and 1,321 objects were kept |
 | 7305 | before them | four, shared | | 8 rounds | | no breach: all 2,494 commits and 992 objects were kept, and each round healed in 37 to 74 s |
 
-None lost data or gave a wrong answer.
+None lost data or gave a wrong answer. Seed 7303 was not run again, for want of time.
 
 ## What we found
 
 **The deadline depends on the cores.** They are all busy until the last runs end, and workers get under a third of them. The users make 60 to 80 requests a second, mostly for statuses and unfinished products.
 Making and answering those, with the coordinator's own work, took 2.7 cores in seed 6611. Workers run at a lower priority, so they get what is left: only 0.2 of a core while the first try's faults went on.
 The two default self-calibrations make only six or seven steps during the faults, so they and their branches have some 200 to make afterwards. Each advanced steadily, and nothing was stuck.
-The first two tries differ in their cores and in the lock, so we cannot say how much each gained. Cheaper statuses would help, and we have not worked on speed.
+In seed 7301, Ceph, etcd and their launchers took 1.9 cores, and the API, the coordinator and the users 0.9. Its two default self-calibrations made 10 and 14 steps in the 300 s, and were half done. It still misses the deadline on four cores.
+The first two tries of seed 6611 differ in their cores and in the lock, so we cannot say how much each gained. Cheaper statuses would help, and we have not worked on speed.
 
 **The stall was a bug.** All runs on a facet worker [shared one lock for their fits](bugs/one-survey-holds-up-every-solve.md). With a lock for each run, no solve that began after the faults of seed 6612 took over 18 s, although a survey was under way for three minutes.
 
 **That survey is slow because it plans.** By itself its first search took 15 s under a profiler, of which 13 s went on planning its 18 rough images, and 1 s on making them. Its worker had about a fifth of a core. That now delays only its own run, and we left it.
+
+## The first campaigns with the newer features
+
+Both had the Makefile's `FEATURES` without its calibrator, `--facet-memory 6GiB`, and about three cores. `make chaos` itself has not been run since it gained them.
+
+| seed | flags | outcome |
+|---|---|---|
+| 8803 | `--faults 20 --cluster s3 --upgrades --vast-planes` | No promise was broken, and 16 runs outlasted a change of build. It **failed** its claims, since no mosaic or dynamic spectrum met a fault and then completed. |
+| 8802 | `--faults 14 --tight --astronomers 4` | All 18 runs that were left no room to spare ended, and no write found the store full. |
+
+`--upgrades` changes neither the stored format nor the methods, since the audit cannot yet judge a run that begins again. `--tight` checks the store as a whole, and not each run against its own grant.

@@ -21,7 +21,7 @@ Each site shared four cores with its two nodes and its users. **Nothing that was
 | 7305, with `--no-audit` | 5 | 8 | 2 | 4,862 and 1,634 | 3 | 21 to 64, but for one round | the store stayed down in the fifth round |
 
 **The deadlines.** All six self-calibrations were still advancing 300 s after the last fault, and had reached 34% to 94%. Other tests shared the cores during the first run, but not at the end of the second.
-The deletion was of an observation whose user was past that deadline, and its three objects were still there 23 s later. We think that four cores are too few for this load, and did not show it. Neither seed was run again, and no limit was changed.
+The deletion was of an observation whose user was past that deadline, and its three objects were still there 23 s later. Four cores are too few for this load: in [a second run of seed 7301](late-campaigns.md), which failed likewise, the workers got half of one. No limit was changed.
 
 **The store that stayed down** was a bug. A rack of two machines and a third machine came back empty, and 66 placement groups waited for them.
 [The first rule for that wait](bugs/two-empty-disks-after-a-shutdown-strand-data.md) counted machines. We paused the campaign, mended the rule, and restarted only the watchers.

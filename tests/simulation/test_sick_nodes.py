@@ -322,6 +322,31 @@ def test_kills_that_strike_nothing_but_the_process_that_cleans_fail_no_run(nodes
     play(only_the_cleaner_is_killed, nodes)
 
 
+def only_the_runs_worker_is_killed(desk: Desk) -> None:
+    def kill(*_: object) -> None:
+        if len(kills) < 12:
+            kills.append(None)
+            die()
+
+    kills: list[None] = []
+    before(FacetWorker, "restore", kill)
+    desk.completed(desk.submit("invert", "run", facets=1))
+
+
+class BlamedError(Exception):
+    """A run was failed for the deaths of its workers."""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BlamedError, reason="journal/bugs/four-kills-fail-a-clean.md"
+)
+def test_kills_that_strike_a_worker_whenever_one_run_starts_do_not_fail_it() -> None:
+    try:
+        play(only_the_runs_worker_is_killed, 1)
+    except AssertionError as error:
+        raise BlamedError if "workers die every time" in str(error) else error from None
+
+
 def the_store_hangs(desk: Desk) -> None:
     """The deadlines are cut to a twentieth, so this stands for five hours."""
     base.PATIENCE /= 20
