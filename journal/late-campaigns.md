@@ -49,6 +49,8 @@ Both had the Makefile's `FEATURES` without its calibrator, `--facet-memory 6GiB`
 | seed | flags | outcome |
 |---|---|---|
 | 8803 | `--faults 20 --cluster s3 --upgrades --vast-planes` | No promise was broken, and 16 runs outlasted a change of build. It **failed** its claims, since no mosaic or dynamic spectrum met a fault and then completed. |
-| 8802 | `--faults 14 --tight --astronomers 4` | All 18 runs that were left no room to spare ended, and no write found the store full. |
+| 8802 | `--faults 14 --tight --astronomers 4` | All 18 runs that were left no room to spare ended, no write found the store full, and no promise was broken. It **failed** its claims for regroupings, mosaics and polarised runs. |
 
-`--upgrades` changes neither the stored format nor the methods, since the audit cannot yet judge a run that begins again. `--tight` checks the store as a whole, and not each run against its own grant.
+A mosaic's user must first make two images. On so few cores that outlasted the faults of every campaign on this page, so those claims need more cores or more faults.
+`--upgrades` changes neither the stored format nor the methods, since the audit cannot yet judge a run that begins again. It would also complain of a following run that drops its batches for want of room.
+`--tight` checks the store as a whole, and not each run against its own grant.
