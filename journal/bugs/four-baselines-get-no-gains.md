@@ -29,3 +29,5 @@ Its last cycle still diverges, as its amplitudes swing. The data can decide bett
 | `--directions 0`, with the right places | 4.39, or 8.88 with the wrong ones | | no gains | | four other skies gained under 5% |
 
 **Tests.** The expected failures are `test_four_baselines_get_gains` and one case of `test_antennas_with_two_or_three_baselines_keep_their_gains`.
+
+[Fitting points between pixels in every round](bright-point-near-the-edge.md) did not help either. Seed 870022 stayed at 75.5, and 907248 went from 8.96 to 9.33.

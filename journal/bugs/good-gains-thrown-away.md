@@ -58,3 +58,19 @@ Seed 840215's final clean stopped at the noise after 7 rounds. Cleaning alone ca
 A clean that began again and has reached the noise now also passes if it is over a round ahead of its rival at the same depth, by the 10% that the judge already takes for a round. The error is 1.67 sigmas, where it was 2.26 and the true gains give 1.37, and it costs no read.
 Skipping no round gave 1.51, for 3 more reads, but [again](../known-misses.md#what-failed) let seed 33103 keep harmful gains: 2.60 against 2.22. That seed still gives them up.
 At 32d87d02 seed 820145 has 15.2 sigmas. So has seed 871081, which had 8.9 at 4e43bd98, and whose true gains give 1.2. The expected failure is `test_eight_antennas_in_a_line_come_near_the_true_gains`.
+
+## The misses on sparse arrays are mostly a shift
+
+Three remedies were tried, and none was kept. The first [fits points between pixels](bright-point-near-the-edge.md) in every round, and made a false flare in another sky. The last two columns were measured with it. Errors are in sigmas.
+
+| seed | now | five cycles | that fit | and no directions | that fit, less the best shift of the whole sky |
+|---|---|---|---|---|---|
+| 820145 | 15.2 | 9.91, for 11 more reads | 9.74 | 9.72 | 2.54 |
+| 871081 | 4.62 | | 7.40 | 7.31 | 1.58 |
+| 909241 | 4.52 | 4.50 | 2.40 | 4.39 | 1.01 |
+| 909226 | 3.67 | 3.69 | 3.53 | 3.51 | 1.44 |
+| 909196 | 3.17 | | 3.17 | 4.18 | 2.66 |
+| 33033 | 2.25 | 2.33 | 2.05 | 2.15 | 1.08 |
+
+In all but 909196, most of the error is thus a shift of 0.01 to 0.04 beams, which the phases absorb and the residual cannot show. Only [a better measure of the sky's place](../steady-errors.md) would mend that.
+In 909196, cleaning alone absorbs the errors of six antennas first, and the solves then find under half of their phases.

@@ -1,0 +1,33 @@
+# Self-calibration beside the two releases
+
+Each case is one default self-calibration in one process, with the same seed at 111f88ec, 61a1122a and 10b3ad35.
+Simulated skies give their error in sigmas. Real sets give their residual over that of 61a1122a, with Briggs weights of 0, which the guide's skies have too, except `dishes`.
+
+| case | 111f88ec | 61a1122a | 10b3ad35 |
+|---|---|---|---|
+| geometric mean of 44 new skies of [the trial of harm](no-harm-trial.md), from seeds 930000 to 930059 | 2.56 | 1.39 | 1.35 |
+| their mean reads | 15.4 | 14.3 | 14.8 |
+| `stations`, seed 401 | 1.027 | 1.026 | 1.026 |
+| `galaxy`, seed 402 | 1.038 | 1.043 | 1.042 |
+| `faint`, seed 403 | 0.999 | 0.999 | 0.999 |
+| `dishes`, seed 404 | 1.015 | 1.013 | 1.013 |
+| `m87` | 1.007 | 1.000 | 1.015 |
+| `hd142b9` | 0.990 | 1.000 | 1.000 |
+| `uvceti` | 1.008 | 1.000 | 1.000 |
+| `lwa` | 1.000 | 1.000 | 1.000 |
+| seed 820145 | 103 | 15.2 | 15.2 |
+| seed 33033 | 30.9 | 2.26 | 2.25 |
+| seed 909241 | 4.57 | 4.52 | 4.52 |
+| seed 909196 | 3.64 | 3.4 | 3.17 |
+| seed 909226 | 8.2 | 3.66 | 3.67 |
+| seed 871081 | 18.3 | 4.91 | 4.62 |
+
+The residual of `m87` is 1 to 2% higher than either release's. It keeps its gains, as at 111f88ec, where 61a1122a gave them up.
+These are all the random skies that are over 2% worse than at either release.
+
+| seed | 111f88ec | 61a1122a | 10b3ad35 |
+|---|---|---|---|
+| 930007 | 1.540 | 2.931 | 1.584 |
+| 930008 | 1.539 | 1.578 | 1.576 |
+
+The guide's other skies, and any other seeds of that range, were not compared for lack of time.
