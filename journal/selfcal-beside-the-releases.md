@@ -5,8 +5,8 @@ Simulated skies give their error in sigmas. Real sets give their residual over t
 
 | case | 111f88ec | 61a1122a | 10b3ad35 |
 |---|---|---|---|
-| geometric mean of 44 new skies of [the trial of harm](no-harm-trial.md), from seeds 930000 to 930059 | 2.56 | 1.39 | 1.35 |
-| their mean reads | 15.4 | 14.3 | 14.8 |
+| geometric mean of 60 new skies of [the trial of harm](no-harm-trial.md), from seeds 930000 to 930059 | 2.93 | 1.50 | 1.46 |
+| their mean reads | 14.9 | 14.0 | 14.4 |
 | `stations`, seed 401 | 1.027 | 1.026 | 1.026 |
 | `galaxy`, seed 402 | 1.038 | 1.043 | 1.042 |
 | `faint`, seed 403 | 0.999 | 0.999 | 0.999 |
@@ -30,4 +30,4 @@ These are all the random skies that are over 2% worse than at either release.
 | 930007 | 1.540 | 2.931 | 1.584 |
 | 930008 | 1.539 | 1.578 | 1.576 |
 
-The guide's other skies, and any other seeds of that range, were not compared for lack of time.
+The guide's two other skies were not compared for lack of time.
