@@ -16,7 +16,7 @@ from skyfacet.state.commits import FencedRun
 from skyfacet.state.pieces import PieceWriter
 from skyfacet.state.room import kept_bytes
 from skyfacet.state.runs import Runs
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.users import CLUSTER, User
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from tests.simulation.data import SHAPE
@@ -109,6 +109,7 @@ def test_a_pause_that_found_no_room_takes_effect_once_there_is_some() -> None:
 
 
 def an_admins_clean_outgrows_the_store(desk: Desk, is_freed: bool) -> None:
+    desk._ask(lambda api: api.users.add(User("ann")))  # for whom the admin submits it
     desk.cluster.store.leave_room(10 * RESULT)
     run = desk.submit("clean", "run")
     desk.wait(lambda: (live := desk.status(run).live) and "no room" in live.waiting_for)
@@ -139,6 +140,7 @@ def an_ingest_needs_the_room_of_batches(desk: Desk, is_gridding: bool) -> None:
     ingest.send(*range(16))
     ingest.seal()
     assert ingest.require_right() == desk.status("run").products == ["image"]
+    assert "upgraded" not in "".join(desk.status("run").warnings)
     desk._scrub()
 
 

@@ -44,8 +44,6 @@ def _extend_grant(runs: Runs, room: Room, fenced: FencedRun) -> str:
     """Commit a larger grant if there is room for one. Return a refusal if the step cannot begin."""
     run, granted = fenced.run, granted_bytes(fenced.run)
     owner, needed = Users(runs.catalog).find(run.owner) or CLUSTER, run.agenda.needed_bytes
-    if not (owner.admin or run.started):  # as if it were submitted now
-        needed = max(needed, run.stored_bytes)
     try:
         fenced.extend_grant(partial(room.grant, user=owner, least=max(needed, granted + 1)))
     except StoreFullError as refusal:

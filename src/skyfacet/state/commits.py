@@ -360,7 +360,9 @@ class FencedRun:
             )
             why = _BEGUN_AGAIN + _PRODUCTS_KEPT * (not drops_parts)
             why = _BATCHES_DROPPED if before.drops_batches else why
-            notice = [_OUTLIVED if before.lacks_objects else why] if run.started else []
+            notice = [_OUTLIVED if before.lacks_objects else why] * bool(
+                run.started and before.must_begin_again
+            )
             return _with_saved_share(_with_warnings(run, [*notice, *new.warnings]), 0)
 
         ticket = partial(self._runs.ticket_with_effort, before.id, submission.ticket.effort)
