@@ -15,7 +15,7 @@ from skyfacet.data.directions import direction_at
 from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
-from skyfacet.formats.rendering import Baselines, DrawnSources, geometry_for
+from skyfacet.formats.rendering import Baselines, DrawnSources, fineness_for, geometry_for
 from skyfacet.formats.source_lists import read_source_list
 from skyfacet.transform.direct import add_sources
 
@@ -80,8 +80,13 @@ def test_sources_that_cancel_are_drawn_more_finely(name):
     assert error_of(CANCELLING[name]) <= 1e-7  # and the rest of 1e-6 is the predict's
 
 
+@pytest.mark.parametrize("width", [1e-3, 1e-2, 0.1])
+def test_a_gaussian_that_only_long_baselines_resolve_is_drawn_as_usual(width):
+    assert fineness_for([near(1, width=width)], POINTING, LONGEST) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-def test_so_are_sources_in_whose_nulls_every_baseline_lies():
+def test_sources_in_whose_nulls_every_baseline_lies():
     sources, hertz = [near(1), near(1, 0.01)], FREQUENCIES[2:3]
     uvw = np.outer([50.001, 150.001, 250.001], [1, 0, 0]) * SPEED_OF_LIGHT / hertz
     model = SourceList(sources).drawn(POINTING, None, Baselines(*[LONGEST] * 3))

@@ -57,7 +57,7 @@ _SPECTRAL_ERROR = 1e-7
 _MAX_CANCELLATION = 10  # how many times larger than the spectra their terms may be
 _POINTS_AT_ONCE = 2**12
 _PROBES = 6, 8  # the lengths and the angles of the baselines on which a list is tried
-_SHORTEST_PROBE = 0.01  # of the longest baseline
+_SHORTEST_PROBE = 1e-4  # of the longest baseline
 _SPARE = 3  # how many times fainter than their fluxes the sources of a usual drawing may be
 _FINEST = 1e-5
 
@@ -84,8 +84,7 @@ class Baselines(NamedTuple):
 def fineness_for(sources: Sequence[ListedSource], pointing: Pointing, longest: float) -> float:
     """Return the share of the usual errors that a drawing may have, since its sources cancel.
 
-    They are summed directly on baselines of several lengths, up to `longest` wavelengths. The data
-    may have most of their samples at the length where least is left.
+    They are summed directly on baselines of several lengths, up to `longest` wavelengths.
     """
     lengths, angles = _PROBES
     radii = np.geomspace(_SHORTEST_PROBE, 1, lengths) * longest
@@ -98,7 +97,7 @@ def fineness_for(sources: Sequence[ListedSource], pointing: Pointing, longest: f
     with np.errstate(all="ignore"):  # a spectrum that overflows is refused when it is fitted
         add_sources(found, probes, sources, pointing, pixel=0)
         fluxes = np.linalg.norm([each.flux(pointing.stokes, frequencies) for each in sources])
-        left = np.linalg.norm(found.reshape(lengths, -1), axis=1).min() / angles**0.5 / fluxes
+        left = np.linalg.norm(found) / len(uv) ** 0.5 / fluxes
     return float(max(_SPARE * left, _FINEST)) if _SPARE * left < 1 else 1.0
 
 
