@@ -48,21 +48,21 @@ def without_flares(
     common = seen * gains[0]  # without any light curves that the directions' own gains hold
     common /= np.median(common, axis=1, keepdims=True).clip(1e-30)
     excess = _flaring_excess(curves / levels, common, weights, is_known)
-    excess *= is_known | ~_are_drowned(sums[present], seen)
+    excess *= is_known | ~_are_drowned(sums[present], excess)
     more[:, present] = excess * levels[1:] / np.median(gains[0])
     taken[:, present] = seen[1:] * excess / (1 + excess)
     return _less(sums, taken) if excess.any() else sums, more
 
 
-def _are_drowned(sums: Floats, seen: Floats) -> Mask:
-    """Return the loud intervals, of whose power the brightness `seen` of each part leaves most.
+def _are_drowned(sums: Floats, excess: Floats) -> Mask:
+    """Return which [direction, interval] rises would leave most of a loud interval's power.
 
     Gains that follow a transmitter turn a part of it into the model's brightest source.
     """
-    squares = mean_levels(sums[..., columns.LEVELS].sum(axis=1))[:, 1] ** 2  # Jy^2
-    powers = parts_of(sums)[:, :, :-1, columns.POWER.start].sum(axis=1).T
-    explained = np.median(powers / sums[..., columns.WEIGHT].sum(axis=1), axis=1) @ (seen - 1) ** 2
-    return np.asarray(squares > np.maximum(LOUD**2 * np.median(squares), 2 * explained))
+    janskys = mean_levels(sums[..., columns.LEVELS].sum(axis=1))[:, 1]
+    powers = parts_of(sums)[:, :, 1:-1, columns.POWER.start].sum(axis=1).T
+    fluxes = np.median(powers / sums[..., columns.WEIGHT].sum(axis=1), axis=1, keepdims=True) ** 0.5
+    return np.asarray(janskys > np.maximum(LOUD * np.median(janskys), 2**0.5 * fluxes * excess))
 
 
 def _brightness(
