@@ -14,6 +14,11 @@ from skyfacet.science.calibration.safeguards import (
 PEAKS = np.array([1.0, 0.25])
 
 
+def test_phases_of_many_turns_make_the_ghosts_of_random_ones():
+    wild, random = (ghost_share({"phase_rms": each, "antennas": 16}) for each in (1e6, 180))
+    assert wild == random
+
+
 @pytest.mark.parametrize(
     ("degrees", "antennas", "kept", "is_seen"),
     [

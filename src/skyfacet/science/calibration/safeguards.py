@@ -150,7 +150,8 @@ def survey_may_be_speckle(solve: Figures, anchored: bool) -> bool:
 
 def coherence(solve: Figures) -> float:
     """Return the share of its peak that a source keeps under these errors of phase."""
-    return math.exp(-(math.radians(solve.get("phase_rms", 0)) ** 2))
+    degrees = min(solve.get("phase_rms", 0), 360)  # beyond a turn, phases are no more random
+    return math.exp(-(math.radians(degrees) ** 2))
 
 
 def ghost_share(solve: Figures) -> float:
