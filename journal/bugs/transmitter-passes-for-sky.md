@@ -32,7 +32,10 @@ The search for faint flares took its highest peak, and now wants a flare to expl
 |---|---|---|---|
 | 210 | 22, and now 0.9 | Its three dumps counted as the four that a line of many sources needs, since noise put stray outliers in the others | A dump counts by its share of the outliers |
 | 301 | 15, and now 1.1 | The gains turned it into the brightest source. They were not set aside as following a flare, since that made the source only 18% brighter | The data's whole amplitude is judged, which no phase can raise |
-| 103 | 3.6, and now 0.9 | The gains turned a part of it into that source, which so seemed to flare | A loud interval has a flare only if the sources' brightness explains half of its power |
+| 103 | 3.6, and now 1.8 | The gains turned a part of it into that source, which so seemed to flare | A loud interval has a flare only if that source's rise explains half of its power |
+
+Judging that by the brightness of all the sources together brought sky 103 to 0.9. But an independent review showed that a true flare of the brightest source then kept 61%, against 91% without it and 81% at 61a1122a.
+So it was undone, and that seed is expected to fail. The other figures for unseen skies were measured before it was undone. `tests/client/test_light_curves.py::test_the_brightest_source_keeps_a_loud_flare` guards against it.
 
 **Open.** Three kinds still stay in. The expected failure for the first two is `test_a_transmitter_is_never_taken_for_a_flare_or_a_line`.
 

@@ -25,9 +25,10 @@ VARIABLE, STEADY = (20, -30), {(-35, 12): 2.0, (5, 40): 1.5}  # pixels, and Jy
 NIGHTS = {"monday": 3.6, "tuesday": 2.4}  # Jy
 
 
-def fringe(main, place):
-    paths = main.getcol("UVW") @ towards(-place[0] * IMAGE.pixel, place[1] * IMAGE.pixel)
-    return np.exp(2j * np.pi * np.outer(paths, SKY.frequencies / SPEED_OF_LIGHT))
+def fringe(main, place, night=SKY):
+    pixel = night.image.pixel
+    paths = main.getcol("UVW") @ towards(-place[0] * pixel, place[1] * pixel)
+    return np.exp(2j * np.pi * np.outer(paths, night.frequencies / SPEED_OF_LIGHT))
 
 
 @pytest.fixture(scope="module")
@@ -121,3 +122,27 @@ def test_no_light_curve_is_taken_from_the_gains_of_an_earlier_release(client, so
     earlier = now.replace(b'"has_light_curves":true,', b"")
     chains = (for_other_runs(decode(StoredGains, each), pointing).chain for each in (now, earlier))
     assert [each.leaves_changes for each in chains] == [True, False]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_the_brightest_source_keeps_a_loud_flare(client, folder, seed):
+    shape = {"dumps": 12, "channels": 8, "size": 128, "field": 1, "reach": 0.5, "bandwidth": 0.03}
+    night, dice = Simulation("demo", 1, antennas=ANTENNAS, **shape), np.random.default_rng(seed)
+    write_simulation(night, path := folder / f"flare{seed}.ms")
+    with edit(path) as main:
+        dumps = np.unique(main.getcol("TIME"), return_inverse=True)[1]
+        fluxes = STEADY | {VARIABLE: np.where(dumps // 2 == 3, 6, 3)[:, None]}
+        sky = sum(jy * fringe(main, at, night) for at, jy in fluxes.items())
+        gains = np.exp(dice.normal(size=(12, ANTENNAS, 2)) @ [0.05, 0.35j])
+        first, second = (gains[dumps, main.getcol(f"ANTENNA{k}"), None] for k in (1, 2))
+        noise = dice.normal(size=(*sky.shape, 4, 2)) @ [0.1, 0.1j]
+        main.putcol("DATA", (sky * first * second.conj())[..., None] * [1, 0, 0, 1] + noise)
+    client.ingest(open_files([path]), path.stem)
+    run = client.wait(client.selfcal(path.stem, night.image).id).id
+
+    snapshots = client.invert(path.stem, night.image, gains=run, subtract=run, intervals_out=6).id
+
+    client.wait(snapshots)
+    pixel = 64 + VARIABLE[1], 64 + VARIABLE[0]
+    curve = [client.image(snapshots, f"t{k:04}-image")[pixel] for k in range(6)]
+    assert curve[3] - np.median(curve) == pytest.approx(3, rel=0.15)

@@ -26,8 +26,19 @@ def test_a_steady_transmitter_makes_no_sources_for_the_gains_to_lose():
     assert run.has_gains and case.noise_and_flux(run)[0] < 3  # as without it, and not 70
 
 
+@pytest.mark.parametrize(
+    "seed",
+    [210, 301, pytest.param(103, marks=open_bug("transmitter-passes-for-sky"))],
+    ids=["by chance", "by gains", "as a flare"],
+)
+def test_a_transmitter_in_half_of_the_band_does_not_pass_for_sky(seed):
+    case = ChangingCase.of("transmitter", seed)
+    run = case.selfcal()
+    assert case.noise_and_flux(run)[0] < 1.2 and HAS_TRANSIENTS not in run.history.warnings
+
+
 @open_bug("transmitter-passes-for-sky")
-@pytest.mark.parametrize("seed", [103, 13], ids=["half of the band", "steady on 12 antennas"])
+@pytest.mark.parametrize("seed", [204, 13], ids=["a dump of 12 antennas", "steady on 12 antennas"])
 def test_a_transmitter_is_never_taken_for_a_flare_or_a_line(seed):
     assert HAS_TRANSIENTS not in ChangingCase.of("transmitter", seed).selfcal().history.warnings
 
@@ -117,6 +128,17 @@ def test_a_line_near_the_end_of_the_band_is_not_taken_for_its_filter():
 def test_a_fainter_variable_source_keeps_its_changes():
     case = ChangingCase.of("variable", 210)
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
+
+
+@open_bug("gains-flatten-a-variable-source")
+def test_a_variable_source_beside_an_extended_one_keeps_its_changes():
+    case = ChangingCase.of("variable", 313)
+    assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
+
+
+@open_bug("gains-flatten-a-variable-source")
+def test_a_run_keeps_its_gains_though_its_brightest_source_trebles():
+    assert ChangingCase.of("variable", 320).selfcal().has_gains
 
 
 @open_bug("bandpass-fills-an-absorption-line")
