@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 485 bugs, 446 are fixed, 11 went with their feature, 1 was none, 13 leave a stated limit, 13 are only partly fixed, and 1 is open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 514 bugs, 473 are fixed, 11 went with their feature, 1 was none, 13 leave a stated limit, 14 are only partly fixed, and 2 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -426,6 +426,7 @@ Of 485 bugs, 446 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | bug | state |
 |---|---|
 | [A learner that went away kept every other member from rejoining](absent-learner-blocks-every-rejoin.md) | fixed |
+| [Runs were accepted that the store could not hold, and then waited for ever](accepted-runs-that-cannot-fit.md) | fixed |
 | [An alias beside a source at the edge missed 1e-6](alias-beside-a-source-at-the-edge.md) | fixed |
 | [An array given as a model lost its mask and failed on its unit](array-model-ignores-its-mask.md) | fixed |
 | [A backup from a stopped disk spoke to the running members in that member's name](backup-of-a-disk-dials-live-members.md) | fixed |
@@ -439,23 +440,31 @@ Of 485 bugs, 446 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [What some cancelled runs kept was charged to nobody](cancelled-runs-escape-the-quota.md) | fixed |
 | [An export applied an H5parm whose cross-hand phase had changed](changed-cross-hand-phase-of-an-h5parm-is-exported.md) | fixed |
 | [One run's checkpoint took the room that was kept for another, and a run that could not save stopped the cluster](checkpoints-take-anothers-room.md) | fixed |
+| [Cleaning stopped after two rounds, at 500 times the noise](cleaning-stops-after-a-shallow-round.md) | fixed |
 | [A common beam dimmed points that were not cleaned](common-beam-dims-points-in-a-dirty-cube.md) | fixed |
+| [A notebook could not copy a set that it had open to write](copy-is-refused-while-the-caller-has-the-set.md) | fixed |
 | [Ctrl-C left unfinished cubes in hidden folders](ctrl-c-leaves-hidden-cubes.md) | fixed |
 | [Options of exports were accepted and ignored](cube-ignores-the-primary-beam.md) | fixed |
 | [A job that writes planes did not outlast a long restart](cube-job-dies-in-a-restart.md) | fixed |
+| [A cut-out of a cube was of its first plane alone](cut-out-of-a-cube-is-its-first-plane.md) | fixed |
+| [Decoding a plan could fail if another thread was decoding one](decoding-a-plan-can-fail.md) | fixed |
 | [Deleting an observation changed the H5parm of its run](deleting-an-observation-changes-its-h5parm.md) | fixed |
 | [A dirty cube stood for its first plane](dirty-cube-as-a-model-is-its-first-plane.md) | fixed |
 | [After a drain, a command's own cluster never ran its job](drained-node-hangs-a-job.md) | fixed |
 | [A list of sources that partly cancel missed 1e-6 in silence](drawn-source-list-misses-silently.md) | partly fixed |
 | [Dynamic spectra were judged as a continuum image](dynspec-takes-its-inputs-for-a-continuum.md) | fixed |
 | [An earlier version's gains of a set in TAI were applied 37 s out of step](earlier-gains-of-a-set-in-tai-are-37-s-off.md) | fixed |
+| [A monitor with an empty keyring kept its old secrets through a rotation](empty-keyring-skips-the-rotation.md) | fixed |
 | [A set that was ingested with an H5parm could not be exported to](export-after-an-h5parm-is-refused-for-ever.md) | fixed |
 | [An export kept interference if the solve's model had another scale](export-keeps-interference-if-the-model-has-another-scale.md) | fixed |
 | [Data that CASA had turned were turned again once Skyfacet had exported them](exported-copy-is-turned-twice.md) | fixed |
 | [An image under 1e-5 of its input missed without a warning](faintest-image-misses-without-a-warning.md) | fixed |
 | [A polynomial bent through a broad line](fit-order-eats-a-broad-line-in-mid-band.md) | fixed |
+| [A polynomial took the wing of a line near the band's end](fit-order-eats-the-wing-of-a-line-near-the-end.md) | fixed |
 | [A polynomial made lines out of noise](fit-order-makes-lines-out-of-noise.md) | fixed |
+| [A few users could hold every place for planning, or all the memory for transfers](five-users-hold-every-place.md) | fixed |
 | [A flagged NaN in a new set spread through CASA](flagged-nan-leaks-through-casa.md) | fixed |
+| [A run that waited for the seal was promised the room of one image](follower-is-promised-one-image.md) | fixed |
 | [A run that followed an ingest kept the room that the ingest needed](follower-stops-its-own-ingest.md) | fixed |
 | [A following clean with --subtract was written as another kind of run](following-clean-with-subtract-exits-1.md) | fixed |
 | [A following run that could never fit waited for ever](following-run-that-cannot-fit-waits-for-ever.md) | fixed |
@@ -464,12 +473,16 @@ Of 485 bugs, 446 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A source's own gains take its changes](gains-flatten-a-variable-source.md) | partly fixed |
 | [A clean with another run's gains drew a source that is not in the sky](gains-restore-a-phantom-source.md) | fixed |
 | [A UVFITS file in galactic coordinates was taken for J2000](galactic-uvfits-is-called-j2000.md) | fixed |
+| [Skyfacet's own H5parm was refused on a track of 13 hours](h5parm-is-refused-on-a-long-track.md) | fixed |
 | [An H5parm was applied to another night of the same set](h5parm-reaches-a-night-a-week-away.md) | fixed |
 | [Skyfacet's own H5parm of one night corrected the next](h5parm-reaches-the-next-night.md) | fixed |
+| [Ray's head ran out of files, and stopped answering](head-runs-out-of-files.md) | fixed |
 | [An image that cancels below the rounding of its imaging weights](image-below-the-rounding-of-its-weights.md) | partly fixed |
+| [An ingest took its follower's room, and the follower then took another user's](ingest-and-follower-take-anothers-room.md) | fixed |
 | [A regrouped copy of several files barred a joint run's export to another set](joint-run-with-a-mixed-copy-is-not-exported.md) | fixed |
 | [The judge passes what it has not measured](judge-passes-what-it-has-not-measured.md) | fixed |
 | [A voter or an OSD that was 10 s late was given up](late-disk-is-given-up.md) | fixed |
+| [Light curves were left in the wrong jobs and exports](light-curves-go-to-the-wrong-uses.md) | fixed |
 | [A limit on reads costs right answers](limit-on-reads-costs-answers.md) | fixed |
 | [A source outside was badly subtracted from line channels at the end of a band](line-at-the-band-end-keeps-a-source-outside.md) | fixed |
 | [A model lost its slope beside a window of lines](line-window-beside-the-band-loses-the-slope.md) | fixed |
@@ -477,10 +490,12 @@ Of 485 bugs, 446 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A model's frame of frequencies was ignored](model-cube-in-lsrk-is-read-as-topocentric.md) | fixed |
 | [A cube with AIPS's name for its frequencies was refused](model-cube-with-an-aips-frequency-axis-is-refused.md) | fixed |
 | [A model swung wildly in a window that was all named as lines](model-swings-in-a-window-of-lines.md) | partly fixed |
+| [A mosaic dimmed a source that one run's gains subtract](mosaic-dims-a-source-that-gains-subtract.md) | fixed |
 | [A mosaic joined runs that do not show one sky](mosaic-joins-unlike-runs.md) | fixed |
 | [A mosaic of planes averaged its beam over flagged channels](mosaic-of-planes-ignores-flags-in-its-beam.md) | fixed |
 | [A mosaic refused runs that do show one sky](mosaic-refuses-a-pointing-that-lost-an-outlier.md) | fixed |
 | [Sources at the rim of a wide band were corrected for the wrong spectrum](mosaic-rim-in-a-wide-band.md) | fixed |
+| [A mosaic took the ripples of a drawn point for a source](mosaic-takes-ripples-for-a-source.md) | fixed |
 | [A field's name chose another field of an MSv4](msv4-field-name-takes-another-field.md) | fixed |
 | [Negative sources were corrected for the wrong spectrum](negative-q-gets-the-wrong-primary-beam.md) | fixed |
 | [A night could fall beyond a cube in silence](night-left-out-of-a-cube-without-warning.md) | fixed |
@@ -489,11 +504,17 @@ Of 485 bugs, 446 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A DS9 region whose label was a number ended in a traceback](numbered-regions-crash.md) | fixed |
 | [A node that was left running could commit once to a restored catalog](old-node-commits-to-a-restored-catalog.md) | fixed |
 | [`delete --older-than` deleted the run or the model that a remaining run went on from](older-than-takes-an-input.md) | fixed |
+| [One user's survey held up every other user's solves](one-survey-holds-up-every-solve.md) | fixed |
 | [Jobs accepted options that they then ignored](options-accepted-and-ignored.md) | fixed |
+| [After a crash, a run's own orphans took its room](orphans-take-a-runs-room.md) | fixed |
+| [A source outside the image lost its flare to its gains](outside-source-loses-its-flare.md) | partly fixed |
 | [Skyfacet's own series of models could lack its end](own-last-sub-bands-missing-unnoticed.md) | fixed |
 | [A cube's own model was read back as another spectrum](own-model-of-a-flagged-plane-spoils-the-others.md) | fixed |
 | [The page gave a self-calibration's first PSF](page-gives-the-first-psf.md) | fixed |
 | [`--parang` was refused for a column that Skyfacet had made from DATA](parang-is-refused-for-our-own-unturned-column.md) | fixed |
+| [`--parang` took one date's pole for all the nights of a set](parang-takes-one-pole-for-all-nights.md) | fixed |
+| [A source at a model's edge, or a part of one, was still subtracted twice](part-of-a-source-is-subtracted-twice.md) | fixed |
+| [A pause that had found no room was not tried again when room was freed](pause-is-not-retried-when-room-is-freed.md) | fixed |
 | [A branch with plain solves dropped its parent's sources outside, and diverged](plain-branch-drops-sources-outside.md) | fixed |
 | [The plan of a cube needed a fence](plan-of-a-cube-needs-a-fence.md) | fixed |
 | [`--parang` kept the north of the pointing, and turned data twice](polarisation-keeps-the-old-north.md) | fixed |
@@ -507,26 +528,34 @@ Of 485 bugs, 446 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A source just outside a rectangle was neither cleaned nor subtracted](rectangle-keeps-a-source-outside.md) | fixed |
 | [Refinements ignored --reference and --min-baselines](refinements-ignore-reference-and-min-baselines.md) | fixed |
 | [A regrouped copy forgot how its original was ingested](regrouped-copy-forgets-its-ingest.md) | fixed |
+| [A self-calibration that gave its gains up still wrote their image](rejected-image-keeps-its-name.md) | fixed |
 | [The mean of planes that cancel kept their rounding](remainders-of-planes-were-zero.md) | fixed |
 | [An exported residual was not the run's](residual-is-not-the-runs.md) | fixed |
+| [A clean that was submitted while a node restarted got a flat model, or was refused](restart-at-submission-flattens-a-clean.md) | fixed |
 | [A restart at submission flattened a following clean](restart-at-submission-flattens-a-following-clean.md) | fixed |
 | [A run that was planned late depended on which nodes were up](restart-at-the-seal-changes-a-following-run.md) | fixed |
 | [A restore failed if etcd had a disk of its own](restore-fails-if-etcd-has-its-own-disk.md) | fixed |
+| [A restored run that followed an ingest failed, if the ingest was open in the backup](restored-follower-fails-before-the-seal.md) | fixed |
 | [Two ways of restoring revived revoked tokens](restores-revive-tokens.md) | fixed |
 | [In a rolling upgrade, a node dropped an option, and the run completed with a wrong image](rolling-upgrade-drops-fields.md) | fixed |
 | [A scrub or a backup upgraded the catalog, which its own release then refused](scrub-and-copy-upgrade.md) | fixed |
+| [A self-calibration against a useless model failed in its last step](selfcal-divides-by-zero.md) | fixed |
 | [The printed settings of a dynamic spectrum or a regrouping could not be used](settings-do-not-repeat-a-dynspec.md) | fixed |
+| [Printed settings turned a self-calibration's thresholds back on](settings-turn-thresholds-back-on.md) | fixed |
 | [Four silent nodes at the head of the list stopped a client, although others answered](silent-nodes-stop-a-client.md) | fixed |
 | [With four copies or more, small objects were acknowledged on three](small-objects-on-three-copies.md) | fixed |
 | [A deeply cleaned cube held every gridder, and another user's tiny run did not start](small-run-waits-for-planes.md) | fixed |
+| [Cleaned snapshots drew a variable source at a constant flux](snapshots-restore-a-constant-outside-source.md) | fixed |
 | [A solve judged its model by channels that were not selected](solve-judges-a-model-by-unselected-channels.md) | fixed |
 | [A sparse H5parm reached 12 days past its last solution](sparse-h5parm-reaches-beyond-its-end.md) | fixed |
 | [Aligning uneven channels smeared a line](spectral-frame-smears-uneven-channels.md) | fixed |
 | [Times in TAI were labelled UTC](times-in-tai-are-labelled-utc.md) | fixed |
+| [With an erasure code, one unfinished write kept a site from healing](torn-coded-write-leaves-site-unhealthy.md) | fixed |
 | [A transmitter's interference passes for sky, and is put back for the final clean](transmitter-passes-for-sky.md) | partly fixed |
 | [After an orderly shutdown, two empty disks left sealed data unreadable](two-empty-disks-after-a-shutdown-strand-data.md) | fixed |
 | [A monitor with a damaged database crashed for ever](unreadable-monitor-is-never-refilled.md) | fixed |
 | [Another window changed how a model was aligned](unselected-window-changes-an-aligned-model.md) | fixed |
 | [The viewer misnumbered a rectangle's pixels, and rounded fine positions](viewer-misplaces-pixels.md) | fixed |
 | [A job with `--weights-from SIGMA` reused an ingest by `WEIGHT`](weights-from-sigma-reuses-the-other-ingest.md) | fixed |
+| [Multiscale cleaning diverged in fields of 30 degrees](wide-field-gaussians.md) | open |
 | [A wider clean with another run's gains did not list its brightest source](wider-clean-lacks-its-brightest-source.md) | fixed |

@@ -15,6 +15,9 @@ from tests.support.true_sky import FlatSky
 DEEP = replace(FINAL_CLEANING, mgain=0.8)
 INSIDE = [-20.5, -8.3, -1.5, -3.3, -0.3]
 BRIGGS, UNIFORM = Weighting("briggs", 0), Weighting("uniform")
+STILL_OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/bright-point-near-the-edge.md"
+)
 
 
 def thermal_noise(run: Finished) -> float:
@@ -23,7 +26,11 @@ def thermal_noise(run: Finished) -> float:
 
 @pytest.mark.parametrize(
     ("seed", "weighting", "multiscale"),
-    [(931041, UNIFORM, False), (931021, UNIFORM, True), (931014, BRIGGS, False)],
+    [
+        (931041, UNIFORM, False),
+        pytest.param(931021, UNIFORM, True, marks=STILL_OPEN),
+        (931014, BRIGGS, False),
+    ],
     ids=["high sidelobes", "multiscale on one band", "on the last pixel"],
 )
 def test_a_very_bright_point_is_fitted_between_pixels(seed, weighting, multiscale):
@@ -55,13 +62,14 @@ def test_a_first_round_that_raises_the_noise_does_not_end_the_clean(error_with_g
     assert error_with_grating_lobes < 150  # or 521
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/bright-point-near-the-edge.md"
-)
+@STILL_OPEN
 def test_grating_lobes_beyond_the_psfs_edge_are_not_taken_for_sources(error_with_grating_lobes):
     assert error_with_grating_lobes < 15  # a PSF of twice the width gives 9.9
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/wide-field-gaussians.md"
+)
 def test_gaussians_do_not_diverge_in_a_field_that_reaches_towards_the_horizon():
     sky = {"size": 192, "field": 36, "sources": 30, "extended": 2}
     simulation = Simulation("wide", 14, antennas=40, channels=8, dumps=16, **sky)

@@ -146,8 +146,7 @@ class MinorCycle(ResidualOperation):
             bands = spectra if spectra and joined else BandModel.flat()
             psf = psf if joined else np.broadcast_to(psf, (2, side, side))
             multiscale = bool(self.cleaning.multiscale)
-            field = layout.image.size * layout.image.pixel
-            prepared = bands.prepare(psf, state.widest_box, state.beam, multiscale, field)
+            prepared = bands.prepare(psf, state.widest_box, state.beam, multiscale)
             clean = partial(self._clean_joined_box, facet, psf, prepared, orders)
         results = state.map_boxes(lambda scene: facet.saved(_name_of(scene), partial(clean, scene)))
         for place, (components, iterations, ending) in results:

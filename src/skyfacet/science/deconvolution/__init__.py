@@ -28,10 +28,6 @@ _MOST_LEVERAGE_OF_A_SLOPE = 64.0
 SIDELOBE_MARGIN = 1.5
 """A box cleans no deeper than this many times the sidelobes of sources that it cannot see."""
 
-VERY_WIDE_FIELD = 0.35
-"""Radians. Towards the horizon of a wider field, the array is so foreshortened that a wide Gaussian
-can be many times as bright as the central PSF says. See journal/bugs/wide-field-gaussians.md."""
-
 MAX_ITERATIONS = 2**53
 
 ITERATIONS_PER_PIXEL = 1.0
@@ -265,6 +261,7 @@ def choose_minor_cycle_limits(
     if every_box := joined and bool(cleaning.multiscale) and left >= 3 * len(peaks):
         boxes = len(peaks)
     deep = bool(mask_level) and cleaning.negative and not cleaning.afresh
+    deep &= joined or not cleaning.multiscale
     if refits := deep and left >= 3 * len(peaks):
         left -= len(peaks) - boxes  # boxes below the threshold refit too
     is_starved = left < 2 * boxes

@@ -23,7 +23,7 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER
-from skyfacet.science.deconvolution import VERY_WIDE_FIELD, Cleaning, Ending, MinorCycleLimits
+from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits
 from skyfacet.science.deconvolution.continued_psf import continued_psf
 from skyfacet.science.deconvolution.minor_cycles import MARGIN, Pixels, dilate, robust_deviation
 from skyfacet.transform import _native
@@ -68,7 +68,6 @@ class JoinedPsf:
         box: Pixels.
         beam: The restoring beam's width, in pixels.
         multiscale: Whether to use Gaussians as well as points.
-        field: The whole image's width in radians. A very wide one gets only the smallest Gaussian.
     """
 
     def __init__(
@@ -79,7 +78,6 @@ class JoinedPsf:
         box: int,
         beam: float,
         multiscale: bool,
-        field: float = 0.0,
     ) -> None:
         self.shares, self.basis, self.beam = shares, basis, max(beam, 1.0)
         self.size = _fast_size(box + min(box, MARGIN))
@@ -91,8 +89,7 @@ class JoinedPsf:
             spectrum[...] = scipy.fft.rfft2(continued_psf(psf, self.size)).real
         self.scales = [Scale(self, 0.0, psfs)]
         width = SMALLEST_SCALE * self.beam
-        widest = width if field >= VERY_WIDE_FIELD else math.inf
-        while multiscale and width <= min(_WIDEST_SCALE * MARGIN, box / 3, widest):
+        while multiscale and width <= min(_WIDEST_SCALE * MARGIN, box / 3):
             scale = Scale(self, width)
             if scale.response < _MIN_RESPONSE / (1 + 2 * (width / self.beam) ** 2):
                 break

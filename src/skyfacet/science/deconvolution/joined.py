@@ -86,11 +86,9 @@ class BandModel:
         vectors, triangle = np.linalg.qr(roots * self.in_bands[:, : self.fitted])
         return vectors * np.sign(np.diag(triangle)) / roots
 
-    def prepare(
-        self, psf: Pixels, box: int, beam: float, multiscale: bool, field: float = 0.0
-    ) -> JoinedPsf:
+    def prepare(self, psf: Pixels, box: int, beam: float, multiscale: bool) -> JoinedPsf:
         """Prepare a PSF, as [1 + band, y, x], for cleaning boxes of up to `box` pixels a side."""
-        return JoinedPsf(psf[1:], self.shares, self.basis, box, beam, multiscale, field)
+        return JoinedPsf(psf[1:], self.shares, self.basis, box, beam, multiscale)
 
 
 def mix(factors: NDArray[np.float64], planes: Pixels) -> Pixels:

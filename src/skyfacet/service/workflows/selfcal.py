@@ -32,7 +32,6 @@ from skyfacet.science.calibration.thinning import (
     safe_thinning,
     thinning_within,
 )
-from skyfacet.science.deconvolution import VERY_WIDE_FIELD
 from skyfacet.service.inputs import ImageData, InvertInputs
 from skyfacet.service.workflows.branch import (
     Legacy,
@@ -53,6 +52,9 @@ from skyfacet.workflows.selfcal import SelfcalStage
 from skyfacet.workflows.selfcal.settings import FULL_READS
 
 MIN_MAJOR_CYCLES_TO_THIN = 4
+_VERY_WIDE_FIELD = 0.35
+"""Radians. In a wider field the PSF changes so much that multiscale cleaning has diverged, and
+early mistakes stay in the model unless the middle cycles make it afresh."""
 
 
 def selfcal_workflow(
@@ -75,7 +77,7 @@ def selfcal_workflow(
     stages, duties = _stages(builder, new, solvings, first, inherited, thinned=bool(sample))
     model = builder.find_model(new.model, new) if new.model else None
     cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
-    extended = new.strategy.extended and new.image.size * new.image.pixel < VERY_WIDE_FIELD
+    extended = new.strategy.extended and new.image.size * new.image.pixel < _VERY_WIDE_FIELD
     clean, plan, duties = clean_workflow(
         builder,
         new,
@@ -88,7 +90,7 @@ def selfcal_workflow(
     )
     given_model = clean.model if legacy.model else None
     clean = replace(clean, model=clean.model if model else None)
-    if new.image.size * new.image.pixel >= VERY_WIDE_FIELD:  # where early mistakes stay in a model
+    if new.image.size * new.image.pixel >= _VERY_WIDE_FIELD:
         stages[1:-1] = [
             each.with_cleaning(afresh=True, negative=False)
             if each.cycle.cleaning.afresh is None
