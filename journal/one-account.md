@@ -31,6 +31,13 @@ So plans are now counted at submission, and the slack has 8 KiB for each step, 1
 The campaign then found that a run which is planned at the seal stored that plan in no room of its own, so followers get 16 KiB more.
 Scratch was never counted as written, so it was kept a second time once it was there. Eight bytes for each sample that a scatter has sent now count, which is a lower bound.
 
+## What a review found
+
+An independent review found four regressions in the first version, which are mended. A run that an admin had submitted for a user never started. A run that waited for the seal kept its room from its own ingest.
+A run that had dropped its batches claimed an upgrade. And a cube that fitted was stopped for want of slack, which a run that has started no longer needs.
+
+Three of its finds remain. An admin's run that may not fit takes all the spare room at once. A paused follower keeps its stored batches from its ingest. A step that is repeated more finely is charged, but is not held to the quota.
+
 ## S3
 
 Listing a bucket of millions of objects every ten seconds is out of the question. So the operator states a capacity, and the use is the sum of the charges that quotas use, with the checkpoints.

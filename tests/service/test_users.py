@@ -352,6 +352,18 @@ def test_a_run_that_waits_for_the_seal_has_room_kept_for_all_its_images(service,
     assert read_account(Runs(service.catalog, service.store)).kept["run"] > 16 * 4 * IMAGE.size**2
 
 
+def test_a_run_that_waits_for_the_seal_gives_room_back_to_its_ingest(service, free_bytes):
+    service.add_node()
+    client, image = service.client, replace(IMAGE, size=256, pixel=IMAGE.pixel / 2)
+    followed, client.connection.patience = client.open("obs", NEW), 0
+    planes = {"channels_out": 8, "follow": True}
+    client.submit("run", NewInvert(owner="ann", observation="obs", image=image, **planes))
+    with pytest.raises(UnavailableError, match="kept for queued runs"):
+        for index in range(1000):
+            client.put_chunk(followed, index, SIMULATION.chunk(0))
+    assert 1 < free_bytes() / (4 * 256**2) < 4
+
+
 def test_of_two_runs_that_are_submitted_at_once_only_one_gets_the_last_room(service, free_bytes):
     service.add_node()
     service.simulate(streamed=True)

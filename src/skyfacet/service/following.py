@@ -16,7 +16,7 @@ from skyfacet import __version__
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.data.chunks import footprints
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import Precision
+from skyfacet.operations.base import PIXEL_BYTES, Precision
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.tasks import task_plan
@@ -25,7 +25,7 @@ from skyfacet.service.context import Context
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.state.records import Observation, Provenance, Run
-from skyfacet.state.room import Room, kept_bytes
+from skyfacet.state.room import Room, granted_bytes, kept_bytes
 from skyfacet.state.runs import Submission, folder, folders_of
 from skyfacet.state.sources import simulation_of, whole_source
 from skyfacet.state.users import CLUSTER, User
@@ -137,13 +137,16 @@ def _is_plain(new: NewInvert | NewSelfcal) -> bool:
 def drop_batches(context: Context, name: str, size: int, user: User) -> bool:
     """Have an ingest's followers give up their batches, if their room is what an upload lacks.
 
-    They cannot end before the ingest has. Each keeps the room for its result, and waits for the
-    seal. Returns whether there were any.
+    They cannot end before the ingest has. Each keeps the room for one image, even if it had no
+    batches, and asks for the rest at the seal. Returns whether any had room to give.
     """
 
     def dropping(run: Run) -> Run:
-        if run.drops_batches or not (run.has_batches or run.agenda.awaited_bytes):
+        if run.drops_batches:
             return run
+        if not (run.has_batches or run.agenda.awaited_bytes):
+            image = PIXEL_BYTES * run.provenance.settings["image"]["size"] ** 2
+            return replace(run, room_bytes=image) if image < granted_bytes(run) else run
         room = run.agenda.held_bytes + run.stored_bytes // (1 + JOINED_AT_ONCE)
         return replace(run, drops_batches=True, room_bytes=room)
 

@@ -220,7 +220,13 @@ class Room:
         # Only the excess is new to an owner who is charged for the run already.
         margin = self._margin(size, user, run.stored_bytes * (run.id in self._account.kept))
         left = self._left(documents, margin, run.id)
-        if left < (needed := kept_bytes(replace(run, room_bytes=least))):
+        smallest = replace(run, room_bytes=least)
+        needed = kept_bytes(smallest)
+        if run.started:  # it is not failed for want of slack against a fault
+            needed = min(
+                needed, unwritten_bytes(smallest) + slack_bytes(replace(run, room_bytes=0))
+            )
+        if left < needed:
             raise no_room_error(documents + needed)
         granted = max(wanted - math.ceil(max(kept_bytes(whole) - left, 0)), least)
         self._expires = time.monotonic()  # so that the next request sees this grant
