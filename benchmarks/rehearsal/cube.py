@@ -65,7 +65,7 @@ def admit_cube(table: SimulatedTable, hardware: Hardware, field: float) -> Admit
         subtract="sky",
     )
     gains = _gains_of_selfcal(api, table)
-    with patch.object(WorkflowBuilder, "find_gains", lambda *_: gains):
+    with patch.object(WorkflowBuilder, "find_gains", lambda *_, **__: gains):
         run = admit_to(api, "cube", request)
     inputs = {*refs_in(gains), *refs_in(model)}
     run.submission.documents.update({each: bytes(read(api.store, each)) for each in inputs})
