@@ -24,6 +24,7 @@ The flags of 6611 and 6612 had not been recorded, so we rebuilt them from their 
 |---|---|---|---|---|---|---|
 | 6611 | before the fixes below | 3.0, beside seed 7305 and some tests | 0.8 | 29 noted | over 369 s | **failed**: four self-calibrations were still advancing |
 | 6611 | with a lock for each run | 4.4 | 1.4 | 32 | 255 s | **failed**: one of the audit's threads [could not decode a plan](bugs/decoding-a-plan-can-fail.md) |
+| 6611 | with both fixes | 4.5 | 1.6 | 35 | 253 s | The judge crashed on four runs, because a function that it borrows from restoring had changed. Once that call was mended, the same record showed no breach |
 | 6612 | with both fixes | 4.6 | 1.3 | 25 | 216 s | no breach |
 | 7301 | with both fixes | 3.5 of its four | 0.5 | 6 rounds | over 304 s | **failed**: four self-calibrations had not ended. All 2,831 commits and 1,321 objects were kept |
 | 7305 | before them | four, shared | | 8 rounds | | no breach: all 2,494 commits and 992 objects were kept, and each round healed in 37 to 74 s |
