@@ -68,6 +68,6 @@ seed moved by more than 0.03 points.
 
 ## What is left
 
-Nothing is fitted beside a mask's edge or a brighter component. The exceptions for multiscale, high sidelobes and the image's edge [were later removed](bugs/bright-point-near-the-edge.md).
+Nothing is fitted beside a mask's edge or a brighter component. For multiscale, high sidelobes and the image's edge, see [the later trials](bugs/bright-point-near-the-edge.md).
 Two points that are a beam or two apart keep Hogbom's error. Of the 200 cases, 53 still had an error above 1%, against 54. Most
 of those that I looked at had one channel or a narrow band, and so [cannot be centred](centring.md#what-is-left).

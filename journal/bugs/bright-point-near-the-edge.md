@@ -14,7 +14,7 @@ Seeds 931000 to 931079 have a point 0.3 to 20.5 pixels inside, and no errors of 
 |---|---|---|
 | There was no fit if far sidelobes passed 0.06, since radler had then diverged | It begins once a clean with fixed gains finds over twice the thermal noise. One band then uses Clark's CLEAN, which continues the PSF | 931041: 5.99, 1.03. 931050, which diverged: 4.46, 1.21 |
 | There was none with `--multiscale` on one band | It was tried, and undone as told below | 931021: 1.86, 0.85 |
-| There was none on the image's last pixels | There is | 931014: 1.58, 1.22 |
+| There was none on the image's last pixels | It was tried, and undone as told below | 931014: 1.58, 1.22 |
 | A lopsided kernel is wrong just beyond the longest baselines, where the restoring beam still sees it | Restoring takes those scales from a true Gaussian, as it did for narrow beams | 931023: about 1.5 with the other fixes, and 0.78 with this too |
 
 Ten of those 25 still pass 1.5, and none diverges. With radler in place of Clark's CLEAN, the fit made 12 of 18 diverge. Without an automatic mask, Clark's CLEAN did no better than radler on 18 of the worst, so radler still cleans there.
@@ -23,7 +23,7 @@ Two other rules were tried for high sidelobes. Fitting only points of over 500 s
 
 Seeds 904217 and 904229, with one spectral term on a wide band, already ended at 1.02 before these changes. Seed 7047 has a source of 73 Jy two pixels beyond the edge, which no clean of that image can hold. Without its errors of gain it does not diverge.
 
-**Review.** An independent review found that the multiscale clean of `m87` had become 1.55 times as noisy, since Clark's Gaussians are poorer than radler's there. So `--multiscale` on one band again has no such fit, and seed 931021 is expected to fail. The counts above were made before that.
+**Review.** An independent review found that the multiscale clean of `m87` had become 1.55 times as noisy, since Clark's Gaussians are poorer than radler's there. So `--multiscale` on one band again has no such fit, and seed 931021 is expected to fail. The fit on the last pixels made the residual of `tests/test_thinning.py` rise and fall for two more passes. It was undone too, and so seed 931014 is also expected to fail. The counts above were made before either.
 
 **Test.** `tests/science/test_convergence.py`.
 

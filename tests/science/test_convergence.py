@@ -29,7 +29,7 @@ def thermal_noise(run: Finished) -> float:
     [
         (931041, UNIFORM, False),
         pytest.param(931021, UNIFORM, True, marks=STILL_OPEN),
-        (931014, BRIGGS, False),
+        pytest.param(931014, BRIGGS, False, marks=STILL_OPEN),
     ],
     ids=["high sidelobes", "multiscale on one band", "on the last pixel"],
 )

@@ -80,7 +80,7 @@ def bright_patches(model: Floats, level: float) -> Iterator[tuple[tuple[int, int
 
 
 def _bright_peaks(model: Floats, level: float) -> Iterator[tuple[int, int]]:
-    for y, x in np.argwhere(model > level).tolist():
+    for y, x in (np.argwhere(model[1:-1, 1:-1] > level) + 1).tolist():
         if model[y, x] == model[_square_around(y, x, 2 * _REACH)].max():
             yield y, x
 
