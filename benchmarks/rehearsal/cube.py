@@ -31,6 +31,8 @@ from skyfacet.planning.boxes import chunk_boxes
 from skyfacet.planning.costs import CostModel
 from skyfacet.science.calibration import GainSolveSetup
 from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.mosaic import SkyGrid
+from skyfacet.service.workflows import subtracted_sources
 from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.service.workflows.cube_costs import reach_grid
 from skyfacet.state.artifacts import StoredGains, refs_in
@@ -65,7 +67,11 @@ def admit_cube(table: SimulatedTable, hardware: Hardware, field: float) -> Admit
         subtract="sky",
     )
     gains = _gains_of_selfcal(api, table)
-    with patch.object(WorkflowBuilder, "find_gains", lambda *_, **__: gains):
+    solved = SkyGrid(whole, flat.pointing.direction)
+    with (
+        patch.object(WorkflowBuilder, "find_gains", return_value=gains),
+        patch.object(subtracted_sources, "_grid_of_solve", return_value=solved),
+    ):
         run = admit_to(api, "cube", request)
     inputs = {*refs_in(gains), *refs_in(model)}
     run.submission.documents.update({each: bytes(read(api.store, each)) for each in inputs})

@@ -147,7 +147,7 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 done = group["parent"]["cycle"] if group["parent"] else 0
                 yield name, len(value)
                 yield "cycle", [cycle_text(*each) for each in enumerate(value, done + 1)]
-            case "cleaning" if group["kind"] == "selfcal":  # whose command has defaults for these
+            case "cleaning" if group.get("kind") == "selfcal":  # whose command has other defaults
                 off = {each: 0 for each in ("auto_threshold", "auto_mask") if not value[each]}
                 yield from _request_options(value | off)
             case "parent":
