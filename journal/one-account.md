@@ -36,7 +36,7 @@ Scratch was never counted as written, so it was kept a second time once it was t
 An independent review found four regressions in the first version, which are mended. A run that an admin had submitted for a user never started. A run that waited for the seal kept its room from its own ingest.
 A run that had dropped its batches claimed an upgrade. And a cube that fitted was stopped for want of slack, which a run that has started no longer needs.
 
-Three of its finds remain. An admin's run that may not fit takes all the spare room at once. A paused follower keeps its stored batches from its ingest. A step that is repeated more finely is charged, but is not held to the quota.
+[Three of its finds remain](bugs/grants-that-miss-the-need.md).
 
 ## S3
 

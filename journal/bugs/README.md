@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 514 bugs, 473 are fixed, 11 went with their feature, 1 was none, 13 leave a stated limit, 14 are only partly fixed, and 2 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 516 bugs, 470 are fixed, 11 went with their feature, 1 was none, 13 leave a stated limit, 17 are only partly fixed, and 4 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -124,7 +124,7 @@ Of 514 bugs, 473 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 |---|---|
 | [One sick node failed runs that the others could have finished](one-bad-node-convicts-a-unit.md) | fixed |
 | [One node that could not write stopped every run](one-node-cannot-write.md) | fixed |
-| [Four outside kills failed a healthy clean](four-kills-fail-a-clean.md) | fixed |
+| [Four outside kills failed a healthy clean](four-kills-fail-a-clean.md) | partly fixed |
 | [A store that hung for hours failed a run](hung-store-fails-a-run.md) | fixed |
 | [An error in a routine call to a worker failed a run, or ended every coordinator](worker-error-fails-a-finished-run.md) | fixed |
 | [Flagged channels and one outlying antenna failed an accepted run](flagged-sub-band-fails-the-run.md) | fixed |
@@ -464,7 +464,7 @@ Of 514 bugs, 473 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A polynomial made lines out of noise](fit-order-makes-lines-out-of-noise.md) | fixed |
 | [A few users could hold every place for planning, or all the memory for transfers](five-users-hold-every-place.md) | fixed |
 | [A flagged NaN in a new set spread through CASA](flagged-nan-leaks-through-casa.md) | fixed |
-| [A run that waited for the seal was promised the room of one image](follower-is-promised-one-image.md) | fixed |
+| [A run that waited for the seal was promised the room of one image](follower-is-promised-one-image.md) | partly fixed |
 | [A run that followed an ingest kept the room that the ingest needed](follower-stops-its-own-ingest.md) | fixed |
 | [A following clean with --subtract was written as another kind of run](following-clean-with-subtract-exits-1.md) | fixed |
 | [A following run that could never fit waited for ever](following-run-that-cannot-fit-waits-for-ever.md) | fixed |
@@ -473,6 +473,7 @@ Of 514 bugs, 473 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A source's own gains take its changes](gains-flatten-a-variable-source.md) | partly fixed |
 | [A clean with another run's gains drew a source that is not in the sky](gains-restore-a-phantom-source.md) | fixed |
 | [A UVFITS file in galactic coordinates was taken for J2000](galactic-uvfits-is-called-j2000.md) | fixed |
+| [Some runs are granted too much room, or too little](grants-that-miss-the-need.md) | open |
 | [Skyfacet's own H5parm was refused on a track of 13 hours](h5parm-is-refused-on-a-long-track.md) | fixed |
 | [An H5parm was applied to another night of the same set](h5parm-reaches-a-night-a-week-away.md) | fixed |
 | [Skyfacet's own H5parm of one night corrected the next](h5parm-reaches-the-next-night.md) | fixed |
@@ -506,7 +507,7 @@ Of 514 bugs, 473 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [`delete --older-than` deleted the run or the model that a remaining run went on from](older-than-takes-an-input.md) | fixed |
 | [One user's survey held up every other user's solves](one-survey-holds-up-every-solve.md) | fixed |
 | [Jobs accepted options that they then ignored](options-accepted-and-ignored.md) | fixed |
-| [After a crash, a run's own orphans took its room](orphans-take-a-runs-room.md) | fixed |
+| [After a crash, a run's own orphans took its room](orphans-take-a-runs-room.md) | partly fixed |
 | [A source outside the image lost its flare to its gains](outside-source-loses-its-flare.md) | partly fixed |
 | [Skyfacet's own series of models could lack its end](own-last-sub-bands-missing-unnoticed.md) | fixed |
 | [A cube's own model was read back as another spectrum](own-model-of-a-flagged-plane-spoils-the-others.md) | fixed |
@@ -537,6 +538,7 @@ Of 514 bugs, 473 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A restore failed if etcd had a disk of its own](restore-fails-if-etcd-has-its-own-disk.md) | fixed |
 | [A restored run that followed an ingest failed, if the ingest was open in the backup](restored-follower-fails-before-the-seal.md) | fixed |
 | [Two ways of restoring revived revoked tokens](restores-revive-tokens.md) | fixed |
+| [A bright point hid a faint subtracted source from a mosaic's check](ripples-hide-a-source-from-a-mosaic.md) | open |
 | [In a rolling upgrade, a node dropped an option, and the run completed with a wrong image](rolling-upgrade-drops-fields.md) | fixed |
 | [A scrub or a backup upgraded the catalog, which its own release then refused](scrub-and-copy-upgrade.md) | fixed |
 | [A self-calibration against a useless model failed in its last step](selfcal-divides-by-zero.md) | fixed |

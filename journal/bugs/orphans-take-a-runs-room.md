@@ -1,6 +1,6 @@
 # After a crash, a run's own orphans took its room
 
-Scripts: none. State: fixed, except for some objects of runs that make planes.
+Scripts: none. State: partly fixed. Some objects of runs that make planes remain.
 
 Found by: an independent review of commit 8cf52825, and by `tests.simulation.room`.
 

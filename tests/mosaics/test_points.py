@@ -182,6 +182,21 @@ def test_a_point_between_pixels_counts_where_it_lies_and_not_where_its_drawing_r
             client.mosaic([plain, less(*rows)])
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/ripples-hide-a-source-from-a-mosaic.md",
+)
+def test_a_bright_points_ripples_hide_no_faint_source_in_the_overlap(client):
+    north, south = (push(client, f"hidden{side}", side, usual) for side in (1, -1))
+    centre = POINT[0], POINT[1] + APART
+    places = (direction_at(0.5 * IMAGE.pixel, (y - 96) * IMAGE.pixel, centre) for y in (86.5, 63))
+    points = [ListedSource("", at, (1e-4**k, 0, 0, 0)) for k, at in enumerate(places)]
+    less = imaged(client, north, psf=True, subtract=SourceList(points))
+    with pytest.raises(BadInputError, match="different skies"):
+        client.mosaic([imaged(client, south, psf=True), less])
+
+
 def test_a_source_beyond_one_runs_primary_beam_may_be_subtracted_from_the_other_alone(client):
     north, south = (push(client, f"rim{side}", side, usual) for side in (1, -1))
     runs = (

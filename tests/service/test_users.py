@@ -11,6 +11,7 @@ from skyfacet.api.schemas import BusyError, NewDelivery, NewInvert, NewModel
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model, upload_model
+from skyfacet.coordinator.granting import _extend_grant
 from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, UnavailableError
 from skyfacet.formats.ms import write_simulation
@@ -22,12 +23,14 @@ from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.service.quotas import StorageUsage
 from skyfacet.service.server import serving
+from skyfacet.state.commits import FencedRun
 from skyfacet.state.observations import Observations
 from skyfacet.state.room import read_account
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import User
 from skyfacet.store import Health, checksum, directory
 from tests.service.test_intents import before_commit_of
+from tests.support.plans import new_epoch
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
 
 IMAGE = SIMULATION.image
@@ -328,6 +331,35 @@ def test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit(s
         ann.submit("anns", deep)
     assert admin.submit("run", deep).stored_bytes > free_bytes()
     assert read_account(Runs(service.catalog, service.store)).spare() >= 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="journal/bugs/grants-that-miss-the-need.md"
+)
+def test_such_a_run_leaves_others_the_room_that_it_does_not_need_yet(service, free_bytes):
+    service.add_node()
+    service.simulate(streamed=True)
+    ann, image = service.user("ann"), replace(IMAGE, size=200, pixel=IMAGE.pixel / 2)
+    deep = service.client.invert("obs", image, cleaning=Cleaning(niter=1000, spectral_terms=1))
+    context = Context(service.catalog, service.store, Limits())
+    new_epoch(service.catalog)
+    fence = service.catalog.get("leader").version
+    fenced = FencedRun(context.runs, context.runs.get(deep.id), fence)
+    _extend_grant(context.runs, context.room, fenced)  # as the coordinator does before any step
+    ann.connection.patience = 0
+    assert ann.invert("obs", replace(IMAGE, size=256)).stored_bytes < free_bytes() / 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/grants-that-miss-the-need.md"
+)
+def test_a_following_cube_is_granted_the_room_for_its_scratch(service):
+    service.add_node()
+    service.simulate("sealed", streamed=True)
+    service.client.open("obs", NEW)
+    cube = partial(NewInvert, owner="ann", image=IMAGE, channels_out=2, cube=True, follow=True)
+    early, late = (service.client.submit(e, cube(observation=e)) for e in ("obs", "sealed"))
+    assert early.stored_bytes >= late.stored_bytes
 
 
 def test_an_ingest_and_its_follower_together_take_no_other_runs_room(service, free_bytes):

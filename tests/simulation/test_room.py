@@ -126,6 +126,25 @@ def test_a_run_that_outgrows_its_room_goes_on_if_some_is_freed_or_else_ends(is_f
     play(an_admins_clean_outgrows_the_store, 1, is_freed)
 
 
+def an_ingest_needs_a_paused_runs_batches(desk: Desk) -> None:
+    ingest, store = Ingest(desk), desk.cluster.store
+    ingest.send_a_batch(0, 1)
+    ingest.send_a_batch(2, 3)
+    pause(desk, "run")
+    time.sleep(10)
+    store.leave_room(kept_bytes(desk.judge.latest["run"]))
+    desk._ask(lambda api: drop_batches(api, "live", RESULT, CLUSTER))
+    time.sleep(60)
+    assert not list(store.contents.keys("runs/run/tiles/"))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/grants-that-miss-the-need.md"
+)
+def test_a_paused_run_gives_up_its_batches_for_its_ingest() -> None:
+    play(an_ingest_needs_a_paused_runs_batches, 2)
+
+
 def an_ingest_needs_the_room_of_batches(desk: Desk, is_gridding: bool) -> None:
     ingest, store, latest = Ingest(desk), desk.cluster.store, desk.judge.latest
     ingest.send_a_batch(0, 1)
