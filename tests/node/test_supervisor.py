@@ -1,6 +1,5 @@
 """Nodes as real processes, which are killed and paused."""
 
-import random
 import shutil
 import signal
 import subprocess
@@ -17,10 +16,9 @@ from ray.core.generated.gcs_pb2 import ActorTableData
 from redis import Redis, RedisError
 
 from skyfacet.api.schemas import CHECKSUM_HEADER
-from skyfacet.errors import BadInputError
 from skyfacet.node.dismissals import STUCK_SECONDS
 from skyfacet.node.membership import read_view
-from skyfacet.node.settings import ENGINE_TLS, REDIS_SERVER, reserve_port
+from skyfacet.node.settings import ENGINE_TLS, REDIS_SERVER
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.nodes import LEADER, LEASE, all_nodes, all_rosters
@@ -37,6 +35,7 @@ from tests.support.clusters import (
     tree,
     wait_for,
 )
+from tests.support.servers import reserve_ports
 
 NAMES = ["node0", "node1"]
 PORTS_OF_A_NODE = 21  # with one core
@@ -289,14 +288,7 @@ def test_a_worker_that_passes_its_cap_is_killed_and_counted(tmp_path):
 
 def free_port_base() -> int:
     """Below the range from which the kernel hands out ports."""
-    for base in random.sample(range(10_000, 16_000, 50), 50):
-        try:
-            for port in range(base, base + PORTS_OF_A_NODE):
-                reserve_port("127.0.0.1", port).close()
-        except BadInputError:
-            continue
-        return base
-    raise AssertionError("No range of ports is free.")
+    return reserve_ports(range(10_000, 16_000, 50), range(PORTS_OF_A_NODE))
 
 
 @contextmanager
