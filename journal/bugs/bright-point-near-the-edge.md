@@ -27,7 +27,7 @@ Seeds 904217 and 904229, with one spectral term on a wide band, already ended at
 
 **Test.** `tests/science/test_convergence.py`.
 
-**Cost.** A round's record has one more field. The 25 cleans took 7% fewer major cycles.
+**Cost.** Around such a point, the image is no longer exactly the residual plus the convolved model, so that promise's exception is wider. An independent review measured a difference of up to 3.3 sigmas. A round's record has one more field. The 25 cleans took 7% fewer major cycles.
 
 ## What is open
 

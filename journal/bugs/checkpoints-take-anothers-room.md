@@ -15,3 +15,5 @@ Found by: an independent review of commit 61a1122a.
 **Cost.** Each checkpoint lists the queue, if the store tells its free space. In a nearly full store there are fewer checkpoints, a small run waits for a large one's step, and a paused run may go on to the end of its step.
 
 **Later.** Two runs that saved at the same moment each saw the same free space, and S3 told none. [One account](../one-account.md) mends both.
+
+The script can no longer set its case up, since its second run is refused for want of [slack](../one-account.md). With a disk of 220 MB in place of 200, both runs complete, while 61a1122a still stalls.

@@ -13,3 +13,5 @@ Found by: an independent review of commit 61a1122a.
 **Test.** `tests/simulation/test_scratch.py::test_lost_scratch_is_not_progress_and_is_freed_before_it_is_made_again`. The simulation's judge no longer counts empty receipts.
 
 **Cost.** A later try understates its progress, since it counts its few planes against all.
+
+`lost-scratch-fills-the-store` passed at 2eef0e51. Its cube is now refused for want of [slack](../one-account.md), so it cannot set its case up. With a disk of 224 MB in place of 200 the cube completes, but so does 61a1122a's.
