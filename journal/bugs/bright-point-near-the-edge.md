@@ -15,7 +15,7 @@ Seeds 931000 to 931079 have a point 0.3 to 20.5 pixels inside, and no errors of 
 | There was no fit if far sidelobes passed 0.06, since radler had then diverged | It begins once a clean with fixed gains finds over twice the thermal noise. One band then uses Clark's CLEAN, which continues the PSF | 931041: 5.99, 1.03. 931050, which diverged: 4.46, 1.21 |
 | There was none with `--multiscale` on one band | It was tried, and undone as told below | 931021: 1.86, 0.85 |
 | There was none on the image's last pixels | It was tried, and undone as told below | 931014: 1.58, 1.22 |
-| A lopsided kernel is wrong just beyond the longest baselines, where the restoring beam still sees it | Restoring takes those scales from a true Gaussian, as it did for narrow beams | 931023: about 1.5 with the other fixes, and 0.78 with this too |
+| A lopsided kernel is wrong just beyond the longest baselines, where the restoring beam still sees it | The kernel is [designed for that beam too](edge-point-is-redrawn.md) | 931023: 1.42 with the other fixes, and 0.9 with this too |
 
 Ten of those 25 still pass 1.5, and none diverges. With radler in place of Clark's CLEAN, the fit made 12 of 18 diverge. Without an automatic mask, Clark's CLEAN did no better than radler on 18 of the worst, so radler still cleans there.
 
@@ -32,4 +32,4 @@ Seeds 904217 and 904229, with one spectral term on a wide band, already ended at
 ## What is open
 
 - **Grating lobes beyond the PSF's edge.** An evenly spaced line of antennas with a few dumps has high sidelobes that lie over half the image from a bright source, and the PSF's known part does not foretell them. They are cleaned as sources, which later rounds undo only slowly. Seeds 904374 and 931045 end at 80 and 45 sigmas. Continuing the PSF did not help. A direct sum of the PSF at twice the width gave 9.9 and 0.96, but a run would need a second plan with four times the pixels for that, which was not built. The expected failure is `test_grating_lobes_beyond_the_psfs_edge_are_not_taken_for_sources`.
-- **A very bright point within two pixels of the edge.** The other nine misses are such points, at 1.5 to 8.4 times the noise. Seed 904200, of 28,000 sigmas, went from 88 to 2.7, and now has 2.25. Its residual is at the noise, and its error is a hollow of 0.07% of the point's flux, from faint negative components around it. It is the same without Gaussians. The likely cause is that no kernel with so few pixels on one side is exact enough, and that cleaning makes up for it where six antennas see nothing. The expected failure is `test_a_very_bright_point_beside_the_last_pixel_is_cleaned_to_the_noise`.
+- **A very bright point within two pixels of the edge.** No kernel with so few pixels on one side is exact enough. Since it has been [designed for the restoring beam](edge-point-is-redrawn.md), seed 904200, of 28,000 sigmas, is at the noise. Seed 941057, in a corner, still has 4.0 times it.

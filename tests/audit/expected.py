@@ -73,7 +73,7 @@ class Pixels(NamedTuple):
 
 
 def without_ripples(model: np.ndarray, residual: np.ndarray, beam: Line) -> Iterator[np.ndarray]:
-    """What restoring adds around points above 500 sigma, at an edge or with a narrow beam.
+    """What restoring adds around points above 500 sigma, if the beam is under 3.2 pixels wide.
 
     The fit is the product's own. Each box measures its own sigma, so there are two answers, for the
     least and the most that this may be.
@@ -82,11 +82,8 @@ def without_ripples(model: np.ndarray, residual: np.ndarray, beam: Line) -> Iter
     for sigmas in (350, 700):
         added = np.zeros(model.shape)
         narrow = beam["minor"] < 3.2 * nights.PIXEL
-        by_beam = np.multiply(restoring._SEEN_BY_BEAM, nights.PIXEL / beam["minor"])
-        for peak, patch, is_cut in restoring.bright_patches(model, sigmas * noise):
-            if narrow or is_cut:
-                scales = np.minimum(by_beam if is_cut else np.inf, restoring._SEEN_SCALES)
-                restoring._remove_ringing(added, peak, patch, Beam(**beam), nights.PIXEL, scales)
+        for patch in restoring.bright_patches(model, sigmas * noise) if narrow else ():
+            restoring._remove_ringing(added, model, patch, Beam(**beam), nights.PIXEL)
         yield added
 
 

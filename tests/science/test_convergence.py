@@ -2,14 +2,17 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
+import scipy
 
 from benchmarks.edge_points import OFFSETS, with_edge_point
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.science.deconvolution.restoring import beam_pixels
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.simulate import Simulation
 from tests.support.inline_runs import Finished, InlineService
-from tests.support.random_skies import NOISE
+from tests.support.random_skies import NOISE, PIXEL
 from tests.support.true_sky import FlatSky
 
 DEEP = replace(FINAL_CLEANING, mgain=0.8)
@@ -44,6 +47,9 @@ def test_a_point_beside_the_edge_is_restored_without_the_ripples_of_its_lopsided
     case = replace(with_edge_point(931023, INSIDE, degrees=0), weighting=BRIGGS)
     run = case.service.clean(**case.request, cleaning=replace(FINAL_CLEANING, spectral_terms=1))
     assert case.errors(run).image * NOISE < 1.15 * thermal_noise(run)  # or 1.5
+    drawn = scipy.signal.fftconvolve(np.float64(run.model), beam_pixels(run.beam, PIXEL), "same")
+    residual = case.service.pixels(run.history.latest("image").result)
+    assert np.abs(run.image - residual - drawn).max() < 1e-6 * run.image.max()
 
 
 def test_deep_rounds_do_not_diverge_on_four_dumps_of_a_line_of_antennas():

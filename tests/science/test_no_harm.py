@@ -383,7 +383,6 @@ def test_a_very_bright_point_three_pixels_from_the_edge_is_restored_without_ring
     assert error_of_cleaning(with_edge_point(904213, [-3.3] * 3, degrees=0)) < 3
 
 
-@open_bug("bright-point-near-the-edge")
 def test_a_very_bright_point_beside_the_last_pixel_is_cleaned_to_the_noise():
     assert error_of_cleaning(with_edge_point(904200, [-1.5] * 3, degrees=0)) < 1.5
 

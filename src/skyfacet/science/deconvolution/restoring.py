@@ -36,7 +36,6 @@ _UNALIASED_BEAM = 3.2  # pixels: a wider beam restores a point between pixels wi
 _RINGING_POINT = 500.0  # sigmas: the ripples of a fainter point are below the noise
 _RINGING_REACH = 24  # pixels
 _SEEN_SCALES = 0.27, 0.37  # turns a pixel, between which the data give way to the Gaussian
-_SEEN_BY_BEAM = 0.6, 0.8  # the same in turns a beam: an evenly filled uv plane ends at 0.7
 _MAX_TRIALS = 96  # of the misfit, which each step needs four times
 _FIT_REACH = 1.5  # widths of a source, where a Gaussian is 0.002 of its peak
 _FIT_SIDE = 48  # pixels, at most, across the patch to which a Gaussian is fitted
@@ -139,22 +138,14 @@ def restore(scene: BoxImages, beam: Beam, pixel: float) -> Pixels:
     beam.
     """
     restored = _add_convolved(scene.residual.copy(), scene.model, beam_pixels(beam, pixel))
-    for peak, patch, is_cut in bright_patches(scene.model, _RINGING_POINT * scene.noise):
-        if is_cut:  # a lopsided kernel goes wrong just beyond the longest baselines
-            scales = np.minimum(np.multiply(_SEEN_BY_BEAM, pixel / beam.minor), _SEEN_SCALES)
-            _remove_ringing(restored, peak, patch, beam, pixel, tuple(scales))
-        elif beam.minor < _UNALIASED_BEAM * pixel:
-            _remove_ringing(restored, peak, patch, beam, pixel, _SEEN_SCALES)
+    if beam.minor < _UNALIASED_BEAM * pixel:
+        for patch in bright_patches(scene.model, _RINGING_POINT * scene.noise):
+            _remove_ringing(restored, scene.model, patch, beam, pixel)
     return restored
 
 
 def _remove_ringing(
-    restored: Pixels,
-    peak: tuple[int, int],
-    patch: NDArray[np.floating],
-    beam: Beam,
-    pixel: float,
-    seen_scales: tuple[float, float],
+    restored: Pixels, model: Pixels, patch: Region, beam: Beam, pixel: float
 ) -> None:
     """Give a bright point the finest scales of a true Gaussian, in place.
 
@@ -162,13 +153,13 @@ def _remove_ringing(
     does see them, and would restore the point with a cross of ripples.
     """
     offsets = np.arange(-_RINGING_REACH, _RINGING_REACH + 1)
-    window = [offsets + each for each in peak]
-    components = np.pad(patch, (len(offsets) - len(patch)) // 2).astype(np.float32)
+    window = [offsets + (side.start + side.stop) // 2 for side in patch]
+    components = np.pad(model[patch], (len(offsets) - len(model[patch])) // 2)
     flux = components.sum(dtype=np.float64)
     if not flux > components.max() / 2:
         return
     drawn = _add_convolved(np.zeros_like(components), components, beam_pixels(beam, pixel))
-    passed = np.interp(np.abs(np.fft.fftfreq(len(offsets))), seen_scales, [1, 0])
+    passed = np.interp(np.abs(np.fft.fftfreq(len(offsets))), _SEEN_SCALES, [1, 0])
     smoothing = scipy.linalg.circulant(np.fft.ifft(passed).real)  # along either axis
 
     def error_of(point: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -184,7 +175,7 @@ def _remove_ringing(
     error, seen = flux * error_of(fit), flux * seen_of(fit)
     if np.abs(seen).max() < _POINT_LIKE * flux:
         inside = [
-            (each >= 0) & (each < side) for each, side in zip(window, restored.shape, strict=True)
+            (each >= 0) & (each < side) for each, side in zip(window, model.shape, strict=True)
         ]
         place = np.ix_(*(each[kept] for each, kept in zip(window, inside, strict=True)))
         restored[place] += (error - seen)[np.ix_(*inside)]

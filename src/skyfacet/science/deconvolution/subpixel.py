@@ -24,6 +24,7 @@ _MAX_TRIALS = 60  # of a fit, since what is not a point need not converge
 _POINT_LIKE = 0.08  # of a patch: a source that a point fits worse than this is resolved
 _PSF_REACH = 48  # pixels of the PSF from which its spectrum is found
 _UNSEEN_WEIGHT = 1e-6  # of the scales that no baseline sees, in designing a kernel
+_BEAM_WEIGHT = 300.0  # of a lopsided kernel's error in the restored image; more gains nothing
 
 Floats = NDArray[np.floating]
 Complex = NDArray[np.complexfloating]
@@ -68,15 +69,11 @@ def refit_bright_points(
     return change if change.any() else None
 
 
-def bright_patches(model: Floats, level: float) -> Iterator[tuple[tuple[int, int], Floats, bool]]:
-    """Yield each local peak above `level`, the square about it, and whether an edge cuts that.
-
-    The squares are disjoint, and are 0 beyond the model's edges.
-    """
+def bright_patches(model: Floats, level: float) -> Iterator[Patch]:
+    """Yield disjoint patches of the model, each centred on a local peak above `level`."""
     for peak in _bright_peaks(model, level):
-        sides = _sides_around(peak, model.shape)
-        beyond = [(_REACH + each[0], _REACH - each[-1]) for each in sides]
-        yield peak, np.pad(model[_square_around(*peak, _REACH)], beyond), sides != _WHOLE
+        if _sides_around(peak, model.shape) == _WHOLE:
+            yield _square_around(*peak, _REACH)
 
 
 def _bright_peaks(model: Floats, level: float) -> Iterator[tuple[int, int]]:
@@ -176,6 +173,9 @@ def _interpolator(cut: Floats, pixels: range) -> tuple[Complex, Complex]:
     The spectrum of a cut through the PSF is the weight of the baselines along that axis. The
     kernels have the least squared error in their visibilities, by that weight.
 
+    A lopsided kernel's error grows steeply beyond the longest baselines. Cleaning cannot mend it
+    there, and the restoring beam still shows it. So its error under that beam counts too.
+
     Returns:
         The rates r = -2 pi i k of spatial frequencies k in turns a pixel, and a matrix M. The
         kernel for the offset d is the real part of M exp(r d).
@@ -186,6 +186,9 @@ def _interpolator(cut: Floats, pixels: range) -> tuple[Complex, Complex]:
     tapered = cut[middle + lags] * np.kaiser(len(lags), 12)
     weights = (np.cos(2 * np.pi * np.outer(turns, lags)) @ tapered).clip(0)
     weights = weights / weights.max() + _UNSEEN_WEIGHT
+    if pixels != _WHOLE[0]:
+        variance = -0.5 / np.log(np.clip(cut[middle + 1] / cut[middle], 0.1, 0.999))  # the beam's
+        weights += _BEAM_WEIGHT * np.exp(-variance * (2 * np.pi * turns) ** 2)
     waves = np.exp(2j * np.pi * np.outer(pixels, turns))
     gram = (waves * weights @ waves.conj().T).real
     return -2j * np.pi * turns, np.linalg.solve(gram, waves * weights)
