@@ -15,13 +15,13 @@ import httpx
 import psutil
 
 from benchmarks import setting
-from skyfacet.service.quotas import StorageUsage
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.chunk_table import PAGE_ROWS
 from skyfacet.state.identity import IdentifiedStore, identity_key
 from skyfacet.state.observations import Observations
+from skyfacet.state.quotas import StorageUsage
 from skyfacet.store.memory import MemoryStore
 from tests.support.servers import EtcdCluster
 

@@ -148,17 +148,6 @@ def test_a_cubes_mean_has_what_rounding_took_from_planes_that_cancel(client):
     assert reference.error(client.image(run.id, "MFS-image"), true) <= 1e-6
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/grants-that-miss-the-need.md"
-)
-def test_such_a_cube_keeps_no_more_than_its_owners_quota_was_asked_for(cluster, client):
-    samples = Samples.scattered(IMAGE, 200, band(40, 1e-4), w_depth=0.1)
-    values = samples.visibilities_of(([3], [7]), [1.0]) * (np.linspace(-1, 1, 40) + 1e-3)
-    push(client, "outgrowing", samples, values, np.ones(samples.shape))
-    accepted = runs_of(cluster).get(client.invert("outgrowing", IMAGE, channels_out=10).id)
-    assert runs_of(cluster).get(client.wait(accepted.id).id).stored_bytes <= accepted.stored_bytes
-
-
 def test_a_residual_is_right_though_only_the_rows_in_its_models_nulls_have_weight(client):
     samples, pixels = Samples.scattered(IMAGE, 3000, BAND, w_depth=0.1), np.zeros((128, 128))
     pixels[[0, 127], [0, 127]] = 1

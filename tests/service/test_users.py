@@ -21,10 +21,10 @@ from skyfacet.service.admission import submit
 from skyfacet.service.app import create_app
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.service.quotas import StorageUsage
 from skyfacet.service.server import serving
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.observations import Observations
+from skyfacet.state.quotas import StorageUsage
 from skyfacet.state.room import read_account
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import User
@@ -333,9 +333,6 @@ def test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit(s
     assert read_account(Runs(service.catalog, service.store)).spare() >= 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="journal/bugs/grants-that-miss-the-need.md"
-)
 def test_such_a_run_leaves_others_the_room_that_it_does_not_need_yet(service, free_bytes):
     service.add_node()
     service.simulate(streamed=True)

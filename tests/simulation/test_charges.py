@@ -7,8 +7,8 @@ import pytest
 
 from skyfacet.api.schemas import NewRegroup
 from skyfacet.service import admission
-from skyfacet.service.quotas import StorageUsage
 from skyfacet.state.commits import FencedRun, RunEndedError
+from skyfacet.state.quotas import StorageUsage
 from skyfacet.state.users import CLUSTER
 from tests.simulation.every_kind import KINDS, VersatileUser
 from tests.simulation.regrouping import RegroupingUser

@@ -10,15 +10,18 @@ from pathlib import Path
 
 import pytest
 
+from skyfacet.operations.base import Result
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.service.following import drop_batches
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.pieces import PieceWriter
+from skyfacet.state.quotas import StorageUsage
 from skyfacet.state.room import kept_bytes
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
+from skyfacet.workflows.cube.tasks import AveragePlanes
 from tests.simulation.data import SHAPE
 from tests.simulation.every_kind import KINDS
 from tests.simulation.room import CrampedUser, RoomJudge, cramp
@@ -126,23 +129,64 @@ def test_a_run_that_outgrows_its_room_goes_on_if_some_is_freed_or_else_ends(is_f
     play(an_admins_clean_outgrows_the_store, 1, is_freed)
 
 
-def an_ingest_needs_a_paused_runs_batches(desk: Desk) -> None:
-    ingest, store = Ingest(desk), desk.cluster.store
+def a_cube_outgrows_its_owners_quota(desk: Desk, is_raised: bool) -> None:
+    """Its planes cancel, so they must be made again with a finer kernel."""
+    runs, latest, mean = desk.judge.runs, desk.judge.latest, AveragePlanes.result
+
+    def cancelling(operation: AveragePlanes, gathered):
+        manifest, statistics = mean(operation, gathered)
+        return Result(manifest, statistics | {"missed_accuracy": 1e-3})
+
+    def used() -> int:
+        return StorageUsage(runs.catalog, runs.store, 0).count()["ann"].total
+
+    AveragePlanes.result = cancelling
+    ask_for(desk, "invert", channels_out=8)
+    pause(desk, run := desk.submit("cube", "run"))
+    quota = used() + RESULT
+    desk._ask(lambda api: api.users.add(User("ann", max_bytes=quota)))
+    desk._ask(lambda api: api.runs.amend(run, paused=False))
+    desk.wait(lambda: (now := desk.status(run)).ended or "that you may" in str(now.live))
+    if is_raised:
+        desk._ask(lambda api: api.users.change("ann", lambda _: User("ann", max_bytes=2 * quota)))
+        assert desk.completed(run).steps[-1].name == "finer-means"
+    else:
+        assert "that you may" in str(desk.ended(run).error) and used() <= quota
+        assert latest[run].step.name == "finer-planes"
+
+
+@pytest.mark.parametrize("is_raised", [False, True])
+def test_a_run_that_outgrows_its_owners_quota_goes_on_only_if_that_is_raised(is_raised) -> None:
+    play(a_cube_outgrows_its_owners_quota, 1, is_raised)
+
+
+def an_ingest_needs_a_paused_runs_batches(desk: Desk, moment: str) -> None:
+    ingest, store, latest = Ingest(desk), desk.cluster.store, desk.judge.latest
     ingest.send_a_batch(0, 1)
     ingest.send_a_batch(2, 3)
+    if moment == "in a batch":
+        before(Gridder, "grid", lambda *_: time.sleep(3))
+        ingest.send(*range(4, 15))
+        desk.wait(lambda: not latest["run"].awaits_ingest)
     pause(desk, "run")
     time.sleep(10)
-    store.leave_room(kept_bytes(desk.judge.latest["run"]))
-    desk._ask(lambda api: drop_batches(api, "live", RESULT, CLUSTER))
+    if moment == "with a batch due":
+        ingest.send(4, 5)
+    time.sleep(20)
+    store.leave_room(kept_bytes(latest["run"]))
+    assert desk._ask(lambda api: drop_batches(api, "live", RESULT, CLUSTER))
     time.sleep(60)
-    assert not list(store.contents.keys("runs/run/tiles/"))
+    assert not list(store.contents.keys("runs/run/tiles/")) and latest["run"].paused
+    store.leave_room(None)
+    ingest.send(*range(16))
+    ingest.seal()
+    desk._ask(lambda api: api.runs.amend("run", paused=False))
+    assert ingest.require_right() == ["image"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/grants-that-miss-the-need.md"
-)
-def test_a_paused_run_gives_up_its_batches_for_its_ingest() -> None:
-    play(an_ingest_needs_a_paused_runs_batches, 2)
+@pytest.mark.parametrize("moment", ["between batches", "in a batch", "with a batch due"])
+def test_a_paused_run_gives_up_its_batches_for_its_ingest(moment: str) -> None:
+    play(an_ingest_needs_a_paused_runs_batches, 2, moment)
 
 
 def an_ingest_needs_the_room_of_batches(desk: Desk, is_gridding: bool) -> None:

@@ -5,8 +5,8 @@ import time
 import pytest
 
 from skyfacet.api.schemas import NewRun
-from skyfacet.service.quotas import StorageUsage
 from skyfacet.state.commits import FencedRun
+from skyfacet.state.quotas import StorageUsage
 from skyfacet.state.records import Run
 from skyfacet.state.users import CLUSTER
 from skyfacet.workflows.cube.tasks import FromPieces

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from skyfacet.coordinator.passes.base import retry_until_available, say_waiting
 from skyfacet.errors import ConflictError, NotFoundError
-from skyfacet.state.commits import FencedRun, RunEndedError, StepEndedError
+from skyfacet.state.commits import FencedRun, RunEndedError
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Observation
 from skyfacet.state.runs import Runs, abandonment
@@ -35,8 +35,7 @@ async def await_ingest(runs: Runs, fenced: FencedRun, now: Callable[[], float]) 
         found = observations.get(followed.name, followed.id)
         if found.state == "sealed":
             return True
-        if awaited and runs.get(fenced.run.id).drops_batches:
-            raise StepEndedError
+        fenced.require_batches_kept()
         growth = GROWTH if now() < patient_until else 0.0
         return bool(awaited and observations.accepted_bytes(found) >= awaited * (1 + growth))
 

@@ -9,8 +9,9 @@ from collections.abc import Callable
 from functools import partial
 
 from skyfacet.coordinator.passes.base import PassContext, retry_until_available, say_waiting
-from skyfacet.errors import StoreFullError
+from skyfacet.errors import ForbiddenError, StoreFullError
 from skyfacet.state.commits import FencedRun, RunEndedError
+from skyfacet.state.quotas import StorageUsage, Usage
 from skyfacet.state.room import Room, granted_bytes
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import CLUSTER, Users
@@ -30,6 +31,7 @@ async def await_room(
     """
     began = context.clock.now()
     while refusal := await retry_until_available(_extend_grant, runs, context.room, fenced):
+        await retry_until_available(fenced.require_batches_kept)
         if may_wait():
             began = context.clock.now()
         if context.clock.now() > began + PATIENCE:
@@ -41,11 +43,16 @@ async def await_room(
 
 
 def _extend_grant(runs: Runs, room: Room, fenced: FencedRun) -> str:
-    """Commit a larger grant if there is room for one. Return a refusal if the step cannot begin."""
+    """Commit a larger grant if there is room for one. Return a refusal if the step cannot begin.
+
+    What passes the run's charge must also fit in its owner's quota.
+    """
     run, granted = fenced.run, granted_bytes(fenced.run)
     owner, needed = Users(runs.catalog).find(run.owner) or CLUSTER, run.agenda.needed_bytes
     try:
-        fenced.extend_grant(partial(room.grant, user=owner, least=max(needed, granted + 1)))
-    except StoreFullError as refusal:
+        if (uncharged := needed - run.stored_bytes) > 0:
+            StorageUsage(runs.catalog, runs.store, 0).require_quota(owner, Usage(uncharged))
+        fenced.extend_grant(partial(room.grant, user=owner, least=max(needed, granted)))
+    except (ForbiddenError, StoreFullError) as refusal:
         return str(refusal) if needed > granted else ""
     return ""

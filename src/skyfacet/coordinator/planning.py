@@ -59,7 +59,7 @@ class RunPlanner:
         wanted = f"its new plan, since {cause}" if run.must_begin_again else "its plan"
         wanted = "a plan with a finer kernel" if run.held else wanted
         await say_waiting(fenced, wanted)
-        await self._await_turn(run.id)
+        await self._await_turn(fenced)
         began = self._now()
         try:
             made = await self._errands.run(MakePlans(run), PLAN_SECONDS + PATIENCE, NODES_TRIED)
@@ -69,7 +69,7 @@ class RunPlanner:
         else:
             self._errors.pop(run.id, None)
         rest = max(RETRY_SECONDS, REST_FOR_EACH_SECOND * (self._now() - began))
-        await self._await_turn(run.id)
+        await self._await_turn(fenced)
         match made:
             case Submission() if run.awaits_ingest and made.run.has_batches:
                 await retry_until_available(fenced.take_batch, made)
@@ -97,13 +97,15 @@ class RunPlanner:
         if not await retry_until_available(fenced.start):
             await say_waiting(fenced, "its owner to resume it")
             await asyncio.sleep(POLL_SECONDS)
-            await self._await_turn(fenced.run.id)
+            await self._await_turn(fenced)
         elif held := fenced.run.held:
             spent = await retry_until_available(
                 complete_step, fenced, held.manifest, held.statistics
             )
             await retry_until_available(fenced.delete, spent)
 
-    async def _await_turn(self, id: str) -> None:
-        while not self.may_go_on(id):
+    async def _await_turn(self, fenced: FencedRun) -> None:
+        """Even a paused run drops its batches, since its ingest is waiting for their room."""
+        while not (self.may_go_on(fenced.run.id) or fenced.run.drops_batches):
             await asyncio.sleep(POLL_SECONDS)
+            await retry_until_available(fenced.require_batches_kept)

@@ -277,4 +277,7 @@ class StepRunner:
         self._housing.admit()
         if not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
             await say_waiting(fenced, "memory on the facet workers, or its turn")
+        while fenced.run.has_batches and not entry.admitted.done():
+            await retry_until_available(fenced.require_batches_kept)
+            await asyncio.wait([entry.admitted], timeout=1.0)
         return await asyncio.shield(entry.admitted)

@@ -1,6 +1,6 @@
 """Checking and planning a submitted run, before it joins the queue."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -10,6 +10,7 @@ from pydantic import ValidationError
 
 from skyfacet import __version__
 from skyfacet.api.schemas import (
+    BusyError,
     NewInvert,
     NewMosaic,
     NewRegroup,
@@ -41,13 +42,6 @@ from skyfacet.service.following import (
 )
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.mosaic import mosaic_workflow
-from skyfacet.service.quotas import (
-    Usage,
-    receipt_bytes,
-    record_bytes,
-    require_queue_space,
-    steps_bytes,
-)
 from skyfacet.service.regrouping import regrouping_workflow
 from skyfacet.service.sampling import SampledContext, on_a_sample_if_vast
 from skyfacet.service.workflows import build_workflow
@@ -55,16 +49,24 @@ from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.service.workflows.clean import NO_ROOM_FOR_SPECTRA
 from skyfacet.service.workflows.cube_costs import cube_figures
 from skyfacet.state.observations import copy_bytes
-from skyfacet.state.records import Observation, Provenance, Run, Step
+from skyfacet.state.quotas import (
+    Usage,
+    receipt_bytes,
+    record_bytes,
+    steps_bytes,
+)
+from skyfacet.state.records import Observation, Provenance, QueueEntry, Run, Step
 from skyfacet.state.room import granted_bytes, kept_bytes
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import ChunkSource
-from skyfacet.state.users import User
+from skyfacet.state.users import CLUSTER, User
 from skyfacet.system.machine import affordable_cores, memory_caps
 from skyfacet.workflows import SelfCalibrate, new_submission
 from skyfacet.workflows.base import Workflow
 from skyfacet.workflows.following import Follow
 from skyfacet.workflows.selfcal.storage import needed_room
+
+QUEUE_RETRY_SECONDS = 5.0
 
 _MANY_PARTS = 1000
 _MAX_REPLANS = 4
@@ -82,7 +84,7 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     require_priority_allowed(caller, new.options.priority)
     with suppress(NotFoundError):
         return _require_same_request(context.runs.get(id), new)
-    require_queue_space(context.runs.tickets().values(), context.limits.queued_runs, caller)
+    _require_queue_space(context.runs.tickets().values(), context.limits.queued_runs, caller)
     submission = context.run_in_child_process(partial(quick_submission, context, id, new))
     run = submission.run
     records = record_bytes(run) + steps_bytes(run, len(run.agenda.forecast))
@@ -95,6 +97,19 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
         queued = _submit_regrouping(context, new, submission, caller, keep_room)
         return _require_same_request(queued, new)
     return _require_same_request(context.runs.submit(submission, keep_room), new)
+
+
+def _require_queue_space(queue: Collection[QueueEntry], most: int, user: User) -> None:
+    """Raise `BusyError` if the user has queued too many runs, or the queue is full.
+
+    A user with nothing queued is let into a full queue, or a few could shut out the rest.
+    """
+    own = sum(ticket.owner == user.name for ticket in queue)
+    if user.max_runs is not None and own >= user.max_runs:
+        sentence = f"You may queue {user.max_runs} runs at once: submit this one later."
+        raise BusyError(sentence, QUEUE_RETRY_SECONDS)
+    if len(queue) >= most and (own or user is CLUSTER):
+        raise BusyError("The queue is full: submit the run again later.", QUEUE_RETRY_SECONDS)
 
 
 def _with_room(

@@ -13,13 +13,13 @@ from skyfacet.service.children import ChildProcessPool
 from skyfacet.service.fencing import FencedCatalog
 from skyfacet.service.limits import Budget, Limits
 from skyfacet.service.listing import RunListCache, SharedListing, observations_as_json
-from skyfacet.service.quotas import StorageUsage, Usage
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.models import Models
 from skyfacet.state.observations import Observations
 from skyfacet.state.pyramids import Pyramids
+from skyfacet.state.quotas import StorageUsage, Usage
 from skyfacet.state.records import Observation
 from skyfacet.state.room import Room
 from skyfacet.state.runs import Runs

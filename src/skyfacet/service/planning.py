@@ -36,11 +36,11 @@ from skyfacet.service.admission import (
 from skyfacet.service.clusters import Cluster, accepting_cluster, present_cluster
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.service.quotas import Usage, receipt_bytes
 from skyfacet.service.spares import SpareOrder
 from skyfacet.service.workflows.clean import NO_ROOM_FOR_SPECTRA
 from skyfacet.state.backends import NODE_CATALOG, NODE_STORE, open_catalog
 from skyfacet.state.identity import open_cluster_store
+from skyfacet.state.quotas import Usage, receipt_bytes
 from skyfacet.state.records import Run, decode
 from skyfacet.state.runs import Refusal, Submission, abandonment
 from skyfacet.state.users import CLUSTER

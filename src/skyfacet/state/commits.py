@@ -371,6 +371,13 @@ class FencedRun:
         self.delete(refs_in(before.checkpoints))
         delete_many(self.store, parts)
 
+    def require_batches_kept(self) -> None:
+        """Raise `StepEndedError` if the run's ingest has told it to drop its batches."""
+        run = self.run
+        may_drop = run.observation.state == "open" and (run.has_batches or run.agenda.awaited_bytes)
+        if may_drop and not run.drops_batches and self._require_step_under_way()[0].drops_batches:
+            raise StepEndedError
+
     def take_batch(self, submission: Submission) -> None:
         """End a wait for an ingest, with the workflow and the step that `submission` has.
 

@@ -194,7 +194,7 @@ class Room:
                 self._under_way -= size
 
     def grant(self, run: Run, user: User, least: int, documents: int = 0) -> tuple[int, Change]:
-        """Find room for all that a run may store, or failing that for as much as there is.
+        """Find room for all that a run may store, or failing that for the least.
 
         Args:
             run: A new run, or a queued one that wants more than it has been granted.
@@ -228,7 +228,7 @@ class Room:
             )
         if left < needed:
             raise no_room_error(documents + needed)
-        granted = max(wanted - math.ceil(max(kept_bytes(whole) - left, 0)), least)
+        granted = wanted if left >= kept_bytes(whole) else least
         self._expires = time.monotonic()  # so that the next request sees this grant
         return granted, ({GRANTS_KEY: last.version if last else ABSENT}, {GRANTS_KEY: b""}, [])
 

@@ -27,7 +27,6 @@ from skyfacet.errors import BadInputError, ForbiddenError, NotFoundError, StoreF
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.following import drop_batches
-from skyfacet.service.quotas import Usage, record_bytes
 from skyfacet.service.transfers import (
     BINARY_REQUEST,
     BINARY_RESPONSE,
@@ -39,6 +38,7 @@ from skyfacet.service.transfers import (
 from skyfacet.service.views import observation_info
 from skyfacet.state.chunk_table import ROW
 from skyfacet.state.observations import streamed_observation
+from skyfacet.state.quotas import Usage, record_bytes
 from skyfacet.state.records import Observation, SimulationSpec, encode
 from skyfacet.state.senders import RECORD_BYTES
 from skyfacet.state.sources import require_affordable_tally

@@ -1,24 +1,20 @@
-"""How much a user may queue and store. Several nodes may check at once, so a quota is not exact."""
+"""How much a user may store. Several nodes may check at once, so a quota is not exact."""
 
 import operator
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Collection
 from dataclasses import astuple, dataclass, field
 
-from skyfacet.api.schemas import BusyError
 from skyfacet.catalog import Catalog
 from skyfacet.errors import ForbiddenError
 from skyfacet.state.charges import charges
-from skyfacet.state.records import Observation, QueueEntry, Run, encode
+from skyfacet.state.records import Observation, Run, encode
 from skyfacet.state.room import trusted_until
 from skyfacet.state.runs import Runs
 from skyfacet.state.senders import RECORD_BYTES
-from skyfacet.state.users import CLUSTER, User
+from skyfacet.state.users import User
 from skyfacet.store import Store
-
-QUEUE_RETRY_SECONDS = 5.0
 
 RECORD_OVERHEAD = 500
 """Bytes that a record is charged beyond its value, for its keys and for the catalog's index."""
@@ -29,19 +25,6 @@ RECEIPT_BYTES = 1000
 MAX_RECEIPT_SHARES = 20
 """The most shares of the catalog that one run's receipts may take, which is a quarter of etcd.
 Regrouping 400 TB needs about eight."""
-
-
-def require_queue_space(queue: Collection[QueueEntry], most: int, user: User) -> None:
-    """Raise `BusyError` if the user has queued too many runs, or the queue is full.
-
-    A user with nothing queued is let into a full queue, or a few could shut out the rest.
-    """
-    own = sum(ticket.owner == user.name for ticket in queue)
-    if user.max_runs is not None and own >= user.max_runs:
-        sentence = f"You may queue {user.max_runs} runs at once: submit this one later."
-        raise BusyError(sentence, QUEUE_RETRY_SECONDS)
-    if len(queue) >= most and (own or user is CLUSTER):
-        raise BusyError("The queue is full: submit the run again later.", QUEUE_RETRY_SECONDS)
 
 
 def record_bytes(record: object) -> int:
