@@ -7,8 +7,7 @@ as that lacks, and it shrinks again by all that is freed. Now and then it has a 
 checkpoints. So whatever takes more than was kept for it leaves some accepted run unable to end.
 
 On top of the usual checks, no run may name more than was kept for it, or store more unless a fault
-made it repeat some work. It must then free its orphans. Only for a run of planes, which cannot
-always do so, does the store grow.
+made it repeat some work. It must then free its orphans, since the store never grows for them.
 The campaign fails unless it has tried every kind of run, and has met each case in `REQUIRED`.
 """
 
@@ -67,7 +66,6 @@ class RoomJudge(judge.Judge):
         self._documents: dict[str, set[str]] = {}  # those that each run was submitted with
         self._most: dict[str, int] = {}  # bytes that have been kept for each
         self._faults_before: dict[str, int] = {}  # each was submitted
-        self._excused = Counter[str]()  # bytes: see journal/bugs/repeated-work-passes-the-slack.md
         self._seen = set[tuple[str, str]]()
         self._shrink()
 
@@ -112,7 +110,7 @@ class RoomJudge(judge.Judge):
         return sum(max(room.kept_bytes(e) + self._stored(e) - self._most[e.id], 0) for e in active)
 
     def _stored(self, run: Run) -> int:
-        return max(self._stored_by_kind(run).total() - self._excused[run.id], 0)
+        return self._stored_by_kind(run).total()
 
     def _stored_by_kind(self, run: Run) -> Counter[str]:
         """Count what a run stores in its own room, which is all but its checkpoints."""
@@ -129,7 +127,9 @@ class RoomJudge(judge.Judge):
         if id not in self._documents:
             self._documents[id] = set(self._cluster.store.contents.keys(f"runs/{id}/"))
             self._faults_before[id] = self._counts["faults"]
-        self._most[id] = max(self._most.get(id, 0), room.granted_bytes(run) + room.slack_bytes(run))
+        self._most[id] = max(
+            self._most.get(id, 0), room.granted_bytes(run) + room.overhead_bytes(run)
+        )
         judge.require(
             self._named_bytes(run) <= self._most[id], 0, f"Run {id} has outgrown its room."
         )
@@ -150,8 +150,6 @@ class RoomJudge(judge.Judge):
                 is_faulty = self._counts["faults"] > self._faults_before[id]
                 judge.require(is_faulty, 0, f"Run {id} has passed its room by {excess}: {sizes}")
                 self._note(run, "passed their room after a fault")
-                if run.is_made_in_parts:  # whose orphans cannot all be freed before it ends
-                    self._excused[id] += self._stored(run) - self._named_bytes(run)
 
     def _named_bytes(self, run: Run) -> int:
         named = {ref.key: ref.size for ref in self._named[run.id] if "/checkpoints/" not in ref.key}

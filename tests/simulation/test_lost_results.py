@@ -24,10 +24,10 @@ def lose_after_the_last_receipts(desk: Desk, part: str, then=lambda key: None) -
     desk.cluster.catalog.on_effect.clear(), store.on_effect.clear()  # the judge allows no loss
     old = set(store.contents.objects)
 
-    def name_receipts(fenced: FencedRun, receipts: dict, share: float) -> None:
-        real(fenced, receipts, share)
+    def name_receipts(fenced: FencedRun, receipts: dict, *shares: float) -> None:
+        real(fenced, receipts, *shares)
         keys = [key for key in sorted(store.contents.objects) if part in key and key not in old]
-        if keys and share > 0.999 and not lost:
+        if keys and shares[0] > 0.999 and not lost:
             lost.append(keys[0])
             del store.contents.objects[keys[0]], store.synced.objects[keys[0]]
             then(keys[0])

@@ -3,8 +3,6 @@
 import subprocess
 import sys
 import time
-from collections import Counter
-from copy import copy
 from functools import wraps
 from pathlib import Path
 
@@ -22,9 +20,8 @@ from skyfacet.state.users import CLUSTER, User
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from skyfacet.workflows.cube.tasks import AveragePlanes
+from tests.simulation.crashes import CRASHES_IN_A_RUN, every_kind_runs_in_its_room
 from tests.simulation.data import SHAPE
-from tests.simulation.every_kind import KINDS
-from tests.simulation.room import CrampedUser, RoomJudge, cramp
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_following import Ingest
 from tests.simulation.test_scratch import ask_for
@@ -50,18 +47,9 @@ def test_a_campaign_that_has_not_met_every_kind_of_run_fails() -> None:
     assert outcome.returncode == 1 and "has not met" in outcome.stdout, outcome.stderr
 
 
-def every_kind_runs_without_faults(desk: Desk) -> None:
-    cramp()
-    counts, user = Counter[str](), copy(desk)
-    user.__class__, user._judge, user._counts = CrampedUser, RoomJudge(desk.cluster, counts), counts
-    user.leaving = True  # so that it cancels nothing
-    for kind in KINDS:
-        user._run(kind, kind)
-    assert counts["runs complete"] >= len(KINDS) and counts["requests refused for lack of room"]
-
-
-def test_without_faults_no_run_stores_more_than_was_kept_for_it() -> None:
-    play(every_kind_runs_without_faults, 2)
+@pytest.mark.parametrize("crashes", [0, CRASHES_IN_A_RUN])
+def test_no_run_stores_more_than_was_kept_for_it(crashes: int) -> None:
+    play(every_kind_runs_in_its_room, 2, 0, crashes)
 
 
 def pause(desk: Desk, run: str) -> None:
@@ -264,9 +252,6 @@ def scratch_is_written_twice(desk: Desk) -> None:
     desk.wait(lambda: latest["run"].state == "complete", 400)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/orphans-take-a-runs-room.md"
-)
 def test_scratch_that_is_written_twice_after_a_checkpoint_is_freed() -> None:
     play(scratch_is_written_twice, 2)
 

@@ -211,6 +211,7 @@ class Coordinator:
                 hosts = self._context.hosts.pop(id, self._fleet.facet_workers)
                 self._fleet.tell_all(hosts, FacetWorker.forget, id)
                 self._context.between_steps.discard(id)
+                self._context.endings.pop(id, None)
                 self._watch.table.end_step(id)
             self._watch.forget_own_failures_of_ended_runs(set(waiting))
             for id in waiting:

@@ -209,11 +209,13 @@ class StepRunner:
 
     async def _free_orphans(self, fenced: FencedRun) -> bool:
         """Free a run's orphans if less is free than is kept. It must then queue again."""
-        run = fenced.run
+        run, endings = fenced.run, self._context.endings[fenced.run.id]
+        is_owed, endings.is_owed = endings.is_owed, False
         if run.id in self._cleared:  # so that an object which cannot be deleted stops nothing
             self._cleared.remove(run.id)
-        elif run.started and await asyncio.to_thread(self._context.room.is_overdrawn):
-            self._cleared |= {run.id} if await retry_until_available(fenced.free_orphans) else set()
+        elif is_owed or (run.started and await asyncio.to_thread(self._context.room.is_overdrawn)):
+            has_freed = await retry_until_available(fenced.free_orphans, with_saves=is_owed)
+            self._cleared |= {run.id} if has_freed else set()
         return run.id in self._cleared
 
     def _may_wait(self, id: str) -> bool:

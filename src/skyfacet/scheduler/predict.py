@@ -44,11 +44,13 @@ class PredictSchedule(Schedule):
         self.withheld: dict[int, Receipt] = {}
         self.uncommitted: dict[int, Receipt] = {}
         self._shares = plan.costs / plan.costs.sum()
+        self._sizes = plan.sizes / max(plan.sizes.sum(), 1)
         self._written = np.zeros(plan.unit_count, bool)
         for unit, receipt in committed:
             self._count(unit, receipt)
         self._unwritten = int((~self._written).sum())
         self._committed_share = float(self._shares[self._written].sum())
+        self._committed_size = float(self._sizes[self._written].sum())
         self._enqueue(np.flatnonzero(~self._written).tolist())
 
     @property
@@ -77,6 +79,7 @@ class PredictSchedule(Schedule):
     def _count(self, unit: int, receipt: Receipt) -> None:
         self._written[unit] = True
         self._shares[unit] *= receipt.outcome == "made"
+        self._sizes[unit] *= receipt.outcome == "made"
         self.tally += receipt.tally
         self.sums += receipt.sums or PredictedSums()
 
@@ -150,11 +153,16 @@ class PredictSchedule(Schedule):
         """
         return self._committed_share + float(self._shares[list(units)].sum())
 
+    def filled_fraction_with(self, units: Iterable[int]) -> float:
+        """Return the same by the units' sizes, which their costs need not follow."""
+        return self._committed_size + float(self._sizes[list(units)].sum())
+
     def durable_fraction_without(self, units: Iterable[int]) -> float:
         return max(self._committed_share - float(self._shares[list(units)].sum()), 0.0)
 
     def on_receipts_committed(self, batch: dict[int, Receipt]) -> None:
         self._committed_share = self.durable_fraction_with(batch)
+        self._committed_size = self.filled_fraction_with(batch)
         for unit in batch:
             del self.uncommitted[unit]
 

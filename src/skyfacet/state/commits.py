@@ -49,7 +49,7 @@ from skyfacet.state.records import (
     decode,
     encode,
 )
-from skyfacet.state.room import granted_bytes
+from skyfacet.state.room import grant_for_plan, granted_bytes
 from skyfacet.state.rules import own_rules
 from skyfacet.state.run_keys import pieces_folder
 from skyfacet.state.runs import (
@@ -176,10 +176,12 @@ class FencedRun:
 
         self._commit(change)
 
-    def name_receipts(self, receipts: Mapping[int, Receipt], share: float) -> None:
+    def name_receipts(
+        self, receipts: Mapping[int, Receipt], share: float, filled: float | None = None
+    ) -> None:
         """Commit these units' receipts, which makes their predicted chunks readable.
 
-        `share` of the pass then has receipts.
+        `share` of the pass then has receipts, and so has the share `filled` of its bytes.
 
         A unit keeps its first receipt, so a chunk never changes once it could be read.
         """
@@ -193,6 +195,7 @@ class FencedRun:
             raise UnavailableError(_NO_ROOM)
 
         def change(run: Run) -> Run:
+            run = replace(run, agenda=replace(run.agenda, filled=filled))
             if run.lost_progress or lacks_scratch:
                 lacks = run.lacks_scratch or lacks_scratch
                 return _with_saved_share(replace(run, lacks_scratch=lacks), share)
@@ -203,11 +206,13 @@ class FencedRun:
     def discard_receipts(self, units: Sequence[int], share: float, warning: str) -> None:
         """Have units done again whose results nobody has seen. `share` of the pass is left."""
         keys = [receipt_key(self.run.id, self.run.step.name, unit) for unit in units]
+
+        def change(run: Run) -> Run:
+            run = replace(run, agenda=replace(run.agenda, filled=None))
+            return _with_saved_share(_with_warnings(run, [warning]), share)
+
         for first in range(0, len(keys), MAX_RECEIPTS):
-            self._commit(
-                lambda run: _with_saved_share(_with_warnings(run, [warning]), share),
-                spent=keys[first : first + MAX_RECEIPTS],
-            )
+            self._commit(change, spent=keys[first : first + MAX_RECEIPTS])
 
     def write_manifest(self, manifest: Manifest) -> Ref:
         """Check that a step's manifest counts every chunk once, and store it."""
@@ -276,20 +281,21 @@ class FencedRun:
         self._commit(lambda run: run)
         delete_many(self.store, keys)
 
-    def may_have_orphans(self) -> bool:
-        return bool(find_orphans(self._runs, self.run))
+    def unnamed_keys(self) -> list[str]:
+        """List the objects that would be orphans if the pass under way ended now."""
+        return find_orphans(self._runs, self.run, with_saves=True)
 
-    def free_orphans(self) -> bool:
+    def free_orphans(self, with_saves: bool) -> bool:
         """Delete what lost passes have left, and return whether there was any.
 
         The commit comes between the listing and the search for names. After it, no earlier pass can
         commit or be adopted, so nothing that was listed can gain a name. This handle is void too.
         """
         with suppress(DamagedError):  # orphans can then not be told from results
-            if not (listed := find_orphans(self._runs, self.run)):
+            if not (listed := find_orphans(self._runs, self.run, with_saves)):
                 return False
             self._commit(lambda run: replace(run, clearings=run.clearings + 1))
-            orphans = orphans_among(listed, self._runs, self.run)
+            orphans = orphans_among(listed, self._runs, self.run, with_saves)
             delete_many(self.store, orphans)
         return self.run.clearings != self._clearings
 
@@ -345,7 +351,7 @@ class FencedRun:
                 return run
             old, held = run.agenda, 0 if drops_parts else run.agenda.held_bytes
             expired = (s.manifest for s in run.steps_ever if s.manifest and run.has_expired(s.name))
-            granted = granted_bytes(run)  # any more is sought before its first step
+            granted = grant_for_plan(run, new)  # any more is sought before its first step
             abandoned = AbandonedSteps(old.step_number, (), tuple(expired), held, lost)
             run = replace(
                 new,

@@ -326,6 +326,9 @@ class Agenda:
     """If the step under way only waits for an ingest: the bytes of chunks that must have been
     accepted for there to be another batch, or 0 if nothing but the seal will do."""
     step_bytes: int = 0  # of the result of the step under way, and of the run's scratch
+    scattered_bytes: int = 0  # of that scratch, which the finished steps have written
+    scattering_bytes: int = 0  # and which the step under way writes
+    filled: float | None = None  # the share of that step's `receipted_bytes` that has receipts
 
     @property
     def needed_bytes(self) -> int:
@@ -396,6 +399,7 @@ class Run:
     beginnings: int = 0  # how often it has begun again
     lacks_scratch: bool = False  # some has been found lost, and it has yet to be written again
     room_bytes: int | None = None  # that it has been granted in the store, if not `stored_bytes`
+    padding: float | None = None  # what it stores besides, for each byte of that, if known
     clearings: int = 0  # how often its orphans have been freed, which voids all earlier passes
     drops_batches: bool = False  # since the ingest that it follows needs their room
 

@@ -34,11 +34,17 @@ RECOUNT_REST = 20.0
 SHARES = 256
 """A process's share is one of so many, since all the others may be giving room away as well."""
 
-SMALL_RUNS_SLACK = 2**28
-"""A run's slack is a quarter of its grant, up to so many bytes, or a sixteenth if that is more."""
+BLOCK = 2**12
+"""A disk rounds each object up to a multiple of so many bytes."""
 
-STEP_OVERHEAD, RECEIPT_OVERHEAD, PREDICTION_OVERHEAD = 2**13, 2**10, 2**12
-"""The bytes for a step's manifest, for a unit's index, and for padding a predicted chunk."""
+STEP_OVERHEAD = RECEIPT_OVERHEAD = 2 * BLOCK
+"""The bytes for a step's manifest, or for a unit's index, and for rounding up its other object."""
+
+CHUNK_OVERHEAD = 128
+"""The bytes for a predicted chunk's entry in its unit's index."""
+
+LISTS_SHARE = 1 / 256
+"""The lists of a large result's objects and checksums take less than this share of its size."""
 
 GRANTS_KEY = "grants"
 """Rewritten with each grant that passes a process's share, so that of two at once, one loses."""
@@ -63,18 +69,35 @@ def unwritten_bytes(run: Run) -> int:
 
 
 def _scratch_bytes(run: Run) -> int:
-    """Return the least that a run's scatters have stored. A later try replaces the first."""
-    first = (each for each in run.steps if each.name.endswith(PIECES) and not run.lacks_scratch)
-    return round(sum(each.statistics.get("least_scratch_bytes", 0) for each in first))
+    """Return the part of its grant that a run's finished scatters have filled."""
+    is_to_be_freed = run.lacks_scratch and run.step.kind != PIECES
+    return 0 if is_to_be_freed else run.agenda.scattered_bytes
 
 
-def slack_bytes(run: Run) -> int:
-    """Return the room for what a grant leaves out: manifests, padding, and work done twice."""
+def overhead_bytes(run: Run) -> int:
+    """Return what a run stores besides the pixels and the samples that its grant counts.
+
+    The padding is not known for a regrouping, a solve, batches, or a run of format 4.
+    """
     granted, chunks = granted_bytes(run), run.observation.accepted.chunks
     late = 2 * bool(run.provenance.settings.get("follow"))  # a plan and a workflow, at the seal
-    overheads = STEP_OVERHEAD * (len(run.all_steps) + late) + RECEIPT_OVERHEAD * run.receipts
-    padding = PREDICTION_OVERHEAD * chunks * (run.kind == "predict")
-    return overheads + padding + max(min(granted // 4, SMALL_RUNS_SLACK), granted // 16)
+    indices = STEP_OVERHEAD * (len(run.all_steps) + late) + RECEIPT_OVERHEAD * run.receipts
+    indices += CHUNK_OVERHEAD * chunks * (run.kind == "predict")
+    if run.padding is None:
+        return indices + unknown_padding(granted)
+    return indices + math.ceil(granted * (run.padding + LISTS_SHARE))
+
+
+def unknown_padding(size: int) -> int:
+    """Allow for padding that no plan tells: a quarter up to 256 MiB, or else a sixteenth."""
+    return max(min(size // 4, 2**28), size // 16)
+
+
+def grant_for_plan(run: Run, planned: Run) -> int:
+    """Return what is left of a run's grant, once it has paid for a new plan's larger overhead."""
+    granted = granted_bytes(run)
+    more = overhead_bytes(replace(planned, room_bytes=granted)) - overhead_bytes(run)
+    return max(granted - max(more, 0), 0)
 
 
 def kept_bytes(run: Run) -> int:
@@ -82,9 +105,14 @@ def kept_bytes(run: Run) -> int:
 
     Its checkpoints go when their step ends, so the later steps can have their room.
     """
+    lent = min(_later_bytes(run), _checkpoint_bytes(run))
+    return unwritten_bytes(run) - lent + overhead_bytes(run)
+
+
+def _later_bytes(run: Run) -> int:
+    """Return the part of a run's grant that only its later steps will fill."""
     unwritten = unwritten_bytes(run)
-    later = max(unwritten - (run.agenda.step_bytes or unwritten), 0)
-    return unwritten - min(later, _checkpoint_bytes(run)) + slack_bytes(run)
+    return max(unwritten - (run.agenda.step_bytes or unwritten), 0)
 
 
 def _checkpoint_bytes(run: Run) -> int:
@@ -164,8 +192,21 @@ class Room:
         self.refresh(size)
         return self._left(size, self._margin(size, user), *own)
 
+    def left_at_end(self, run: Run, held: float, least: int) -> float:
+        """Return the spare room that a queued run would leave, which is negative if it lacks some.
+
+        Args:
+            run: Its record.
+            held: The part of its grant that it has filled, beyond what the record shows.
+            least: The bytes that it is known to need, whatever its grant.
+        """
+        rest = max(unwritten_bytes(run) - held, 0)
+        rest += overhead_bytes(run) * rest / max(granted_bytes(run), 1)
+        rest -= min(_later_bytes(run), _checkpoint_bytes(run))
+        return self.left(max(round(rest), least), CLUSTER, run.id)
+
     def is_overdrawn(self) -> bool:
-        """Tell whether less is free than is kept, as when runs have used their slack."""
+        """Tell whether less is free than is kept, as when lost workers have left objects."""
         self.refresh(sum(self._account.kept.values()) / SHARES)
         return self._account.spare() < 0
 
@@ -220,12 +261,8 @@ class Room:
         # Only the excess is new to an owner who is charged for the run already.
         margin = self._margin(size, user, run.stored_bytes * (run.id in self._account.kept))
         left = self._left(documents, margin, run.id)
-        smallest = replace(run, room_bytes=least)
-        needed = kept_bytes(smallest)
-        if run.started:  # it is not failed for want of slack against a fault
-            needed = min(
-                needed, unwritten_bytes(smallest) + slack_bytes(replace(run, room_bytes=0))
-            )
+        padding = (run.padding or 0.0) if run.started else run.padding  # no guess may fail a run
+        needed = kept_bytes(replace(run, room_bytes=least, padding=padding))
         if left < needed:
             raise no_room_error(documents + needed)
         granted = wanted if left >= kept_bytes(whole) else least

@@ -21,6 +21,10 @@ def pieces_folder(run_id: str) -> str:
     return f"{folder(run_id)}pieces/"
 
 
+def unfinished_folder(run_id: str) -> str:
+    return f"{folder(run_id)}unfinished/"
+
+
 def folders_of(*needs: Observation | Ref) -> set[str]:
     """Return the folders of the observations, uploads and runs that hold these things."""
     folders = set()

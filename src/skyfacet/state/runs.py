@@ -99,7 +99,8 @@ _UNREADABLE = "The record of this run could not be read."
 
 def bytes_written(run: Run) -> int:
     """Estimate what the results that a run has stored so far count for."""
-    by_receipts = 0.0 if run.step.manifest else run.step_progress * run.step.receipted_bytes
+    share = run.step_progress if run.agenda.filled is None else run.agenda.filled
+    by_receipts = 0.0 if run.step.manifest else share * run.step.receipted_bytes
     return run.agenda.held_bytes + round(by_receipts)
 
 

@@ -186,6 +186,14 @@ class Scratch:
             yield list(map(ScratchObject._make, rows[wanted.all(axis=1)].tolist()))
 
 
+def names_in(rows: memoryview) -> list[str]:
+    """List the names of the objects in some rows of a `ScratchTable`."""
+    return [
+        ScratchObject(int(start), int(end), 0, 0, 0, 0).name
+        for start, end in _rows(rows)[:, :2].tolist()
+    ]
+
+
 def read_scratch(store: Store, ref: Ref, start: int) -> memoryview:
     with LostPieceError.for_damage_to(ref.key):
         return read(store, ref, start)

@@ -56,6 +56,7 @@ def new_submission(
     writing = (each for each in history.forecast if isinstance(each.operation, Map | Rewrite))
     receipts = sum(documents.unit_counts[each.data.plan] for each in writing)
     run = replace(run, receipts=receipts, format=FORMAT_VERSION, rules=own_rules())
+    run = replace(run, padding=workflow.padding(history.forecast, documents.layouts))
     effort = sum(each.chance * each.effort for each in history.forecast)
     ticket = QueueEntry(
         run.owner, run.priority, needs=tuple(sorted(documents.needs)), effort=effort

@@ -9,7 +9,7 @@ that clean stop at the next step instead, and have a `forecast` apart.
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, fields, is_dataclass, replace
 from itertools import count
 from typing import Any, Self
@@ -33,6 +33,8 @@ from skyfacet.state.artifacts import Manifest, StoredGains, StoredImage, refs_in
 from skyfacet.state.records import Agenda, Forecast, Observation, Step, encode
 from skyfacet.state.runs import document_ref, folders_of
 from skyfacet.store import Ref
+from skyfacet.transform import Layout
+from skyfacet.workflows.padding import padding_bytes
 
 COARSE = "coarse-"
 """What is put before the name of a result that has to be made again with a finer kernel."""
@@ -216,6 +218,20 @@ class Workflow(ABC):
         """Return the room that a step needs in the store, beside the earlier steps' results."""
         return step.stored_bytes + getattr(self, "scratch_bytes", 0)
 
+    def scattered_bytes(self, ahead: list[StepOutcome]) -> tuple[int, int]:
+        """Return the scratch that is there before these steps, and that the first one writes."""
+        return 0, 0
+
+    def padding(self, forecast: list[StepOutcome], layouts: Mapping[Ref, Layout]) -> float | None:
+        """Return what the run stores besides, for each byte of `max_bytes`.
+
+        It is None for a run that solves, since the data decide what it surveys and makes again.
+        """
+        if any("gains" in e.operation.makes or e.data.plan not in layouts for e in forecast):
+            return None
+        steps = [(each.operation, layouts[each.data.plan], each.stored_bytes) for each in forecast]
+        return padding_bytes(steps) / max(sum(each.stored_bytes for each in forecast), 1)
+
     def share_done(self, history: StepHistory) -> float:
         """Return the least that the finished steps count for, if the run can end early."""
         return 0.0
@@ -272,6 +288,7 @@ class Workflow(ABC):
         ]
         if ahead:
             steps.append(_step_for(ahead[0], forecast.pop(0).share, later=ahead[1:]))
+        scattered, scattering = self.scattered_bytes(ahead)
         return Agenda(
             steps=tuple(steps),
             done=len(finished),
@@ -283,6 +300,8 @@ class Workflow(ABC):
             held_bytes=sum(each.stored_bytes for each in done),
             planes=self.plane_names,
             step_bytes=self.step_bytes(ahead[0]) if ahead else 0,
+            scattered_bytes=scattered,
+            scattering_bytes=scattering,
         )
 
 
@@ -323,6 +342,7 @@ class RunDocuments:
     """The folders of other things in the store, which must not be deleted until the run ends."""
     max_facets: int = 0
     unit_counts: dict[Ref, int] = field(default_factory=dict)  # by plan
+    layouts: dict[Ref, Layout] = field(default_factory=dict)  # likewise
 
     def add(self, name: str, data: bytes) -> Ref:
         self.contents[ref := document_ref(self.run, name, data)] = data
@@ -341,6 +361,7 @@ class RunDocuments:
         self.max_facets = max(self.max_facets, plan.checkpoint_count)
         seconds, pixels = float(plan.costs.sum()), plan.layout.image.size**2
         self.unit_counts[ref := self.add("plan", plan.encode())] = plan.unit_count
+        self.layouts[ref] = plan.layout
         return Dataset(observation, ref, seconds, pixels, thin)
 
     def image(self, name: str, image: StoredImage) -> Input:

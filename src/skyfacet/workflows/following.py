@@ -6,7 +6,7 @@ the data. Its counts are the sums of theirs, and it is committed only if they eq
 A worker gives the run a new version of this workflow with each batch: see `service.following`.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from skyfacet.operations import Invert
@@ -14,6 +14,8 @@ from skyfacet.operations.base import PIXEL_BYTES, Dataset
 from skyfacet.operations.batches import InvertBatch, JoinBatches
 from skyfacet.state.observations import TakenChunks
 from skyfacet.state.records import Agenda, Step
+from skyfacet.store import Ref
+from skyfacet.transform import Layout
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
 from skyfacet.workflows.image import error_of
 
@@ -69,6 +71,9 @@ class Follow(Workflow):
 
     def aliases(self, history: StepHistory) -> dict[str, str]:
         return {"image": "image"}
+
+    def padding(self, forecast: list[StepOutcome], layouts: Mapping[Ref, Layout]) -> None:
+        """It is not known, since each batch has a plan of its own."""
 
     def max_bytes(self, forecast: list[StepOutcome]) -> int:
         return PIXEL_BYTES * self.whole.pixels * (1 + JOINED_AT_ONCE * bool(self.awaited_bytes))

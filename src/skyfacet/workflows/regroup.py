@@ -1,12 +1,14 @@
 """The workflow of `skyfacet regroup`."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
 from skyfacet.operations import Gather, Scatter, SortLoads
 from skyfacet.operations.base import Dataset
 from skyfacet.store import Ref
-from skyfacet.workflows.base import StepHistory, Workflow
+from skyfacet.transform import Layout
+from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -21,6 +23,9 @@ class Regroup(Workflow):
 
     def aliases(self, history: StepHistory) -> dict[str, str]:
         return {"image": history.outcomes[-1].name}  # the manifest that is given by default
+
+    def padding(self, forecast: list[StepOutcome], layouts: Mapping[Ref, Layout]) -> None:
+        """It is not known, since each chunk that a row is cut into repeats its coordinates."""
 
     def steps(self, history: StepHistory) -> None:
         common: dict[str, Any] = {

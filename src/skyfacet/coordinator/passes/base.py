@@ -2,22 +2,24 @@
 
 import asyncio
 import logging
-import math
 import time
 from abc import ABC, abstractmethod
-from collections import defaultdict
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from contextvars import copy_context
 from dataclasses import dataclass, field, replace
-from functools import wraps
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
+
+import numpy as np
+from numpy.typing import NDArray
 
 from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.errands import Errands
 from skyfacet.coordinator.fleet import WorkerFleet, WorkerLostError
 from skyfacet.coordinator.inheritance import InheritedJob
 from skyfacet.coordinator.passes.report import PassProgressReport
+from skyfacet.coordinator.passes.room import Endings, PassRoom
 from skyfacet.coordinator.store_watch import STORE_WATCH, StoreWatch
 from skyfacet.data.parts import ChunkOrPart
 from skyfacet.errors import (
@@ -56,7 +58,6 @@ from skyfacet.state.commits import DeposedError, FencedRun, StepEndedError
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.records import LivePassProgress
 from skyfacet.state.room import Room
-from skyfacet.state.users import CLUSTER
 from skyfacet.store import Ref, Store, exists
 from skyfacet.system.killable import ChildDiedError, ChildKilledError
 from skyfacet.workers.actor import WorkerActor
@@ -78,9 +79,6 @@ SLOWEST_CORE = 100.0  # times the planner's estimate
 SLOWEST_STORE = 1e6  # bytes/s
 CONTROL_SECONDS = 60.0
 FAREWELL_SECONDS = 0.5
-ORPHAN_SECONDS = 15.0
-"""How long a pass whose write has failed waits for room, before it looks for orphans."""
-
 SUSPECT_SECONDS = 10.0  # for which one object fails before the run names it
 NUMBERS_PER_FENCE = 1 << 32
 """How many numbers each coordinator has for a pass's attempts, and for its facets' incarnations."""
@@ -115,10 +113,14 @@ async def retry_until_available(step: Callable[P, T], *args: P.args, **kwargs: P
         try:
             return await _retry_once_on_damage(lambda: asyncio.to_thread(step, *args, **kwargs))
         except UnavailableError as error:
-            log.warning("Waiting to repeat %s: %s", getattr(step, "__name__", step), error)
-            if error.unwritten_bytes and (watch := STORE_WATCH.get()):
-                watch.suspect_own_node(error.unwritten_bytes)
-            await asyncio.sleep(error.retry_after)
+            await _wait_to_repeat(step, error)
+
+
+async def _wait_to_repeat(step: object, error: UnavailableError) -> None:
+    log.warning("Waiting to repeat %s: %s", getattr(step, "__name__", step), error)
+    if error.unwritten_bytes and (watch := STORE_WATCH.get()):
+        watch.suspect_own_node(error.unwritten_bytes)
+    await asyncio.sleep(error.retry_after)
 
 
 async def say_waiting(fenced: FencedRun, reason: str) -> None:
@@ -155,6 +157,7 @@ class PassContext:
     """The facet workers that may keep a run's tiles, if no earlier coordinator has begun it."""
     between_steps: set[str] = field(default_factory=set)
     """The runs of which this coordinator has ended a step, and has yet to begin the next."""
+    endings: dict[str, Endings] = field(default_factory=lambda: defaultdict(Endings))  # by run
 
 
 class Pass(ABC, Generic[S, O]):
@@ -183,7 +186,9 @@ class Pass(ABC, Generic[S, O]):
         self._missing: dict[str, MissingObjectError] = {}  # what workers have not found, by message
         self._suspects: dict[str, float] | None = {}  # when each first failed; None after a warning
         self._used: set[Worker] = set()
-        self._is_adopted = self._seeks_orphans = False
+        endings = context.endings[job.run]
+        self._own_room = PassRoom(self._room, fenced, endings, self._held_bytes, self._not_held)
+        self._storing = Counter[int]()  # the attempts at each unit that may be writing
         self._ledgers_read = asyncio.Event()  # of the facets that it has adopted
         self._variables = copy_context()  # its step's, whichever task hands out its units
         self._tasks: set[asyncio.Task[None]] = set()
@@ -200,6 +205,23 @@ class Pass(ABC, Generic[S, O]):
     def _gather_results(self) -> PassResults:
         """Return what the workers have made, once the schedule is done."""
 
+    def _held_bytes(self) -> float:
+        """Return the part of the run's grant that the pass has filled, but has not committed."""
+        return 0.0
+
+    @abstractmethod
+    def _not_held(self) -> Callable[[set[str]], set[str]]:
+        """Return a function that drops the keys of that work from a set. It may read the store."""
+
+    @property
+    def _units_bytes(self) -> int:
+        """The bytes that all the pass's units store, as opposed to its facets."""
+        return self._fenced.run.step.receipted_bytes + self._fenced.run.agenda.scattering_bytes
+
+    def _bytes_of(self, units: Sequence[int] | NDArray[np.bool_]) -> float:
+        sizes = self.schedule.plan.sizes
+        return self._units_bytes * float(sizes[units].sum() / max(sizes.sum(), 1))
+
     async def _require_saved_work(self) -> None:
         """Raise `DamagedError` if the store has lost work that the pass saved, and has not read."""
 
@@ -209,7 +231,6 @@ class Pass(ABC, Generic[S, O]):
         Call this once, before `run`.
         """
         self._used.update(job.holdings)
-        self._is_adopted = True
         adopted = job.facets
         for incarnation in adopted.values():
             self.schedule.adopt(incarnation)
@@ -230,6 +251,7 @@ class Pass(ABC, Generic[S, O]):
             while facets.is_current(each) and each.facet in facets.away:
                 await asyncio.sleep(0.02)
         self._ledgers_read.set()
+        await self._own_room.before_repeat()
 
     async def run(self) -> None:
         """Carry out the pass, and commit its result.
@@ -361,7 +383,7 @@ class Pass(ABC, Generic[S, O]):
 
     async def _run_unit_attempt(self, attempt: UnitAttempt) -> None:
         try:
-            await self._compute_unit(attempt)
+            await self._compute_in_room(attempt)
         except (WorkerLostError, WorkAbandonedError):
             self.schedule.on_attempt_abandoned(attempt)
         except PeerUnreachableError as error:
@@ -370,12 +392,32 @@ class Pass(ABC, Generic[S, O]):
         except UnavailableError as error:
             self._pause_for_store(attempt.gridder.node, error)
             self.schedule.on_attempt_abandoned(attempt)
+        except StepEndedError:
+            raise
         except Exception as error:
             self._log.warning("Unit %d failed on %s: %r", attempt.unit, attempt.gridder.name, error)
             self._note_if_missing(error)
             self.schedule.failed(attempt, describe_error(error), self._now())
         self.start_scheduled_calls()
         self._feed(attempt.gridder)
+
+    async def _compute_in_room(self, attempt: UnitAttempt) -> None:
+        """Compute a unit. A second attempt beside a slow one needs spare room for its result."""
+        unit, room = attempt.unit, self._own_room
+        self._storing[unit] += 1
+        try:
+            if self._units_bytes and self._storing[unit] == 1:
+                await room.before_try(("unit", unit))
+            elif self._units_bytes and not (
+                attempt.adopted or await room.fits(self._bytes_of([unit]))
+            ):
+                await asyncio.sleep(STORE_PAUSE)
+                raise WorkAbandonedError
+            if self._units_bytes and attempt.id not in self.schedule.running:  # by now
+                raise WorkAbandonedError
+            await self._compute_unit(attempt)
+        finally:
+            self._storing[unit] -= 1
 
     async def _report_missed_hosts(self, attempt: UnitAttempt, missed: MissedHosts) -> None:
         """Tell the schedule of broken connections, on which every unit would otherwise wait."""
@@ -452,45 +494,23 @@ class Pass(ABC, Generic[S, O]):
         """Pause the pass. Name the first object that fails again while the store serves others."""
         self._store_watch.suspect(node, error.unwritten_bytes)
         self.schedule.pause(self._now())
-        if error.unwritten_bytes and self._has_lost_work and not self._seeks_orphans:
-            self._seeks_orphans = True
-            self._spawn_task(self._look_for_orphans(error))
+        if error.unwritten_bytes:
+            self._spawn_task(self._own_room.require(error.unwritten_bytes))
         if isinstance(error, SuspectObjectError) and self._suspects is not None:
             first_failed = self._suspects.setdefault(str(error), self._now())
             if self._now() - first_failed >= SUSPECT_SECONDS:
                 self._suspects = None
                 self._spawn_task(self._warn(f"The run has had to wait. {error}"))
 
-    @property
-    def _has_lost_work(self) -> bool:
-        return self._is_adopted or not self._used <= self._fleet.members.keys()
-
-    async def _look_for_orphans(self, error: UnavailableError) -> None:
-        await asyncio.sleep(ORPHAN_SECONDS)
-        await asyncio.to_thread(self._end_if_orphans_may_have_the_room, error)
-        self._seeks_orphans = False
-
-    def _end_if_orphans_may_have_the_room(self, error: UnavailableError) -> None:
-        """Raise `StepEndedError` in that case, since they can be freed only between passes."""
-        with suppress(UnavailableError, DamagedError):
-            is_full = self._room.left(error.unwritten_bytes, CLUSTER, self.job.run) < 0
-            if is_full and self._fenced.may_have_orphans():
-                raise StepEndedError from error
-
     async def _write_at_end(self, write: Callable[[Any], T], argument: object) -> T:
         """Repeat one of the coordinator's own writes until it succeeds, or orphans end the pass."""
-        patience = time.monotonic() + ORPHAN_SECONDS if self._has_lost_work else math.inf
-
-        @wraps(write)
-        def attempt() -> T:
+        while True:
             try:
-                return write(argument)
+                return await _retry_once_on_damage(lambda: asyncio.to_thread(write, argument))
             except UnavailableError as error:
-                if error.unwritten_bytes and time.monotonic() > patience:
-                    self._end_if_orphans_may_have_the_room(error)
-                raise
-
-        return await retry_until_available(attempt)
+                await _wait_to_repeat(write, error)
+                if error.unwritten_bytes:
+                    await self._own_room.require(error.unwritten_bytes)
 
     async def _warn(self, warning: str) -> None:
         async with self._committing:

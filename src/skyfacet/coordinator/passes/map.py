@@ -2,6 +2,7 @@
 
 import asyncio
 from abc import abstractmethod
+from collections.abc import Callable
 from contextlib import suppress
 from typing import cast
 
@@ -97,6 +98,14 @@ class ReceiptPass(Pass[PredictSchedule, O]):
             return cast(Ref, error.ref)
         return next((ref for ref in refs if not exists(self._store, ref.key)), None)
 
+    def _held_bytes(self) -> float:
+        return self._bytes_of([*self.schedule.withheld, *self.schedule.uncommitted])
+
+    def _not_held(self) -> Callable[[set[str]], set[str]]:
+        receipts = [*self.schedule.withheld.values(), *self.schedule.uncommitted.values()]
+        held = (ref.key for each in receipts for ref in self._objects_of(each, self._store))
+        return lambda keys: keys.difference(held)
+
     def tick(self) -> None:
         """Commit the receipts that have gathered since the last tick, so that commits stay few."""
         self._commit_soon()
@@ -111,9 +120,9 @@ class ReceiptPass(Pass[PredictSchedule, O]):
             while self.schedule.uncommitted:
                 await self._await_budget()
                 batch = self.schedule.receipts_to_commit()
-                await retry_until_available(
-                    self._fenced.name_receipts, batch, self.schedule.durable_fraction_with(batch)
-                )
+                share = self.schedule.durable_fraction_with(batch)
+                filled = self.schedule.filled_fraction_with(batch)
+                await retry_until_available(self._fenced.name_receipts, batch, share, filled)
                 self.schedule.on_receipts_committed(batch)
 
 

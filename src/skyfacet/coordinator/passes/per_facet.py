@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from collections.abc import Callable
 from typing import Any
 
 from skyfacet.coordinator.passes.base import Pass, PassContext
@@ -50,6 +51,7 @@ class PerFacetPass(Pass[FacetSchedule, PerFacet]):
         ):
             self._orders.set_result(self.operation.decide(job, self._materials, schedule.reports))
         orders = await asyncio.shield(self._orders)
+        await self._own_room.before_try(("facet", incarnation.facet))
         self._tries[incarnation.facet] += 1
         is_repeat = self._may_be_repeat or self._tries[incarnation.facet] > 1
         begun = await self._call_facet_worker(
@@ -76,6 +78,14 @@ class PerFacetPass(Pass[FacetSchedule, PerFacet]):
             )
         await self._confirm(ref.key for ref in refs_in(answer.value))
         return answer.value
+
+    def _held_bytes(self) -> float:
+        share = len(self.schedule.parts) / self.job.layout.facet_count
+        return share * self._fenced.run.agenda.step_bytes
+
+    def _not_held(self) -> Callable[[set[str]], set[str]]:
+        parts = list(self.schedule.parts.values())
+        return lambda keys: keys - {ref.key for ref in refs_in(parts)}
 
     def _gather_results(self) -> PassResults:
         parts = [self.schedule.parts[facet] for facet in range(self.job.layout.facet_count)]

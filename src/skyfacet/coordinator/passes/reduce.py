@@ -3,7 +3,7 @@
 import asyncio
 import random
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from itertools import compress, starmap
 
@@ -42,7 +42,7 @@ from skyfacet.state.artifacts import StoredImage, refs_in
 from skyfacet.state.checkpoints import COPIES, Ledger
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import Checkpoint
-from skyfacet.state.room import slack_bytes
+from skyfacet.state.room import overhead_bytes
 from skyfacet.state.users import CLUSTER
 from skyfacet.store import Ref
 from skyfacet.workers.facet_worker import FacetWorker
@@ -284,7 +284,8 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         )
         known = (copy.size for each in run.checkpoints.values() for copy in each.copies)
         size = max(known, default=2 * result // self.schedule.shards.summing)  # in double precision
-        return COPIES * size, result + slack_bytes(run)
+        scratch = round(self._units_bytes - self._scattered_bytes())
+        return COPIES * size, result + scratch + overhead_bytes(run)
 
     async def _seek_room_to_stop(self) -> None:
         """Let the pass wind down again, if the store now has room to save all its facets."""
@@ -316,6 +317,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
     async def _finish_facet(self, incarnation: FacetIncarnation) -> None:
         others = self.schedule.awaited.get(incarnation.facet, ())
         awaited = {each: self.schedule.tiles[each][0] for each in others}
+        await self._own_room.before_try(("facet", incarnation.facet))
         tile, tally = await self._call_facet_worker(
             incarnation, FacetWorker.finish, self.job.id, incarnation, awaited
         )
@@ -364,6 +366,23 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         self.schedule.counts["checkpoints"] += 1
         await self._discard(garbage)
         return True
+
+    def _scattered_bytes(self) -> float:
+        units = np.arange(self.job.unit_count)
+        return self._units_bytes and self._bytes_of(self.schedule.processed_units_mask(units))
+
+    def _held_bytes(self) -> float:
+        if self._units_bytes:
+            return self._scattered_bytes()
+        share = len(self.schedule.tiles) / self.schedule.shards.summing
+        return share * self._fenced.run.agenda.step_bytes
+
+    def _not_held(self) -> Callable[[set[str]], set[str]]:
+        """Only the facets know which pieces are theirs, but all are until some work is repeated."""
+        if self._units_bytes and not self._own_room.has_repeated:
+            return lambda keys: set()
+        results = [result for result, _ in self.schedule.tiles.values()]
+        return lambda keys: keys - {ref.key for ref in refs_in(results)}
 
     def _gather_results(self) -> PassResults:
         finished = [self.schedule.tiles[shard] for shard in range(self.schedule.shards.summing)]

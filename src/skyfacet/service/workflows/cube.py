@@ -34,10 +34,14 @@ from skyfacet.service.workflows.cube_costs import (
     reach_grid,
 )
 from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.pieces import header_bytes
 from skyfacet.state.records import encode
+from skyfacet.state.room import BLOCK, unknown_padding
 from skyfacet.workflows.cube import Averaging, ContinuumFit, Cube
 from skyfacet.workflows.cube.fitting import Bins, too_few_planes
 from skyfacet.workflows.cube.plane import PlaneRecipe
+from skyfacet.workflows.cube.tasks import LARGEST_JOINED
+from skyfacet.workflows.padding import padding_of
 
 FEW_SUB_BANDS = 4
 """So many take no more steps by passes of their own, and those use every core."""
@@ -116,6 +120,7 @@ def cube_workflow(
     operation, data = scatter.register(builder, axes, new.image.pixel)
     work = recipe.work_bytes * min(count, resources.gridders)
     copies = MOST_PLANES_OF_A_SAMPLE if axes.alignment else 1
+    pieces = copies * scratch_bytes(inputs.whole, new.image.pixel)
     return Cube(
         names=names,
         axes=operation.axes,
@@ -128,8 +133,18 @@ def cube_workflow(
         if new.common_beam
         else None,
         fit=None if new.fit_order is None else _fit(builder, new, inputs.whole, axes, recipe),
-        scratch_bytes=copies * scratch_bytes(inputs.whole, new.image.pixel) + work,
+        scratch_bytes=pieces + work,
+        work_bytes=work,
+        header_bytes=scatter.header_bytes(axes, pieces),
+        plane_padding=_plane_padding(recipe),
     )
+
+
+def _plane_padding(recipe: PlaneRecipe) -> float:
+    if recipe.image.size <= LARGEST_JOINED:
+        size = PIXEL_BYTES * recipe.image.size**2
+        return -size % BLOCK / size
+    return padding_of(recipe.plan(recipe.memory.hardest_chunks(), recipe.precision.kernel).layout)
 
 
 @dataclass(frozen=True)
@@ -142,6 +157,18 @@ class PlannedScatter:
     plans: dict[Stokes, tuple[ImageData, Plan]]
     resources: WorkerResources
     object_bytes: int
+
+    def header_bytes(self, axes: PlaneAxes, size: int) -> int:
+        """Estimate what the objects that hold `size` bytes of pieces take besides.
+
+        Few objects have every plane if the planes are very many, so this is bounded as unknown
+        padding is.
+        """
+        units = sum(plan.unit_count for _, plan in self.plans.values())
+        pages = next(iter(self.plans.values()))[0].source.footprint_pages()
+        channels = int(next(iter(pages))["channels"].max(initial=0))
+        objects = units + size // self.object_bytes
+        return objects * BLOCK + min(objects * header_bytes(axes, channels), unknown_padding(size))
 
     def register(
         self, builder: WorkflowBuilder, axes: PlaneAxes, pixel: float = 0.0

@@ -33,6 +33,7 @@ def dynspec_workflow(builder: WorkflowBuilder, new: NewDynspec) -> DynamicSpectr
     sums = whole.observation.accepted.visibilities * (len(new.places) + 10) / count
     memory = PROCESS_BYTES + IO_BYTES + 4 * scatter.object_bytes + _VALUE_BYTES * values
     operation, data = scatter.register(builder, replace(axes, bands=()))
+    pieces = scratch_bytes(whole)
     return DynamicSpectra(
         scatter=operation,
         data=data,
@@ -43,5 +44,6 @@ def dynspec_workflow(builder: WorkflowBuilder, new: NewDynspec) -> DynamicSpectr
             values=values,
         ),
         dumps=tasks_of(builder, whole, count, 0.02 + _SECONDS_PER_SUM * sums, memory),
-        scratch_bytes=scratch_bytes(whole),
+        scratch_bytes=pieces,
+        header_bytes=scatter.header_bytes(replace(axes, bands=()), pieces),
     )

@@ -1,5 +1,6 @@
 """The workflow of a cube: read the data once into pieces, and then make each plane as a task."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -9,7 +10,9 @@ from skyfacet.operations import OPERATIONS, ScatterPlanes
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.planning.faceting import FINE_KERNELS, accuracy_on_offer
 from skyfacet.science.common_beam import common_beam
+from skyfacet.state.records import PIECES
 from skyfacet.store import Ref
+from skyfacet.transform import Layout
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
 from skyfacet.workflows.cube.fitting import BinPlanes, FitContinuum, SubtractContinuum
 from skyfacet.workflows.cube.plane import PlaneRecipe
@@ -60,19 +63,40 @@ class ContinuumFit:
 
 
 @dataclass(frozen=True, kw_only=True)
-class Cube(Workflow):
+class Scattering(Workflow):
+    """A workflow that first sorts the data into pieces, which are its scratch."""
+
+    scatter: ScatterPlanes
+    data: dict[Stokes, Dataset]  # as the scatter reads them
+    scratch_bytes: int = 0
+    work_bytes: int = 0  # the part of those that is for unfinished planes, and not for pieces
+    header_bytes: int = 0  # that the pieces have besides
+    plane_padding: float = 0.0  # see `padding_of`
+
+    def max_bytes(self, forecast: list[StepOutcome]) -> int:
+        return super().max_bytes(forecast) + self.scratch_bytes
+
+    def scattered_bytes(self, ahead: list[StepOutcome]) -> tuple[int, int]:
+        each = (self.scratch_bytes - self.work_bytes) // len(self.data)
+        left = sum(step.kind == PIECES for step in ahead)
+        return each * (len(self.data) - left), each * bool(left)
+
+    def padding(self, forecast: list[StepOutcome], layouts: Mapping[Ref, Layout]) -> float:
+        added = self.header_bytes + self.plane_padding * sum(e.stored_bytes for e in forecast)
+        return added / max(self.max_bytes(forecast), 1)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Cube(Scattering):
     """Image many sub-bands or intervals, each with its own weights, PSF and cleaning."""
 
     names: PlaneNames
     axes: Ref  # the encoded `PlaneAxes`
     recipe: PlaneRecipe
-    scatter: ScatterPlanes
-    data: dict[Stokes, Dataset]  # as the scatter reads them
     planes: Dataset  # with a unit for each
     averagings: tuple[Averaging, ...] = ()
     smoothing: Dataset | None = None  # if the planes are to have a common beam
     fit: ContinuumFit | None = None
-    scratch_bytes: int = 0
 
     @property
     def plane_names(self) -> PlaneNames:
@@ -129,9 +153,6 @@ class Cube(Workflow):
             alias: names.name(PlaneProduct(0, product, names.has_means))
             for alias, product in products.items()
         }
-
-    def max_bytes(self, forecast: list[StepOutcome]) -> int:
-        return super().max_bytes(forecast) + self.scratch_bytes
 
     def _means(self, history: StepHistory, last: StepOutcome, prefix: str = "") -> StepOutcome:
         given = self.names.channels

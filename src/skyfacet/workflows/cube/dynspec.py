@@ -7,8 +7,8 @@ import numpy as np
 from skyfacet.data.chunks import Tally
 from skyfacet.data.directions import direction_cosines
 from skyfacet.data.planes import PlaneNames
-from skyfacet.data.sky import Direction, Stokes
-from skyfacet.operations import OPERATIONS, ScatterPlanes
+from skyfacet.data.sky import Direction
+from skyfacet.operations import OPERATIONS
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, RewriteUnit
 from skyfacet.science.dynamic_spectra import sums_at_places
 from skyfacet.state.artifacts import Receipt
@@ -16,8 +16,8 @@ from skyfacet.state.planes import PlaneRecord
 from skyfacet.state.records import decode, encode
 from skyfacet.state.scratch import SampleSums
 from skyfacet.store import Ref, read
-from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
-from skyfacet.workflows.cube import from_pieces
+from skyfacet.workflows.base import StepHistory
+from skyfacet.workflows.cube import Scattering, from_pieces
 from skyfacet.workflows.cube.tasks import FromPieces
 
 
@@ -68,14 +68,11 @@ OPERATIONS.append(SumPlaces)
 
 
 @dataclass(frozen=True, kw_only=True)
-class DynamicSpectra(Workflow):
+class DynamicSpectra(Scattering):
     """Read the data once into a piece for each dump, and sum each at the places."""
 
-    scatter: ScatterPlanes
-    data: dict[Stokes, Dataset]
     summing: SumPlaces
     dumps: Dataset  # with a unit for each
-    scratch_bytes: int
 
     @property
     def plane_names(self) -> PlaneNames:
@@ -86,6 +83,3 @@ class DynamicSpectra(Workflow):
 
     def aliases(self, history: StepHistory) -> dict[str, str]:
         return {"image": history.outcomes[-1].name}  # the manifest that is given by default
-
-    def max_bytes(self, forecast: list[StepOutcome]) -> int:
-        return super().max_bytes(forecast) + self.scratch_bytes

@@ -49,7 +49,7 @@ from skyfacet.state.planes import (
 )
 from skyfacet.state.records import decode, encode
 from skyfacet.state.rules import own_rules
-from skyfacet.state.run_keys import folder, pieces_folder, write_document
+from skyfacet.state.run_keys import folder, pieces_folder, unfinished_folder, write_document
 from skyfacet.state.scratch import LostPieceError, SampleSums, Scratch
 from skyfacet.store import Bytes, Ref, Store, checksum, find_damage, read, write_new
 from skyfacet.transform import Workspace
@@ -64,7 +64,7 @@ REMEDIES = ("niter", "nmiter", "mgain")
 _COUNTED = *REMEDIES, "blank", "resumed"
 _BEAM = "beam_major", "beam_minor", "beam_angle"
 _BEGINNINGS = 3  # of a plane whose work the store keeps losing, before it is left for the next try
-_LARGEST_JOINED = 2048  # pixels a side
+LARGEST_JOINED = 2048  # pixels a side
 _WHOLE = slice(None), slice(None)
 
 
@@ -237,9 +237,12 @@ class ImagePlanes(FromPieces, _ImageTasks):
         """Go on from any saved work, and begin again if the store has lost some of that."""
         rules = own_rules()
         recipe, inputs = self.recipe, checksum(encode((self.recipe, self.axes, self.stokes, rules)))
-        own = f"{folder(unit.job.run)}unfinished/{inputs}/{unit.index}/"
+        own = f"{unfinished_folder(unit.job.run)}{inputs}/{unit.index}/"
+        era = unit.job.id.rpartition("/")[0]  # which changes when the run's orphans are freed
         for _ in range(_BEGINNINGS):
-            work = PlaneWork(unit.store, own, recipe.memory.for_images, recipe.checkpoint_seconds)
+            work = PlaneWork(
+                unit.store, own, recipe.memory.for_images, recipe.checkpoint_seconds, era
+            )
             try:
                 work.finish(receipt := self._go_on(unit, work))
                 return receipt
@@ -467,7 +470,7 @@ def _counting(manifest: Manifest, more: Tally) -> Manifest:
 def _in_few_tiles(held: OverlayStore, image: StoredImage) -> StoredImage:
     """Join a small image's new tiles, since each costs a synced write and a request to read it."""
     size, is_new = image.geometry.size, any(t and t.key in held.objects for t in image.tiles)
-    if not (is_new and image.tiles[1:] and size <= _LARGEST_JOINED):
+    if not (is_new and image.tiles[1:] and size <= LARGEST_JOINED):
         return image
     whole = held.keep(read_region(held, image, *_WHOLE).data.cast("B"))
     return replace(image, tile=size, tiles=(whole,))

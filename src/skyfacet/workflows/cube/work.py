@@ -45,6 +45,7 @@ class _Save:
     keys: tuple[str, ...] = ()
     remainders: tuple[tuple[Ref | None, Ref], ...] = ()
     receipt: Receipt | None = None
+    era: str = ""  # of the receipt
 
 
 class PlaneWork(OverlayStore):
@@ -54,14 +55,16 @@ class PlaneWork(OverlayStore):
         folder: Of this plane alone, and of all that its steps depend on.
         room: The bytes that it may hold.
         seconds: The least time between saves. A plane that takes less stores nothing here.
+        era: A receipt from another is not taken up, since its objects may be deleted at any time.
 
     Attributes:
         remainders: See `InProcess`.
         is_resumed: Whether it has gone on from a save.
     """
 
-    def __init__(self, below: Store, folder: str, room: int, seconds: float) -> None:
+    def __init__(self, below: Store, folder: str, room: int, seconds: float, era: str) -> None:
         super().__init__(below)
+        self._era = era
         self._folder, self._room, self._seconds = folder, room, seconds
         self._due, self.is_resumed = time.monotonic() + seconds, False
         self._steps, self.remainders = dict[str, FinishedStep](), dict[Ref | None, Ref]()
@@ -93,6 +96,8 @@ class PlaneWork(OverlayStore):
             _, size, digest = key.split("=")
             with suppress(DamagedError, SuspectObjectError):
                 save = decode(_Save, read(self._below, Ref(key, int(size), digest)))
+                if save.receipt and save.era != self._era:
+                    continue
                 self._steps, self.remainders = save.steps, dict(save.remainders)
                 self._stored, self._saved, self._last_save = {*save.keys}, {*save.keys}, {key}
                 self.is_resumed = True
@@ -111,7 +116,7 @@ class PlaneWork(OverlayStore):
     def finish(self, receipt: Receipt) -> None:
         """Leave only the receipt, in case the coordinator is lost before it has committed that."""
         if self._found or self._last_save or time.monotonic() >= self._due:
-            self._save(_Save(receipt=receipt), self._found)
+            self._save(_Save(receipt=receipt, era=self._era), self._found)
 
     def give_up(self, lost: str) -> None:
         """Delete the last save, if it names an object that has been lost."""
