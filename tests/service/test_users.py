@@ -347,18 +347,6 @@ def test_such_a_run_leaves_others_the_room_that_it_does_not_need_yet(service, fr
     assert ann.invert("obs", replace(IMAGE, size=256)).stored_bytes < free_bytes() / 4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/grants-that-miss-the-need.md"
-)
-def test_a_following_cube_is_granted_the_room_for_its_scratch(service):
-    service.add_node()
-    service.simulate("sealed", streamed=True)
-    service.client.open("obs", NEW)
-    cube = partial(NewInvert, owner="ann", image=IMAGE, channels_out=2, cube=True, follow=True)
-    early, late = (service.client.submit(e, cube(observation=e)) for e in ("obs", "sealed"))
-    assert early.stored_bytes >= late.stored_bytes
-
-
 def test_an_ingest_and_its_follower_together_take_no_other_runs_room(service, free_bytes):
     service.add_node()
     service.simulate("anns", streamed=True)

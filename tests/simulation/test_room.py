@@ -3,6 +3,7 @@
 import subprocess
 import sys
 import time
+from contextlib import ExitStack
 from functools import wraps
 from pathlib import Path
 
@@ -11,10 +12,11 @@ import pytest
 from skyfacet.operations.base import Result
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.service.following import drop_batches
+from skyfacet.service.routes.observations import _upload_check
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.pieces import PieceWriter
 from skyfacet.state.quotas import StorageUsage
-from skyfacet.state.room import kept_bytes
+from skyfacet.state.room import granted_bytes, kept_bytes
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.workers.facet_worker import FacetWorker
@@ -146,6 +148,36 @@ def a_cube_outgrows_its_owners_quota(desk: Desk, is_raised: bool) -> None:
 @pytest.mark.parametrize("is_raised", [False, True])
 def test_a_run_that_outgrows_its_owners_quota_goes_on_only_if_that_is_raised(is_raised) -> None:
     play(a_cube_outgrows_its_owners_quota, 1, is_raised)
+
+
+def a_cube_follows_an_ingest(desk: Desk, lacking: str) -> None:
+    """Others take all the spare room before the seal, unless the ingest itself lacks something."""
+    store, runs, latest = desk.cluster.store, desk.judge.runs, desk.judge.latest
+    request = desk._request
+    desk._request = lambda kind: request(kind).model_copy(update={"channels_out": 8})
+    ingest = Ingest(desk)
+    images = latest["run"].stored_bytes
+    ingest.send(*range(15 if lacking else 16))
+    time.sleep(10)
+    assert latest["run"].stored_bytes > images
+    if lacking == "quota":
+        used = StorageUsage(runs.catalog, runs.store, 0).count()["ann"].total
+        sender = User("ann", max_bytes=used)
+    else:
+        store.leave_room(kept_bytes(latest["run"]))
+        sender = CLUSTER
+    if lacking:
+        desk._ask(lambda api: _upload_check(api, sender, "live", [15])(RESULT, ExitStack()))
+        time.sleep(10)
+        assert latest["run"].stored_bytes == granted_bytes(latest["run"]) == images
+    else:
+        ingest.seal()
+        assert desk.completed("run").planes
+
+
+@pytest.mark.parametrize("lacking", ["", "room", "quota"])
+def test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it(lacking) -> None:
+    play(a_cube_follows_an_ingest, 2, lacking)
 
 
 def an_ingest_needs_a_paused_runs_batches(desk: Desk, moment: str) -> None:

@@ -4,11 +4,13 @@ import asyncio
 import time
 from collections.abc import Callable
 
+from skyfacet.coordinator.granting import grant_scratch
 from skyfacet.coordinator.passes.base import retry_until_available, say_waiting
 from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.state.commits import FencedRun, RunEndedError
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Observation
+from skyfacet.state.room import Room
 from skyfacet.state.runs import Runs, abandonment
 
 GROWTH = 1 / 16
@@ -20,7 +22,7 @@ DELAY = 0.03
 """Between those limits, the most by which polling lengthens a wait, as a share of it."""
 
 
-async def await_ingest(runs: Runs, fenced: FencedRun, now: Callable[[], float]) -> None:
+async def await_ingest(runs: Runs, room: Room, fenced: FencedRun, now: Callable[[], float]) -> None:
     """Return once the run's next batch is due, or its observations are sealed.
 
     Raises:
@@ -30,12 +32,22 @@ async def await_ingest(runs: Runs, fenced: FencedRun, now: Callable[[], float]) 
     observations, began = Observations(runs.catalog, runs.store), now()
     awaited = fenced.run.agenda.awaited_bytes
     patient_until = began + GROWTH * (time.time() - fenced.run.submitted)
+    provided_for = -1.0  # bytes of chunks
+
+    def keep_room_for_scratch() -> None:
+        nonlocal provided_for
+        if fenced.run.foreseen_scratch:
+            ingested = sum(map(observations.accepted_bytes, fenced.run.observation.originals))
+            if ingested > provided_for:
+                grant_scratch(runs, room, fenced, ingested * (1 + GROWTH))
+                provided_for = ingested * (1 + GROWTH)
 
     def is_due(followed: Observation) -> bool:
         found = observations.get(followed.name, followed.id)
         if found.state == "sealed":
             return True
         fenced.require_batches_kept()
+        keep_room_for_scratch()
         growth = GROWTH if now() < patient_until else 0.0
         return bool(awaited and observations.accepted_bytes(found) >= awaited * (1 + growth))
 

@@ -42,13 +42,22 @@ async def await_room(
         await asyncio.sleep(POLL_SECONDS)
 
 
-def _extend_grant(runs: Runs, room: Room, fenced: FencedRun) -> str:
+def grant_scratch(runs: Runs, room: Room, fenced: FencedRun, ingested: float) -> None:
+    """Give a following cube the room for the scratch of so many bytes, if that is spare."""
+    if foreseen := runs.get(fenced.run.id).foreseen_scratch:  # or its ingest has taken that back
+        _extend_grant(runs, room, fenced, foreseen[0] + round(foreseen[1] * ingested))
+
+
+def _extend_grant(runs: Runs, room: Room, fenced: FencedRun, scratch: int = 0) -> str:
     """Commit a larger grant if there is room for one. Return a refusal if the step cannot begin.
 
     What passes the run's charge must also fit in its owner's quota.
     """
     run, granted = fenced.run, granted_bytes(fenced.run)
-    owner, needed = Users(runs.catalog).find(run.owner) or CLUSTER, run.agenda.needed_bytes
+    owner, needed = (
+        Users(runs.catalog).find(run.owner) or CLUSTER,
+        run.agenda.needed_bytes + scratch,
+    )
     try:
         if (uncharged := needed - run.stored_bytes) > 0:
             StorageUsage(runs.catalog, runs.store, 0).require_quota(owner, Usage(uncharged))

@@ -162,7 +162,7 @@ class StepRunner:
         if fenced.run.lacks_plan:
             entry.reserved = None
             if fenced.run.awaits_ingest and not fenced.run.drops_batches:
-                await await_ingest(self._runs, fenced, self._clock.now)
+                await await_ingest(self._runs, self._context.room, fenced, self._clock.now)
             await self._planner.advance(fenced)
             return
         demand, gridder_bytes = await retry_until_available(self._memory_needs_of, fenced.run)

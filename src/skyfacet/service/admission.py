@@ -40,6 +40,7 @@ from skyfacet.service.following import (
     require_room_for_image,
     with_next_batch,
 )
+from skyfacet.service.following_cubes import foreseen_scratch
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.mosaic import mosaic_workflow
 from skyfacet.service.regrouping import regrouping_workflow
@@ -192,7 +193,9 @@ def following_submission(
 ) -> Submission:
     """Return a run that waits for an ingest, and is then planned for this cluster."""
     made = early_submission(_builder_for(context, id, new, cluster), new, may_batch)
-    return replace(made, run=replace(made.run, accepted_by=as_recorded(cluster)))
+    scratch = foreseen_scratch(context, made.run, new, cluster)
+    run = replace(made.run, accepted_by=as_recorded(cluster), foreseen_scratch=scratch)
+    return replace(made, run=run)
 
 
 def check_fit(context: Context, request: PlanRequest) -> None:

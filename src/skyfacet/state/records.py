@@ -402,6 +402,9 @@ class Run:
     padding: float | None = None  # what it stores besides, for each byte of that, if known
     clearings: int = 0  # how often its orphans have been freed, which voids all earlier passes
     drops_batches: bool = False  # since the ingest that it follows needs their room
+    foreseen_scratch: tuple[int, float] | None = None
+    """If it waits for a seal to make a cube: the bytes of scratch that it expects to need in any
+    case, and for each byte that is ingested. It is granted those as the chunks arrive."""
 
     @property
     def steps(self) -> tuple[Step, ...]:

@@ -1,5 +1,6 @@
 """Ingest: open an observation, put its chunks in any order through any nodes, seal it."""
 
+import math
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -27,6 +28,7 @@ from skyfacet.errors import BadInputError, ForbiddenError, NotFoundError, StoreF
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.following import drop_batches
+from skyfacet.service.following_cubes import release_scratch
 from skyfacet.service.transfers import (
     BINARY_REQUEST,
     BINARY_RESPONSE,
@@ -165,6 +167,10 @@ def _upload_check(
             context.require_room(caller, Usage(size), afresh=False, writing=writing)
         except (ForbiddenError, StoreFullError) as refusal:
             if context.observations.has_accepted(name, indices):  # a repeat takes no room
+                return
+            if release_scratch(context, name):
+                context.room.refresh(math.inf)
+                authorise(size, writing)
                 return
             if isinstance(refusal, ForbiddenError) or not drop_batches(context, name, size, caller):
                 raise
