@@ -6,8 +6,6 @@ from dataclasses import replace
 from functools import partial
 from typing import Any
 
-from pydantic import ValidationError
-
 from skyfacet import __version__
 from skyfacet.api.schemas import (
     BusyError,
@@ -23,7 +21,7 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.catalog import Change
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, capacity
 from skyfacet.planning.parts import (
     LastTable,
@@ -45,6 +43,7 @@ from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.mosaic import mosaic_workflow
 from skyfacet.service.regrouping import regrouping_workflow
 from skyfacet.service.sampling import SampledContext, on_a_sample_if_vast
+from skyfacet.service.stored_requests import require_same_request
 from skyfacet.service.workflows import build_workflow
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.service.workflows.clean import NO_ROOM_FOR_SPECTRA
@@ -84,7 +83,7 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     new = new.model_copy(update={"owner": caller.owner(new.owner)})
     require_priority_allowed(caller, new.options.priority)
     with suppress(NotFoundError):
-        return _require_same_request(context.runs.get(id), new)
+        return require_same_request(context.runs.get(id), new)
     _require_queue_space(context.runs.tickets().values(), context.limits.queued_runs, caller)
     submission = context.run_in_child_process(partial(quick_submission, context, id, new))
     run = submission.run
@@ -96,8 +95,8 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     context.catalog.admit()  # planning may have taken long
     if isinstance(new, NewRegroup):
         queued = _submit_regrouping(context, new, submission, caller, keep_room)
-        return _require_same_request(queued, new)
-    return _require_same_request(context.runs.submit(submission, keep_room), new)
+        return require_same_request(queued, new)
+    return require_same_request(context.runs.submit(submission, keep_room), new)
 
 
 def _require_queue_space(queue: Collection[QueueEntry], most: int, user: User) -> None:
@@ -443,11 +442,3 @@ def plan_pass(
         with suppress(BadInputError):
             return plan_for(resources)
     return plan_for(cluster[-1])
-
-
-def _require_same_request(run: Run, new: NewRun) -> Run:
-    with suppress(ValidationError):  # parsed, since an upgrade may have added options
-        stored = type(new).model_validate(run.provenance.settings)
-        if new.model_dump(mode="json") in (run.provenance.settings, stored.model_dump(mode="json")):
-            return run
-    raise ConflictError(f"There is already another run {run.id}: choose a new id.")

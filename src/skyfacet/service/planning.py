@@ -11,7 +11,7 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
-from pydantic import TypeAdapter, ValidationError
+from pydantic import ValidationError
 
 from skyfacet.api.schemas import NewInvert, NewRun, NewSelfcal, RunOptions
 from skyfacet.errors import (
@@ -37,6 +37,7 @@ from skyfacet.service.clusters import Cluster, accepting_cluster, present_cluste
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.service.spares import SpareOrder
+from skyfacet.service.stored_requests import request_of
 from skyfacet.service.workflows.clean import NO_ROOM_FOR_SPECTRA
 from skyfacet.state.backends import NODE_CATALOG, NODE_STORE, open_catalog
 from skyfacet.state.identity import open_cluster_store
@@ -74,7 +75,7 @@ def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
     if run.held and run.held.order and not run.must_begin_again:
         return _with_spare(context, run, run.held.order)
     try:
-        new: NewRun = TypeAdapter(NewRun).validate_python(run.provenance.settings)
+        new = request_of(run)
     except ValidationError:
         return Refusal("Submit it again with the options that this version has.", may_pass=False)
     follows = run.observation.state == "open"

@@ -78,6 +78,7 @@ def run_status(
         "visibilities": accepted.visibilities,
         "live": live and live.of(run),
         "progress": run.reported_progress,
+        "lost_progress": run.progress_to_regain,
         "place": place,
         "steps": step_infos(run),
         "cycles": cycle_infos(run),

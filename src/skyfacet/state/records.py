@@ -449,8 +449,11 @@ class Run:
     @property
     def reported_progress(self) -> float | None:
         """The run's progress, or None while part of what was reported must be done again."""
-        lost = self.progress if self.must_begin_again else self.lost_progress
-        return None if lost > _ROUNDING else self.progress
+        return None if self.progress_to_regain > _ROUNDING else self.progress
+
+    @property
+    def progress_to_regain(self) -> float:
+        return self.progress if self.must_begin_again else self.lost_progress
 
     @property
     def must_begin_again(self) -> bool:
