@@ -31,12 +31,33 @@ So plans are now counted at submission, and the slack has 8 KiB for each step, 1
 The campaign then found that a run which is planned at the seal stored that plan in no room of its own, so followers get 16 KiB more.
 Scratch was never counted as written, so it was kept a second time once it was there. Eight bytes for each sample that a scatter has sent now count, which is a lower bound.
 
+## What a run holds
+
+That quarter [refused runs that fit](bugs/slack-refuses-runs-that-fit.md), so it was taken apart. Without it the simulation showed what it had hidden: a self-calibration of 590 kB also stored 82 kB of its PSFs' middles.
+
+| besides its grant, a run stores | it is kept |
+|---|---|
+| tiles that are padded to the facets' size, and to blocks of 4 KiB | exactly that, from each step's plan |
+| manifests, indices and planes' records | 8 KiB for each step and receipt, 128 bytes for each predicted chunk, and 1/256 of the grant |
+| the middle of each PSF, saved boxes and a list of sources | the first exactly, and one model for the rest |
+| the entries and frequencies of a cube's pieces | an estimate from the numbers of objects and planes |
+| whatever the data decide: surveys, batches, regrouped chunks | the old quarter |
+| work that is done twice | nothing |
+
+Two estimates of what had been written also leant on the slack. A predict's went by its units' costs, and now goes by their sizes. A finished scatter now counts for all that was granted for it.
+
+| for work that is done twice | verdict |
+|---|---|
+| Keep room for one more unit or facet | It refuses a run of few units, and bounds nothing after the second loss. |
+| Put each attempt's number in its keys, and delete a lost one's objects within the pass | It loses no work. But only the facets know which attempt at a scatter they have counted, and a successor may adopt what a deposed leader gave up. It was not built. |
+| Measure the room before each repeat, and end the pass to free its orphans if that is short | Chosen. It needs no new rule for deleting, and costs nothing while the store has room. |
+
 ## What a review found
 
 An independent review found four regressions in the first version, which are mended. A run that an admin had submitted for a user never started. A run that waited for the seal kept its room from its own ingest.
 A run that had dropped its batches claimed an upgrade. And a cube that fitted was stopped for want of slack, which a run that has started no longer needs.
 
-[Three of its finds remain](bugs/grants-that-miss-the-need.md).
+[Four more finds](bugs/grants-that-miss-the-need.md) were mended later.
 
 ## S3
 

@@ -316,6 +316,14 @@ def test_a_run_is_refused_if_its_result_would_not_fit_beside_those_accepted(serv
     ann.invert("obs", image)
 
 
+def test_a_run_that_leaves_little_to_spare_is_accepted(service, free_bytes):
+    service.add_node()
+    service.simulate(streamed=True)
+    service.client.connection.patience = 0
+    run = service.client.invert("obs", replace(IMAGE, size=960, pixel=IMAGE.pixel / 8))
+    assert 0.85 < run.stored_bytes / free_bytes() < 1
+
+
 def test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit(service, free_bytes):
     service.add_node()
     service.simulate(streamed=True)

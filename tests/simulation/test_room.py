@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from skyfacet.operations.base import Result
+from skyfacet.runtime.simulated.backends import Write
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.service.following import drop_batches
 from skyfacet.service.routes.observations import _upload_check
@@ -26,7 +27,7 @@ from tests.simulation.crashes import CRASHES_IN_A_RUN, every_kind_runs_in_its_ro
 from tests.simulation.data import SHAPE
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_following import Ingest
-from tests.simulation.test_scratch import ask_for
+from tests.simulation.test_scratch import ask_for, stored
 from tests.simulation.test_sick_nodes import before
 from tests.simulation.test_store_faults import Scene
 
@@ -264,6 +265,36 @@ def a_crash_leaves_orphans(desk: Desk, kind: str, victim: str) -> None:
 @pytest.mark.parametrize("victim", ["coordinator", "FacetWorker"])
 def test_a_runs_orphans_are_freed_when_it_needs_their_room(victim: str) -> None:
     play(a_crash_leaves_orphans, 4, "invert", victim)
+
+
+def puts_arrive_after_their_repeat(desk: Desk) -> None:
+    store, late, peaks = desk.cluster.store, set[str](), list[int]()
+
+    def delay(write: Write) -> None:
+        if write.verb == "put" and "/tiles/" in write.key and len(late | {write.key}) <= 3:
+            late.add(write.key)
+            write.fate = "late"
+
+    def measure(*_: object) -> None:
+        time.sleep(40)
+        peaks.append(sum(stored(desk, "runs/run/tiles/").values()))
+
+    store.on_send.append(delay)
+    before(FencedRun, "write_manifest", measure)
+    pause(desk, desk.submit("invert", "other"))
+    kept = kept_bytes(
+        desk.judge.latest[desk.submit("invert", "run", facets=1, checkpoint_seconds=3000)]
+    )
+    store.leave_room(kept + kept_bytes(desk.judge.latest["other"]))
+    desk.completed("run")
+    assert max(peaks) <= kept, peaks
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/late-writes-pass-a-runs-room.md"
+)
+def test_a_late_write_stays_within_its_runs_room() -> None:
+    play(puts_arrive_after_their_repeat, 2)
 
 
 def scratch_is_written_twice(desk: Desk) -> None:
