@@ -1,6 +1,6 @@
 # A list of sources that partly cancel missed 1e-6 in silence
 
-Script: `drawn-source-list-misses-silently`. State: partly fixed.
+Script: `drawn-source-list-misses-silently`. State: fixed.
 
 Found by: an independent review of [the checked predicts](../checked-predicts.md). 61a1122a has it too.
 
@@ -18,9 +18,11 @@ At first the length with the least left decided. An independent review showed th
 
 To draw every such list at the finest was not tried. Most lists of a clean have negative components, and would take about four more images of memory for nothing.
 
-**What remains.** The client knows only bounds on the baselines, so it cannot see that all of them lie in a list's nulls. And an image's edge, or a band that needs over 16 terms, may not allow all the fineness that is wanted.
+Those baselines were made up, so they could not show that all the real ones lie in a list's nulls. The service now gives the client the 64 or so samples on which it tries any model.
+If the list cancels on those, the error of its drawing is measured there, and it is drawn more finely until that is under 3e-7. A list that was already right keeps its terms.
+If an image's edge or a wide band leaves an error of over 1e-6, the list is summed directly if it can be, and is otherwise refused.
 
-**Test.** `tests/coordinator/test_cancelling.py::test_a_list_of_sources_that_cancel` and the two tests after it, and `tests/formats/test_source_lists.py::test_sources_that_cancel_are_drawn_more_finely`. `test_sources_in_whose_nulls_every_baseline_lies` there is expected to fail.
+**Test.** `tests/coordinator/test_cancelling.py::test_a_list_of_sources_that_cancel` and the three tests after it, and `tests/formats/test_source_lists.py::test_sources_that_cancel_are_drawn_more_finely` and the four after it.
 
-**Cost.** A summed list takes a time in proportion to its sources times the visibilities, which for large observations is far more than drawing took. A drawn one that cancels takes more terms.
+**Cost.** A summed list takes a time in proportion to its sources times the visibilities, which for large observations is far more than drawing took. A drawn one that cancels takes more terms, and about twice as long to draw.
 An image that is chosen for a wide Gaussian is up to a sixth wider.

@@ -18,6 +18,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.rendering import Baselines, DrawnSources, fineness_for, geometry_for
 from skyfacet.formats.source_lists import read_source_list
 from skyfacet.transform.direct import add_sources
+from tests.support.samples import Samples
 
 POINTING = Pointing(0.01, -1.2, 1.2e9, 8e8)
 CENTRE = SkyCoord(*POINTING.direction, unit="rad")
@@ -85,16 +86,39 @@ def test_a_gaussian_that_only_long_baselines_resolve_is_drawn_as_usual(width):
     assert fineness_for([near(1, width=width)], POINTING, LONGEST) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-def test_sources_in_whose_nulls_every_baseline_lies():
-    sources, hertz = [near(1), near(1, 0.01)], FREQUENCIES[2:3]
-    uvw = np.outer([50.001, 150.001, 250.001], [1, 0, 0]) * SPEED_OF_LIGHT / hertz
-    model = SourceList(sources).drawn(POINTING, None, Baselines(*[LONGEST] * 3))
+def in_the_nulls(sources, image=None):
+    """Return the error of a drawing, on baselines where sources that are 0.01 apart cancel."""
+    hertz, points = FREQUENCIES[2:3], np.outer([50.001, 150.001, 250.001], [1, 0, 0])
+    uvw, probes = points * SPEED_OF_LIGHT / hertz, np.c_[points, [[hertz[0], 1]] * 3]
+    model = SourceList(sources).drawn(POINTING, image, Baselines(*[LONGEST] * 3, probes))
     whole, true = slice(0, model.geometry.size), np.zeros((3, 1), complex)
     pixels = np.tensordot(model.terms.powers(hertz)[:, 0], model.read(whole, whole), 1)
     add_sources(true, Sampling(uvw, hertz, np.arange(3)), sources, POINTING, 0)
-    found = reference.predict(uvw, hertz, pixels, model.geometry.pixel)
-    assert reference.error(found, true) <= 1e-6
+    found = Samples(model.geometry, uvw, hertz).visibilities_of(
+        pixels.nonzero(), pixels[pixels != 0]
+    )
+    return reference.error(found, true)
+
+
+@pytest.mark.parametrize("width", [0, 3e-4])
+def test_sources_in_whose_nulls_every_baseline_lies(width):
+    assert in_the_nulls([near(1, width=width), near(1, 0.01, width=width)]) <= 5e-7
+
+
+def test_such_sources_are_refused_if_an_edge_leaves_no_room_to_draw_them_finely():
+    image = ImageGeometry(182, 2.5e-4)
+    assert in_the_nulls([near(1), near(-1, 0.01)], image) <= 5e-7
+    with pytest.raises(BadInputError, match="cancel so far"):
+        in_the_nulls([near(1), near(1, 0.01)], image)
+
+
+def test_a_gaussian_that_the_probes_resolve_out_takes_no_more_terms():
+    probes = np.c_[UVW[:50] * 4, [[1.2e9, 1]] * 50]
+    bounds, listed = Baselines(*[LONGEST] * 3), SourceList([near(1, width=0.02)])
+    usual, probed = (
+        listed.drawn(POINTING, None, e) for e in (bounds, bounds._replace(probes=probes))
+    )
+    assert (probed.terms, probed.geometry) == (usual.terms, usual.geometry)
 
 
 def test_points_between_pixels_keep_their_phases_and_spectra(tmp_path):

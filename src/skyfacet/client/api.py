@@ -129,8 +129,11 @@ class Api:
         answer = self._request("GET", f"{_observation(name)}/files{self._pin(name)}", _PATIENT)
         return TypeAdapter(list[SourceFile]).validate_json(answer.content)
 
-    def extent(self, name: str, flagged: bool = False, band: bool = False) -> ImagingLimits:
-        query = f"?flagged={flagged:d}&band={band:d}" if flagged or band else ""
+    def extent(
+        self, name: str, flagged: bool = False, band: bool = False, probes: bool = False
+    ) -> ImagingLimits:
+        query = f"?flagged={flagged:d}&band={band:d}" if flagged or band or probes else ""
+        query += "&probes=1" * probes
         answer = self._request("GET", f"{_observation(name)}/extent{query}", LABORIOUS)
         return TypeAdapter(ImagingLimits).validate_json(answer.content)
 

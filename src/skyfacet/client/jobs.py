@@ -501,7 +501,8 @@ class Jobs(Api):
             found = self.find(names)
             pointing = found[0].pointing.at(centre)
             if isinstance(model, SourceList) or (model.terms and model.check_pointing):
-                extents = [self.extent(each.name, flagged, band=True) for each in found]
+                is_list = isinstance(model, SourceList)
+                extents = [self.extent(each.name, flagged, True, is_list) for each in found]
                 pointing = _with_whole_band(pointing, extents)
             if not isinstance(model, SourceList):
                 if (
@@ -589,6 +590,8 @@ def _baselines(
     flagged: bool,
 ) -> Baselines:
     """Bound some observations' baselines, about a phase centre."""
+    import numpy as np
+
     from skyfacet.data.directions import PhaseShift
     from skyfacet.formats.rendering import Baselines
 
@@ -596,5 +599,7 @@ def _baselines(
     for each, extent in zip(found, extents, strict=True):
         sides = (extent.longest,) * 2 if flagged else (1.01 * extent.reach, extent.depth)
         shift = PhaseShift(each.pointing.direction, centre)
-        bounds.append(Baselines(*sides, extent.longest).shifted(shift))
-    return Baselines(*map(max, zip(*bounds, strict=True)))
+        own = np.reshape(extent.probes, (-1, 5))
+        bounds.append(Baselines(*sides, extent.longest, own).shifted(shift))
+    reach, depth, longest, probes = zip(*bounds, strict=True)
+    return Baselines(max(reach), max(depth), max(longest), np.concatenate(probes))

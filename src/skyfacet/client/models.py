@@ -3,7 +3,6 @@
 import glob
 import math
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain, product
@@ -161,25 +160,18 @@ class SourceList:
 
         If that cannot be done for all of those, the model is only for those up to `max_uv`.
         """
-        from skyfacet.formats.rendering import DrawnSources, fineness_for, geometry_for
+        from skyfacet.formats.rendering import draw, fineness_for, geometry_for
 
         sky = self.sources, pointing, baselines.longest
         fineness = fineness_for(*sky) if self._may_cancel(pointing) else 1.0
-        while fineness < 1:  # an edge or a wide band may not allow all of it
-            with suppress(BadInputError):
-                geometry = image or geometry_for(*sky, fineness)
-                drawing = DrawnSources(self.sources, geometry, pointing, baselines, fineness)
-                return Model(geometry, drawing.read, "float64", terms=drawing.terms)
-            fineness *= 10
-        geometry = image or geometry_for(*sky)
         try:
-            drawing = DrawnSources(self.sources, geometry, pointing, baselines)
+            drawing = draw(self.sources, image, pointing, baselines, fineness)
         except BadInputError:
             if not (max_uv and max_uv < baselines.reach):
                 raise
-            shorter = baselines._replace(reach=max_uv)
+            geometry, shorter = image or geometry_for(*sky), baselines._replace(reach=max_uv)
             return replace(self.drawn(pointing, geometry, shorter), max_uv=max_uv)
-        return Model(geometry, drawing.read, "float64", terms=drawing.terms)
+        return Model(drawing.geometry, drawing.read, "float64", terms=drawing.terms)
 
 
 AnyModel = Model | SourceList | str

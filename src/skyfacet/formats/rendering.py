@@ -3,14 +3,16 @@
 A point between pixels is spread over the nearest ones, by the interpolation that best keeps its
 fringes on the data's baselines. The error of that, and of the fit of the spectra, is measured, and
 a list is refused if it would be drawn wrongly. Those errors are shares of the fluxes, so
-sources that cancel are drawn more finely.
+sources that cancel are drawn more finely, and a drawing is tried on some of the data's own samples.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import replace
+from functools import reduce
 from itertools import product
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.polynomial import polynomial
@@ -21,7 +23,7 @@ from skyfacet.data import linear
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.contents import LOWEST_FREQUENCY
 from skyfacet.data.directions import PhaseShift, direction_cosines, rotation_between
-from skyfacet.data.listed import ListedSource
+from skyfacet.data.listed import MAX_SUMMED, ListedSource
 from skyfacet.data.sky import (
     DIRECTION_ROUNDING,
     HALF_POWER,
@@ -40,7 +42,7 @@ from skyfacet.data.spectra import (
     frequencies_across,
 )
 from skyfacet.errors import BadInputError
-from skyfacet.transform.direct import add_sources
+from skyfacet.transform.direct import add_sources, unit_visibilities
 
 Floats = NDArray[np.float64]
 
@@ -54,12 +56,14 @@ _PIXEL_ERROR = 2e-7  # of each pixel's own visibilities, which large weights mag
 _ON_PIXEL = 1e-8  # pixels
 _DRAWING_ERROR = 5e-7
 _SPECTRAL_ERROR = 1e-7
+_PROBED_ERROR, _REFUSED_ERROR = 3e-7, 1e-6  # that is aimed at, and that is too much
 _MAX_CANCELLATION = 10  # how many times larger than the spectra their terms may be
 _POINTS_AT_ONCE = 2**12
 _PROBES = 6, 8  # the lengths and the angles of the baselines on which a list is tried
 _SHORTEST_PROBE = 1e-4  # of the longest baseline
 _SPARE = 3  # how many times fainter than their fluxes the sources of a usual drawing may be
-_FINEST = 1e-5
+FINEST = 1e-5
+"""The least fineness, which is the least share of its fluxes at which a list is held to 1e-6."""
 
 
 class Baselines(NamedTuple):
@@ -68,11 +72,13 @@ class Baselines(NamedTuple):
     reach: float  # on |u| and |v|
     depth: float  # on |w|
     longest: float  # on |(u, v, w)|
+    probes: Floats = np.empty((0, 5))  # some of them, as in `ImagingLimits`
 
     def shifted(self, shift: PhaseShift) -> "Baselines":
         """Return the bounds about another phase centre."""
         u, v, w = np.abs(shift.uvw(np.diag([self.reach, self.reach, self.depth]))).sum(axis=0)
-        return Baselines(min(max(u, v), self.longest), min(w, self.longest), self.longest)
+        probes = np.c_[shift.uvw(self.probes[:, :3]), self.probes[:, 3:]]
+        return Baselines(min(max(u, v), self.longest), min(w, self.longest), self.longest, probes)
 
     def fastest_fringe(self, radius: float, pixel: float) -> float:
         """Bound the turns for each pixel along l or m, within `radius` of the phase centre."""
@@ -98,7 +104,7 @@ def fineness_for(sources: Sequence[ListedSource], pointing: Pointing, longest: f
         add_sources(found, probes, sources, pointing, pixel=0)
         fluxes = np.linalg.norm([each.flux(pointing.stokes, frequencies) for each in sources])
         left = np.linalg.norm(found) / len(uv) ** 0.5 / fluxes
-    return float(max(_SPARE * left, _FINEST)) if _SPARE * left < 1 else 1.0
+    return float(max(_SPARE * left, FINEST)) if _SPARE * left < 1 else 1.0
 
 
 def _widening(fineness: float) -> float:
@@ -131,6 +137,47 @@ def geometry_for(
             "predict it from a list of its own, with --centre near it."
         )
     return ImageGeometry(2 * half, pixel)
+
+
+def draw(
+    sources: Sequence[ListedSource],
+    image: ImageGeometry | None,
+    pointing: Pointing,
+    baselines: Baselines,
+    fineness: float,
+) -> "DrawnSources":
+    """Draw sources on an image, or on one that suits them, as finely as the probes demand.
+
+    It begins with as much of `fineness` as an edge or a wide band allows.
+
+    Raises:
+        BadInputError: If the visibilities would not be right to 1e-6.
+    """
+
+    def at(fineness: float) -> DrawnSources:
+        geometry = image or geometry_for(sources, pointing, baselines.longest, fineness)
+        return DrawnSources(sources, geometry, pointing, baselines, fineness)
+
+    while True:
+        try:
+            best = at(fineness)
+            break
+        except BadInputError:
+            if fineness == 1:
+                raise
+            fineness = min(10 * fineness, 1)
+    least = best.error_on_probes()
+    while least > _PROBED_ERROR and fineness > FINEST:
+        with suppress(BadInputError):
+            finer = at(fineness := max(fineness / 10, FINEST))
+            if (error := finer.error_on_probes()) < 0.9 * least:
+                best, least = finer, error
+    if least > _REFUSED_ERROR:
+        raise BadInputError(
+            f"The sources cancel so far on these baselines that pixels would err by {least:.0e}: "
+            f"leave more room at the image's edge, or give at most {MAX_SUMMED} sources at a time."
+        )
+    return best
 
 
 class DrawnSources:
@@ -185,10 +232,74 @@ class DrawnSources:
         spreads = np.where(margins < widths[:, None] + taps / 2, taps, taps / 2)
         self._reaches = np.ceil(spreads + widths[:, None]) * ~whole[:, None]
         self.terms, self._fluxes, strengths = _fit_spectra(sources, pointing, fineness)
-        errors = self._errors() * strengths
+        self.geometry, self._sky = geometry, (sources, pointing, baselines)
+        self._bounds = self._errors()
+        errors = self._bounds * strengths
         if np.linalg.norm(errors) > _DRAWING_ERROR * np.linalg.norm(strengths):
             worst = int(errors.argmax())
             raise self._refusal(sources[worst].name, geometry, baselines)
+
+    def error_on_probes(self) -> float:
+        """Measure the relative error on the baselines' probes. It is 0 if nothing cancels there."""
+        sources, pointing, baselines = self._sky
+        u, v, w = np.abs(baselines.probes.T[:3])
+        reach = min(baselines.reach, 0.5 / self.geometry.pixel)
+        probes = baselines.probes[(np.maximum(u, v) <= reach) & (w <= baselines.depth)]
+        uvw, hertz, counts = probes[:, :3], probes[:, 3], probes[:, 4]
+        if not counts.any():
+            return 0.0
+
+        def rms(values: NDArray[Any]) -> float:
+            return math.sqrt(np.average(np.abs(values) ** 2, weights=counts))
+
+        def each_source() -> Iterator[tuple[NDArray[Any], NDArray[Any]]]:
+            for each in sources:
+                shape = unit_visibilities(each, pointing.direction, uvw)
+                yield each.flux(pointing.stokes, hertz), shape
+
+        parts = (np.array([flux * shape, flux**2, abs(flux)]) for flux, shape in each_source())
+        true, squares, sizes = reduce(np.add, parts)
+        if _SPARE * rms(true) >= rms(np.sqrt(squares)):
+            return 0.0
+        powers = self.terms.powers(hertz) if self.terms else np.ones((1, len(hertz)))
+        misses, unmeasured = np.zeros(len(hertz), complex), np.zeros(len(hertz))
+        for index, (flux, shape) in enumerate(each_source()):
+            misses += (self._fluxes[:, index] @ powers - flux) * shape
+            if not self._is_smooth(index):
+                misses += flux * self._misses(index, uvw)
+            unmeasured += (flux * self._unmeasured_error(index)) ** 2
+        return math.hypot(rms(misses), rms(unmeasured**0.5)) / max(rms(true), FINEST * rms(sizes))
+
+    def _misses(self, index: int, uvw: Floats) -> NDArray[Any]:
+        """Return the errors of the interpolation of a source of 1 Jy, at [probe, 3] wavelengths.
+
+        Its fringes are taken as products of those along the two axes, which hardly changes that.
+        """
+        place, reaches, pixel = self._places[index], self._reaches[index], self.geometry.pixel
+
+        def turns(y: Any, x: Any) -> Floats:
+            l, m = np.broadcast_arrays((self._size / 2 - x) * pixel, (y - self._size / 2) * pixel)
+            drop = -(l**2 + m**2) / (1 + np.sqrt(np.maximum(1 - l**2 - m**2, 0)))
+            return np.stack([l, m, drop], axis=-1) @ uvw.T
+
+        lows, highs = np.floor(place - reaches).clip(0), np.ceil(place + reaches) + 1
+        y, x = (
+            np.arange(int(a), min(int(b), self._size)) for a, b in zip(lows, highs, strict=True)
+        )
+        (points, fluxes), middle = self._points(index), turns(*place)
+        up, across = (
+            np.exp(2j * np.pi * e) for e in (turns(y, place[1]), turns(place[0], x) - middle)
+        )
+        wanted = turns(points[:, 0], place[1]) + turns(place[0], points[:, 1]) - middle
+        drawn = np.sum(up * (self._shape(index, y, x) @ across), axis=0)
+        return drawn - fluxes @ np.exp(2j * np.pi * wanted)
+
+    def _unmeasured_error(self, index: int) -> float:
+        """Bound a Gaussian's aliases, and what an edge cuts from a smooth one, as shares of it."""
+        if not self._is_smooth(index):
+            return math.exp(-2 * math.pi**2 * self._widening) * bool(self._sigmas[index].any())
+        sigma = self._sigmas[index].min() * self._projections[index].foreshortening
+        return math.exp(-2 * (math.pi * sigma * (1 - self._passed)) ** 2) + self._bounds[index]
 
     def _errors(self) -> Floats:
         """Return the error of each source's visibilities, as a share of its flux."""

@@ -35,6 +35,8 @@ class ImagingLimits:
     longest: float = 0.0  # a bound on |(u, v, w)| of the unflagged samples, or of all if asked
     depth: float = 0.0  # a bound on |w| of the unflagged samples
     band: tuple[float, float] | None = None  # the lowest and highest channels in Hz, if known
+    probes: tuple[tuple[float, float, float, float, float], ...] = ()
+    """If asked for: some samples' u, v and w in wavelengths, Hz, and how many each stands for."""
 
 
 @dataclass(frozen=True)

@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 
 from skyfacet.data.chunks import Sampling
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.data.spectra import MAX_STEPS
 from skyfacet.errors import DamagedError
 from skyfacet.planning.cancelling import KernelChoice, ModelSums, Probes, WeightProfile
@@ -55,18 +56,24 @@ def _weights(data: ImageData, index: int) -> WeightProfile | None:
     return None
 
 
-def _probe(
-    store: Store, model: StoredImage, data: ImageData, is_imaged: bool
-) -> tuple[Probes, ModelSums]:
-    """Return some probes of the data, with the sums of the whole model."""
+def probes_of(data: ImageData, image: ImageGeometry, is_imaged: bool) -> Probes:
+    """Choose some samples on an image's grid that stand for all, by weight if they are imaged."""
     with ThreadPoolExecutor(_READERS) as readers:
-        probes = Probes.choose(
-            model.geometry,
+        return Probes.choose(
+            image,
             data.source.footprint_pages(),
             data.observation.accepted.visibilities,
             lambda chunks: readers.map(lambda index: _sampling(data, index), chunks),
             partial(readers.map, partial(_weights, data)) if is_imaged else None,
         )
+
+
+def _probe(
+    store: Store, model: StoredImage, data: ImageData, is_imaged: bool
+) -> tuple[Probes, ModelSums]:
+    """Return some probes of the data, with the sums of the whole model."""
+    probes = probes_of(data, model.geometry, is_imaged)
+    with ThreadPoolExecutor(_READERS) as readers:
         terms, across = model.terms, -(-model.geometry.size // model.tile)
         factors = terms.powers(probes.frequencies) if terms else np.ones((1, 1))
         where = data.observation.pointing

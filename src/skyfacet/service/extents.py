@@ -3,14 +3,17 @@
 import math
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
+from typing import Any
 
 import numpy as np
 
-from skyfacet.data.chunks import Chunk
-from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
+from skyfacet.data.chunks import LONGEST_BASELINE, Chunk
+from skyfacet.data.sky import SMALLEST_IMAGE, SPEED_OF_LIGHT, ImageGeometry, Pointing
 from skyfacet.errors import ConflictError
 from skyfacet.science.suggestion import ImagingLimits
+from skyfacet.service.cancelling import probes_of
 from skyfacet.service.context import Context
+from skyfacet.service.inputs import ImageData
 from skyfacet.state.records import Observation
 from skyfacet.state.sources import WholeSource
 
@@ -40,6 +43,13 @@ def extent_of(
     ends = min(channels)[0], max(channels)[0]
     wavelength = SPEED_OF_LIGHT / ends[0]
     return ImagingLimits(reach, wavelength, widest, contents.dish, count, longest, depth, ends)
+
+
+def listed_probes(context: Context, observation: Observation, flagged: bool) -> tuple[Any, ...]:
+    """Return the `probes` of an observation's limits."""
+    data = ImageData(observation, context.source(observation))
+    found = probes_of(data, ImageGeometry(SMALLEST_IMAGE, 0.5 / LONGEST_BASELINE), not flagged)
+    return tuple(map(tuple, np.c_[found.points, found.frequencies, found.counts].tolist()))
 
 
 def _band_of_chunks(source: WholeSource, count: int) -> tuple[float, float]:

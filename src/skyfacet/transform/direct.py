@@ -50,6 +50,15 @@ def add_sources(
         np.copyto(visibilities[rows], total, where=on_grid)
 
 
+def unit_visibilities(
+    source: ListedSource, centre: Direction, uvw: NDArray[np.float64]
+) -> NDArray[np.complex128]:
+    """Return the visibilities of a source of 1 Jy at [sample, 3] baselines, in wavelengths."""
+    fringes = np.exp(2j * np.pi * (uvw @ direction_cosines(*source.direction, centre)))
+    is_point = not (source.major or source.minor)
+    return fringes if is_point else fringes * _gaussian(source, centre, uvw, np.ones(1))[:, 0]
+
+
 def can_be_summed(sources: Sequence[ListedSource], centre: Direction, longest: float) -> bool:
     """Return whether the sum is right to 1e-6, on baselines of up to `longest` wavelengths."""
     return all(neglected_phase(each, centre, longest) <= _CUBIC_PHASE for each in sources)

@@ -2,29 +2,37 @@
 are suggested.
 """
 
+from dataclasses import replace
 from functools import partial
 
 from fastapi import APIRouter
 
 from skyfacet.science.suggestion import ImagingLimits
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.extents import extent_of
+from skyfacet.service.extents import extent_of, listed_probes
 
 router = APIRouter(prefix="/observations", tags=["observations"])
 
 
 @router.get("/{name}/extent")
 async def get_extent(
-    context: Shared, name: str, flagged: bool = False, band: bool = False
+    context: Shared, name: str, flagged: bool = False, band: bool = False, probes: bool = False
 ) -> ImagingLimits:
     """Get the longest baseline, the widest channel and the smallest dish of a sealed
     observation. With `flagged`, `longest` covers flagged samples too, unless they are wild. With
-    `band`, that is found even if the observation lists no contents, from every chunk.
+    `band`, that is found even if the observation lists no contents, from every chunk. With
+    `probes`, it lists about 64 samples on which a model can be tried.
     """
     return await context.planning.run(
-        partial(context.run_in_child_process, partial(_measure, context, name, flagged, band))
+        partial(
+            context.run_in_child_process, partial(_measure, context, name, flagged, band, probes)
+        )
     )
 
 
-def _measure(context: Context, name: str, flagged: bool, band: bool) -> ImagingLimits:
-    return extent_of(context, context.observations.get(name), flagged, band)
+def _measure(context: Context, name: str, flagged: bool, band: bool, probes: bool) -> ImagingLimits:
+    observation = context.observations.get(name)
+    extent = extent_of(context, observation, flagged, band)
+    return (
+        replace(extent, probes=listed_probes(context, observation, flagged)) if probes else extent
+    )
