@@ -2,9 +2,9 @@
 
     python -m benchmarks.fuzz_cancelling [--cases 3000] [--first SEED] [--cores 4]
 
-The cases are predicts, inverts, residuals and planes in turn, and each is compared with ducc0. One
-is a miss if it errs by over 1e-6, unless it is under 1e-5 of its input and its run has warned. The
-exit status is 1 if there is a miss.
+The cases are predicts, inverts, residuals and planes in turn. Most have imaging weights, a taper,
+gains or a shifted centre. Each is compared with ducc0, and is a miss if it errs by over 1e-6,
+unless it is under 1e-5 of its input and its run has warned. The exit status is 1 after a miss.
 """
 
 import argparse
@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from skyfacet.client import Client
-from tests.support.cancelling_runs import LEAST_HELD, Outcome, run_case
+from tests.support.cancelling_runs import LEAST_HELD, Outcome, changes_of, run_case
 from tests.support.clusters import local_cluster
 
 
@@ -26,15 +26,24 @@ def main() -> None:
     parser.add_argument("--cores", type=int, default=4)
     arguments = parser.parse_args()
     kinds, misses = defaultdict[str, list[Outcome]](list), 0
-    with tempfile.TemporaryDirectory() as home, local_cluster(Path(home), 1, arguments.cores):
+    with (
+        tempfile.TemporaryDirectory() as home,
+        local_cluster(Path(home), 1, arguments.cores),
+        Client(home=Path(home)) as client,
+    ):
 
         def run(seed: int) -> Outcome:
-            with Client(home=Path(home)) as client:
-                return run_case(client, seed)
+            try:
+                return run_case(client, seed, changes_of(seed))
+            except Exception as error:  # which counts as a miss, and ends no other case
+                return Outcome(seed, "failed", repr(error), 1, 1, False, False, changes_of(seed))
 
         with ThreadPoolExecutor(arguments.cores) as threads:
             for each in threads.map(run, range(arguments.first, arguments.first + arguments.cases)):
-                kinds[each.kind].append(each)
+                for kind in each.kind, *(f"with {change}" for change in each.changes):
+                    kinds[kind].append(each)
+                if (each.seed - arguments.first) % 100 == 99:
+                    print(f"Up to seed {each.seed}: {misses} misses.", flush=True)
                 if each.is_miss:
                     misses += 1
                     print("MISS", each, flush=True)

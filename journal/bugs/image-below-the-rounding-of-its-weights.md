@@ -1,22 +1,28 @@
 # An image that cancels below the rounding of its imaging weights
 
-Found while reproducing the limits of [a source outside the image](source-outside-the-image.md). State: partly fixed.
+Found while reproducing the limits of [a source outside the image](source-outside-the-image.md). State: fixed.
 
 Found by: an independent review of commit 61a1122a listed it, by reading.
 
 **How it showed.** A source of 1 Jy lay just outside an image with filled, noiseless coverage and a taper. The image's peak was 4e-3 Jy/beam, and it was off by 2.7e-6 in the L2 norm, with no warning.
 
 **Cause.** There were two. An image's estimated error was held only against its peak. Rounding errs all over the image, and this one's rms was an eighteenth of its peak.
-And the error itself is the rounding of the imaging weights to single precision, which no kernel changes.
+And the error itself was the rounding of the imaging weights to single precision, which no kernel changes. Gains, a shifted centre, `--parang` and a subtracted model were rounded in the same way.
 
-**Fix.** An image, and a mean of images, is now judged in both norms. So one whose kernel is at fault is made again, and this one states its error and warns.
-A repeat that has no room for a quick plan now takes a slow one, with much refolding, before it takes a kernel that is too coarse. It misses for want of room only if no such plan fits at all.
+**Fix.** An image, and a mean of images, is now judged in both norms, and is made again with a fine kernel if it misses.
+A repeat that has no room for a quick plan takes a slow one, with much refolding, before it takes a kernel that is too coarse.
 
-**What remains.** The image above is still off by 2.7e-6. It needs an rms below about a twentieth of what the same samples give with random phases, which any noise in the data prevents. Gains, a shifted centre and a subtracted model are rounded in the same way.
+A pass with a fine kernel widens each sample to double precision before it changes it, and grids it so. Weights stay in single precision, since only their product with a sample matters: the sample is multiplied by what rounding took from its weight.
+A chain of gains is still swept in single precision, but only for its outliers and for a solve's sums. The density is made before any image shows what it needs, so it is always stored in double precision.
 
-Exact weights were tried in the reference, to see what would do. With its factors in double precision and only the product rounded, the error was still 2.0e-6. So chunks would have to carry double precision from the weigher to the gridder,
-and so would the stored density, the gains' products, the phase shift and a cube's pieces. That was not built.
+A cube's planes are made from scratch that was rounded once. A plane that misses for that reason is not published. It is left for another try, like one whose scratch was lost, and that try writes doubles. So is a dump of dynamic spectra, which nothing had judged before.
 
-**Test.** In `tests/coordinator/test_cancelling.py`, `test_an_images_stated_accuracy_holds_in_the_l2_norm_too`, and the one after it, which is expected to fail. Also `test_a_slow_plan_is_taken_before_a_kernel_that_is_too_coarse` in `tests/service/test_late_planning.py`.
+At first only the warning was added, and the promise was given a new limit. That limit is gone again. Exact factors with a rounded product were tried too, and left 2.0e-6.
 
-**Cost.** Each facet sums the squares of its pixels. A few more images are repeated, and a repeat on a cluster that is short of memory may take far longer.
+**What remains.** A plain invert whose density 61a1122a had already stored goes on with it. If it then cancels below that rounding, it warns.
+
+**Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the test after it.
+[The fuzzer](../checked-predicts.md#the-fuzzer) now has tapers, gains and shifts.
+
+**Cost.** A density takes twice the room in the store and in a quota, and each gridder reads twice as much of it. A fine pass that changes its samples needs 40 more bytes for each sample of its largest chunk, and evaluates a chain of gains in NumPy, which is slow.
+A cube or dynamic spectrum that needs doubles reads its data again, shows no progress meanwhile, and needs up to two thirds more scratch. It fails if the store does not get that room.

@@ -50,7 +50,7 @@ kernel is too coarse for the long baselines alone, the run now carries that kern
 1. The finest kernel errs by about 1e-11 of the input, so a result under about 1e-5 of it may miss. More oversampling gained nothing, and a wider window for
    the facets made it worse, since the window magnifies the rounding of doubles: at 1e-4 of the flux, 19 bins gave 3.8e-8 and 21 gave 1.5e-7. More digits would only move the
    limit, because a Gaussian that is a little wider cancels by any factor that one likes. The manifest and a warning give the estimate. They do so too if an invert had no room for the
-   finest kernel, or if its image is below the rounding of its imaging weights, gains or phase shift in single precision.
+   finest kernel.
 2. Both decisions are estimates from samples, and not proofs. In 500 random predicts and 150 random inverts beside sources, none missed 1e-6 without saying so. A solve for gains is
    not judged by itself.
 

@@ -11,6 +11,7 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
 from tests.support.samples import Samples, geometry
 
 IMAGE, BAND = geometry(64, 2), np.array([SPEED_OF_LIGHT])
+CENTRE = 1.0, 0.0
 
 
 def beside_a_source(widths: float) -> tuple[Samples, np.ndarray, np.ndarray]:
@@ -33,13 +34,16 @@ def in_the_nulls() -> tuple[Samples, np.ndarray]:
     return Samples(image, np.c_[u, v, w], BAND), model
 
 
+def antennas_of(rows: int) -> np.ndarray:
+    return np.resize(np.transpose(np.triu_indices(8, 1)), (rows, 2))
+
+
 def push(client, name, samples, values, weights, chunks=8):
     hertz, rows = tuple(samples.frequencies.tolist()), len(samples.uvw)
     contents = Contents((Window(0, hertz, (1.0,) * len(hertz)),), (1, 1), (1,), tuple("abcdefgh"))
-    pointing = Pointing(1, 0, np.mean(hertz), np.ptp(hertz) + 1)
+    pointing = Pointing(*CENTRE, np.mean(hertz), np.ptp(hertz) + 1)
     new = NewObservation(owner=client.owner, pointing=pointing, fingerprint=name, contents=contents)
-    pairs = np.transpose(np.triu_indices(8, 1))
-    labels = {"times": np.ones(rows), "antennas": np.resize(pairs, (rows, 2))}
+    labels = {"times": np.ones(rows), "antennas": antennas_of(rows)}
     sampling = Sampling(samples.uvw, samples.frequencies, np.arange(rows), **labels)
     whole = Chunk(sampling, values.astype(np.complex64), weights.astype(np.float32))
     pieces = map(whole.take, np.array_split(sampling.rows, chunks))

@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 from fractions import Fraction
 from functools import cached_property
 from itertools import zip_longest
-from typing import Self
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -122,14 +122,15 @@ class Sampling:
 class Chunk:
     """The visibilities, weights and coordinates of some rows and channels of one Stokes parameter.
 
-    Flagged samples have weight 0.
+    Flagged samples have weight 0. Visibilities are stored in single precision. A pass whose image
+    may cancel below that rounding widens them before it changes them, and they then stay wide.
     """
 
     sampling: Sampling
-    visibilities: NDArray[np.complex64]  # [row, channel], Jy
+    visibilities: NDArray[np.complexfloating[Any, Any]]  # [row, channel], Jy
     weights: NDArray[np.float32]  # [row, channel], or [row, 1] where a row has one weight
     whole: "Tally | None" = None  # the `tally` of the chunk that it was cut from, if it was
-    factors: NDArray[np.complex64] | None = None
+    factors: NDArray[np.complexfloating[Any, Any]] | None = None
     """Gain corrections, as [row], that are yet to be applied. Gridding applies them as it goes."""
     levels_in_whole: NDArray[np.float32] | None = None  # its rows' `levels` there, if it was cut
 
@@ -142,6 +143,13 @@ class Chunk:
         with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
             products = self.visibilities * self.factors[:, None]
         return replace(self, visibilities=products, factors=None)
+
+    def as_type(self, kind: type[np.complexfloating[Any, Any]]) -> "Chunk":
+        """Return the chunk with its visibilities in single or in double precision."""
+        if self.visibilities.dtype == kind:
+            return self
+        with np.errstate(invalid="ignore", over="ignore"):  # a flagged sample need not be finite
+            return replace(self, visibilities=self.visibilities.astype(kind))
 
     @property
     def tally(self) -> "Tally":
@@ -223,6 +231,21 @@ class Chunk:
         all_finite = np.isfinite(parts).all()  # several times as fast as for complex numbers
         if not (all_finite or (np.isfinite(self.visibilities) | (self.weights == 0)).all()):
             raise BadInputError("Some visibilities are not finite: give those samples weight 0.")
+
+
+def with_single_weights(
+    visibilities: NDArray[Any], weights: NDArray[Any]
+) -> tuple[NDArray[Any], NDArray[np.float32]]:
+    """Return visibilities and weights in single precision that have the same products as these.
+
+    Weights in double precision are overwritten, and the visibilities make up for their rounding.
+    """
+    if weights.dtype == np.float32:
+        return visibilities, weights
+    singles = weights.astype(np.float32)
+    np.divide(weights, singles, out=weights, where=singles > 0)
+    with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
+        return visibilities * weights, singles
 
 
 def _as_rows(weights: NDArray[np.float32]) -> NDArray[np.float32]:

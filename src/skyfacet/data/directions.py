@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, replace
 from functools import cached_property
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -88,16 +89,14 @@ class PhaseShift:
         """Refer [row, channel] visibilities back to the old centre, given their old coordinates."""
         return self._turn(visibilities, old, +1)
 
-    def _turn(
-        self, visibilities: NDArray[np.complex64], old: Sampling, sign: int
-    ) -> NDArray[np.complex64]:
+    def _turn(self, visibilities: NDArray[Any], old: Sampling, sign: int) -> NDArray[Any]:
         """Multiply by the phase of a source at the new centre, or with `sign` -1 divide by it.
 
-        Whole turns are removed in double precision. Single precision then errs by 1e-7, and its
-        sines are ten times as fast.
+        Whole turns are removed in double precision, and the rest has that of the visibilities.
+        Single precision errs by 1e-7, and its sines are ten times as fast.
         """
         cosines = direction_cosines(*self.new, self.old)
-        out = np.empty(old.shape, np.complex64)
+        out = np.empty(old.shape, visibilities.dtype)
         step = max(1, _SAMPLES_IN_CACHE // old.shape[1])
         with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
             for rows in (slice(first, first + step) for first in range(0, len(out), step)):
@@ -105,7 +104,7 @@ class PhaseShift:
                 turns = delays[:, None] * old.frequencies
                 turns -= np.rint(turns)
                 turns *= 2 * math.pi
-                angles, own = turns.astype(np.float32), out[rows]
+                angles, own = turns.astype(out.real.dtype), out[rows]
                 own.real, own.imag = np.cos(angles), np.sin(angles)
                 own *= visibilities[rows]
         return out

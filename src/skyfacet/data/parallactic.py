@@ -74,7 +74,7 @@ class FeedRotation:
         assert own.sampling.times is not None, "ingest checks every chunk against the contents"
         twice = self.angles(own.sampling.times)[:, None] * (-2 if stokes == "Q" else 2)
         cosines, sines = np.cos(twice), np.sin(twice)
-        out = np.empty(own.sampling.shape, np.complex64)
+        out = np.empty(own.sampling.shape, own.visibilities.dtype)
         # In double precision, since the terms may all but cancel.
         with np.errstate(invalid="ignore", over="ignore"):  # a flagged sample need not be finite
             for rows in _in_cache(*out.shape):
@@ -88,5 +88,5 @@ def _in_cache(rows: int, channels: int) -> Iterator[slice]:
     return (slice(first, first + step) for first in range(0, rows, step))
 
 
-def _parts(visibilities: NDArray[np.complex64]) -> NDArray[np.float32]:
-    return np.ascontiguousarray(visibilities).view(np.float32)
+def _parts(visibilities: NDArray[np.complexfloating]) -> NDArray[np.floating]:
+    return np.ascontiguousarray(visibilities).view(visibilities.real.dtype)

@@ -67,6 +67,7 @@ class Precision:
     of_model: float = 0.0  # the error of the prediction that is subtracted, if it misses
     model_floor: float = 0.0  # Jy/beam: the same, if the baselines that see the model are left out
     keeps_remainder: bool = False  # what rounding takes from a plane is kept too, for their mean
+    of_rounded: bool = False  # its samples were changed, and then stored in single precision
 
 
 @dataclass(frozen=True)
@@ -109,6 +110,14 @@ class Job:
     listed: tuple[ListedSource, ...] = ()  # the sources that that model has besides its pixels
     by_plane: bool = False  # the plan makes a shard of each sub-band and each term
     term_copies: int = 1
+
+    @property
+    def keeps_doubles(self) -> bool:
+        return isinstance(self.operation, Reduce) and self.operation.keeps_doubles(self.layout)
+
+    def new_model_array(self, shape: tuple[int, int]) -> NDArray[Any]:
+        """Make room for a chunk's model. Only a fine kernel gives one in double precision."""
+        return np.empty(shape, complex if self.keeps_doubles and self.layout.fine else np.complex64)
 
     @property
     def shards(self) -> Shards:
@@ -394,6 +403,10 @@ class Reduce(Operation):
     def sub_band_count(self) -> int:
         """How many planes of pixels it sums."""
         return 0
+
+    def keeps_doubles(self, layout: Layout) -> bool:
+        """Tell whether samples are shifted, corrected and weighted in double precision."""
+        return False
 
     def shards(self, facets: int, terms: TaylorTerms | None, copies: int) -> Shards:
         served = _term_count(terms) if self.model else 0

@@ -67,6 +67,9 @@ class Density(Reduce):
     def effort(self, data: Dataset) -> float:
         return data.seconds / 4
 
+    def result_bytes(self, data: Dataset) -> int:
+        return 2 * super().result_bytes(data)  # an image may cancel below the rounding of singles
+
     def grid(self, unit: Unit) -> Gridding:
         chunks = map(unit.cached(self._gain_flags), unit.chunks)
         sums = DensityUnit(_grid_of(unit.job), self.weighting, chunks)
@@ -83,7 +86,7 @@ class Density(Reduce):
         tiles = tuple(tile for shard in shards for tile in shard.tiles)
         mean = squares / total if total else 1
         scale = factors.scale_for(self.weighting, total / max(gathered.counted[0].visibilities, 1))
-        density = StoredDensity(gathered.job.layout.facets_per_axis, mean, tiles, scale)
+        density = StoredDensity(gathered.job.layout.facets_per_axis, mean, tiles, scale, "<f8")
         return Result(gathered.manifest(density=density), {})
 
     def _gain_flags(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
@@ -132,7 +135,7 @@ class _ShardSums:
 
     def _write(self, sums: NDArray[np.float64]) -> Ref | None:
         folder = f"density/{self.facet.index}"
-        return self.facet.write(folder, sums.astype("<f4").data.cast("B")) if sums.any() else None
+        return self.facet.write(folder, sums.astype("<f8").data.cast("B")) if sums.any() else None
 
 
 def gain_table(gains: Input | None, job: Job, store: Store) -> GainTable | None:
@@ -147,10 +150,16 @@ def common_scale(bands: Sequence[BandDensity], store: Store) -> float:
     return min((each.scale for each in stored if each and any(each.tiles)), default=1.0)
 
 
+def are_rounded(bands: Sequence[BandDensity], store: Store) -> bool:
+    """Tell whether an earlier version stored any of these densities, in single precision."""
+    stored = (each.density.read(store).density for each in bands if each.density)
+    return any(each and each.dtype == "<f4" for each in stored)
+
+
 def open_weigher(
     weighting: Weighting, bands: Sequence[BandDensity], job: Job, store: Store
-) -> Callable[[Chunk], NDArray[np.float32]]:
-    """Return a function that gives a chunk's imaging weights, by the density of each sub-band."""
+) -> Callable[[Chunk], NDArray[Any]]:
+    """Return a function that gives a chunk's `imaging_weights`, by each sub-band's density."""
     room = max(factors.CACHE_BYTES // len(bands), 4 * LARGEST_TILE**2)
     means = job, store, room, common_scale(bands, store)
     weighers = [_factors(weighting, each.density, *means).imaging_weights for each in bands]
@@ -158,9 +167,9 @@ def open_weigher(
         return weighers[0]
     lowest = np.array([each.lowest for each in bands])
 
-    def weigh(chunk: Chunk) -> NDArray[np.float32]:
+    def weigh(chunk: Chunk) -> NDArray[Any]:
         places = lowest.searchsorted(chunk.sampling.frequencies, side="right") - 1
-        out = np.zeros(chunk.sampling.shape, np.float32)
+        out = np.zeros(chunk.sampling.shape, float if job.keeps_doubles else np.float32)
         for band in np.unique(places):
             out += weighers[band](replace(chunk, weights=chunk.weights * (places == band)))
         return out
@@ -178,15 +187,15 @@ def _factors(
 ) -> factors.WeightFactors:
     stored = density.read(store).density if density else None
     if stored is None:
-        return factors.WeightFactors(weighting, _grid_of(job), None, cache_bytes)
+        return factors.WeightFactors(weighting, _grid_of(job), None, cache_bytes, job.keeps_doubles)
 
-    def tile(index: int) -> NDArray[np.float32]:
+    def tile(index: int) -> NDArray[np.floating]:
         ref = stored.tiles[index]
-        return np.frombuffer(read(store, ref), "<f4") if ref else np.zeros(1, np.float32)
+        return np.frombuffer(read(store, ref), stored.dtype) if ref else np.zeros(1)
 
     grid = WeightGrid(job.layout.image, stored.shards_per_axis)
     cells = factors.Density(stored.mean, tile, scale)
-    return factors.WeightFactors(weighting, grid, cells, cache_bytes)
+    return factors.WeightFactors(weighting, grid, cells, cache_bytes, job.keeps_doubles)
 
 
 def _grid_of(job: Job) -> WeightGrid:

@@ -212,7 +212,8 @@ class _Unit:
             join_contributions(layout, each, [facet.extract([each])[0] for facet in self.model])
             for each in transform.model_subgrids
         )
-        for predicted, chunk in zip(transform.predict(images), self.chunks, strict=True):
+        predictions = transform.predict(images, self.job.new_model_array)
+        for predicted, chunk in zip(predictions, self.chunks, strict=True):
             yield chunk, predicted
 
     def invert(self, chunks: Iterable[Chunk]) -> Gridding:

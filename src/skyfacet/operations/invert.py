@@ -10,7 +10,7 @@ from typing import Any, ClassVar, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.chunks import Chunk, Tally, with_single_weights
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import imaged_bands, piece_edges, weight_shares
 from skyfacet.errors import BadInputError, SkyfacetError
@@ -31,6 +31,7 @@ from skyfacet.operations.base import (
 from skyfacet.operations.density import (
     NOTHING_TO_IMAGE,
     BandDensity,
+    are_rounded,
     common_scale,
     gain_table,
     open_weigher,
@@ -56,7 +57,7 @@ from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.gains import GAIN_CACHE_BYTES
 from skyfacet.state.images import read_region, read_tile
 from skyfacet.store import Ref, Store
-from skyfacet.transform import FacetAccumulator, Subgrid
+from skyfacet.transform import FacetAccumulator, Layout, Subgrid
 from skyfacet.transform.facets import by_image_plane
 from skyfacet.transform.sub_bands import band_sums_of
 
@@ -65,6 +66,8 @@ INTERVAL_AXES_BYTES = 32 * MIB
 
 SAME_WEIGHT = 1e-10
 """Sums of the same units' weights, added in another order, differ by less than this share."""
+
+_ROUNDINGS = 2  # of a factor, and of its product with a sample
 
 Tiles = tuple[Ref | None, ...]
 """One facet's tile of each plane of an image."""
@@ -125,6 +128,9 @@ class Invert(Reduce):
     def _densities(self) -> tuple[BandDensity, ...]:
         return self.band_densities or (BandDensity(0.0, self.density),)
 
+    def keeps_doubles(self, layout: Layout) -> bool:
+        return layout.fine and self.READS_VISIBILITIES and "image" in self.makes
+
     def grid(self, unit: Unit) -> Gridding:
         return unit.invert(map(unit.cached(self.chunk_preparer), unit.chunks))
 
@@ -147,7 +153,8 @@ class Invert(Reduce):
     def subtraction(self, job: Job, store: Store) -> Subtraction:
         gains = gain_table(self.gains, job, store)
         spared = self.spared.read(store).spared if self.spared else ()
-        return Subtraction(job.layout.image, gains, self.outliers, spared)
+        settings = job.layout.image, gains, self.outliers, spared
+        return Subtraction(*settings, doubles=job.keeps_doubles)
 
     def chunk_weigher(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
         """Return a function that gives a chunk its imaging weights, and keeps its counts.
@@ -162,7 +169,8 @@ class Invert(Reduce):
         def weigh(chunk: Chunk) -> Chunk:
             tally = chunk.tally
             if weights_of:
-                chunk = replace(chunk, weights=weights_of(chunk))
+                values, weights = with_single_weights(chunk.visibilities, weights_of(chunk))
+                chunk = replace(chunk, visibilities=values, weights=weights)
             if self.lines:
                 weights = weights_beside(self.lines, chunk.weights, chunk.sampling)
                 chunk = replace(chunk, weights=weights)
@@ -241,16 +249,24 @@ class Invert(Reduce):
         tally = gathered.counted[0]
         if not (self.precision and tally.amplitudes and tally.gridded_weight):
             return {}
-        data = gathered.job.observation
-        is_changed = bool(self.gains or data.selection.centre or data.turnings)
-        # The factor of an imaging weight is rounded too, and alike for all the samples of a cell.
-        roundings = 2 if self.weighting != NATURAL else int(is_changed)
+        roundings = max(
+            self._roundings(gathered.job, gathered.store), _ROUNDINGS * self.precision.of_rounded
+        )
         weight, kernel = float(tally.gridded_weight), self.precision.kernel
         error = image_error(tally.amplitudes, weight, gathered.job.layout.kernel, kernel, roundings)
         error = error._replace(steady=error.steady + self.precision.model_floor)
         accuracy = max(error.relative_to(peak, rms), self.precision.wanted, self.precision.of_model)
         own = with_own_error(error, peak, rms, kernel, not self.precision.keeps_remainder)
         return {"accuracy": accuracy} | own.statistics
+
+    def _roundings(self, job: Job, store: Store) -> int:
+        """Return by how many times the rounding of single precision its weighted samples err."""
+        if job.keeps_doubles:
+            return int(are_rounded(self._densities, store))
+        data = job.observation
+        is_changed = bool(self.gains or data.selection.centre or data.turnings)
+        # The factor of an imaging weight is rounded too, and alike for all the samples of a cell.
+        return _ROUNDINGS * (is_changed or self.weighting != NATURAL)
 
     def image_of(self, gathered: PassResults, tiles: Iterable[Tiles]) -> StoredImage:
         """Return the image of each facet's tiles, with its beam unless it is blank."""

@@ -4,6 +4,8 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 
+import numpy as np
+
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.contents import Contents
 from skyfacet.data.noise import NoiseBounds, widest
@@ -30,13 +32,24 @@ class Residual(Invert):
         return 2 * data.seconds
 
     def grid(self, unit: Unit) -> Gridding:
-        return self.grid_data_minus_model(unit, unit.cached(self.subtraction).residuals)
+        return self.grid_data_minus_model(unit)
 
     def grid_data_minus_model(
-        self, unit: Unit, subtract: Callable[[Chunk, Visibilities], Residuals]
+        self, unit: Unit, summing: Callable[[Chunk, Visibilities], Residuals] | None = None
     ) -> Gridding:
-        """Grid what `subtract` makes of each stored chunk and its model visibilities."""
+        """Grid the residuals of each stored chunk and its model visibilities.
+
+        A solve's `summing` makes them as it goes, but only in single precision.
+        """
+        subtraction = unit.cached(self.subtraction)
         weigh, total = unit.cached(self.chunk_weigher), unit.job.observation.accepted.visibilities
+
+        def subtract(stored: Chunk, model: Visibilities) -> Residuals:
+            if summing:
+                found = summing(stored.as_type(np.complex64), np.asarray(model, np.complex64))
+                if not subtraction.doubles:
+                    return found
+            return subtraction.residuals(stored, model)
 
         def residuals() -> Iterator[Chunk]:
             for stored, model in with_whole_model(unit, self.model, self.survey):

@@ -5,7 +5,7 @@ once. What each adds up is its share of the list of scratch objects that the gri
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial, reduce
 from itertools import chain
 from typing import Any
@@ -37,7 +37,7 @@ from skyfacet.state.records import PIECES, VISIBILITY_BYTES, decode, encode
 from skyfacet.state.run_keys import pieces_folder, write_document
 from skyfacet.state.scratch import ROW_BYTES, Page, Scratch, ScratchTable
 from skyfacet.store import Ref, Store, read
-from skyfacet.transform import Subgrid
+from skyfacet.transform import Layout, Subgrid
 from skyfacet.transform.rows import channels_on_grid
 
 _SECONDS_PER_VISIBILITY = 2e-8
@@ -56,6 +56,10 @@ class ScatterPlanes(Reduce):
     gains: Input | None = None
     centre: Direction | None = None  # of the planes, if the data are read at another: the model's
     pixel: float = 0.0  # of the planes, in radians. Chunks that are off their grid are only counted
+    doubles: bool = False  # whether samples that it changes are written in double precision
+
+    def keeps_doubles(self, layout: Layout) -> bool:
+        return self.doubles or layout.fine
 
     def effort(self, data: Dataset) -> float:
         copying = _SECONDS_PER_VISIBILITY * data.observation.accepted.visibilities
@@ -71,6 +75,7 @@ class ScatterPlanes(Reduce):
         shift = PhaseShift(own, self.centre) if self.centre else None
         wanted = [self._reaches_grid(each, shift) for each in unit.samplings]
         subtraction = unit.cached(self._subtraction)
+        kind = np.complex128 if self.doubles and self._changes(unit.job, axes) else np.complex64
         subtracts = self.model and any(wanted)
         chunks = unit.with_model() if subtracts else ((each, None) for each in unit.chunks)
         for (stored, model), is_wanted in zip(chunks, wanted, strict=True):
@@ -79,7 +84,7 @@ class ScatterPlanes(Reduce):
                 tally += Tally(off_grid=self._off_grid(stored.sampling, shift))
             if is_wanted:
                 chunk = subtraction.residuals(stored, model).chunk.with_gain_factors_applied()
-                writer.add(shift.chunk(chunk) if shift else chunk)
+                writer.add((shift.chunk(chunk) if shift else chunk).as_type(kind))
             else:
                 writer.count_off_grid(stored)
         # Every attempt at a unit must choose the same facet, whose ledger then takes only one.
@@ -97,9 +102,16 @@ class ScatterPlanes(Reduce):
         store, axes = self._store_and_axes(gathered.job, gathered.store)
         pages, sums = zip(*gathered.parts, strict=True)
         scratch = Scratch.of(axes.band_count, [*chain(*pages)], reduce(np.add, sums))
+        if self._changes(gathered.job, axes):
+            scratch = replace(scratch, values="doubles" if self.doubles else "rounded")
         stored = write_document(store, gathered.job.run, "scratch", encode(scratch))
         least = VISIBILITY_BYTES * sum(each.samples for each in scratch.sums)
         return Result(gathered.manifest(scattered=(stored,)), {"least_scratch_bytes": least})
+
+    def _changes(self, job: Job, axes: PlaneAxes) -> bool:
+        """Tell whether the pieces have other values or weights than the stored ones."""
+        is_turned = job.observation.selection.centre or job.observation.turnings
+        return bool(self.model or self.gains or axes.alignment or is_turned)
 
     def _reaches_grid(self, sampling: Sampling, shift: PhaseShift | None) -> bool:
         u, v, _ = np.abs(shift.uvw(sampling.uvw) if shift else sampling.uvw).T
@@ -112,7 +124,8 @@ class ScatterPlanes(Reduce):
         return int(np.sum(len(waves) - channels_on_grid(uvw, waves, self.pixel)))
 
     def _subtraction(self, job: Job, store: Store) -> Subtraction:
-        return Subtraction(job.layout.image, gain_table(self.gains, job, store))
+        gains = gain_table(self.gains, job, store)
+        return Subtraction(job.layout.image, gains, doubles=job.keeps_doubles)
 
     def _store_and_axes(self, job: Job, store: Store) -> tuple[Store, PlaneAxes]:
         return store, decode(PlaneAxes, read(store, self.axes))

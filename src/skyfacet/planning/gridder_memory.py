@@ -120,7 +120,7 @@ class GridderMemory:
         self._model_terms = duties.subtracting * duties.terms
         self._largest = _largest_of(faceting, undivided)
         self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES + options.source_bytes
-        self._fixed += memory.duty_bytes(faceting.image, largest, duties)
+        self._fixed += memory.duty_bytes(faceting, largest, duties)
         self.room = max(memory.SLACK * resources.gridder_memory - self._fixed, 16 * MIB)
 
         self._row_terms = max((each.term_bytes(largest) for each in duties.needs), default=0)

@@ -7,7 +7,6 @@ from functools import lru_cache
 import numpy as np
 
 from skyfacet.data.chunks import LARGEST_CHUNK
-from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning import costs, shapes
 from skyfacet.planning.boxes import Floats, UvBoundingBoxes
 from skyfacet.planning.request import ExtraPassWork, LargestChunk, WorkerResources
@@ -128,10 +127,12 @@ def spectrum_bytes(layout: Layout) -> int:
     return 16 * math.prod(layout.spectrum_shape)
 
 
-def duty_bytes(image: ImageGeometry, chunk: LargestChunk, duties: ExtraPassWork) -> int:
+def duty_bytes(faceting: Faceting, chunk: LargestChunk, duties: ExtraPassWork) -> int:
     """Return the bytes that a gridder needs for its operation, and for subtracting a model."""
-    operations = sum(each.gridder_bytes(image, chunk) for each in duties.needs)
-    return operations + duties.subtracting * 16 * chunk.samples
+    operations = sum(each.gridder_bytes(faceting.image, chunk) for each in duties.needs)
+    changes_samples = bool(duties.needs) or (duties.subtracting and duties.imaging)
+    doubles = 40 * (faceting.fine and changes_samples)
+    return operations + (duties.subtracting * 16 + doubles) * chunk.samples
 
 
 def facet_bytes(layout: Layout, slots: int, duties: ExtraPassWork) -> int:

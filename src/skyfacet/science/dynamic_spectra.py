@@ -8,6 +8,7 @@ from skyfacet.data.sky import SPEED_OF_LIGHT
 
 _PHASORS_IN_CACHE = 2**14
 _PHASE_ERROR = 1e-9  # radians, which taking the channels as evenly spaced may cost
+_FAINTEST = 0.1  # of the rms that random phases would give, below which rounded samples err by 1e-6
 
 
 def sums_at_places(chunk: Chunk, places: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -38,3 +39,21 @@ def sums_at_places(chunk: Chunk, places: NDArray[np.float64]) -> NDArray[np.floa
                 phasors = np.exp(1j * wave * rates)
             out[channel] += (values[channel] @ phasors).real
     return out.T
+
+
+def weighted_powers(chunk: Chunk) -> NDArray[np.float64]:
+    """Sum |W V|^2 over a chunk's rows, as [channel]."""
+    sizes = np.abs(np.where(chunk.weights > 0, chunk.visibilities, 0)) * chunk.weights.astype(float)
+    return np.einsum("rc,rc->c", sizes, sizes)
+
+
+def is_below_rounding(
+    brightness: NDArray[np.float64], powers: NDArray[np.float64], weights: NDArray[np.float64]
+) -> bool:
+    """Tell whether a dump's [place, channel] brightness cancels too far for rounded samples.
+
+    `powers` and `weights` are the sums of |W V|^2 and of W in each channel.
+    """
+    used = weights > 0
+    random = np.sum(powers[used] / weights[used] ** 2) / 2
+    return bool(np.sum(brightness[:, used] ** 2) < _FAINTEST**2 * len(brightness) * random)

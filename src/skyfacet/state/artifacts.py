@@ -92,7 +92,7 @@ class StoredImage:
 
 @dataclass(frozen=True)
 class StoredDensity:
-    """A stored grid of summed weights, as the tiles of a `WeightGrid` in little-endian float32.
+    """A stored grid of summed weights, as the tiles of a `WeightGrid`.
 
     None is a tile of zeros.
     """
@@ -101,6 +101,7 @@ class StoredDensity:
     mean: float  # sum D^2 / sum D
     tiles: tuple[Ref | None, ...]
     scale: float = 1.0  # by which a pass multiplies the imaging weights, until it has its result
+    dtype: Literal["<f4", "<f8"] = "<f4"  # the first is that of format 4
 
 
 @dataclass(frozen=True)

@@ -19,7 +19,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.chunks import Chunk, Sampling, with_single_weights
 from skyfacet.data.doppler import MOST_PLANES_OF_A_SAMPLE, ChannelShares
 from skyfacet.data.parts import mirror_to_positive_v
 from skyfacet.data.planes import AxisCell, PlaneAxes
@@ -83,7 +83,8 @@ class PieceWriter:
         if not (weighted := chunk.weighted_rows).any():
             return
         chunk = chunk if weighted.all() else chunk.take(np.flatnonzero(weighted))
-        sample_bytes = 12 * (MOST_PLANES_OF_A_SAMPLE if self._shares else 1)
+        copies = MOST_PLANES_OF_A_SAMPLE if self._shares else 1
+        sample_bytes = copies * (4 + chunk.visibilities.itemsize)
         for shift, own in self._by_shift(chunk):
             channels = own.sampling.frequencies.tobytes(), own.weights.shape[1], shift
             self._waiting[channels].append(own)
@@ -169,8 +170,8 @@ class PieceWriter:
         if self._shares:
             weights = np.broadcast_to(weights, values.shape)
             for band, reached, shares in self._shares.by_band(frequencies, times):
-                shared = np.multiply(weights[reached], shares, dtype=np.float32)
-                yield band, (frequencies[reached], values[reached], shared)
+                shared = np.multiply(weights[reached], shares, dtype=values.real.dtype)
+                yield band, (frequencies[reached], *with_single_weights(values[reached], shared))
             return
         for band, own in _groups(self._band_edges.searchsorted(frequencies, side="right")):
             yield (
@@ -212,7 +213,8 @@ class PieceReader:
 
     def _piece(self, fields: tuple[Any, ...]) -> Chunk:
         name, rows, channels, columns, at, uvw_sum, start, own_sum, *_ = fields
-        key, first, second = self._folder + name.decode(), 8 * channels, 8 * channels * (1 + rows)
+        key, first, kind = self._folder + name.decode(), 8 * channels, self._scratch.dtype
+        second = first + kind.itemsize * channels * rows
         uvw = read_scratch(self._store, Ref(key, 24 * rows, uvw_sum.hex()), at)
         samples = Ref(key, second + 4 * rows * columns, own_sum.hex())
         data = read_scratch(self._store, samples, start)
@@ -221,14 +223,13 @@ class PieceReader:
             np.frombuffer(data[:first], "<f8"),
             np.arange(rows),
         )
-        values = np.frombuffer(data[first:second], "<c8").reshape(channels, rows)
+        values = np.frombuffer(data[first:second], kind).reshape(channels, rows)
         return Chunk(sampling, values.T, np.frombuffer(data[second:], "<f4").reshape(-1, rows).T)
 
-
-def bytes_in_memory(pieces: NDArray[np.void]) -> NDArray[np.int64]:
-    """Return what each of some pieces takes once it has been read, with its baselines."""
-    row = 32 + 8 * pieces["channels"].astype(np.int64) + 4 * pieces["weight_columns"]
-    return pieces["rows"] * row + _PYTHON_BYTES
+    def bytes_in_memory(self, pieces: NDArray[np.void]) -> NDArray[np.int64]:
+        """Return what each of some pieces takes once it has been read, with its baselines."""
+        values = self._scratch.dtype.itemsize * pieces["channels"].astype(np.int64)
+        return pieces["rows"] * (32 + values + 4 * pieces["weight_columns"]) + _PYTHON_BYTES
 
 
 def joined(chunks: Sequence[Chunk]) -> Chunk:

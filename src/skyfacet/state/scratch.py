@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from fractions import Fraction
-from typing import Any, NamedTuple, Self
+from typing import Any, Literal, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -162,6 +162,12 @@ class Scratch:
     pages: list[Page]
     sums: list[SampleSums]  # [plane]
     off_grid: list[tuple[int, float]]  # [plane]: the samples that were left out, and their weight
+    values: Literal["as stored", "rounded", "doubles"] = "as stored"
+    """A scatter that changes the samples rounds them to single precision, unless it is repeated."""
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return np.dtype("<c16" if self.values == "doubles" else "<c8")
 
     @classmethod
     def of(cls, band_count: int, pages: Sequence[Page], sums: NDArray[np.float64]) -> Self:

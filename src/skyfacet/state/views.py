@@ -36,18 +36,22 @@ from skyfacet.store import RangeReader, Store, read, read_ranges
 
 _BLOCK_BITS = 4096
 _READERS = 16
+_WIDENING_BYTES = 24  # for a sample in double precision, and for the wider one that is made of it
 
 
 def open_source(
-    store: Store, observation: Observation, reader: RangeReader = read_ranges
+    store: Store, observation: Observation, reader: RangeReader = read_ranges, doubles: bool = False
 ) -> ChunkSource:
-    """Open a reader of the chunks of a sealed observation, or of a stored view of several."""
+    """Open a reader of the chunks of a sealed observation, or of a stored view of several.
+
+    With `doubles`, visibilities that it shifts or turns are given in double precision.
+    """
     members, picks = observation.members, observation.table
     if not members:
         return whole_source(store, observation, reader)
     assert picks is not None
     sources = [whole_source(store, member, reader) for member in members]
-    return View(observation, sources, lambda: bytes(read(store, picks)))
+    return View(observation, sources, lambda: bytes(read(store, picks)), doubles)
 
 
 def parts_of_member(
@@ -72,14 +76,18 @@ class View(ChunkSource):
     """A reader of the chunks that a run selects from one or more observations."""
 
     def __init__(
-        self, observation: Observation, sources: Sequence[WholeSource], picks: Callable[[], bytes]
+        self,
+        observation: Observation,
+        sources: Sequence[WholeSource],
+        picks: Callable[[], bytes],
+        doubles: bool = False,
     ) -> None:
         """Take the observations' readers, and a function that loads which chunks are selected.
 
         `picks` returns a compressed bit for each chunk of each member in turn: 1 if it is chosen.
         """
         self.observation = observation
-        self._sources, self._read_picks = sources, picks
+        self._sources, self._read_picks, self._doubles = sources, picks, doubles
         self._starts = [0, *accumulate(member.accepted.chunks for member in observation.members)]
 
     @property
@@ -99,7 +107,8 @@ class View(ChunkSource):
             row, sample = row + 24, sample + 8
         if self.observation.turnings:  # the partner's chunk, and new visibilities and weights
             row, sample = row + 2 * HeldBytes()[0], sample + 24
-        return HeldBytes(row, sample)
+        is_widened = self._doubles and bool(selection.centre or self.observation.turnings)
+        return HeldBytes(row, sample + _WIDENING_BYTES * is_widened)
 
     @classmethod
     def choose(
@@ -218,6 +227,8 @@ class View(ChunkSource):
             self._cuts[member],
             self._shifts[member],
         )
+        if self._doubles and (shift or member in self._rotations):
+            chunk = _OpenWidenedChunk(chunk, chunk.sampling)
         if member in self._rotations:
             chunk = self._open_turned(member, own, chunk)
         if cut:
@@ -322,6 +333,25 @@ class View(ChunkSource):
     def _shifts(self) -> list[PhaseShift | None]:
         centre, members = self.observation.selection.centre, self.observation.members
         return [PhaseShift(each.pointing.direction, centre) if centre else None for each in members]
+
+
+@dataclass(frozen=True)
+class _OpenWidenedChunk(OpenChunk):
+    stored: OpenChunk
+    sampling: Sampling
+
+    def read(self, visibilities: bool = True) -> Chunk:
+        chunk = self.stored.read(visibilities)
+        return chunk.as_type(np.complex128) if visibilities else chunk
+
+    def max_bytes(self, visibilities: bool = True) -> int:
+        rows, channels = self.sampling.shape
+        return (
+            self.stored.max_bytes(visibilities) + visibilities * _WIDENING_BYTES * rows * channels
+        )
+
+    def is_in_memory(self) -> bool:
+        return self.stored.is_in_memory()
 
 
 @dataclass(frozen=True)

@@ -60,7 +60,7 @@ class PointRows:
     def load(
         self,
         band: SubBand,
-        visibilities: NDArray[np.complex64],
+        visibilities: NDArray[Any],
         weights: NDArray[np.float32],
         store: NDArray[np.float64],
     ) -> None:
@@ -69,7 +69,13 @@ class PointRows:
         """
         for channels, values in self._blocks(band, store):
             own = weights[:, channels] if weights.shape[1] > 1 else weights
-            _native.widen(visibilities[:, channels], own, self._rows, values)
+            if visibilities.dtype == np.complex64:
+                _native.widen(visibilities[:, channels], own, self._rows, values)
+            else:
+                own = own[self._rows]
+                products = np.where(own > 0, visibilities[self._rows, channels], 0)
+                products *= own
+                values[:, 0], values[:, 1] = products.real, products.imag
 
     def copy_degridded_to_chunk(
         self,

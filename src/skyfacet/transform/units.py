@@ -283,7 +283,8 @@ class Unit:
             if chunk.visibilities.shape != (rows.shape[0], len(band.waves)):
                 raise ValueError("a chunk does not match its sampling")
             chunk = chunk.with_gain_factors_applied() if self._methods.points[index] else chunk
-            visibilities = band.in_ascending_order(np.asarray(chunk.visibilities, np.complex64))
+            kind = np.result_type(chunk.visibilities, "c8") if self._is_fine else np.complex64
+            visibilities = band.in_ascending_order(np.asarray(chunk.visibilities, kind))
             weights = band.in_ascending_order(np.asarray(chunk.weights, np.float32))
             rows.check_skipped(weights)
             for points in self._methods.points[index]:
@@ -307,7 +308,9 @@ class Unit:
             self._copy_polynomial(index, band, self._stores, visibilities)
         band.restore_order(visibilities, out)
         # Finite pixels can add up to more than single precision holds.
-        if not _native.all_finite(out.view(np.float32)):
+        with np.errstate(over="ignore"):
+            singles = out.astype(np.complex64, copy=False)
+        if not _native.all_finite(singles.view(np.float32)):
             raise BadInputError(MODEL_OVERFLOWS)
         return out
 

@@ -182,7 +182,7 @@ class Gridder(WorkerActor[_State]):
             self._core.release()
         # A rewrite reads its input once, and later passes read what it has written.
         reader = CountingReader(None if isinstance(job.operation, Rewrite) else self._chunk_cache)
-        source = open_source(self._store, job.observation, reader)
+        source = open_source(self._store, job.observation, reader, job.keeps_doubles)
         return _State(source, reader, UnitLog(self._log_writer), job.shards)
 
     def _holding(self, job: str, state: _State) -> WorkerHoldings:

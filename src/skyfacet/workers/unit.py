@@ -55,7 +55,8 @@ class GridderUnit:
         transform = whole.model if isinstance(whole, SubBandUnit) else whole
         assert transform
         model = ModelReader(self.job, self.hosts, transform.model_subgrids)
-        for predicted, chunk in zip(transform.predict(model.images()), self.chunks, strict=True):
+        predictions = transform.predict(model.images(), self.job.new_model_array)
+        for predicted, chunk in zip(predictions, self.chunks, strict=True):
             self.awaiting_facets, self.missed = model.waited, model.missed
             sky = self.job.listed, self.job.observation.pointing, self.job.layout.image.pixel
             add_sources(predicted, chunk.sampling, *sky, self.check)

@@ -70,6 +70,7 @@ class StepOutcome:
     series: str  # the cycle that it belongs to, if any
     record: Step | None  # None until it has finished
     chance: float = 1.0  # that the run comes to it from the step under way, for estimates
+    scratch_share: float = 1.0  # of its workflow's usual scratch, that the store holds meanwhile
     discarded: bool = False  # it stays readable, but nothing builds on it
     expired: bool = False  # its image is deleted
     is_paid_for: bool = False  # it only fills gaps in an earlier step's result
@@ -216,7 +217,7 @@ class Workflow(ABC):
 
     def step_bytes(self, step: StepOutcome) -> int:
         """Return the room that a step needs in the store, beside the earlier steps' results."""
-        return step.stored_bytes + getattr(self, "scratch_bytes", 0)
+        return step.stored_bytes + round(step.scratch_share * getattr(self, "scratch_bytes", 0))
 
     def scattered_bytes(self, ahead: list[StepOutcome]) -> tuple[int, int]:
         """Return the scratch that is there before these steps, and that the first one writes."""

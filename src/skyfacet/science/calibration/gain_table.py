@@ -39,6 +39,7 @@ corrects nothing. It is 1, unless a refinement is trying a delay for it."""
 _SOLUTIONS_AT_ONCE = 2**18
 BLOCK_SAMPLES = 2**20
 BLOCK_ROWS = 2**13
+_SAMPLES_IN_CACHE = 2**14
 _FREQUENCIES_WITHOUT_BANDPASS = 17
 _MAX_ROWS_IN_MEAN = 64  # the mean only starts a fit, and every gridder has to read them
 _MEANS_KEPT = 2**14  # solutions
@@ -220,9 +221,9 @@ class GainTable:
         """
         sampling, weights = chunk.sampling, chunk.weights
         assert sampling.antennas is not None
-        times = self._locator.times(sampling)
+        times, kind = self._locator.times(sampling), chunk.visibilities.dtype
         runs = [
-            (channels, self._row_corrections(band, times, sampling.antennas))
+            (channels, self._row_corrections(band, times, sampling.antennas).astype(kind))
             for band, channels in self._locator.bands(sampling)
         ]
         if len(runs) == 1:
@@ -238,9 +239,9 @@ class GainTable:
 
     def _row_corrections(
         self, band: int, times: NDArray[np.intp], pairs: NDArray[np.integer]
-    ) -> NDArray[np.complex64]:
+    ) -> NDArray[np.complex128]:
         """Return 1 / (g_p conj(g_q)) for each row in one band, or 0 if either has no good gain."""
-        factors = np.zeros(len(times), np.complex64)
+        factors = np.zeros(len(times), np.complex128)
         wanted = np.unique(times[times >= 0]) if band >= 0 else times[:0]
         step = max(1, _SOLUTIONS_AT_ONCE // len(self.intervals.antennas))
         for first in range(0, len(wanted), step):
@@ -375,6 +376,35 @@ class ChainTable(GainTable):
             visibilities[rows] = Rows(data, ones, blank_model(data.shape), gains).residuals
             good.append(gains.good)
         return replace(without_flagged_rows(chunk, np.concatenate(good)), visibilities=visibilities)
+
+    def exact_residuals(self, block: Chunk, model: NDArray[Any]) -> NDArray[Any]:
+        """Return the residuals that a sweep makes of one of a chunk's `row_blocks`, as doubles.
+
+        They are 0 for a sample that has no weight or no gain.
+        """
+        sampling, frequencies = block.sampling, block.sampling.frequencies
+        assert sampling.antennas is not None
+        solutions, basis = self._solutions(sampling), fast_basis(self.band, frequencies)
+        (bins, offsets), out = self._places_in_bandpass(frequencies), np.empty(model.shape, complex)
+        for rows in row_blocks(sampling.shape, _SAMPLES_IN_CACHE):
+            good = (solutions[rows]["flag"] == Flag.GOOD).all(axis=1, keepdims=True)
+            both = logarithms_of(solutions[rows], len(self.directions)).astype(complex)
+            terms = np.where(good[..., None], both[:, 0] + both[:, 1].conj(), 0).swapaxes(0, 1)
+            total, sky = terms[0] @ basis, model[rows].astype(complex)
+            if self.bandpass is not None:
+                own = self._sloped[sampling.antennas[rows].T[..., None], bins]
+                p, q = own[..., 0] + own[..., 1] * offsets
+                total += p + q.conj()
+            for direction, logarithm in zip(self.directions, terms[1:], strict=True):
+                effect, points = np.exp(logarithm @ basis) - direction.inside, direction.points
+                paths = paths_of(points, sampling.uvw[rows]).T / SPEED_OF_LIGHT
+                for path, flux in zip(
+                    paths, spectra_of(points, self.band, frequencies), strict=True
+                ):
+                    sky += effect * flux * np.exp(2j * np.pi * np.outer(path, frequencies))
+            used = good & (block.weights[rows] > 0)
+            out[rows] = np.where(used, block.visibilities[rows], 0) * np.exp(-total) - sky * used
+        return out
 
     def of_rows(self, sampling: Sampling) -> RowGains:
         """Look up the gains of one of a chunk's `row_blocks`."""

@@ -96,6 +96,7 @@ class Subtraction:
     size alone, and took their gains to be 1."""
     by_cut: bool = False
     """Likewise for the next. It had smaller blocks, and neighbourhoods that did not grow."""
+    doubles: bool = False  # whether what it changes is given in double precision
 
     def residuals(
         self,
@@ -111,7 +112,11 @@ class Subtraction:
             sweep: Sweeps each block of rows, if the gains are a chain or there are outliers.
         """
         chain = self.gains if isinstance(self.gains, ChainTable) else None
-        chunk = self.gains.correct(stored) if self.gains and not chain else stored
+        chunk = stored
+        if self.doubles and (self.gains or self.outliers or model is not None):
+            chunk = stored.as_type(np.complex128)
+            model = None if model is None else model.astype(complex, copy=False)
+        chunk = self.gains.correct(chunk) if self.gains and not chain else chunk
         if not (chain or self.outliers):
             if model is None:
                 return Residuals(chunk)
@@ -122,16 +127,23 @@ class Subtraction:
         chunk, shape, rejected = chunk.with_gain_factors_applied(), chunk.sampling.shape, 0.0
         sky = blank_model(shape) if model is None else model
         blocks, good, losses = list(self._blocks(stored)), np.ones((shape[0], 2), bool), []
-        out = np.empty(shape if len(blocks) > 1 else 0, np.complex64)
+        out = np.empty(shape if len(blocks) > 1 else 0, complex if self.doubles else np.complex64)
         for number, rows, channels in blocks:
             own = chunk.take(rows, channels)
             gains = chain.of_rows(own.sampling) if chain else None
             good[rows] = gains.good if gains else True
-            ready = Rows(own.visibilities, self.weights_on_grid(own), sky[rows, channels], gains)
-            block = Block(number, own.sampling, ready)
+            values, singles = (
+                own.as_type(np.complex64).visibilities,
+                np.asarray(sky[rows, channels], "c8"),
+            )
+            block = Block(
+                number, own.sampling, Rows(values, self.weights_on_grid(own), singles, gains)
+            )
             if self.outliers:
                 block = self._with_limits(block, model is not None, stored, rows)
             swept = sweep(block)
+            if self.doubles:  # then the sweep only finds the outliers
+                swept = swept._replace(residuals=_exact_residuals(own, sky[rows, channels], chain))
             for down, along, shares, lost in self._reject(block, swept):
                 counted = gains.are_good[down] if gains else True
                 rejected += float(lost.sum(dtype=float, where=counted))
@@ -223,3 +235,9 @@ class Subtraction:
                     octaves = np.round(2 * np.log2(np.median(gains[gains > 0])))
                     levels[sampling.times == time] /= 2**octaves
         return levels
+
+
+def _exact_residuals(block: Chunk, model: Visibilities, chain: ChainTable | None) -> Visibilities:
+    if chain:
+        return chain.exact_residuals(block, model)
+    return np.ascontiguousarray(np.where(block.weights > 0, block.visibilities, model) - model)

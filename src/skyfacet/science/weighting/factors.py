@@ -13,12 +13,12 @@ corner, and do not change D. Limits in metres leave rows out altogether, of D to
 import math
 from collections import OrderedDict
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Chunk
+from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.science.weighting import Weighting
 from skyfacet.science.weighting.weight_grid import WeightGrid, selected_weights
 
@@ -37,7 +37,7 @@ class Density(NamedTuple):
     """The sum of the weights in each cell of the uv grid, loaded a tile at a time."""
 
     mean: float  # as a sample sees it: sum D^2 / sum D
-    tile: Callable[[int], NDArray[np.float32]]
+    tile: Callable[[int], NDArray[np.floating]]
     scale: float = 1.0  # by which every factor is multiplied: see `scale_for`
 
 
@@ -52,31 +52,22 @@ def scale_for(weighting: Weighting, mean_weight: float) -> float:
     return 2.0 ** min(round(-math.log2(least)), _MOST_OCTAVES)
 
 
-class WeightFactors:
-    """The factor by which each uv cell's weights are multiplied, computed and cached by tile."""
+class _CellValues:
+    """A number in single precision for each uv cell, computed and cached by tile."""
 
     def __init__(
-        self,
-        weighting: Weighting,
-        grid: WeightGrid,
-        density: Density | None,
-        cache_bytes: int = CACHE_BYTES,
+        self, grid: WeightGrid, of_tile: Callable[[int], NDArray[np.float64]], cache_bytes: int
     ) -> None:
-        self._weighting, self._grid, self._density = weighting, grid, density
-        self._cells = grid.native_tiles()
+        self._grid, self._of_tile, self._cells = grid, of_tile, grid.native_tiles()
         self._slots = np.zeros(grid.tile_count, np.int32)
-        room = min(cache_bytes // (4 * grid.tile_cells), grid.tile_count)
+        room = min(max(cache_bytes // (4 * grid.tile_cells), 1), grid.tile_count)
         self._pool = np.empty((room, grid.tile_cells), np.float32)
         self._kept = OrderedDict[int, None]()  # the most recently used last
-        self._has_huge = False
 
-    def imaging_weights(self, chunk: Chunk) -> NDArray[np.float32]:
-        """Return a chunk's imaging weights, as [row, channel], or [row, 1] where that is enough."""
-        weights = selected_weights(self._weighting, chunk)
-        if not self._weighting.needs_grid:
-            return weights
-        samples = *self._grid.scaled(chunk.sampling), weights
-        out = np.zeros(chunk.sampling.shape, np.float32)
+    def times(self, sampling: Sampling, weights: NDArray[np.float32]) -> NDArray[np.float32]:
+        """Return each sample's weight times the number of its cell, as [row, channel]."""
+        samples = *self._grid.scaled(sampling), weights
+        out = np.zeros(sampling.shape, np.float32)
         # The tiles are nearly always cached already, so the samples are walked only once.
         tiles = self._cells.scale(*samples, self._slots, self._pool, out).tolist()
         missing = [tile for tile in tiles if tile not in self._kept]
@@ -86,19 +77,75 @@ class WeightFactors:
             for tile in missing[first : first + len(self._pool)]:
                 self._cache_tile(tile)
             self._cells.scale(*samples, self._slots, self._pool, out)
-        if self._has_huge:
-            out[out < 0] *= -_HUGE
         return out
 
     def _cache_tile(self, tile: int) -> None:
-        factors, slot = self._grid.in_rows(self._factors_of_tile(tile)), len(self._kept) + 1
-        if factors.max() > _HUGE:  # uniform weights, in a cell that has next to none
-            factors, self._has_huge = np.where(factors > _HUGE, factors / -_HUGE, factors), True
+        values, slot = self._grid.in_rows(self._of_tile(tile)), len(self._kept) + 1
         if slot > len(self._pool):
             oldest, _ = self._kept.popitem(last=False)
             slot, self._slots[oldest] = int(self._slots[oldest]), 0
-        self._pool[slot - 1], self._slots[tile] = factors, slot
+        self._pool[slot - 1], self._slots[tile] = values, slot
         self._kept[tile] = None
+
+
+class WeightFactors:
+    """The factor by which each uv cell's weights are multiplied.
+
+    With `doubles`, half of the cache holds what rounding takes from the factors.
+    """
+
+    def __init__(
+        self,
+        weighting: Weighting,
+        grid: WeightGrid,
+        density: Density | None,
+        cache_bytes: int = CACHE_BYTES,
+        doubles: bool = False,
+    ) -> None:
+        self._weighting, self._tiles = weighting, _TileFactors(weighting, grid, density)
+        room = cache_bytes // (1 + doubles)
+        self._factors = _CellValues(grid, self._tiles.as_kept, room)
+        self._remainders = _CellValues(grid, self._tiles.remainders, room) if doubles else None
+
+    def imaging_weights(self, chunk: Chunk) -> NDArray[Any]:
+        """Return a chunk's imaging weights, as [row, channel], or [row, 1] where that is enough.
+
+        They are in double precision if there are `doubles`, unless single precision is exact.
+        """
+        weights = selected_weights(self._weighting, chunk)
+        if not self._weighting.needs_grid:
+            return weights
+        out: NDArray[Any]
+        if self._remainders:
+            used = (weights > 0).astype(np.float32)
+            out = np.add(1, self._remainders.times(chunk.sampling, used), dtype=float)
+            out *= self._factors.times(chunk.sampling, used)
+            out *= weights
+        else:
+            out = self._factors.times(chunk.sampling, weights)
+        if self._tiles.has_huge:
+            out[out < 0] *= -_HUGE
+        return out
+
+
+class _TileFactors:
+    """The factors of the cells of any tile."""
+
+    def __init__(self, weighting: Weighting, grid: WeightGrid, density: Density | None) -> None:
+        self._weighting, self._grid, self._density = weighting, grid, density
+        self.has_huge = False
+
+    def as_kept(self, tile: int) -> NDArray[np.float64]:
+        factors = self._factors_of_tile(tile)
+        if factors.max() > _HUGE:  # uniform weights, in a cell that has next to none
+            factors, self.has_huge = np.where(factors > _HUGE, factors / -_HUGE, factors), True
+        return factors
+
+    def remainders(self, tile: int) -> NDArray[np.float64]:
+        """Return what single precision takes from each, as a share of what it leaves."""
+        factors = self.as_kept(tile)
+        rounded = factors.astype(np.float32)
+        return (factors - rounded) / np.where(rounded, rounded, np.inf)
 
     def _factors_of_tile(self, tile: int) -> NDArray[np.float64]:
         weighting, squares = self._weighting, self._grid.squared_distances(tile)

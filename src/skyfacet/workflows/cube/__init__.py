@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
+from itertools import count
 from typing import Any
 
 from skyfacet.data.planes import PlaneNames, PlaneProduct
@@ -33,6 +34,7 @@ TRIES = 3
 """How often the data are read, if the store keeps losing their pieces."""
 
 _FINER = "finer-"
+_DOUBLES_SHARE = 20 / 12  # of the usual scratch
 _NOT_YET = Beam(1.0, 1.0, 0.0)  # for a forecast
 _SHORTFALLS = {
     "niter": "The iterations ran out above the threshold in {}: raise --niter.",
@@ -139,7 +141,10 @@ class Cube(Scattering):
             made = tries[-1].operation
             assert isinstance(made, ImagePlanes)
             again = replace(made, recipe=finer, is_draft=True)
-            drafts = from_pieces(history, self.scatter, self.data, again, self.planes, _FINER)
+            if kept := tries[-1].statistics.get("of_rounded_pieces", 0.0):
+                again = replace(again, scattered=())
+            exactly = replace(self.scatter, doubles=True)
+            drafts = from_pieces(history, exactly, self.data, again, self.planes, _FINER, kept)
             last = self._means(history, drafts[-1], _FINER)
         if last.finished:
             self._warn(history, tries, last)
@@ -201,35 +206,35 @@ def from_pieces(
     making: FromPieces,
     planes: Dataset,
     prefix: str = "",
+    kept_share: float = 0.0,
 ) -> list[StepOutcome]:
     """Scatter the data and make the planes, and do both again for any whose pieces were lost.
 
-    The first try uses any pieces that `making` has already. `prefix` begins the steps' names.
+    Likewise for any that need their pieces in double precision. The first try uses any pieces that
+    `making` has already. `prefix` begins the steps' names, and `kept_share` is that of the usual
+    scratch which earlier steps have left in the store.
 
     Returns:
         Each step that has made planes.
     """
-    tries = list[StepOutcome]()
-    for number in range(1, TRIES + 1):
+    tries, losses, share = list[StepOutcome](), 0, 1.0
+    for number in count(1):
         suffix, earlier = f"-{number}" * (number > 1), tries[-1].result if tries else None
-        names = (prefix + f"{stokes}-" * (len(data) > 1) + f"pieces{suffix}" for stokes in data)
-        scattered = making.scattered * (number == 1) or tuple(
-            _scatter(history, name, scatter, own, is_repeat=number > 1)
-            for name, own in zip(names, data.values(), strict=True)
-        )
-        making = replace(making, scattered=scattered, earlier=earlier, is_last_try=number == TRIES)
-        tries.append(history.run(f"{prefix}planes{suffix}", making, planes))
-        tries[-1].is_paid_for = number > 1
-        if not (tries[-1].finished and tries[-1].statistics["missing_planes"]):
+        if tries or not making.scattered:
+            share = kept_share + (_DOUBLES_SHARE if scatter.doubles else 1.0)
+            names = (prefix + f"{each}-" * (len(data) > 1) + f"pieces{suffix}" for each in data)
+            steps = [history.run(k, scatter, v) for k, v in zip(names, data.values(), strict=True)]
+            for each in steps:  # a repeat only regains the first one's share of the progress
+                each.chance, each.scratch_share = float(not tries), share
+            making = replace(making, scattered=tuple(each.result for each in steps))
+        making = replace(making, earlier=earlier, is_last_try=losses + 1 == TRIES)
+        tries.append(made := history.run(f"{prefix}planes{suffix}", making, planes))
+        made.is_paid_for, made.scratch_share = number > 1, share
+        if not (made.finished and made.statistics["missing_planes"]):
             break
-        history.warnings.append("The store lost some scratch, so the data are read again.")
+        if rounded := made.statistics.get("rounded_planes", 0):
+            scatter = replace(scatter, doubles=True)
+        if rounded < made.statistics["missing_planes"]:
+            losses += 1
+            history.warnings.append("The store lost some scratch, so the data are read again.")
     return tries
-
-
-def _scatter(
-    history: StepHistory, name: str, scatter: ScatterPlanes, data: Dataset, is_repeat: bool
-) -> Input:
-    step = history.run(name, scatter, data)
-    if is_repeat:  # it only regains the first one's share of the progress
-        step.chance = 0.0
-    return step.result

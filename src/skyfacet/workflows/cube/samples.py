@@ -15,7 +15,7 @@ from skyfacet.operations.in_process import UnitInStrip
 from skyfacet.planning import Plan
 from skyfacet.planning.parts import halve_until_small
 from skyfacet.planning.strays import trim_outlier_rows
-from skyfacet.state.pieces import PIECE, PieceReader, bytes_in_memory, joined
+from skyfacet.state.pieces import PIECE, PieceReader, joined
 from skyfacet.state.scratch import SampleSums
 from skyfacet.workflows.cube.memory import PlaneMemory
 
@@ -44,7 +44,7 @@ class PlaneSamples:
         self._reader, self._memory, self.list_bytes = reader, memory, 0
         pieces = np.concatenate([np.empty(0, PIECE), *map(self._listed, reader.pieces_of(plane))])
         self._too_large = partial(memory.too_large, fineness=fineness)
-        self._loads, self._kept = list(_in_loads(pieces, load_bytes)), list[Chunk]()
+        self._loads, self._kept = list(_in_loads(reader, pieces, load_bytes)), list[Chunk]()
         self.sums, self.tally, self._starts, footprints = SampleSums(), Tally(), [0], []
         for load in self._read_loads():
             self._kept = []
@@ -54,7 +54,7 @@ class PlaneSamples:
             self._starts.append(self._starts[-1] + len(own))
             footprints.append(self._listed(own, _PLANNED_CHUNK_BYTES))
         self.footprints = np.concatenate(footprints)
-        if bytes_in_memory(pieces).sum() > load_bytes:
+        if reader.bytes_in_memory(pieces).sum() > load_bytes:
             self._kept = []
 
     def units(self, plan: Plan, memory: PlaneMemory) -> Iterator[UnitInStrip]:
@@ -118,18 +118,20 @@ def _nothing() -> Chunk:
     return Chunk(where, np.zeros((1, 1), np.complex64), np.zeros((1, 1), np.float32))
 
 
-def _in_loads(pieces: NDArray[np.void], most: int) -> Iterator[NDArray[np.void]]:
+def _in_loads(
+    reader: PieceReader, pieces: NDArray[np.void], most: int
+) -> Iterator[NDArray[np.void]]:
     """Deal pieces into loads that lie together on the uv plane, in rows of loads that ascend in v.
 
     Each load transforms the part of the grid that it reaches, so broad ones would be slow.
     """
     pieces = pieces[np.argsort(pieces["v"], kind="stable")]
-    ends = bytes_in_memory(pieces).cumsum()
+    ends = reader.bytes_in_memory(pieces).cumsum()
     total = max(int(ends.max(initial=0)), most)
     rows = (ends - 1) // (most * math.ceil(math.sqrt(total / most)))
     pieces = pieces[np.lexsort((pieces["u"] * (-1) ** rows, rows))]
     start, size = 0, 0
-    for place, own in enumerate(bytes_in_memory(pieces).tolist()):
+    for place, own in enumerate(reader.bytes_in_memory(pieces).tolist()):
         if size and size + own > most:
             yield pieces[start:place]
             start, size = place, 0

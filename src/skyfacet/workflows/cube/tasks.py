@@ -61,11 +61,14 @@ from skyfacet.workflows.cube.work import PlaneWork
 REMEDIES = ("niter", "nmiter", "mgain")
 """The options that cleaning's warnings name. A step counts the planes that need each changed."""
 
-_COUNTED = *REMEDIES, "blank", "resumed"
+_COUNTED = *REMEDIES, "blank", "resumed", "rounded"
 _BEAM = "beam_major", "beam_minor", "beam_angle"
 _BEGINNINGS = 3  # of a plane whose work the store keeps losing, before it is left for the next try
 LARGEST_JOINED = 2048  # pixels a side
 _WHOLE = slice(None), slice(None)
+
+NEEDS_DOUBLES = Receipt(Tally(), report=encode({"rounded": 1.0}).decode(), outcome="lacks scratch")
+"""The receipt of a plane that cancels below its pieces' rounding, and awaits the next try."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -207,7 +210,13 @@ class FromPieces(PlaneTasks):
         off_grid += self.earlier.read(store).counted[0].off_grid if self.earlier else 0
         counted = sum((each.counted[0] for each in manifests), Tally())
         counted = replace(counted, off_grid=counted.off_grid or off_grid)
-        return self._result(gathered, counted, earlier, tuple(e.scattered[0] for e in manifests))
+        result = self._result(gathered, counted, earlier, tuple(e.scattered[0] for e in manifests))
+        if _is_rounded(self._scratch(gathered.job, store)):
+            result.statistics["of_rounded_pieces"] = 1.0
+        return result
+
+    def _has_rounded_pieces(self, unit: RewriteUnit) -> bool:
+        return _is_rounded(unit.cached(self._scratch))
 
     def _require_all_samples(self, unit: RewriteUnit, found: list[SampleSums]) -> None:
         sent = (each.sums[unit.index] for each in unit.cached(self._scratch))
@@ -235,7 +244,7 @@ class ImagePlanes(FromPieces, _ImageTasks):
 
     def make(self, unit: RewriteUnit) -> Receipt:
         """Go on from any saved work, and begin again if the store has lost some of that."""
-        rules = own_rules()
+        rules = own_rules(), self._has_rounded_pieces(unit)
         recipe, inputs = self.recipe, checksum(encode((self.recipe, self.axes, self.stokes, rules)))
         own = f"{unfinished_folder(unit.job.run)}{inputs}/{unit.index}/"
         era = unit.job.id.rpartition("/")[0]  # which changes when the run's orphans are freed
@@ -263,6 +272,12 @@ class ImagePlanes(FromPieces, _ImageTasks):
                     report = encode(_figures_of(receipt) | {"resumed": 1.0}).decode()
                     return Receipt(receipt.tally, copy, report)
         record, warnings = self._make(unit, work)
+        precision, worst = (
+            self.recipe.precision,
+            max(e.accuracy or 0 for e in record.images.values()),
+        )
+        if worst > max(precision.wanted, precision.of_model) and self._has_rounded_pieces(unit):
+            return NEEDS_DOUBLES
         remedies = (name for name in REMEDIES if any(f"--{name}" in each for each in warnings))
         return self._store_plane(unit, work, record, *remedies, *["resumed"] * work.is_resumed)
 
@@ -282,7 +297,9 @@ class ImagePlanes(FromPieces, _ImageTasks):
     def _make_from_chunks(
         self, unit: RewriteUnit, work: PlaneWork, fineness: float
     ) -> tuple[PlaneRecord, list[str]]:
-        recipe, plane, samples = self.recipe, unit.index, list[PlaneSamples]()
+        precision = replace(self.recipe.precision, of_rounded=self._has_rounded_pieces(unit))
+        recipe, plane = replace(self.recipe, precision=precision), unit.index
+        samples = list[PlaneSamples]()
         for each in self._readers(unit):
             samples.append(PlaneSamples(each, plane, recipe.memory, recipe.load_bytes, fineness))
             recipe = replace(recipe, list_bytes=recipe.list_bytes + samples[-1].list_bytes)
@@ -450,6 +467,10 @@ class SmoothPlanes(ChangePlanes):
         pixels = (1 / peak - 1) * read_region(unit.store, residual or image, *_WHOLE)
         pixels += read_region(unit.store, image, *_WHOLE)
         return replace(image, beam=self.beam), smoothed(pixels, *beams, image.geometry.pixel)
+
+
+def _is_rounded(scratches: list[Scratch]) -> bool:
+    return any(each.values == "rounded" for each in scratches)
 
 
 def _figures_of(receipt: Receipt) -> dict[str, float]:
