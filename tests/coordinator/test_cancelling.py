@@ -24,9 +24,11 @@ from skyfacet.state.runs import Runs
 from skyfacet.store import read
 from skyfacet.workflows import new_submission, workflow_of
 from skyfacet.workflows.base import RunDocuments
-from tests.support.cancelling import BAND, beside_a_source, in_the_nulls, push
+from tests.support.cancelling import BAND, CENTRE, beside_a_source, in_the_nulls, push
+from tests.support.cancelling_cases import Data
 from tests.support.cancelling_cases import true_image as true_of_all
-from tests.support.cancelling_runs import run_case
+from tests.support.cancelling_changes import any_gains
+from tests.support.cancelling_runs import Case, run_case
 from tests.support.clusters import local_cluster
 from tests.support.samples import Samples, band, geometry, noise
 
@@ -116,23 +118,27 @@ def test_no_chunk_is_read_from_a_predict_that_proves_too_coarse(cluster, client)
     assert reference.error(found, samples.visibilities_of(np.nonzero(pixels), [1, 1])) <= 1e-6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-def test_a_predict_that_goes_on_with_its_workflow_of_format_4(cluster, client):
-    samples, pixels = in_the_nulls()
-    push(client, "old-nulls", samples, np.zeros(samples.shape), np.ones(samples.shape))
+@pytest.mark.parametrize("second", [1, 0])
+def test_a_predict_that_goes_on_with_an_earlier_workflow(cluster, client, second):
+    (samples, pixels), name = in_the_nulls(), f"old{second}"
+    pixels[0, 0] = second
+    push(client, name, samples, np.zeros(samples.shape), np.ones(samples.shape))
     runs, model = runs_of(cluster), Model.from_array(pixels, samples.image.pixel)
-    new = runs.get(client.predict("old-nulls", model).id)
-    checked, documents = workflow_of(runs.store, new), RunDocuments("old")
+    new = runs.get(client.predict(name, model).id)
+    checked, documents = workflow_of(runs.store, new), RunDocuments(name)
     data = documents.dataset(new.observation, Plan.decode(read(runs.store, checked.data.plan)))
     workflow = replace(checked, data=data, error=None, reached=1e-6)
-    fields = {"owner": new.owner, "kind": "predict", "observation": new.observation}
+    fields = {each: getattr(new, each) for each in ("owner", "kind", "observation", "provenance")}
+    old = new_submission(workflow, documents, checkpoint_seconds=1, **fields)
 
-    runs.submit(new_submission(workflow, documents, checkpoint_seconds=1, **fields))
+    runs.submit(replace(old, run=replace(old.run, format=0)))  # which goes on, even with no chunk
 
-    found = np.zeros(samples.shape, complex)
-    for chunk in client.visibilities(client.wait("old").id):
+    found, status = np.zeros(samples.shape, complex), client.wait(name)
+    for chunk in client.visibilities(name):
         found[chunk.sampling.rows] = chunk.visibilities
-    assert reference.error(found, samples.visibilities_of(np.nonzero(pixels), [1, 1])) <= 1e-6
+    assert reference.error(found, samples.visibilities_of(([0, 64], [0, 64]), [second, 1])) <= 1e-6
+    assert (runs.get(name).beginnings, len(status.warnings)) == (second, second)
+    assert client.verify(name) == []
 
 
 def test_a_cubes_mean_has_what_rounding_took_from_planes_that_cancel(client):
@@ -181,7 +187,6 @@ def test_an_images_stated_accuracy_holds_in_the_l2_norm_too(client):
     assert error <= stated
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights(client):
     assert tapered_beside_a_source(client, "rounded")[0] <= 1e-6
 
@@ -207,6 +212,19 @@ def test_a_list_of_sources_that_cancel(client):
 
 def test_one_that_is_too_long_for_a_direct_sum(client):
     assert error_of_a_list(client, "long-list", 130) <= 1e-6
+
+
+def test_a_long_list_of_one_sign_in_whose_nulls_every_baseline_lies(client):
+    uvw = np.c_[(np.arange(-20, 20) + 0.5001) / 0.01, np.linspace(-900, 900, 40), np.zeros(40)]
+    samples, places = Samples(IMAGE, uvw, BAND), [(0.0023, 0.004), (0.0123, 0.004)]
+    push(client, "list-in-nulls", samples, np.zeros(samples.shape), np.ones(samples.shape))
+    sources = [ListedSource("s", direction_at(*each, CENTRE), (1, 0, 0, 0)) for each in places]
+
+    run = client.wait(client.predict("list-in-nulls", SourceList(130 * sources)).id)
+
+    found = np.concatenate([each.visibilities[:, 0] for each in client.visibilities(run.id)])
+    true = 130 * np.exp(2j * np.pi * uvw[:, :2] @ np.transpose(places)).sum(axis=1)
+    assert reference.error(found, true) <= 1e-6
 
 
 def test_a_wide_gaussian_that_the_baselines_resolve_out(client):
@@ -237,6 +255,36 @@ def test_an_image_that_is_too_faint_for_the_finest_kernel_says_so(client):
 def test_random_runs_that_partly_cancel(client, first):
     outcomes = [run_case(client, seed) for seed in range(first, first + 8)]
     assert not [each for each in outcomes if each.is_miss]
+
+
+def twins() -> tuple[Samples, np.ndarray]:
+    """Return rows in pairs on either side of v = 0, and so in other cells, whose values cancel."""
+    half = Samples.scattered(IMAGE, 45, band(4, 0.1), w_depth=0)
+    uvw, values = half.uvw * [1, 1e-7, 0], noise(*half.shape)
+    return replace(half, uvw=np.r_[uvw, uvw * [1, -1, 1]]), np.r_[values, -1.003 * values]
+
+
+@pytest.mark.parametrize("change", ["weights", "gains", "chain", "shift"])
+@pytest.mark.parametrize("planes", [1, 2], ids=["image", "cube"])
+def test_samples_that_are_changed_before_they_cancel(client, planes, change):
+    samples, values = twins()
+    case = Case(client, 0, (change,))
+    case.name, data = f"{change}-{planes}", Data(samples, values, np.ones(samples.shape), "twins")
+    outcome = case.image("twins", data, None, planes, cube=planes > 1)
+    assert outcome.error <= 1e-6 and not outcome.warned
+
+
+def test_dynamic_spectra_of_corrected_samples_that_cancel(client):
+    samples, values = twins()
+    gains, factors = any_gains(client, "calibrator", np.random.default_rng(0), samples, False)
+    stored = (values / factors).astype(np.complex64)
+    push(client, "faint-spectra", samples, stored, np.ones(samples.shape))
+
+    run = client.wait(client.dynspec("faint-spectra", [CENTRE], gains=gains).id)
+
+    true = (stored * factors).real.mean(axis=0)
+    assert reference.error(client.dynamic_spectra(run.id)[0].ravel(), true) <= 1e-6
+    assert (run.warnings, client.verify(run.id)) == ([], [])
 
 
 def true_image(samples, values, weights):

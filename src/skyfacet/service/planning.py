@@ -35,6 +35,7 @@ from skyfacet.service.admission import (
 )
 from skyfacet.service.clusters import Cluster, accepting_cluster, present_cluster
 from skyfacet.service.context import Context
+from skyfacet.service.earlier_predicts import has_met_its_accuracy
 from skyfacet.service.limits import Limits
 from skyfacet.service.spares import SpareOrder
 from skyfacet.service.stored_requests import request_of
@@ -73,7 +74,10 @@ def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
         UnavailableError: The store or the catalog did not answer, so another node may try at once.
     """
     if run.held and run.held.order and not run.must_begin_again:
-        return _with_spare(context, run, run.held.order)
+        if not run.is_unchecked:
+            return _with_spare(context, run, run.held.order)
+        if has_met_its_accuracy(context.runs, run):
+            return run.workflow
     try:
         new = request_of(run)
     except ValidationError:
@@ -179,7 +183,7 @@ def _may_pass(context: Context, run: Run, new: NewRun, error: SkyfacetError) -> 
 def _with_spare(context: Context, run: Run, ref: Ref) -> Ref:
     order, documents = decode(SpareOrder, read(context.store, ref)), RunDocuments(run.id)
     wishes = RunOptions.model_validate(run.provenance.settings["options"])
-    source = open_source(context.store, order.observation)
+    source = open_source(context.store, order.observation, doubles=True)
     planner = partial(plan_pass, _any_cluster(context, run), wishes, source)
     quick, slow = partial(planner, is_spare=True, last={}), partial(planner, is_accepted=True)
     assert run.held

@@ -347,7 +347,7 @@ class FencedRun:
         parts = self._runs.stored_parts(before.id) if drops_parts else []
 
         def change(run: Run) -> Run:
-            if not (run.provisional or run.must_begin_again):
+            if not (run.provisional or run.must_begin_again or run.is_unchecked):
                 return run
             old, held = run.agenda, 0 if drops_parts else run.agenda.held_bytes
             expired = (s.manifest for s in run.steps_ever if s.manifest and run.has_expired(s.name))
@@ -367,7 +367,7 @@ class FencedRun:
             why = _BEGUN_AGAIN + _PRODUCTS_KEPT * (not drops_parts)
             why = _BATCHES_DROPPED if before.drops_batches else why
             notice = [_OUTLIVED if before.lacks_objects else why] * bool(
-                run.started and before.must_begin_again
+                run.started and (before.must_begin_again or before.is_unchecked)
             )
             return _with_saved_share(_with_warnings(run, [*notice, *new.warnings]), 0)
 

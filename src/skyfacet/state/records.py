@@ -461,14 +461,14 @@ class Run:
 
         A predict, a regrouping and the batches of an ingest have one right answer, so they go on.
         So does a plain invert of format 4 or before, whose weights have not changed since. But a
-        predict of format 4 is not checked by its result, so it begins again if it has no chunk yet.
+        predict of format 4 that has no chunk yet begins again, so that it withholds any wrong ones.
         """
         if self.kind == "invert" and not (self.cleans or self.is_made_in_parts):
             is_in_batches = self.awaits_ingest or self.has_batches
             has_rules = not is_in_batches and bool(self.rules or "gains" in self.provenance.inputs)
         else:
             has_rules = self.kind not in ("predict", "regroup")
-        is_unchecked = self.kind == "predict" and self.format == 4 and not self.progress
+        is_unchecked = self.is_unchecked and self.format == 4 and not self.progress
         is_outdated = (
             self.lacks_objects
             or self.drops_batches
@@ -476,6 +476,11 @@ class Run:
             or (has_rules and self.rules != own_rules())
         )
         return self.state in ("queued", "running") and is_outdated
+
+    @property
+    def is_unchecked(self) -> bool:
+        """Whether it is an earlier version's predict, which a worker checks before it completes."""
+        return self.kind == "predict" and self.format <= 4 and bool(self.provenance.settings)
 
     @property
     def has_batches(self) -> bool:

@@ -85,11 +85,15 @@ def complete_step(fenced: FencedRun, manifest: Ref, statistics: dict[str, float]
     """Commit the step under way, and with it the step that the workflow wants next.
 
     If that choice depends on a spare plan, the result is only held, and this is called again later.
+    So is that of a predict which a worker has yet to check.
 
     Returns:
         The objects that the run no longer names, for `FencedRun.delete`.
     """
     finished = fenced.finished_step(manifest, statistics)
+    if fenced.run.is_unchecked and not fenced.run.held:
+        fenced.hold(HeldResult(manifest, finished.statistics, fenced.run.workflow))
+        return []
     workflow = workflow_of(fenced.store, fenced.run)
     try:
         agenda = workflow.agenda((*fenced.run.steps[:-1], finished), fenced.run.progress)
