@@ -172,12 +172,17 @@ class View(ChunkSource):
     def thinned(self, bands: Collection[Span], most: int) -> "View":
         """Return a view of as little as 1 / `most` of the chunks, with every row in every band."""
         blocks = [list[NDArray[np.float64]]() for _ in self._sources]
+        times = [list[NDArray[np.float64]]() for _ in self._sources]
         for member, summaries in self._selected_summaries():
+            times[member].append(summaries["times"].copy())
             blocks[member].append(_first_frequencies(summaries, self._sources[member].contents))
         antennas = len(self._sources[0].contents.antennas)
         kept = [
-            choose_thinned_chunks(np.concatenate(each), bands, antennas, most)
-            for each in blocks
+            choose_thinned_chunks(
+                *(np.concatenate(each), bands, antennas, most),
+                np.concatenate(spans) if self.stands_for == 1 else None,  # a sample has gaps anyway
+            )
+            for each, spans in zip(blocks, times, strict=True)
             if each
         ]
         picks = self._selection_mask()

@@ -2,7 +2,8 @@
 
 A chunk is a group of rows in a block of channels. Thinning by k keeps every k-th block of each
 group, and begins at another block for the next group. So all of the band is sampled, and every
-antenna and dump stays. An array with baselines to spare leaves some groups out.
+antenna and dump stays. An array with baselines to spare leaves some groups out, but never all
+those of a dump.
 See docs/selfcal.md.
 """
 
@@ -55,18 +56,38 @@ def least_reads(share: float) -> float:
 
 
 def choose_thinned_chunks(
-    blocks: NDArray[np.float64], bands: Iterable[Span], antennas: int, most: int
+    blocks: NDArray[np.float64],
+    bands: Iterable[Span],
+    antennas: int,
+    most: int,
+    times: NDArray[np.float64] | None = None,
 ) -> NDArray[np.bool_]:
     """Choose the chunks that thinned data keep, as a mask, given each one's first frequency.
 
-    Every solution band keeps some channels of every group of rows, or of enough of them.
+    Every solution band keeps some channels of every group of rows, or of enough of them. Given each
+    chunk's first and last `times`, no time is left without data.
     """
     distinct, counts = np.unique(blocks, return_counts=True)
     in_bands = (np.count_nonzero((low <= distinct) & (distinct <= high)) for low, high in bands)
-    spare = max(1, antennas // _ENOUGH_BASELINES)
-    factor = max(1, min(most, min(filter(None, in_bands), default=1) * spare))
+    fewest, spare = min(filter(None, in_bands), default=1), max(1, antennas // _ENOUGH_BASELINES)
+    by_block = np.split(np.argsort(blocks, kind="stable"), counts.cumsum())
+    kept = _every(factor := max(1, min(most, fewest * spare)), by_block)
+    while times is not None and factor > fewest and not _spans_all(times[kept], times):
+        kept = _every(factor := max(factor // 2, fewest), by_block)
+    return kept
+
+
+def _every(factor: int, by_block: list[NDArray[np.intp]]) -> NDArray[np.bool_]:
+    """Return a mask that keeps one in so many of each block's chunks."""
     # Groups that follow each other lie together in uv, so they are given blocks that lie apart.
-    firsts, kept = np.argsort(np.arange(factor) * _GOLDEN % 1), np.zeros(len(blocks), bool)
-    for block, groups in enumerate(np.split(np.argsort(blocks, kind="stable"), counts.cumsum())):
+    firsts = np.argsort(np.arange(factor) * _GOLDEN % 1)
+    kept = np.zeros(sum(map(len, by_block)), bool)
+    for block, groups in enumerate(by_block):
         kept[groups[firsts[block % factor] :: factor]] = True
     return kept
+
+
+def _spans_all(spans: NDArray[np.float64], times: NDArray[np.float64]) -> bool:
+    """Tell whether each of some times lies in one of these [span, (first, last)]."""
+    (starts, ends), times = np.sort(spans, axis=0).T, np.unique(times)
+    return bool((starts.searchsorted(times, "right") > ends.searchsorted(times)).all())
