@@ -12,7 +12,7 @@ from skyfacet.data.chunks import Chunk, Sampling, Tally, footprints
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.operations import in_process
+from skyfacet.operations import in_process, scatter_planes
 from skyfacet.operations.base import Input, Job, Precision, RewriteUnit
 from skyfacet.planning import task_plan
 from skyfacet.planning.faceting import FINE_KERNELS
@@ -21,6 +21,7 @@ from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.state.artifacts import Manifest
+from skyfacet.state.checkpoints import Ledger, read_checkpoint, write_finished_checkpoint
 from skyfacet.state.images import read_region
 from skyfacet.state.pieces import PIECE, PieceReader, PieceWriter
 from skyfacet.state.planes import read_plane, tiles_of_plane
@@ -72,6 +73,18 @@ def objects_in(table):
 def listed(store, table):
     pages = table.write_pages(5, lambda *parts: write_document(store, "a", "list", b"".join(parts)))
     return Scratch.of(5, pages, table.sums)
+
+
+def test_a_checkpoint_can_hold_a_scatters_finished_facet(scattered):
+    store, table = scattered
+    table.list_object(ScratchObject.new((0, 0), (4, 4)))  # which is on a page of its own
+    facet = Mock(write=lambda name, *parts: write_document(store, "a", name, b"".join(parts)))
+    result = scatter_planes._ScratchList(facet, 5, table).finish(Tally())
+
+    saved, _ = write_finished_checkpoint(store, "a", 0, Ledger.empty(1), result)
+
+    [(listing, data)] = read_checkpoint(store, saved)[1].objects.items()
+    assert data == store.get(listing.key)
 
 
 def make(store, table, plane, is_last_try=False, recipe=RECIPE):

@@ -6,9 +6,9 @@ once. What each adds up is its share of the list of scratch objects that the gri
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import partial, reduce
+from functools import reduce
 from itertools import chain
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -36,7 +36,7 @@ from skyfacet.state.pieces import PieceWriter
 from skyfacet.state.records import PIECES, VISIBILITY_BYTES, decode, encode
 from skyfacet.state.run_keys import pieces_folder, write_document
 from skyfacet.state.scratch import ROW_BYTES, Page, Scratch, ScratchTable
-from skyfacet.store import Ref, Store, read
+from skyfacet.store import Bytes, Ref, Store, read
 from skyfacet.transform import Layout, Subgrid
 from skyfacet.transform.rows import channels_on_grid
 
@@ -100,7 +100,8 @@ class ScatterPlanes(Reduce):
 
     def result(self, gathered: PassResults) -> Result:
         store, axes = self._store_and_axes(gathered.job, gathered.store)
-        pages, sums = zip(*gathered.parts, strict=True)
+        _, encoded, sums = zip(*gathered.parts, strict=True)
+        pages = (decode(list[Page], each) for each in encoded)
         scratch = Scratch.of(axes.band_count, [*chain(*pages)], reduce(np.add, sums))
         if self._changes(gathered.job, axes):
             scratch = replace(scratch, values="doubles" if self.doubles else "rounded")
@@ -150,6 +151,14 @@ class ScatteringMemory(OperationMemory):
         return ROW_BYTES * (MAX_PLANES + int(self.chunks / facets))
 
 
+class _ListedScratch(NamedTuple):
+    """A finished facet's result. It names only whole objects, as a checkpoint demands."""
+
+    objects: list[Ref]
+    pages: bytes  # the encoded list of `Page`, whose references are to parts of those
+    sums: NDArray[np.float64]
+
+
 @dataclass(frozen=True)
 class _ScratchList:
     """The scratch of those units so far that have chosen this facet."""
@@ -165,6 +174,11 @@ class _ScratchList:
     def snapshot(self) -> NDArray[np.float64]:
         return self.table.as_array()
 
-    def finish(self, tally: Tally) -> tuple[list[Page], NDArray[np.float64]]:
-        write = partial(self.facet.write, "pieces")
-        return self.table.write_pages(self.band_count, write), self.table.sums
+    def finish(self, tally: Tally) -> _ListedScratch:
+        def write(*parts: Bytes) -> Ref:
+            written.append(self.facet.write("pieces", *parts))
+            return written[0]
+
+        written = list[Ref]()
+        pages = self.table.write_pages(self.band_count, write)
+        return _ListedScratch(written, encode(pages), self.table.sums)
