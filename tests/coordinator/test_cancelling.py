@@ -247,6 +247,10 @@ def test_an_alias_beside_a_source_that_the_edge_cuts(client):
     assert not run_case(client, 701503).is_miss
 
 
+def test_an_image_whose_scored_channel_is_its_only_faint_one(client):
+    assert not run_case(client, 900173, ("chain",)).is_miss
+
+
 def test_an_image_that_is_too_faint_for_the_finest_kernel_says_so(client):
     assert not run_case(client, 802377).is_miss
 

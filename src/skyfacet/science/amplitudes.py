@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.amplitudes import Amplitudes, Evidence, ImageError, PredictedSums
-from skyfacet.data.chunks import Chunk
+from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.transform._native import sum_of_squares
 from skyfacet.transform.kernel import Kernel
@@ -48,16 +48,22 @@ def amplitudes_of(chunk: Chunk, pixel: float, visibilities: int) -> Amplitudes |
     if not size or chunk.sampling.lot >= chance:
         return None
     wanted = int(min(_SAMPLES * max(chance, 1), _MOST_SAMPLES))
-    values, weights = _sample(chunk, pixel, wanted, np.random.default_rng(chunk.sampling.seed))
-    stands_for = size / values.size / min(chance, 1)
-    sizes = weights * np.abs(values)
+    dice = np.random.default_rng(chunk.sampling.seed)
+    rows, channels, length = _choose(chunk.sampling, wanted, dice)
+    values, weights = _as_gridded(chunk, rows, pixel)
+    # Every channel counts towards these, since those that are scored may be the faint ones.
+    stands_for, sizes = size / values.size / min(chance, 1), weights * np.abs(values)
     sums = stands_for * float(weights.sum()), stands_for * float(np.sum(sizes**2))
-    sizes, weights = stands_for * sizes, stands_for * weights
+    total, stands_for = stands_for * float(sizes.sum()), stands_for * len(values.T) / len(channels)
+    values, weights = (
+        each[:, channels].reshape(-1, length) for each in (values, stands_for * weights)
+    )
+    sizes = weights * np.abs(values)
     if values.shape[1] >= _FRINGE_CHANNELS[0]:
         fringes = _fringes(values, sizes.sum(axis=1))
     else:  # too few channels for a fringe, and perhaps too far apart to be alike
         fringes = _pairs(values.T.ravel(), weights.T.ravel())
-    pairs, total = _pairs(values.ravel(), weights.ravel()), float(sizes.sum())
+    pairs = _pairs(values.ravel(), weights.ravel())
     if share := max(fringes.share, pairs.share):
         return Amplitudes(*sums, source=share * total)
     return Amplitudes(*sums, rest=total, fringes=fringes, pairs=pairs)
@@ -125,15 +131,15 @@ def error_of_mean(errors: Sequence[ImageError], weights: Sequence[float]) -> Ima
     return ImageError(float(steady.sum()), math.hypot(*random), math.hypot(*rms))
 
 
-def _sample(
-    chunk: Chunk, pixel: float, wanted: int, dice: np.random.Generator
-) -> tuple[NDArray[np.complex128], NDArray[np.float64]]:
+def _choose(
+    where: Sampling, wanted: int, dice: np.random.Generator
+) -> tuple[NDArray[np.intp], NDArray[np.intp], int]:
     """Pick about so many samples of a chunk, such that consecutive ones are neighbours.
 
     Returns:
-        Their values and weights as [piece of a row, channel]. Both are 0 for what is not gridded.
+        Their rows, their channels, and how many of those make one piece of a row.
     """
-    where, (count, width) = chunk.sampling, chunk.sampling.shape
+    count, width = where.shape
     (fewest, most), channels = _FRINGE_CHANNELS, np.arange(0, width, _CHANNEL_STEP)
     if len(channels) < fewest:  # so rows are paired with their neighbours in the uv plane too
         channels += dice.integers(width - channels[-1])
@@ -149,14 +155,21 @@ def _sample(
         length -= length % 2 == 0
         channels = channels[: len(channels) // length * length]
         rows = dice.choice(count, min(count, math.ceil(wanted / len(channels))), replace=False)
-    place = np.ix_(rows, channels)
+    return rows, channels, length
+
+
+def _as_gridded(
+    chunk: Chunk, rows: NDArray[np.intp], pixel: float
+) -> tuple[NDArray[np.complex128], NDArray[np.float64]]:
+    """Return some rows' [row, channel] values and weights. Both are 0 for what is not gridded."""
+    where = chunk.sampling
     reach = np.maximum(*np.abs(where.uvw.T[:2]))[rows] * (pixel / SPEED_OF_LIGHT)
-    weights = np.broadcast_to(chunk.weights, where.shape)[place].astype(float)
-    weights *= np.outer(reach, where.frequencies[channels]) < 0.5
-    values = np.where(weights > 0, chunk.visibilities[place], 0).astype(complex)
+    weights = np.broadcast_to(chunk.weights, where.shape)[rows].astype(float)
+    weights *= np.outer(reach, where.frequencies) < 0.5
+    values = np.where(weights > 0, chunk.visibilities[rows], 0).astype(complex)
     if chunk.factors is not None:
         values *= np.where(weights.any(axis=1), chunk.factors[rows], 0)[:, None]
-    return values.reshape(-1, length), weights.reshape(-1, length)
+    return values, weights
 
 
 def _ranks(values: NDArray[np.float64]) -> NDArray[np.intp]:
