@@ -1,6 +1,7 @@
 """Strangers fill no queue, and a user who holds nothing gets a turn."""
 
 import asyncio
+import random
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -230,6 +231,27 @@ def test_a_full_budget_gives_turns_and_lets_its_oldest_work_finish(users, share)
                 assert last.makes_way and not any(each.makes_way for each, _ in holdings)
                 await stack.aclose()
                 refused = last.user
+
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+    with patch("skyfacet.service.limits.time", clock):
+        asyncio.run(crowd())
+
+
+def test_plans_that_are_retried_at_once_never_end_the_oldest():
+    async def crowd():
+        budget, held, ended = Budget("planning", 2, SLOT_SHARES, 1e-4), [], 0
+        for user in random.Random(0).choices("abcdefghijklmnop", k=400):
+            clock.now += 4e-4
+            REQUESTER.set(Requester(user))
+            with suppress(BusyError):
+                stack = AsyncExitStack()
+                held.append((await stack.enter_async_context(budget.room()), stack))
+            assert not held[0][0].makes_way
+            for each in [each for each in held if each[0].makes_way]:
+                held.remove(each)
+                await each[1].aclose()
+                ended += 1
+        assert ended > 10
 
     clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
     with patch("skyfacet.service.limits.time", clock):

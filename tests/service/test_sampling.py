@@ -14,16 +14,18 @@ from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.recordings import open_chunked_file
 from skyfacet.planning import parts, planner
 from skyfacet.planning.request import TooLittleMemoryError
-from skyfacet.service import admission, sampling
+from skyfacet.service import admission, repeats, sampling
 from skyfacet.service.context import Context
 from skyfacet.service.limits import MIB, Limits
 from skyfacet.state import chunk_table, table_sample
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import Run
 from skyfacet.state.table_sample import TableSample
+from tests.support.cancelling import BAND, push
 from tests.support.planning import plan_once
 from tests.support.plans import new_epoch
 from tests.support.polarised_skies import PolarisedSky
+from tests.support.samples import Samples
 from tests.support.service import SIMULATION
 
 IMAGE = SIMULATION.image
@@ -106,6 +108,20 @@ def test_too_little_memory_is_refused_at_once_and_the_advice_is_enough(service, 
     service.add_node(gridder_memory=int(advised) * MIB)
     service.client.submit("run", INVERT)
     assert not planned(context, "run").lacks_plan
+
+
+def test_an_overlap_that_the_sample_misses_is_found_before_any_work(service, context, monkeypatch):
+    samples = Samples.scattered(IMAGE, 28, BAND, w_depth=0)
+    for name in "one", "two":
+        push(service.client, name, samples, np.ones(samples.shape), np.ones(samples.shape))
+    with monkeypatch.context() as sampled:
+        sampled.setattr(repeats._Member, "chunks_with", lambda *_: iter(()))
+        id = service.client.invert(["one", "two"], IMAGE).id
+    assert context.runs.get(id).provisional
+
+    run = planned(context, id)
+
+    assert (run.state, run.started) == ("failed", None) and "counted twice" in run.error
 
 
 def test_a_selection_that_the_sample_misses_is_planned_in_the_request(
