@@ -15,6 +15,7 @@ import pytest
 from skyfacet.errors import UnavailableError
 from skyfacet.system import killable
 from skyfacet.system.killable import (
+    ChildCrashedError,
     ChildDiedError,
     ChildKilledError,
     DeadlineError,
@@ -75,12 +76,12 @@ def test_a_crash_is_not_taken_for_an_outside_kill(crash):
     with SERVER.fork() as child, pytest.raises(ChildDiedError) as raised:
         call(child, partial(resource.setrlimit, resource.RLIMIT_CORE, (0, 0)))
         call(child, crash)
-    assert raised.type is ChildDiedError
+    assert raised.type is ChildCrashedError
 
 
 def test_nor_is_the_kernels_kill_for_want_of_memory(monkeypatch):
     with SERVER.fork() as child, pytest.raises(ChildDiedError) as raised:
-        monkeypatch.setattr(killable, "_kills_for_memory", lambda: "one more")
+        monkeypatch.setattr(killable, "kills_for_memory", lambda: "one more")
         call(child, partial(signal.raise_signal, signal.SIGKILL))
     assert raised.type is ChildDiedError
 

@@ -1,6 +1,6 @@
 # Four outside kills failed a healthy clean
 
-Scripts: `cluster/four-kills-fail-a-clean`. State: partly fixed.
+Scripts: `cluster/four-kills-fail-a-clean`. State: fixed from Linux 6.15 on, and partly fixed before.
 
 Found by: the independent review of commit 30df955.
 
@@ -11,8 +11,13 @@ Found by: the independent review of commit 30df955.
 **Fix.** A facet is now tried by the same rules as a unit. A crash of its process counts only from the third, on enough nodes, after rests, and while no other worker dies.
 Six kills that struck nothing but that process still failed the run. So the fork server now says how each child ended, and a kill from outside only sends the next try elsewhere.
 A kill counts as a crash if the kernel has killed anything for want of memory meanwhile, since the work may have caused that.
-Ray does not tell the coordinator how a whole worker ended. A killer that strikes a worker in each of a run's tries alone, and never in the rests between, is therefore still taken for a crash.
 
-**Test.** `tests/simulation/test_sick_nodes.py::test_outside_kills_of_the_process_that_cleans_fail_no_run` and the test after it. `tests/test_killable.py` tells real kills from real crashes. The next test, of kills that are aimed at a whole worker, is expected to fail.
+Ray does not say how a whole worker ended, so its supervisor asks the kernel through a descriptor of the process. It counts the kills that were neither its own nor for want of memory. Whenever a node's count rises, the coordinator excuses all the deaths so far.
+Planning had the opposite fault: it took every death of its process for the node's, so a request that crashed it waited for ever. Three crashes in a row, each on up to three nodes, now fail the run, and kills do not.
 
-**Cost.** From its third death in a row, a facet rests for up to a few minutes before it is cleaned again. A run whose cleaning some program always kills, on every node, is tried until it is cancelled.
+**What remains.** Before Linux 6.15 only a process's parent can learn how it ended, and that is the raylet. There, a killer that strikes a worker in each of a run's tries alone, and never in the rests between, is still taken for a crash. So is SIGTERM on any kernel, if Ray's handler turns it into an ordinary exit.
+We did not take every death that leaves no trace for an outside kill, since Ray's own fatal errors would then be retried for ever.
+
+**Test.** `tests/simulation/test_sick_nodes.py::test_outside_kills_of_the_process_that_cleans_fail_no_run` and the test after it. `tests/test_killable.py` tells real kills from real crashes. The next test aims its kills at a whole worker, and `tests/node/test_outside_kills.py` tells those from crashes.
+
+**Cost.** From its third death in a row, a facet rests for up to a few minutes before it is cleaned again. A run whose cleaning or workers some program always kills, on every node, is tried until it is cancelled.

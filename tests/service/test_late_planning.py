@@ -23,6 +23,7 @@ from skyfacet.state import runs
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.nodes import LEASE, LIVE_BEATS, RESTART_BEATS, leave, report
 from skyfacet.state.records import HeldResult, Lease, Node, Run, encode
+from skyfacet.system.killable import ChildCrashedError, ChildKilledError
 from skyfacet.workflows import workflow_of
 from tests.support.planning import plan_once
 from tests.support.plans import new_epoch
@@ -183,7 +184,15 @@ def test_so_does_one_whose_record_could_outgrow_a_commit(night, monkeypatch):
     assert run.state == "failed" and "too many parts" in run.error
 
 
-@pytest.mark.parametrize(("error", "state"), [(KeyError(3), "failed"), (OSError("Full"), "queued")])
+@pytest.mark.parametrize(
+    ("error", "state"),
+    [
+        (KeyError(3), "failed"),
+        (OSError("Full"), "queued"),
+        (ChildCrashedError(), "failed"),
+        (ChildKilledError(), "queued"),
+    ],
+)
 def test_an_error_that_planning_always_raises_ends_the_run_unless_it_is_a_nodes(
     night, monkeypatch, error, state
 ):

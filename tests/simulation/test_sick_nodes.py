@@ -12,6 +12,7 @@ from skyfacet.coordinator import loop
 from skyfacet.coordinator.loop import Coordinator
 from skyfacet.coordinator.passes import base
 from skyfacet.errors import SuspectObjectError
+from skyfacet.node.outside_kills import OutsideKills
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.scheduler.failures.nodes import NodeHealth
@@ -328,23 +329,17 @@ def only_the_runs_worker_is_killed(desk: Desk) -> None:
             kills.append(None)
             die()
 
+    def count_them(self: OutsideKills, *_: object) -> None:
+        self.count = len(kills)  # simulated processes have no wait status
+
     kills: list[None] = []
     before(FacetWorker, "restore", kill)
+    OutsideKills.update = count_them
     desk.completed(desk.submit("invert", "run", facets=1))
 
 
-class BlamedError(Exception):
-    """A run was failed for the deaths of its workers."""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=BlamedError, reason="journal/bugs/four-kills-fail-a-clean.md"
-)
 def test_kills_that_strike_a_worker_whenever_one_run_starts_do_not_fail_it() -> None:
-    try:
-        play(only_the_runs_worker_is_killed, 1)
-    except AssertionError as error:
-        raise BlamedError if "workers die every time" in str(error) else error from None
+    play(only_the_runs_worker_is_killed, 1)
 
 
 def the_store_hangs(desk: Desk) -> None:

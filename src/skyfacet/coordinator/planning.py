@@ -20,7 +20,7 @@ from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Refusal, Submission
 from skyfacet.store import Ref
-from skyfacet.system.killable import ChildDiedError
+from skyfacet.system.killable import ChildCrashedError, ChildDiedError
 from skyfacet.workers.errands import PLAN_SECONDS, MakePlans
 from skyfacet.workflows import complete_step
 
@@ -85,10 +85,11 @@ class RunPlanner:
         return None
 
     def _refusal_for(self, id: str, error: Exception) -> Refusal:
-        """Let a run wait for sick nodes, but fail if its planning keeps raising the same error."""
+        """Let a run outlast sick nodes and outside kills, but not a recurring error or crash."""
         sentence, (before, count) = describe_error(error), self._errors.pop(id, ("", 0))
         count = 1 + count * (sentence == before)
-        if count >= SAME_ERRORS and not isinstance(error, _OF_A_NODE):
+        is_own = isinstance(error, ChildCrashedError) or not isinstance(error, _OF_A_NODE)
+        if count >= SAME_ERRORS and is_own:
             return Refusal(f"The run cannot be planned. {sentence}", may_pass=False)
         self._errors[id] = sentence, count
         return Refusal(sentence, may_pass=True)

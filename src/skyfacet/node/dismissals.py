@@ -38,6 +38,7 @@ class DismissedWorkerKiller:
         self._awaited: dict[str, float] = {}  # the seconds since each worker joined the roster
         self._seen: set[str] = set()
         self._names: dict[int, str | None] = {}  # of the raylet's children, by process id
+        self.killed: set[int] = set()  # those of them that it has killed
 
     def enforce(self, raylet: int | None, roster: Roster | None) -> None:
         """Kill each worker, a child of the process `raylet`, that has been removed from
@@ -46,10 +47,12 @@ class DismissedWorkerKiller:
         children = children_of(raylet) if raylet else []
         self._names = {pid: self._names.get(pid) or name_of_process(pid) for pid in children}
         self._count_waits(raylet, roster)
+        self.killed.intersection_update(children)
         for pid, name in list(self._names.items()):
             if name and roster and is_dismissed(name, roster):
                 log.info("killing %s, which the coordinator has retired", name)
                 del self._names[pid]
+                self.killed.add(pid)
                 kill(pid)
 
     @property

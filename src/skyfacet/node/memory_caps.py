@@ -18,8 +18,8 @@ class MemoryLimitEnforcer:
 
     def __init__(self, gridder: int, facet: int) -> None:
         self._caps = {"ray::Gridder": gridder, "ray::FacetWorker": facet}
-        self._killed: set[int] = set()  # a large process takes a while to go
-        self.workers = 0
+        self.killed: set[int] = set()  # a large process takes a while to go
+        self.workers: set[int] = set()  # their process ids
         self.kills = 0
         self.overflowed = 0
         """The process id of the last facet worker that was killed."""
@@ -28,12 +28,12 @@ class MemoryLimitEnforcer:
 
     def enforce(self, raylet: int | None) -> None:
         pids = set(children_of(raylet)) if raylet else set()
-        self._killed &= pids
+        self.killed &= pids
+        self.workers = set()
         sizes: dict[str, list[int]] = {role: [] for role in self._caps}
-        for pid in pids - self._killed:
+        for pid in pids - self.killed:
             with suppress(psutil.Error):
                 self._check_worker_memory(psutil.Process(pid), sizes)
-        self.workers = sum(map(len, sizes.values()))
         self.gridder_resident, self.facet_resident = (max(s, default=0) for s in sizes.values())
 
     def _check_worker_memory(self, process: psutil.Process, sizes: dict[str, list[int]]) -> None:
@@ -44,9 +44,10 @@ class MemoryLimitEnforcer:
         resident, cap = process.memory_info().rss, self._caps[role]
         if resident <= cap:
             sizes[role].append(resident)
+            self.workers.add(process.pid)
             return
         process.kill()
-        self._killed.add(process.pid)
+        self.killed.add(process.pid)
         self.kills += 1
         if role == "ray::FacetWorker":
             self.overflowed = process.pid

@@ -27,6 +27,7 @@ from skyfacet.node.health_checks import GRPC_GREETING, FileModifiedCheck, Server
 from skyfacet.node.logs import trim_logs
 from skyfacet.node.membership import LeaderTerm, Membership, NodeProcessStatus
 from skyfacet.node.memory_caps import MemoryLimitEnforcer
+from skyfacet.node.outside_kills import OutsideKills
 from skyfacet.node.processes import (
     ONE_BLAS_THREAD,
     STARTUP_SECONDS,
@@ -92,6 +93,7 @@ class Supervisor:
         self._heartbeat = folders.run / "heartbeat"
         self._metrics = folders.run / "metrics"
         self._caps = MemoryLimitEnforcer(settings.gridder_memory, settings.facet_memory)
+        self._outside_kills = OutsideKills()
         host, ports, logs = settings.host, settings.ports, folders.logs
         for_api = {k: v for k, v in os.environ.items() if k != ENGINE_SECRET} | ONE_BLAS_THREAD
         authority = ray_certificate_authority()
@@ -140,7 +142,7 @@ class Supervisor:
             is_well = self._coordinator.healthy_term is not None
         except OSError as error:  # out of memory, processes or disk, perhaps not for long
             log.error("cannot start a process: %s", error)
-            self._caps.enforce(self._raylet.pid)
+            self._enforce_caps()
             is_well = False
         before, self._tended = self._tended, time.monotonic()
         needed = self._redis, self._head, self._raylet, self._coordinator
@@ -152,6 +154,10 @@ class Supervisor:
             self._leaderless += self._tended - before
         is_leaderless = self._leaderless > _LEADERLESS_SECONDS
         return replace(self._status, failing=self._status.failing or is_leaderless)
+
+    def _enforce_caps(self) -> None:
+        self._caps.enforce(self._raylet.pid)
+        self._outside_kills.update(self._caps.workers, self._caps.killed | self._dismissals.killed)
 
     def _match_processes(self, term: LeaderTerm | None) -> NodeProcessStatus:
         self._api.match_launch_spec(self._api_launch())
@@ -178,11 +184,12 @@ class Supervisor:
                 log.warning("The raylet does not start the workers that it should: replacing it")
                 self._raylet.stop()
         kill_unmanaged_children(self._managed)
-        self._caps.enforce(self._raylet.pid)
+        self._enforce_caps()
         return NodeProcessStatus(
             epoch=epoch,
             holds_epoch=self._holds_epoch,
-            workers=self._caps.workers,
+            workers=len(self._caps.workers),
+            outside_kills=self._outside_kills.count,
             memory_kills=self._caps.kills,
             overflowed=self._caps.overflowed,
             spent_epoch=spent_epoch,

@@ -151,6 +151,7 @@ class Node:
     rack: str | None = None
     build: str = ""  # see `builds`
     format: int = FORMAT_VERSION  # that it stores
+    outside_kills: int = 0  # workers that another program has killed
 
     @property
     def can_work(self) -> bool:

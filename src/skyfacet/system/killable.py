@@ -47,7 +47,9 @@ BIRTH_SECONDS = 30.0
 
 _PR_SET_PDEATHSIG = 1
 _MAX_TIME_STEP = 1.0  # seconds; a longer gap between two polls means that the node was paused
-_OUTSIDE_SIGNALS = signal.SIGKILL, signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGQUIT
+_ENDED = "The process that did the work ended unexpectedly."
+
+OUTSIDE_SIGNALS = signal.SIGKILL, signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGQUIT
 
 
 class StoppedError(Exception):
@@ -60,6 +62,10 @@ class DeadlineError(Exception):
 
 class ChildDiedError(Exception):
     """The child process crashed, or something else killed it."""
+
+
+class ChildCrashedError(ChildDiedError):
+    """The child process ended by itself, while it was doing the work."""
 
 
 class ChildKilledError(ChildDiedError):
@@ -126,7 +132,7 @@ class Child:
         self._is_born = False
         connection.setblocking(False)
         os.set_blocking(crashes, False)
-        self._crashes, self._memory_kills = FileIO(crashes), _kills_for_memory()
+        self._crashes, self._memory_kills = FileIO(crashes), kills_for_memory()
         for each in (connection, self._crashes):
             weakref.finalize(self, each.close)
 
@@ -176,9 +182,11 @@ class Child:
 
     def _cause_of_death(self) -> ChildDiedError:
         """The kernel's kill for want of memory counts as a crash: the work may have caused it."""
-        has_crashed = not self._is_born or self._crashes.closed or self._crashes.read(1)
-        if has_crashed or _kills_for_memory() != self._memory_kills:
-            return ChildDiedError("The process that did the work ended unexpectedly.")
+        is_unknown = not self._is_born or self._crashes.closed
+        if not is_unknown and self._crashes.read(1):
+            return ChildCrashedError(_ENDED)
+        if is_unknown or kills_for_memory() != self._memory_kills:
+            return ChildDiedError(_ENDED)
         return ChildKilledError("Something killed the process that did the work.")
 
     def _await_birth(self, wanted: Callable[[], bool]) -> None:
@@ -277,7 +285,7 @@ def _serve_forks(control: socket.socket) -> None:
         for peer, (pid, lifeline, reports) in list(children.items()):
             if ready & {peer, lifeline}:  # the caller has hung up, or the child has died
                 os.kill(pid, signal.SIGKILL)
-                if -os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) not in _OUTSIDE_SIGNALS:
+                if -os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) not in OUTSIDE_SIGNALS:
                     with suppress(BrokenPipeError):
                         os.write(reports, b"!")  # before the caller sees the socket close
                 os.close(reports)
@@ -319,7 +327,7 @@ def _run_child(connection: socket.socket, memory: int, server: int) -> NoReturn:
         os._exit(0)
 
 
-def _kills_for_memory() -> str:
+def kills_for_memory() -> str:
     """Return the kernel's count of the processes that it has killed for want of memory."""
     with suppress(OSError):
         return Path("/proc/vmstat").read_text().partition("oom_kill ")[2].partition("\n")[0]

@@ -1,7 +1,7 @@
 """The one record of failures. It is plain data, and reads no clock."""
 
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
 from skyfacet.scheduler.failures.nodes import NodeHealth
@@ -137,8 +137,11 @@ class FailureTable:
                 weight = Weight.COUNTED if self.rows(work).having(Weight.SPARED) else Weight.SPARED
             self._add(Row(work, node, Outcome.ERROR, now, weight=weight, progress=progress))
 
-    def report_nodes(self, nodes: Iterable[Node], working: Collection[str], now: float) -> None:
+    def report_nodes(self, nodes: Collection[Node], working: Collection[str], now: float) -> None:
         """Note the nodes' reports, and which have usable workers. A restart clears a node."""
+        known = self.nodes.reports
+        if any(each.outside_kills > known.get(each.name, each).outside_kills for each in nodes):
+            self.excuse_deaths(Part.UNIT, Part.FACET, Part.WORKERS)
         for restarted in self.nodes.update(nodes, working, now):
             for by_node in self._by_node.values():
                 by_node.pop(restarted, None)
