@@ -10,7 +10,7 @@ from skyfacet.service.limits import Limits
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.commits import DeposedError, FencedRun
 from skyfacet.state.deletion import Deletion
-from skyfacet.state.records import Run
+from skyfacet.state.records import Run, Turning
 from skyfacet.state.runs import Runs, catalog_changes_for
 from skyfacet.state.users import User
 from skyfacet.store import write
@@ -171,3 +171,11 @@ def test_a_plain_invert_mixes_no_two_builds_weights_or_gains(old, rules, inputs,
     provenance = replace(plain.provenance, inputs=inputs)
     assert not plain.must_begin_again
     assert replace(plain, rules=rules, provenance=provenance).must_begin_again == begins_again
+
+
+def test_an_invert_of_format_4_begins_again_if_it_has_a_model_or_is_turned(old):
+    plain = replace(old.runs.get(old.service.client.invert("obs", SIMULATION.image).id), rules="")
+    subtracting = replace(plain.provenance, settings=plain.provenance.settings | {"subtract": "a"})
+    turned = replace(plain.observation, turnings={"obs": Turning("obs.U", (0.0, 0.0))})
+    assert replace(plain, provenance=subtracting).must_begin_again
+    assert replace(plain, observation=turned).must_begin_again

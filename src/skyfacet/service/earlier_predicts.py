@@ -1,12 +1,24 @@
 """Checking a predict that an earlier version began, whose receipts do not measure its chunks."""
 
+from typing import NoReturn
+
 import numpy as np
 
+from skyfacet.api.schemas import NewPredict
 from skyfacet.data.amplitudes import PredictedSums
-from skyfacet.errors import DamagedError, SuspectObjectError
+from skyfacet.errors import (
+    BadInputError,
+    ConflictError,
+    DamagedError,
+    NotFoundError,
+    SuspectObjectError,
+)
 from skyfacet.science.amplitudes import sums_of_prediction
 from skyfacet.service.cancelling import kernel_for
+from skyfacet.service.context import Context
 from skyfacet.service.inputs import ImageData
+from skyfacet.service.workflows.builder import WorkflowBuilder
+from skyfacet.service.workflows.predict import data_and_model
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.records import Run, decode
 from skyfacet.state.runs import Runs
@@ -19,14 +31,27 @@ _FINE_ACCURACIES = {2.5: 1e-8, 3.0: 2.5e-9, 4.0: 1e-9}
 """What the fine kernels of format 4 really reach, by their oversampling."""
 
 
-def has_met_its_accuracy(runs: Runs, run: Run) -> bool:
-    """Tell whether a predict that has written all its chunks had a kernel that was fine enough.
+def is_sound(context: Context, run: Run, new: NewPredict) -> bool:
+    """Tell whether a predict that has written all its chunks had the right model and kernel."""
+    workflow = workflow_of(context.store, run)
+    assert isinstance(workflow, Prediction)
+    try:
+        _, model = data_and_model(WorkflowBuilder(context, run.id, _no_planner), new)
+    except (BadInputError, ConflictError, DamagedError, NotFoundError):
+        return False  # planning it again will say why
+    used = workflow.model.image(context.store)
+    is_same = (used.tiles, used.terms) == (model.tiles, model.terms)
+    return is_same and _has_met_its_accuracy(context.runs, run, workflow)
 
-    As for any predict, its estimated error in Jy is held against the size of its visibilities.
-    """
-    store, workflow = runs.store, workflow_of(runs.store, run)
-    assert isinstance(workflow, Prediction) and run.held
-    observation, layout = run.step.observation, runs.plan_header(run).layout
+
+def _no_planner(*_: object) -> NoReturn:
+    raise AssertionError("Finding a model needs no plan.")
+
+
+def _has_met_its_accuracy(runs: Runs, run: Run, workflow: Prediction) -> bool:
+    """As for any predict, hold its estimated error in Jy against the size of its visibilities."""
+    assert run.held
+    store, observation, layout = runs.store, run.step.observation, runs.plan_header(run).layout
     data = ImageData(observation, open_source(store, observation))
     choice = kernel_for(store, workflow.model.image(store), data, workflow.accuracy)
     if not choice.error:

@@ -13,7 +13,7 @@ from functools import partial
 
 from pydantic import ValidationError
 
-from skyfacet.api.schemas import NewInvert, NewRun, NewSelfcal, RunOptions
+from skyfacet.api.schemas import NewInvert, NewPredict, NewRun, NewSelfcal, RunOptions
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -35,7 +35,7 @@ from skyfacet.service.admission import (
 )
 from skyfacet.service.clusters import Cluster, accepting_cluster, present_cluster
 from skyfacet.service.context import Context
-from skyfacet.service.earlier_predicts import has_met_its_accuracy
+from skyfacet.service.earlier_predicts import is_sound
 from skyfacet.service.limits import Limits
 from skyfacet.service.spares import SpareOrder
 from skyfacet.service.stored_requests import request_of
@@ -73,15 +73,15 @@ def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
     Raises:
         UnavailableError: The store or the catalog did not answer, so another node may try at once.
     """
-    if run.held and run.held.order and not run.must_begin_again:
-        if not run.is_unchecked:
-            return _with_spare(context, run, run.held.order)
-        if has_met_its_accuracy(context.runs, run):
-            return run.workflow
+    if run.held and run.held.order and not (run.must_begin_again or run.is_unchecked):
+        return _with_spare(context, run, run.held.order)
     try:
         new = request_of(run)
     except ValidationError:
         return Refusal("Submit it again with the options that this version has.", may_pass=False)
+    is_to_check = run.held and not run.must_begin_again
+    if is_to_check and isinstance(new, NewPredict) and is_sound(context, run, new):
+        return run.workflow
     follows = run.observation.state == "open"
     try:
         submission = (_follow if follows else _build)(context, run, new)

@@ -461,12 +461,15 @@ class Run:
         """Whether it has yet to end, and gives up its objects or follows another version's rules.
 
         A predict, a regrouping and the batches of an ingest have one right answer, so they go on.
-        So does a plain invert of format 4 or before, whose weights have not changed since. But a
-        predict of format 4 that has no chunk yet begins again, so that it withholds any wrong ones.
+        So does a plain invert of format 4 or before, whose weights have not changed since, unless
+        it has gains or --parang. But such a residual, or a predict of format 4, is planned again if
+        it has saved nothing, since models and their kernels are now checked better.
         """
         if self.kind == "invert" and not (self.cleans or self.is_made_in_parts):
             is_in_batches = self.awaits_ingest or self.has_batches
-            has_rules = not is_in_batches and bool(self.rules or "gains" in self.provenance.inputs)
+            is_changed = "gains" in self.provenance.inputs or bool(self.observation.turnings)
+            is_changed |= bool(self.provenance.settings.get("subtract") and not self.progress)
+            has_rules = not is_in_batches and (bool(self.rules) or is_changed)
         else:
             has_rules = self.kind not in ("predict", "regroup")
         is_unchecked = self.is_unchecked and self.format == 4 and not self.progress

@@ -11,11 +11,12 @@ from skyfacet.planning import ExtraPassWork
 from skyfacet.service.cancelling import kernel_for
 from skyfacet.service.inputs import ImageData
 from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.views import View
 from skyfacet.workflows import Prediction
 
 
-def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
+def data_and_model(builder: WorkflowBuilder, new: NewPredict) -> tuple[ImageData, StoredImage]:
     observation = builder.context.observations.get(new.observation)
     source = builder.context.source(observation)
     whole = ImageData(observation, source)
@@ -31,6 +32,11 @@ def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
     builder.observation = replace(whole.observation, selection=new.needed or Selection())
     model = builder.find_model(new.model, flagged=True)
     builder.observation = whole.observation
+    return whole, model
+
+
+def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
+    whole, model = data_and_model(builder, new)
     kernel = kernel_for(builder.context.store, model, whole, new.options.accuracy)
     duties = ExtraPassWork(subtracting=True, imaging=False, terms=term_count(model))
     duties = replace(duties, finer_accuracy=kernel.planned)
