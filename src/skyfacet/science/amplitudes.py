@@ -55,9 +55,8 @@ def amplitudes_of(chunk: Chunk, pixel: float, visibilities: int) -> Amplitudes |
     stands_for, sizes = size / values.size / min(chance, 1), weights * np.abs(values)
     sums = stands_for * float(weights.sum()), stands_for * float(np.sum(sizes**2))
     total, stands_for = stands_for * float(sizes.sum()), stands_for * len(values.T) / len(channels)
-    values, weights = (
-        each[:, channels].reshape(-1, length) for each in (values, stands_for * weights)
-    )
+    values = values[:, channels].reshape(-1, length)
+    weights = stands_for * weights[:, channels].reshape(-1, length)
     sizes = weights * np.abs(values)
     if values.shape[1] >= _FRINGE_CHANNELS[0]:
         fringes = _fringes(values, sizes.sum(axis=1))

@@ -69,7 +69,8 @@ def choose_thinned_chunks(
     """
     distinct, counts = np.unique(blocks, return_counts=True)
     in_bands = (np.count_nonzero((low <= distinct) & (distinct <= high)) for low, high in bands)
-    fewest, spare = min(filter(None, in_bands), default=1), max(1, antennas // _ENOUGH_BASELINES)
+    fewest = int(min(filter(None, in_bands), default=1))
+    spare = max(1, antennas // _ENOUGH_BASELINES)
     by_block = np.split(np.argsort(blocks, kind="stable"), counts.cumsum())
     kept = _every(factor := max(1, min(most, fewest * spare)), by_block)
     while times is not None and factor > fewest and not _spans_all(times[kept], times):
