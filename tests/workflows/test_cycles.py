@@ -81,6 +81,25 @@ def test_a_run_whose_first_major_cycle_diverges_still_has_a_model(is_last):
     assert list(products) == ["model-0", "dirty"]
 
 
+@pytest.mark.parametrize(
+    ("last", "thermal", "model"),
+    [
+        ({"rms": 0.9, "peak": 0.9}, 0.1, "model-1"),
+        ({"rms": 0.9, "peak": 0.2}, 0.1, "model-3"),
+        ({"rms": 0.9, "peak": 0.9}, 0.8, "model-3"),
+        ({"rms": 0.33, "peak": 0.9}, 0.1, "model-3"),
+    ],
+    ids=["diverged", "only outside its mask", "at the noise", "hardly"],
+)
+def test_a_clean_whose_residual_grows_slowly_ends_at_its_best_major_cycle(last, thermal, model):
+    state = after({"threshold": 1}).end(thermal_noise=thermal).end(rms=0.3, peak=0.3)
+    state = state.until("image", rms=0.5, peak=0.5).end(**last)
+    while not state.over:
+        state = state.end(rms=0.3, peak=0.3)
+    assert state.run.resolve_product("model") == model
+    assert len(state.run.warnings) == (model == "model-1")
+
+
 def test_a_run_that_other_code_began_is_not_continued():
     with pytest.raises(ConflictError, match="Another version"):
         selfcal().workflow.agenda(after({}).finished)

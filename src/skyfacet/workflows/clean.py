@@ -19,6 +19,10 @@ from skyfacet.workflows.image import invert_or_residual
 DIVERGED = 2.0
 """A major cycle has diverged if it leaves a peak this many times the one that it began with."""
 
+NOISIER = 1.2
+"""A whole clean has diverged if it ends with this many times the rms that an earlier major cycle
+left, and with a higher peak."""
+
 NEARLY = 2.0
 """Within this factor, a round has reached its automatic threshold. Among many pixels, the peaks of
 the noise keep it from ever doing so exactly."""
@@ -66,7 +70,7 @@ class Clean(Workflow):
         cleaner = Cleaner[Candidate](self, history)
         candidate = cleaner.dirty_image(Candidate(model=self.model, gains=self.gains))
         candidate = cleaner.major_cycles(candidate, CLEANING, self.data)
-        return cleaner.with_a_model(cleaner.restore(candidate))
+        return cleaner.with_a_model(cleaner.no_worse_than_before(cleaner.restore(candidate)))
 
     def forecast(self, ahead: Forecaster, candidate: Candidate) -> None:
         """Add the steps that are likely to follow the one under way."""
@@ -146,6 +150,17 @@ class Cleaner(Generic[C]):
             self.history.rename(candidate.last, "diverged-image")
             return self.restore(_without_diverged(candidate, last), name, **rival)
         return candidate
+
+    def no_worse_than_before(self, restored: C) -> C:
+        """If the residual has grown slowly, restore again from the major cycle that left least."""
+        best, found = quietest_of(self.history.outcomes), restored.last.statistics
+        if not best or best not in restored.rounds or found["peak"] <= best.statistics["peak"]:
+            return restored
+        thermal = restored.before(best).residual.statistics.get("thermal_noise", 0)
+        if found["rms"] <= NOISIER * max(best.statistics["rms"], thermal):
+            return restored
+        self.history.rename(restored.last, "noisier-image")
+        return self.restore(_without_diverged(restored, best))
 
     def with_a_model(self, restored: C) -> C:
         """If every round was discarded, add one that cleans nothing, and restore again after it.
@@ -300,6 +315,12 @@ class Cleaner(Generic[C]):
 
     def _cleaning_dataset(self, candidate: C) -> Dataset:
         return replace(candidate.residual.data, plan=self.settings.cleaning_plan)
+
+
+def quietest_of(steps: list[StepOutcome]) -> StepOutcome | None:
+    """Return the round that found the least residual, of a model that it did not convert."""
+    rounds = (e for e in steps if e.kind == "model" and not e.statistics.get("converted"))
+    return min(rounds, key=lambda each: each.statistics["rms"], default=None)
 
 
 def _began_far_above_noise(round: StepOutcome, residual: StepOutcome) -> bool:
