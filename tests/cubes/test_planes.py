@@ -19,6 +19,7 @@ from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.service.workflows import build_workflow
 from skyfacet.service.workflows.builder import WorkflowBuilder
+from skyfacet.simulate import Simulation
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.backends import open_store
 from skyfacet.state.deletion import Deletion
@@ -137,6 +138,20 @@ def test_planes_are_cleaned_with_scales_inside_a_mask_and_say_if_they_fall_short
     assert run.warnings == [
         "The iterations ran out above the threshold in 2 of 2 planes: raise --niter."
     ]
+
+
+@pytest.mark.parametrize("multiscale", [False, True])
+def test_planes_that_reach_the_horizon_end_at_their_best_major_cycle(client, multiscale):
+    sky = {"antennas": 40, "channels": 8, "dumps": 2, "size": 192, "field": 40, "sources": 30}
+    client.simulate("wide", name := f"low-{multiscale:d}", seed=2, options=sky)
+    image, cleaning = Simulation("wide", 2, **sky).image, replace(DEEP, multiscale=multiscale)
+    early, late = (
+        finished(client, client.invert(name, image, channels_out=2, cleaning=each))
+        for each in (replace(cleaning, nmiter=2), cleaning)
+    )
+
+    for plane in ("0000-residual", "0001-residual"):
+        assert client.image(late.id, plane).std() <= 1.2 * client.image(early.id, plane).std()
 
 
 def test_flagged_planes_are_blank_and_planes_of_noise_are_not_cleaned(client):

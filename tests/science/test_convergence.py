@@ -8,6 +8,7 @@ import scipy
 
 from benchmarks.edge_points import OFFSETS, with_edge_point
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.restoring import beam_pixels
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.simulate import Simulation
@@ -74,14 +75,29 @@ def test_grating_lobes_beyond_the_psfs_edge_are_not_taken_for_sources(error_with
     assert error_with_grating_lobes < 15  # a PSF of twice the width gives 9.9
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/wide-field-gaussians.md"
-)
-def test_gaussians_do_not_diverge_in_a_field_that_reaches_towards_the_horizon():
-    sky = {"size": 192, "field": 36, "sources": 30, "extended": 2}
-    simulation = Simulation("wide", 14, antennas=40, channels=8, dumps=16, **sky)
+def cleaned_towards_the_horizon(seed: int, cleaning: Cleaning, **sky) -> tuple[Finished, float]:
+    """Return the run, and its image's error over the thermal noise."""
+    sky = {"size": 192, "field": 36, "sources": 30, "extended": 2, "dumps": 16} | sky
+    simulation = Simulation("wide", seed, antennas=40, channels=8, **sky)
     chunks = map(simulation.chunk, range(simulation.chunk_count))
     service = InlineService(simulation.pointing, simulation.contents, chunks)
-    run = service.clean(image=simulation.image, cleaning=replace(DEEP, multiscale=True))
+    run = service.clean(image=simulation.image, cleaning=cleaning)
+    return run, FlatSky(simulation, thermal_noise(run)).judge(run.image, run.beam).error
+
+
+@pytest.mark.parametrize(
+    ("seed", "terms", "most"), [(14, None, 1.2), (9, 1, 1.5)], ids=["joined", "one band"]
+)
+def test_gaussians_do_not_diverge_in_a_field_that_reaches_towards_the_horizon(seed, terms, most):
+    cleaning = replace(DEEP, multiscale=True, spectral_terms=terms)
+    run, error = cleaned_towards_the_horizon(seed, cleaning)
     assert not run.history.warnings
-    assert FlatSky(simulation, thermal_noise(run)).judge(run.image, run.beam).error < 1.2  # or 7.4
+    assert error < most  # or 7.4 and 18; points alone give 1.0 and 1.4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/slow-divergence-is-kept.md"
+)
+def test_points_do_not_diverge_in_a_snapshot_whose_field_holds_the_horizon():
+    run, _ = cleaned_towards_the_horizon(2, DEEP, field=40, dumps=2)
+    assert not any("diverged" in each for each in run.history.warnings)

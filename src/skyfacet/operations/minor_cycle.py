@@ -31,6 +31,11 @@ from skyfacet.science.deconvolution import (
 )
 from skyfacet.science.deconvolution.clark import JoinedPsf
 from skyfacet.science.deconvolution.finishing import NoiseFloor
+from skyfacet.science.deconvolution.foreshortening import (
+    TOO_MUCH_FOR_RADLER,
+    WIDE_FIELD,
+    Foreshortening,
+)
 from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import (
     BoxImages,
@@ -45,7 +50,9 @@ from skyfacet.science.deconvolution.minor_cycles import (
 )
 from skyfacet.science.deconvolution.subpixel import FAINTEST
 from skyfacet.state.images import read_region
+from skyfacet.state.records import Observation
 from skyfacet.state.runs import write_document
+from skyfacet.state.views import open_source
 from skyfacet.store import Ref, Store, holds, read
 from skyfacet.system.killable import (
     ChildDiedError,
@@ -62,6 +69,7 @@ MAX_BOX_SECONDS = 1800.0
 
 _RESIDUAL_STEP = 2**-6  # of the noise or the threshold: minor cycles see no finer differences
 _PSF_STEP = 2**-18
+_SAMPLED_CHUNKS, _SAMPLED_ROWS = 32, 512
 
 MINOR_CYCLE_PROCESSES = ForkServer(
     "skyfacet.science.deconvolution.restoring",
@@ -114,6 +122,8 @@ class MinorCycle(ResidualOperation):
             _store_psf_centre.cache_clear()
         psf, far, highest = stored()
         far = max(far, psf_spike_height(layout.image))
+        if self.cleaning.multiscale and layout.image.size * layout.image.pixel > WIDE_FIELD:
+            materials = replace(materials, baselines=_some_baselines(store, job.observation))
         return replace(materials, psf=psf, sidelobe=far, highest_sidelobe=highest)
 
     def decide(
@@ -140,14 +150,20 @@ class MinorCycle(ResidualOperation):
         state.round_residuals(_RESIDUAL_STEP * min(orders.noise, orders.threshold))
         terms, total, worst = state.terms.copy(), 0, Ending.REACHED
         clean = partial(self._clean_box, facet, psf, orders)
+        needs_clark = bool(joined) or _needs_continued_psf(psf, state.model_peak, orders)
+        uvw, region = state.materials.baselines, layout.facet_region(facet.index)
+        array = Foreshortening(np.array(uvw), layout.image, region) if uvw else None
         if self.forgets:
             clean = partial(BoxImages.forget_below, least=self.cleaning.threshold)
-        elif joined or _needs_continued_psf(psf, state.model_peak, orders):
+        elif needs_clark or array:
             bands = spectra if spectra and joined else BandModel.flat()
             psf = psf if joined else np.broadcast_to(psf, (2, side, side))
             multiscale = bool(self.cleaning.multiscale)
             prepared = bands.prepare(psf, state.widest_box, state.beam, multiscale)
-            clean = partial(self._clean_joined_box, facet, psf, prepared, orders)
+            # radler has one mask for all its scales, so none can be kept from where it diverges.
+            if needs_clark or (array and prepared.most_brightening(array) > TOO_MUCH_FOR_RADLER):
+                clean = partial(self._clean_joined_box, facet, psf, prepared, array, orders)
+            del prepared  # whose memory radler may need
         results = state.map_boxes(lambda scene: facet.saved(_name_of(scene), partial(clean, scene)))
         for place, (components, iterations, ending) in results:
             (terms if joined else terms[:1])[..., *place] += components
@@ -212,6 +228,7 @@ class MinorCycle(ResidualOperation):
         facet: Facet,
         psf: Pixels,
         prepared: JoinedPsf,
+        array: Foreshortening | None,
         orders: MinorCycleLimits,
         scene: BoxImages,
     ) -> tuple[Pixels, int, Ending]:
@@ -223,7 +240,8 @@ class MinorCycle(ResidualOperation):
             if time.monotonic() > deadline:
                 raise _too_slow()
 
-        return JoinedBoxImages.of(scene).clean_joined(psf, prepared, self.cleaning, orders, check)
+        joined, array = JoinedBoxImages.of(scene), array and replace(array, region=scene.box.whole)
+        return joined.clean_joined(psf, prepared, self.cleaning, orders, check, array)
 
 
 def in_child(facet: Facet, work: Callable[[], T], seconds: float) -> T:
@@ -242,6 +260,18 @@ def _needs_continued_psf(psf: Pixels, model_peak: float, orders: MinorCycleLimit
     """
     has_kernels = orders.refits and orders.even_if_sparse and model_peak > FAINTEST * orders.noise
     return has_pedestal(psf) or (has_kernels and is_sparse(psf))
+
+
+def _some_baselines(store: Store, observation: Observation) -> tuple[tuple[float, ...], ...]:
+    """Read the uvw of a few hundred rows, which are the same in every round."""
+    source, dice = open_source(store, observation), np.random.default_rng(0)
+    count, found = observation.accepted.chunks, list[tuple[float, ...]]()
+    chosen = sorted(dice.choice(count, min(count, _SAMPLED_CHUNKS), replace=False).tolist())
+    for index in chosen:
+        uvw = source.sampling(index).uvw
+        if len(rows := np.flatnonzero(uvw[:, :2].any(axis=1))):
+            found += map(tuple, uvw[dice.choice(rows, _SAMPLED_ROWS // len(chosen))].tolist())
+    return tuple(found)
 
 
 def _name_of(scene: BoxImages) -> str:

@@ -49,6 +49,7 @@ class CleaningInputs:
     psf: Ref | None = None  # its middle, as bare float32 squares as wide as the widest box
     sidelobe: float = 0.0  # how wrong that PSF may be, as a fraction of its peak
     highest_sidelobe: float = 0.0  # of that PSF
+    baselines: tuple[tuple[float, ...], ...] = ()  # a sample of their uvw, in a wide field
     band_beams: tuple[Beam | None, ...] = ()  # for restoring each of the `joined`
     outside: tuple[tuple[float, ...], ...] = ()
     """What the gains subtracted: l, m, and Jy in each of the `joined` and the whole band."""

@@ -15,7 +15,7 @@ place is the one that would lower the misfit most there. See journal/cleaning.md
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
@@ -25,6 +25,7 @@ from numpy.typing import NDArray
 from skyfacet.data.sky import HALF_POWER
 from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits
 from skyfacet.science.deconvolution.continued_psf import continued_psf
+from skyfacet.science.deconvolution.foreshortening import Foreshortening, gaussian_responses
 from skyfacet.science.deconvolution.minor_cycles import MARGIN, Pixels, dilate, robust_deviation
 from skyfacet.transform import _native
 
@@ -101,6 +102,23 @@ class JoinedPsf:
             spectrum = scipy.fft.rfft2(far[None], (self.size, self.size))
             for scale in self.scales[1:]:
                 scale.leakage = float(np.abs(scale.heights(spectrum, far.shape)).max())
+
+    def safe_places(self, array: Foreshortening) -> dict[float, Mask]:
+        """Return where each Gaussian may be used in a wide field, by its width and on its grid."""
+        shape = tuple(side.stop - side.start for side in array.region)
+        return {
+            each.width: array.safe_places(each.width, self._responses, each.points_in(shape))
+            for each in self.scales[1:]
+        }
+
+    def most_brightening(self, array: Foreshortening) -> float:
+        """Return how many times as bright as this PSF says any Gaussian is, anywhere."""
+        each = (array.brightening(scale.width, self._responses) for scale in self.scales[1:])
+        return float(max(map(np.max, each), default=1))
+
+    @cached_property
+    def _responses(self) -> NDArray[np.float64]:
+        return gaussian_responses(np.tensordot(np.float32(self.shares), self.spectra, 1))
 
     def convolve(
         self, spectrum: Spectrum, in_bands: NDArray[np.float64], psfs: Pixels | None = None
@@ -232,7 +250,7 @@ class _ScaleState:
 
     scale: Scale
     fluxes: Pixels  # [term, y, x] on its grid, in Jy
-    permitted: Mask | bool  # by the user's mask
+    permitted: Mask | bool  # by the user's mask, and in a wide field by `BoxMasks.safe`
     known: Mask | bool  # where the automatic mask is open
     noise: float = 1.0  # over that of the pixels: its heights are divided by this
 
@@ -244,6 +262,7 @@ class BoxMasks:
     user: Mask | None
     compact: Mask  # where the model has points already
     extended: Pixels | None  # the model's smooth part, in Jy/pixel
+    safe: dict[float, Mask] = field(default_factory=dict)  # see `JoinedPsf.safe_places`
 
 
 class ClarkCleaner:
@@ -369,6 +388,7 @@ class ClarkCleaner:
                 scale, fluxes, masks.user is None or masks.user, not level or masks.compact
             )
         state = _ScaleState(scale, fluxes, masks.user is None or masks.user[points], not level)
+        state.permitted &= masks.safe.get(scale.width, True)
         noise = robust_deviation(scale.heights(self._spectrum[:1], self._shape))
         state.noise = float(np.clip(noise / (self._orders.noise or math.inf), *_NOISE_RATIOS))
         return state

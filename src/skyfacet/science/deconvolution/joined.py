@@ -5,7 +5,7 @@ sub-band, and taken away with that sub-band's own PSF (Offringa and Smirnov 2017
 """
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -16,6 +16,7 @@ from skyfacet.data.spectra import ImagedBand, TaylorTerms, weight_shares
 from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits
 from skyfacet.science.deconvolution.clark import BoxMasks, ClarkCleaner, JoinedPsf
 from skyfacet.science.deconvolution.diffuse import refit_diffuse_sources
+from skyfacet.science.deconvolution.foreshortening import Foreshortening
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels, dilate
 from skyfacet.science.deconvolution.subpixel import SubBands
 
@@ -141,11 +142,12 @@ class JoinedBoxImages(BoxImages):
         cleaning: Cleaning,
         orders: MinorCycleLimits,
         check: Callable[[], None],
+        array: Foreshortening | None = None,
     ) -> tuple[Pixels, int, Ending]:
         """Run minor cycles in this box, as `clean` does for one band.
 
         `prepared` is the same PSF as `spectra.prepare` gives it. `check` is called about every
-        second, and may raise.
+        second, and may raise. `array` is this box's, if the field is wide.
         """
         spectra, nothing = self.spectra, np.zeros_like(self.terms[:, *self.box.inner])
         change = self._subpixel_correction(psf, orders)
@@ -159,7 +161,8 @@ class JoinedBoxImages(BoxImages):
             return change[:, *self.box.inner], int(change[:, *self.box.inner].any()), Ending.REACHED
         to_basis = spectra.basis.T * spectra.shares
         residual = np.tensordot(np.float32(to_basis), self.residuals, 1)
-        cleaner = ClarkCleaner(residual, prepared, self._masks(cleaning), cleaning, orders)
+        masks = replace(self._masks(cleaning), safe=prepared.safe_places(array) if array else {})
+        cleaner = ClarkCleaner(residual, prepared, masks, cleaning, orders)
         if cleaning.afresh:
             cleaner.add(self.terms, spectra.in_bands)
         elif change is not None:
@@ -167,7 +170,7 @@ class JoinedBoxImages(BoxImages):
         found, iterations, ending = cleaner.run(check)
         refits = orders.refits and prepared.scales[1:] and cleaner.depth <= orders.mask_level
         refits = refits and (cleaner.found_gaussians or self._has_gaussians)
-        del cleaner  # whose memory the fit needs
+        del cleaner, masks  # whose memory the fit needs
         if refits:
             to_basis = to_basis @ spectra.in_bands
             new = found if change is None else found + mix(to_basis, change)

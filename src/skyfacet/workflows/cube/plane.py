@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Tally
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
-from skyfacet.operations import Invert, Restore, describe
+from skyfacet.operations import Invert, MinorCycle, Restore, describe
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, Operation, Precision, Reduce
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.operations.density import NOTHING_TO_IMAGE, WeighingMemory
@@ -29,7 +29,7 @@ from skyfacet.store import Ref
 from skyfacet.system import allocator
 from skyfacet.transform.layout import FACET_QUANTA
 from skyfacet.workflows.base import StepHistory, StepOutcome
-from skyfacet.workflows.clean import Clean
+from skyfacet.workflows.clean import Clean, quietest_of
 from skyfacet.workflows.cube.memory import PlaneMemory
 from skyfacet.workflows.cube.samples import PlaneSamples
 from skyfacet.workflows.cube.work import FinishedStep, PlaneWork
@@ -41,7 +41,7 @@ CLEANED = ("image", "dirty", "psf", "model", "residual")
 REMAINDER = "-remainder"
 """Ends the name of the image of what rounding has taken from another, where that is kept."""
 
-_KEPT_STEPS = 8  # four major cycles, which is further than one that diverges goes back
+_KEPT_STEPS = 8  # the last three major cycles and the best, to which a clean may go back
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -267,9 +267,10 @@ class _PlaneSteps(StepHistory):
             allocator.drop_pages(means.workspace.scratch(0))  # that plan counts on their room
             allocator.drop_pages(means.workspace.store(0))
             allocator.return_memory()
+        samples_baselines = isinstance(operation, MinorCycle)  # from chunks that are in the store
         job = replace(
             self._job,
-            observation=step.observation,
+            observation=self._job.observation if samples_baselines else step.observation,
             layout=plan.layout,
             slots=plan.slots,
             operation=operation,
@@ -286,6 +287,8 @@ class _PlaneSteps(StepHistory):
     def _forget_old_cycle(self) -> None:
         """Free the image of a major cycle's step, once nothing can go back to it."""
         cycles = [each for each in self.outcomes if each.series]
-        for old in cycles[-_KEPT_STEPS - 1 : -_KEPT_STEPS]:
+        best = quietest_of(cycles)
+        needed = best.operation.inputs.values() if best else ()
+        for old in (each for each in cycles[: 2 - _KEPT_STEPS] if each.name not in needed):
             for ref in refs_in(old.result.read(self._means.store)):
                 self._means.store.delete(ref.key)
