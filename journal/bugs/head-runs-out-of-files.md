@@ -20,4 +20,8 @@ A limit below 21 files for each node is still too low.
 
 In the same trial five of some 2,000 gridders passed a cap of 620 MiB, where the plan said 570. They were replaced, and the image was right.
 We had blamed the 200 generated sources, for which the plan has no term. But generating one of that pass's chunks takes 11 MiB with 7 sources, 9 with 200 and 21 with 5,000, by `tracemalloc`.
-So that was not the cause. We have not found it, and have not repeated the pass.
+So that was not the cause.
+
+That pass was also the only one to read 128 MiB ahead. Eight threads generate chunks at once, and only their results were counted, although each needs up to 4 MiB more while it works. With that pass's chunks, reading ahead took 142 to 145 MiB by `tracemalloc`.
+Those arrays are now counted, as `tests/planning/test_gridder_memory.py::test_reading_ahead_counts_what_it_takes_to_generate_a_chunk` shows. Stored chunks have none.
+This explains about a third of the 50 MiB. The rest may be TLS, which only that pass had, or gaps in the heap. We have not repeated the pass.

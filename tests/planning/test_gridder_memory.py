@@ -1,6 +1,7 @@
 """What each unit is left for its samples, against what it really holds besides."""
 
 import math
+import tracemalloc
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,6 +12,7 @@ from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, make_
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.planning.sub_bands import between_blocks
 from skyfacet.simulate import Simulation
+from skyfacet.state.sources import _GeneratedChunkSource
 from skyfacet.transform.sub_bands import SubBandUnit
 
 CAP = 1200 * memory.MIB
@@ -61,3 +63,14 @@ def test_sums_for_gains_take_their_room_from_samples_and_only_in_a_pass_that_sol
     imaging, solving = (np.array([plan.unit_sample_bytes(e, s) for e in units]) for s in (0, 1))
     assert (solving <= imaging).all() and (solving < 0.7 * imaging).any()
     assert plan.unit_image_bytes > plan.outbox_bytes / 2
+
+
+def test_reading_ahead_counts_what_it_takes_to_generate_a_chunk():
+    simulation = Simulation("karoo", 2, antennas=30, channels=2048, dumps=4, sources=200)
+    chunk = _GeneratedChunkSource(simulation).open(0)
+    chunk.read()
+    tracemalloc.start()
+    chunk.read()
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak <= chunk.max_bytes()

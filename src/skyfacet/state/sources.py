@@ -38,6 +38,8 @@ MAX_ROWS_TO_SUM = 2 * 10**10
 
 _MAX_COPIED_ROWS = 2**18  # a copy of more would save nothing, and double a chunk's memory
 
+_GENERATING_BYTES = 5 * 2**20  # of temporary arrays, in each thread that generates a chunk
+
 
 class OpenChunk(ABC):
     """A chunk whose coordinates have been read. Reading the rest does not read them again."""
@@ -383,4 +385,4 @@ class _OpenGeneratedChunk(OpenChunk):
         return self.simulation.observe(self.sampling, visibilities)
 
     def max_bytes(self, visibilities: bool = True) -> int:
-        return 12 * math.prod(self.sampling.shape)
+        return 12 * math.prod(self.sampling.shape) + _GENERATING_BYTES
