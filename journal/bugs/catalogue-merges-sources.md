@@ -1,6 +1,6 @@
 # The catalogue merged sources that lay behind diffuse emission, or whose wings overlapped
 
-Scripts: `science/catalogue-merges-sources`. State: fixed, but for a limit that has no fix, and for tight lattices of discs.
+Scripts: `science/catalogue-merges-sources`. State: fixed, but for a limit that has no fix.
 
 Found by: the independent review of commit 30df955.
 
@@ -66,4 +66,14 @@ The limit of 2^21 pixels now holds for each hundred peaks, and for the whole isl
 
 The tests are the second case of that above, and `test_so_is_one_with_too_many_pixels_for_one_fit`. An island of 121 takes 5 to 12 s in place of 3 to 9, and that of 441 takes 21 s in place of 7.
 
-**What is left.** A lattice of 121 exponential discs, 6 pixels wide and 10 apart, is still one row. Their wings add up to a plateau from which no peak falls to half, so the windows are too large, as those of diffuse emission are. The expected failure is `test_a_lattice_of_discs_whose_wings_make_a_plateau_is_fitted`.
+**Crowds on a plateau.** The wings of exponential discs, 6 pixels wide and 10 apart, add up to a plateau from which no peak falls to half. So their first guesses and windows were as wide as the island.
+Among over 12 peaks, both now follow from a half width of at most half the way to the next peak.
+
+| discs | rows before | worst flux before | rows now | worst flux now |
+|---|---|---|---|---|
+| 36 | 36 | 126% | 36 | 8.0% |
+| 64 | 1 | | 64 | 8.5% |
+| 100 | 1 | | 100 | 8.6% |
+| 121 | 1 | | 121 | 16% |
+
+The last takes about 30 s, and the others take a quarter of the time that they did. The test is `test_a_lattice_of_discs_whose_wings_make_a_plateau_is_fitted`.

@@ -158,10 +158,11 @@ def test_so_is_one_with_too_many_pixels_for_one_fit(monkeypatch):
     assert list(found["flux"]) == pytest.approx([3000] * 36, rel=0.01)
 
 
-@NOT_FITTED
-def test_a_lattice_of_discs_whose_wings_make_a_plateau_is_fitted():
-    places = 30 + 10 * np.indices((11, 11)).reshape(2, -1).T
-    assert len(listed(sum(disc(y, x, 6, 3000) for y, x in places))) == 121
+@pytest.mark.parametrize(("side", "error"), [(6, 0.1), (8, 0.1), (11, 0.2)])
+def test_a_lattice_of_discs_whose_wings_make_a_plateau_is_fitted(side, error):
+    places = 30 + 10 * np.indices((side, side)).reshape(2, -1).T
+    found = listed(sum(disc(y, x, 6, 3000) for y, x in places))
+    assert list(found["flux"]) == pytest.approx([3000] * side**2, rel=error)
 
 
 @pytest.mark.parametrize("count", [12, 13])

@@ -22,6 +22,7 @@ Floats = NDArray[np.float64]
 _Samples = tuple[NDArray, Floats, Floats]  # pixels' places, their heights and the allowed misfits
 
 _MAX_PEAKS = 100  # in one fit, whose time grows as their cube
+_CROWD = 12  # peaks: among more, none is first guessed to reach over half way to the next
 _PART, _MIDDLE = 48, 12  # the peaks in each fit of an island with more, and those that are kept
 _SWEEPS = 2  # over those parts
 _FAINTEST_WING = 1e-4  # of a profile's peak
@@ -87,7 +88,10 @@ def fit_group(
     allowed = least + _MISFIT * heights + _FLOOR * heights.max() + doubt
     places = _sample(own, peaks, beam)
     samples = places, image[*places], allowed[*places]
-    start = [_first_guess(image, heights, each, beam, least) for each in peaks]
+    widths = np.array([_half_width(heights, each, 2 * beam) for each in peaks])
+    if len(peaks) > _CROWD:  # a peak in a crowd need never fall to half
+        widths = np.minimum(widths, scipy.spatial.KDTree(peaks).query(peaks, 2)[0][:, 1] / 2)
+    start = [_first_guess(image, *each, least) for each in zip(peaks, widths, strict=True)]
     fits = max(len(peaks) / _MAX_PEAKS, 1)
     if sum(own[each.window].size for each in start) > _MAX_PIXELS * fits:
         return []
@@ -139,8 +143,7 @@ def _fit_in_parts(
     Gives nothing as soon as one leaves its peak, as those of artefacts and diffuse emission do.
     """
     tree, (places, values, allowed) = scipy.spatial.KDTree(peaks), samples
-    nearest, gaps = tree.query(places.T)[1], tree.query(peaks, 2)[0][:, 1]
-    profiles, total = list(map(_narrowed, start, gaps / 2)), np.zeros(own.shape)
+    nearest, profiles, total = tree.query(places.T)[1], list(start), np.zeros(own.shape)
 
     def add(numbers: Iterable[int], factor: int) -> None:
         for each in map(profiles.__getitem__, numbers):
@@ -164,13 +167,6 @@ def _fit_in_parts(
     return list(map(_trimmed, profiles))
 
 
-def _narrowed(guess: _Profile, half_width: float) -> _Profile:
-    """Limit the width of a first guess, since a peak in a crowd need never fall to half."""
-    shape = guess.shape.copy()
-    shape[3:5] = np.maximum(shape[3:5], _gaussian(1, shape[1:3], half_width)[3:5])
-    return guess._replace(shape=shape)
-
-
 def _trimmed(profile: _Profile) -> _Profile:
     """Shrink a fitted profile's window to where it has any light, which saves memory."""
     pixels = profile.drawn()
@@ -182,11 +178,8 @@ def _trimmed(profile: _Profile) -> _Profile:
     return profile._replace(window=(y, x))
 
 
-def _first_guess(
-    image: Floats, heights: Floats, peak: NDArray[np.intp], beam: float, least: float
-) -> _Profile:
-    width = _half_width(heights, peak, 2 * beam)
-    shape = _gaussian(max(heights[*peak], least), peak, width)
+def _first_guess(image: Floats, peak: NDArray[np.intp], width: float, least: float) -> _Profile:
+    shape = _gaussian(max(abs(image[*peak]), least), peak, width)
     return _Profile(shape, np.sign(image[*peak]), _around(peak, _WINDOW * width, image.shape))
 
 
