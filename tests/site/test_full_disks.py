@@ -191,6 +191,16 @@ def test_a_monitor_without_its_key_cannot_tell_whether_its_secrets_are_old(tmp_p
         take_keyring(tmp_path, ceph_keys.monitor_keyring(keys))
 
 
+def test_a_monitors_key_that_is_cut_short_is_not_taken_for_an_earlier_key(tmp_path):
+    ceph_keys.complete(keys := Keys(tmp_path))
+    keyring = ceph_keys.monitor_keyring(keys)
+    secret = ceph_keys.first_secret(keyring)
+    for length in range(keyring.index(secret) + len(secret)):
+        (tmp_path / "keyring").write_text(keyring[:length])
+        with pytest.raises(DamagedError, match="keyring is damaged"):
+            take_keyring(tmp_path, keyring)
+
+
 def test_a_disk_lacks_room_unless_a_second_copy_would_fit(tmp_path):
     disk = Disk.of_etcd(tmp_path)
     disk.folder.mkdir()

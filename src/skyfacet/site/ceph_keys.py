@@ -99,6 +99,16 @@ def encode_secret(kind: int, secret: bytes) -> bytes:
     return struct.pack("<HIIH", kind, 0, 0, len(secret)) + secret
 
 
+def is_whole(secret: str) -> bool:
+    """Whether a key has all the bytes that one of its kind should."""
+    try:
+        encoded = base64.b64decode(secret, validate=True)
+        kind, length = struct.unpack_from("<H8xH", encoded)
+    except (ValueError, struct.error):
+        return False
+    return SECRET_BYTES.get(kind) == length == len(encoded) - 12
+
+
 def section(entity: str, secret: str, **caps: str) -> str:
     return f"[{entity}]\n\tkey = {secret}\n" + capabilities(**caps)
 

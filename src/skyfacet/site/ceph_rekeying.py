@@ -53,7 +53,7 @@ def take_keyring(folder: Path, keyring: str) -> None:
     present = ceph_keys.first_secret(keyring)
     if present not in known:  # which has its key twice, so that one may be damaged
         earlier = {*re.findall(r"key = (\S+)", known)}
-        if len(earlier) != 1 or not re.fullmatch(r"[A-Za-z0-9+/]+=*", min(earlier)):
+        if len(earlier) != 1 or not ceph_keys.is_whole(min(earlier)):
             raise DamagedError(f"{file} is damaged")
         seeds = [each.encode() for each in (*earlier, present)]
         log.warning("monitor: The site's keys are new, so every secret on this disk is replaced.")
