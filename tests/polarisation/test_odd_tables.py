@@ -120,6 +120,28 @@ def test_a_column_that_casa_has_turned_cannot_be_turned_again(path, messages, tu
     assert turned_among(path, "DATA", "CORRECTED_DATA") == turned
 
 
+@pytest.mark.parametrize(
+    ("messages", "turned"),
+    [
+        ([*TURNED, "field = '0'", *PLAIN, "field = '1'"], {0}),
+        ([*PLAIN, "field = '0'", *TURNED, "field = '1~2'"], {1, 2}),
+        ([*TURNED, "field = ''", "taskname=clearcal", "field = '3C*, 0'"], {2}),
+        ([*TURNED, *PLAIN, "field = '0'", "spw = '1'"], {0, 1, 2}),
+        ([*TURNED, *PLAIN, "field = '>0'"], {0, 1, 2}),
+        ([*TURNED, "field = '2'", *SPLIT, "field = '2~4'"], {0, 1, 2}),
+        ([*TURNED, "field = 'deep'", *SPLIT, "field = '2~4'"], {2}),
+    ],
+)
+def test_a_task_of_casa_turns_and_clears_only_the_fields_that_it_selected(path, messages, turned):
+    with edit(path, "FIELD") as fields:
+        fields.addrows(3 - fields.nrows())
+        fields.putcol("NAME", ["target", "3C286", "deep"])
+    add_column(path, "CORRECTED_DATA", wsclean.column(path, "DATA"))
+    record(path, messages)
+    with edit(path) as main:
+        assert turned_fields(main, "CORRECTED_DATA") == turned
+
+
 def record(path, messages):
     with edit(path, "HISTORY") as history:
         history.addrows(len(messages))

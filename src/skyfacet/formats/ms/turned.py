@@ -9,7 +9,7 @@ import json
 from collections.abc import Mapping
 from typing import Any
 
-from skyfacet.formats.ms.history import casa_tasks
+from skyfacet.formats.ms.history import Task, casa_tasks, selected_fields, takes_whole_fields
 from skyfacet.formats.ms.ownership import KEPT, is_ours, record_of
 from skyfacet.formats.ms.swap import Draft
 from skyfacet.formats.ms.tables import Table, open_subtable
@@ -46,7 +46,8 @@ def note_turned(
         keeps: Whether the column that it replaces is kept under another name.
     """
     turned = {name: turned_fields(main, name) for name in {*sources.values(), others}}
-    fields = [each for each in _fields(main) if each in turned[sources.get(each, others)]]
+    numbers = range(len(_field_names(main)))
+    fields = [each for each in numbers if each in turned[sources.get(each, others)]]
     kept = sorted(turned_fields(main, column if keeps else KEPT + column))
     note = {"fields": fields, "kept": kept, "tasks": len(casa_tasks(main))}
     draft.table.putcolkeyword(draft.names[column], _KEYWORD, json.dumps(note))
@@ -55,14 +56,19 @@ def note_turned(
 def _replay(main: Table, notes: Mapping[str, dict[str, Any]]) -> dict[str, set[int]]:
     """Follow CASA's tasks and the exports' `notes` in order. Return each column's turned fields."""
     tasks, turned = casa_tasks(main), {"DATA": set[int](), _CORRECTED: set[int]()}
+    names = _field_names(main)
     for done, task in enumerate([*tasks, {"taskname": ""}]):
         for name, note in notes.items():
             if note and min(note["tasks"], len(tasks)) == done:
                 turned[name] = set(note["fields"])
-        if task["taskname"] == "applycal" and task.get("parang") == "True":
-            turned[_CORRECTED] = set(_fields(main))
-        elif task["taskname"] in ("applycal", "clearcal"):
-            turned[_CORRECTED] = turned["DATA"]
+        if task["taskname"] in ("applycal", "clearcal"):
+            chosen = selected_fields(task, names, any(map(_renumbers, tasks[done:])))
+            if task.get("parang") == "True":
+                written = range(len(names)) if chosen is None else chosen
+                turned[_CORRECTED] = turned[_CORRECTED].union(written)
+            elif chosen and takes_whole_fields(task):
+                turned[_CORRECTED] = turned[_CORRECTED] - chosen
+            turned[_CORRECTED] = turned[_CORRECTED] | turned["DATA"]
         elif task["taskname"] in _COPYING and task.get("datacolumn", "").lower() == "corrected":
             turned["DATA"] = turned[_CORRECTED] = turned["DATA"] | turned[_CORRECTED]
     if not notes.get(_CORRECTED):
@@ -70,6 +76,14 @@ def _replay(main: Table, notes: Mapping[str, dict[str, Any]]) -> dict[str, set[i
     return turned
 
 
-def _fields(main: Table) -> range:
+def _renumbers(task: Task) -> bool:
+    is_part = task["taskname"] in _COPYING and task.get("field")
+    return bool(is_part) or task["taskname"].endswith("concat")
+
+
+def _field_names(main: Table) -> list[str]:
     with open_subtable(main, "FIELD") as fields:
-        return range(fields.nrows())
+        try:
+            return list(fields.getcol("NAME"))
+        except (RuntimeError, UnicodeDecodeError):
+            return [""] * fields.nrows()
