@@ -13,6 +13,7 @@ from skyfacet.coordinator.passes.base import retry_until_available
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.intents import collect_idle_intents
+from skyfacet.state.late_writes import LateWrites
 from skyfacet.state.models import Models
 from skyfacet.state.probes import collect_probes
 from skyfacet.state.runs import Runs
@@ -36,9 +37,11 @@ def cleanup_loops(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
     other.
     """
     deletion = Deletion(runs.catalog, runs.store)
+    late_writes = LateWrites(runs.catalog, deletion)
     return [
         partial(_sweep, runs.unswept, deletion.sweep_run),
         partial(_sweep, deletion.list_deleted_folders, deletion.empty),
+        partial(_sweep, late_writes.find, late_writes.clear),
         partial(_trim_recent, runs),
         partial(_collect_idle, Models(runs.catalog, runs.store).collect_idle),
         partial(_collect_idle, partial(collect_idle_intents, runs.catalog, runs.store)),
