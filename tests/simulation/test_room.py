@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from skyfacet.operations.base import Result
-from skyfacet.runtime.simulated.backends import Write
+from skyfacet.runtime.simulated.backends import LATEST_ARRIVAL, Write
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.service.following import drop_batches
 from skyfacet.service.routes.observations import _upload_check
@@ -273,10 +273,10 @@ def puts_arrive_after_their_repeat(desk: Desk) -> None:
     def delay(write: Write) -> None:
         if write.verb == "put" and "/tiles/" in write.key and len(late | {write.key}) <= 3:
             late.add(write.key)
-            write.fate = "late"
+            write.fate = "racing"  # so it arrives as late as any can, since its repeats race too
 
     def measure(*_: object) -> None:
-        time.sleep(40)
+        time.sleep(LATEST_ARRIVAL + 10)
         peaks.append(sum(stored(desk, "runs/run/tiles/").values()))
 
     store.on_send.append(delay)
