@@ -124,21 +124,23 @@ def test_a_line_near_the_end_of_the_band_is_not_taken_for_its_filter():
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.05)
 
 
-@open_bug("gains-flatten-a-variable-source")
-def test_a_fainter_variable_source_keeps_its_changes():
-    case = ChangingCase.of("variable", 210)
-    assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
+@pytest.mark.parametrize(
+    "seed",
+    [210, 313, 323, 320],
+    ids=["beside a brighter", "beside an extended", "flaring beside an extended", "trebling"],
+)
+def test_a_variable_source_keeps_its_changes_and_the_run_its_gains(seed):
+    case = ChangingCase.of("variable", seed)
+    run = case.selfcal()
+    assert run.has_gains and case.noise_and_flux(run)[0] < 1.2
+    assert case.share_kept(run) == pytest.approx(1, abs=0.07)
 
 
-@open_bug("gains-flatten-a-variable-source")
-def test_a_variable_source_beside_an_extended_one_keeps_its_changes():
-    case = ChangingCase.of("variable", 313)
-    assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
-
-
-@open_bug("gains-flatten-a-variable-source")
-def test_a_run_keeps_its_gains_though_its_brightest_source_trebles():
-    assert ChangingCase.of("variable", 320).selfcal().has_gains
+def test_the_mean_of_a_flare_is_not_judged_to_be_lost():
+    case = ChangingCase.of("variable", 401)
+    run = case.selfcal()
+    assert HAS_TRANSIENTS in run.history.warnings
+    assert run.has_gains and case.noise_and_flux(run)[0] < 1.2
 
 
 @open_bug("bandpass-fills-an-absorption-line")

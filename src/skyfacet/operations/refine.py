@@ -63,7 +63,9 @@ from skyfacet.science.calibration.patches import (
     Place,
     brightest_of,
     cosines_of,
+    sharing_gains,
     squares_of,
+    with_neighbours_apart,
     with_new_directions,
 )
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
@@ -205,6 +207,10 @@ class ChainRefinement:
     def is_outside(self, region: SkyCircle) -> bool:
         return outside.is_outside(self.job.layout.image, region.l, region.m)
 
+    def follows_any_point(self, antennas: float) -> bool:
+        """Return whether so many antennas let each bright point have a light curve of its own."""
+        return self.solving.calibration.cautious and antennas >= MANY_ANTENNAS
+
     def unit_sums(self, subtraction: Subtraction, bundles: Sequence[int]) -> "_UnitSums":
         return _UnitSums(self, replace(subtraction, gains=self.table), bundles)
 
@@ -251,9 +257,11 @@ class ChainRefinement:
         offered = [patch.scaled(scale) for patch in offered]
         faintest = unit * MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
         antennas = total.good / len(self.solving.intervals.times) or 1
-        may_vary = self.solving.calibration.cautious and antennas >= MANY_ANTENNAS
+        may_vary = self.follows_any_point(antennas)
         dominant = math.inf if may_vary else DOMINANT_SHARE * power**0.5
         directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
+        if may_vary:
+            directions = with_neighbours_apart(directions, offered, wanted, image)
         directions += from_outside
         chain = Chain(tuple(directions), tuple(columns), tuple(map(tuple, offsets.tolist())), power)
         medians = np.array([each.median_levels for shard in shards for each in shard.statistics])
@@ -553,6 +561,7 @@ class _FacetSums:
                 calibration.normalise and len(time_blocks(self._refinement.solving.intervals)) > 1,
                 lacking=self._connections.lacking(block, self._fewest) if self._fewest else False,
                 min_snr=self._refinement.solving.calibration.min_snr_in_chain,
+                groups=sharing_gains(table.directions),
             )
         return *refined, flares
 
@@ -630,7 +639,9 @@ class _FacetSums:
             return refitted, offered, Candidates()
         pixels = self._read_padded(*(range(e.start - MARGIN, e.stop + MARGIN) for e in region))
         corner = rows.start, columns.start
-        return refitted, offered, fitter.brightest(pixels, corner, refinement.lacking, regions)
+        any_point = refinement.follows_any_point(len(self._table.intervals.antennas))
+        found = fitter.brightest(pixels, corner, refinement.lacking, regions, any_point)
+        return refitted, offered, found
 
     def _ordinary_form(self) -> TaylorTerms:
         """Return the ordinary polynomial in which `_read_model` gives the model's spectra."""

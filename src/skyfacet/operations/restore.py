@@ -91,11 +91,17 @@ class Restore(ResidualOperation):
             for each in (self.rival_model, self.rival_residual, self.given_model)
         )
         model, residual, given = map(own.read_with_margin, images)
+        # A flare that the solves have found is in the rival's model, and not in ours.
+        lacked = self.rival_residual.read(facet.store).transients if self.rival_residual else ()
+        flares = [(e.source, e.means[0]) for e in materials.transients if e.source.has_host]
+        flares += [(e.source, -e.means[0]) for e in lacked if e.source.has_host]
 
         def compare(scene: BoxImages) -> tuple[SourceSums, list[ModelPeak]]:
             place, inner, peaks = own.place_of(scene), scene.box.inner, []
             rival = BoxImages(scene.box, residual[place], model[place], None, scene.beam)
             ours, theirs = own.restored(scene), own.restored(rival)
+            for flare in flares:
+                own.add_transient(scene, materials.beam, ours, *flare)
             if self.given_model:
                 users = BoxImages(scene.box, np.zeros_like(ours), given[place], None, scene.beam)
                 peaks = ModelPeak.brightest(own.restored(users), ours, theirs, inner)

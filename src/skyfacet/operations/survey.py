@@ -13,7 +13,7 @@ from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import TaylorTerms, weighted_bands
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Dataset, Facet, Input, Job, PassResults, PerFacet
-from skyfacet.science.calibration.directions import SubtractedTransient
+from skyfacet.science.calibration.directions import SubtractedTransient, Transient
 from skyfacet.science.calibration.patches import cosines_of
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.calibration.strips import strip_pixels
@@ -132,6 +132,18 @@ class FacetBoxes:
         """Return a box's residual plus its model convolved with the beam, in Jy/beam."""
         return restore(scene, self.materials.beam, self._facet.job.layout.image.pixel)
 
+    def add_transient(
+        self, scene: BoxImages, beam: Beam, restored: Pixels, source: Transient, flux: float
+    ) -> None:
+        """Add a line or a flare to a box's restored image, with a mean `flux` in Jy."""
+        image = self._facet.job.layout.image
+        if source.strip:
+            rows, columns = np.ogrid[scene.box.whole]
+            for row, pixels in zip(rows, restored, strict=True):  # which takes little memory
+                pixels += flux * strip_pixels(source, *cosines_of(image, row, columns[0]), beam)
+        else:
+            add_point(restored, scene.box.whole, (source.l, source.m, flux), beam, image)
+
     def add_far_wings(
         self, scene: BoxImages, beam: Beam, restored: Pixels, band: int | None = None
     ) -> None:
@@ -142,13 +154,7 @@ class FacetBoxes:
         image = self._facet.job.layout.image
         for each in self.materials.transients:
             flux = each.means[0 if band is None else self.materials.joined[band]]
-            source = each.source
-            if source.strip:
-                rows, columns = np.ogrid[scene.box.whole]
-                for row, pixels in zip(rows, restored, strict=True):  # which takes little memory
-                    pixels += flux * strip_pixels(source, *cosines_of(image, row, columns[0]), beam)
-            else:
-                add_point(restored, scene.box.whole, (source.l, source.m, flux), beam, image)
+            self.add_transient(scene, beam, restored, each.source, flux)
         for l, m, *fluxes in self.materials.outside:
             point = l, m, fluxes[-1 if band is None else band]
             add_point(restored, scene.box.whole, point, beam, image)

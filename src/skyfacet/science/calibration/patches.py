@@ -39,6 +39,7 @@ MAX_PATCHES = 8
 """The most patches that share the gains of one direction."""
 
 _MAX_SURROUNDINGS = 0.15  # of a patch's flux: with more around it, it is part of a larger source
+_MAX_BEYOND_CORE = 0.25  # of the flux in its middle 5 x 5 pixels: with less, it is a point
 _NEIGHBOURING = 24  # pixels: short baselines cannot tell closer sources apart, so they share gains
 _FAINTEST_IN_REGION = 0.02  # of the region's brightest patch
 _MAX_POINTS = 6
@@ -93,10 +94,15 @@ class PatchFitter:
         self._image, self._read, self._taken = image, read, taken
         self._offset = Polynomial([sum(band) / 2 / reference - 1, np.ptp(band) / 2 / reference])
 
-    def fit(self, place: Place, region: str = "", brightest: float = 0.0) -> Patch:
-        """Fit one patch. The fainter it is than the `brightest` source, the fewer its points."""
+    def fit(
+        self, place: Place, region: str = "", brightest: float = 0.0, rival: Place | None = None
+    ) -> Patch:
+        """Fit one patch. The fainter it is than the `brightest` source, the fewer its points.
+
+        It leaves out the pixels that are nearer to a `rival`, as if that were taken.
+        """
         planes, pixels = self._read(place, REACH), np.indices((2 * REACH + 1,) * 2).T - REACH
-        for other in self._taken:
+        for other in (*self._taken, rival or place):
             nearer = ((pixels + place - other) ** 2).sum(axis=-1) - (pixels**2).sum(axis=-1)
             planes *= (nearer.T > 0) | ((nearer.T == 0) & (place <= other))
         flux = float(planes[0].sum())
@@ -113,7 +119,12 @@ class PatchFitter:
         return Patch(flux, place, points, region)
 
     def brightest(
-        self, pixels: NDArray, corner: Place, lacking: int, regions: Sequence[SkyCircle] = ()
+        self,
+        pixels: NDArray,
+        corner: Place,
+        lacking: int,
+        regions: Sequence[SkyCircle] = (),
+        any_point: bool = False,
     ) -> Candidates:
         """Fit the brightest compact sources of a facet, except those that are taken.
 
@@ -122,6 +133,7 @@ class PatchFitter:
             corner: The (y, x) in the image of the facet's own first pixel.
             lacking: How many more directions are wanted in the whole image.
             regions: Those that are getting directions of their own, and so are left out.
+            any_point: Whether a point counts as compact even if there is emission around its patch.
         """
         top, left = corner[0] - MARGIN, corner[1] - MARGIN
         most_peaks, most_sources = _search_limits(lacking, self._image)
@@ -130,11 +142,19 @@ class PatchFitter:
         free = (peak for peak in ranked if not any(self._within(r, *peak[1:]) for r in regions))
         peaks = list(islice(free, most_peaks))
 
+        def around(peak: Peak) -> NDArray:
+            return pixels[_around((peak[1] - top, peak[2] - left), 2 * REACH)]
+
         def is_compact(peak: Peak) -> bool:
-            return _is_compact(pixels[_around((peak[1] - top, peak[2] - left), 2 * REACH)])
+            return _is_compact(around(peak)) or (any_point and _is_point(around(peak)))
+
+        def fit(peak: Peak) -> Patch:
+            """Leave a brighter neighbour its pixels, since it may be chosen at the same time."""
+            y, x = divmod(int(around(peak).argmax()), 4 * REACH + 1)
+            return self.fit(peak[1:], rival=(peak[1] + y - 2 * REACH, peak[2] + x - 2 * REACH))
 
         compact = islice(filter(is_compact, peaks), most_sources)
-        return Candidates(peaks, [(peak, self.fit(peak[1:])) for peak in compact])
+        return Candidates(peaks, [(peak, fit(peak)) for peak in compact])
 
     def in_region(self, parts: Iterable[tuple[NDArray, Place]], region: SkyCircle) -> list[Patch]:
         """Fit the brightest sources of a region, none of them in another's patch.
@@ -223,7 +243,7 @@ def with_new_directions(
     directions, brightest = {each.name: each for each in known}, dict[str, float]()
     for patch in sorted(patches, key=lambda p: (not p.region, -p.flux, p.place, p.region)):
         automatic = [each for each in directions.values() if each.is_automatic]
-        near = (d.name for d in automatic if math.dist(d.patches[0], patch.place) <= _NEIGHBOURING)
+        near = (d.name for d in automatic if _is_beside(d, patch.place))
         name = patch.region or next(near, None) or unused_name(BRIGHT_PREFIX, directions)
         if patch.region:
             fits = patch.flux > _FAINTEST_IN_REGION * brightest.setdefault(name, patch.flux)
@@ -245,6 +265,42 @@ def with_new_directions(
         flux = sum(each.flux for each in patches if each.place in inside[0].patches)
         return list(known) if flux > dominant else chosen
     return chosen
+
+
+def with_neighbours_apart(
+    directions: Sequence[Direction], patches: list[Patch], wanted: int, image: ImageGeometry
+) -> list[Direction]:
+    """Make a direction of each of these patches that has joined one, until there are `wanted`.
+
+    It then has a light curve of its own, but still its neighbour's gains: see `sharing_gains`.
+    """
+    named = {each.name: each for each in directions}
+    for patch in sorted(patches, key=lambda p: (-p.flux, p.place)):
+        automatic = [each for each in named.values() if each.is_automatic]
+        host = next((each for each in automatic if patch.place in each.patches[1:]), None)
+        if host and len(automatic) < wanted:
+            points = tuple(each for each in host.points if each not in patch.points)
+            places = tuple(each for each in host.patches if each != patch.place)
+            named[host.name] = replace(host, points=points, patches=places)
+            name, (l, m) = unused_name(BRIGHT_PREFIX, named), cosines_of(image, *patch.place)
+            named[name] = Direction(name, l, m, patch.points, (patch.place,))
+    return list(named.values())
+
+
+def sharing_gains(directions: Sequence[Direction]) -> list[list[int]]:
+    """Group the directions, by their numbers, into those that differ only by their light curves."""
+    groups = list[list[int]]()
+    for number, each in enumerate(directions):
+        others = groups if each.is_automatic else []
+        if near := [own for own in others if _is_beside(directions[own[0]], each.patches[0])]:
+            near[0].append(number)
+        else:
+            groups.append([number])
+    return groups
+
+
+def _is_beside(direction: Direction, place: Place) -> bool:
+    return direction.is_automatic and math.dist(direction.patches[0], place) <= _NEIGHBOURING
 
 
 def _overlaps(place: Place, others: Sequence[Place]) -> bool:
@@ -292,6 +348,12 @@ def _is_compact(pixels: NDArray) -> bool:
     y, x = np.unravel_index(around.argmax(), around.shape)
     around[max(y - 2, 0) : y + 3, max(x - 2, 0) : x + 3] = 0  # it may be another point
     return bool(abs(around.sum()) < _MAX_SURROUNDINGS * flux)
+
+
+def _is_point(pixels: NDArray) -> bool:
+    """Return whether the patch in the middle of some [y, x] pixels is nearly all in its core."""
+    core, flux = (pixels[_around((2 * REACH, 2 * REACH), reach)].sum() for reach in (2, REACH))
+    return bool(abs(flux - core) < _MAX_BEYOND_CORE * core)
 
 
 def _fit_points(planes: Floats, tolerance: float) -> tuple[Floats, Floats]:

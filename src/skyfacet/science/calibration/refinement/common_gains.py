@@ -20,13 +20,23 @@ _BandMean = tuple[Floats, Floats]  # over the band, and its precision, as [inter
 
 
 def change_of_steady(
-    asked: list[Complex], precisions: list[Floats], inside: list[bool], varying: list[bool]
+    asked: list[Complex],
+    precisions: list[Floats],
+    inside: list[bool],
+    varying: list[bool],
+    groups: list[list[int]],
 ) -> Complex:
     """Find the change of G from the parts of the sky that are not `varying`: see `_common_change`.
 
-    If the whole image varies then the gains may be the cause, and every part counts.
+    If the whole image varies then the gains may be the cause, and every part counts. Each of the
+    `groups` of directions that share their gains is one part.
     """
-    parts = [*zip(asked, precisions, [True, *inside], strict=True)]
+    parts = [(asked[0], precisions[0], True)]
+    for group in groups:
+        own, its = (np.array([each[1 + k] for k in group]) for each in (asked, precisions))
+        joint = weighted_mean(own, its, 0) if len(group) > 1 else own
+        parts.append((joint[0], its.sum(axis=0), inside[group[0]]))
+    varying = [varying[0], *(varying[1 + first] for first, *_ in groups)]
     steady = [each for each, varies in zip(parts, varying, strict=True) if not varies]
     if any(in_image for _, _, in_image in steady):  # the first of those stands for the rest
         parts = sorted(steady, key=lambda each: not each[2]) if varying[0] else steady

@@ -78,6 +78,7 @@ def refine_fast_terms(
     *,
     lacking: NDArray[np.bool_] | bool = False,
     min_snr: float = 0.0,
+    groups: list[list[int]] | None = None,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -102,11 +103,13 @@ def refine_fast_terms(
         has_neighbours: Whether there are other blocks, over which the amplitudes are normalised.
         lacking: [interval, antenna], those that have too few baselines.
         min_snr: The signal to noise below which a gain is flagged.
+        groups: The directions that share their antennas' gains. By default none do.
 
     Returns:
         The new solutions, as [interval, antenna], and their statistics.
     """
     logarithms = np.moveaxis(logarithms_of(old, len(inside)), 2, 0).astype(complex)
+    groups = groups or [[each] for each in range(len(inside))]
     parts, trusted = np.moveaxis(parts_of(sums), 2, 0), old["flag"] == Flag.GOOD
     steps = [newton_step(each, trusted) for each in parts]
     whole = steps.pop() if inside else steps[0]
@@ -156,13 +159,15 @@ def refine_fast_terms(
             steps, precisions, parts[: len(steps)], [True, *inside], strict=True
         )
     ]
-    estimate = _centred(before + change_of_steady(asked, precisions, inside, varying), combined)
+    estimate = _centred(
+        before + change_of_steady(asked, precisions, inside, varying, groups), combined
+    )
     has_curves = [cautious and each for each in inside]  # which change no mean flux
     curves = np.zeros((len(logarithms), len(old), 1, len(basis)))  # which the antennas share
     shared = shared_change(estimate.real, combined) * any(has_curves)
     new = [_shrunk(estimate - shared, combined, None if amplitudes else before)]
     if any(has_curves) and amplitudes:
-        voters = [0, *(part for part, has in enumerate(has_curves, 1) if has)]
+        voters = [0, *(1 + first for first, *_ in groups if has_curves[first])]
         votes = [(before + asked[k]).real for k in voters], [precisions[k] for k in voters]
         curves[0] = agreed_change(*votes, new[0].real)
         if has_neighbours:
@@ -175,8 +180,8 @@ def refine_fast_terms(
         pulls = np.where(good[..., None], before + measured[0] - new[0], 0)
         pulls = pulls if amplitudes else 1j * pulls.imag
         new[0] += np.reshape(flaring, (-1, 1, 1)) * (pulls - weighted_mean(pulls, combined, 1))
-    for part, (in_image, has_curve) in enumerate(zip(inside, has_curves, strict=True), 1):
-        precision, was = precisions[part], logarithms[part]
+    for part, has_curve in enumerate(has_curves, 1):
+        precision = precisions[part]
         own = _centred(offered[part - 1] + before - new[0], precision)
         if has_curve:
             # It need not wait for the antennas' amplitudes, unless phases are what dims the source.
@@ -184,8 +189,15 @@ def refine_fast_terms(
             wanted = own.real + measured[part].real * is_early
             curves[part] = light_curve(wanted, precision)
             own -= shared_change(own.real, precision)
-        own = _shrunk(own, precision, None if amplitudes or not in_image else own)
-        new.append(was + no_more_than_asked((curves[part] + own) * (not varying[part]) - was))
+        new.append(own)
+    for group in groups:
+        steady = [1 + each for each in group if not varying[1 + each]]
+        members = [new[part] for part in steady], [precisions[part] for part in steady]
+        together = _shrunk_together(*members, amplitudes or not inside[group[0]])
+        for part, own in zip(steady, together, strict=True):
+            new[part] = curves[part] + own
+    for part, was in enumerate(logarithms[1:], 1):
+        new[part] = was + no_more_than_asked(new[part] * (not varying[part]) - was)
     hidden = np.zeros(estimate.shape)
     turning = np.zeros(estimate.shape)
     if sky_offset:
@@ -282,6 +294,19 @@ def _centred(values: Complex, precisions: Floats, static_amplitude: bool = True)
     """Take out each interval's mean phase, and the mean amplitude of all unless it is wanted."""
     values = values - 1j * weighted_mean(values.imag, precisions, 1)
     return values if static_amplitude else values - weighted_mean(values.real, precisions, (0, 1))
+
+
+def _shrunk_together(
+    values: list[Complex], precisions: list[Floats], amplitudes: bool
+) -> list[Complex]:
+    """Give some directions the same gains, except that each keeps its own mean amplitude."""
+    if len(values) < 2:
+        return [_shrunk(own, precisions[0], None if amplitudes else own) for own in values]
+    pairs = list(zip(values, precisions, strict=True))
+    means = [weighted_mean(own.real, its, (0, 1)) for own, its in pairs]
+    [joint] = weighted_mean(np.subtract(values, means), np.array(precisions), 0)
+    joint = _shrunk(joint, np.sum(precisions, axis=0), None if amplitudes else joint)
+    return [mean + joint for mean in means]
 
 
 def _shrunk(values: Complex, precisions: Floats, amplitudes_of: Complex | None) -> Complex:

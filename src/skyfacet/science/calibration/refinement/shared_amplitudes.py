@@ -25,6 +25,7 @@ from skyfacet.science.continuum import find_lines, polynomials
 _LEAST_VARIANCE = 1e-12  # of a log amplitude: an exact model leaves rounding
 _UNKNOWN = 1e50  # such a variance, if nothing limits it
 _LEAST_REST = 0.01  # of a direction's power, whose points leave some thousandths of it
+_MOST_LEAKED = 0.2  # of the light curve of a source that rules the sky: see `_leak`
 _BINS_FOR_A_SHAPE = 8  # in a fit that is to show which of them hold a line
 _MOST_ORDERS = 2
 _NARROW = 5  # bins: a median over so many takes out what a line leaves in single antennas
@@ -64,7 +65,10 @@ def agreed_change(parts: Sequence[Floats], precisions: Sequence[Floats], own: Fl
     weights = np.einsum("ki,ptij,kj->kpt", inverse, pooled, inverse)
     chances = np.var(own @ axes, axis=0).mean(axis=0) / max(own.shape[1] - 1, 1)
     agreed = map(_agreed, np.moveaxis(curves @ axes, 2, 0), weights, chances)
-    return (np.transpose([*agreed]) @ inverse)[:, None]
+    change, powers = np.transpose([*agreed]), pooled[..., 0, 0].sum(axis=1)
+    brightest = 1 + powers[1:].argmax()
+    change -= _leak(curves[brightest] @ axes - change, change, powers[brightest] / powers.sum())
+    return (change @ inverse)[:, None]
 
 
 def agreed_level(parts: Sequence[Floats], precisions: Sequence[Floats]) -> Floats:
@@ -150,6 +154,17 @@ def _agreed(curves: Floats, precisions: Floats, chance: float) -> Floats:
     variances[:-1] *= ~(follows_gains & (least[-1, :-1] > 0))  # two have the same clear change
     weights = 1 / (noises + variances[:, None] + _LEAST_VARIANCE)
     return np.asarray((weights * curves).sum(axis=0) / weights.sum(axis=0))
+
+
+def _leak(curve: Floats, agreed: Floats, share: float) -> Floats:
+    """Return the part of an agreed [interval, term] change that may be a bright source's `curve`.
+
+    The first models were made while the gains held that curve, and keep a little of it as faint
+    artefacts. So all the fainter sources seem to share that little. `share` is the bright one's of
+    the sky's power.
+    """
+    slope = curve[:, 0] @ agreed[:, 0] / (curve[:, 0] @ curve[:, 0] or 1)
+    return np.asarray(curve * np.clip(slope, 0, _MOST_LEAKED * share))
 
 
 def _without_remnant(precisions: Sequence[Floats]) -> list[Floats]:
