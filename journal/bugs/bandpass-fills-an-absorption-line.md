@@ -16,5 +16,16 @@ Found by: an independent review of commit 61a1122a.
 
 **Cost.** A narrow error that all the antennas share in mid-band stays in the data, as a strong one already did.
 
-**Open.** Three of the 18 still lose 7 to 11%. Two are only 5% deep, so that an error of 0.1% in the shared ripple is 4% of them. Two lie on the second brightest source, of which the antennas' own bandpasses and the continuum take a part.
-One of 16 unseen skies lost 14%. The expected failure is `test_a_line_on_a_fainter_source_keeps_its_depth`.
+**Open.** Three of the 18, and one of 16 unseen skies, lose 9 to 14%. The expected failure is `test_a_faint_line_keeps_its_depth`.
+
+Most of that is chance. These lines are so faint that the noise of their measured depth is 4 to 9%. Turning each into emission, with the same noise, turns a chance loss into a gain, and leaves a true loss as it is.
+
+| sky | depth | noise of its measure | kept | kept as emission | their mean | kept with the true gains and continuum |
+|---|---|---|---|---|---|---|
+| 2 | 5% | 0.048 | 0.912 | 1.070 | 0.99 | 1.006 |
+| 8 | 5% | 0.086 | 0.871 | 0.985 | 0.93 | 1.018 |
+| 15 | 14% | 0.054 | 0.903 | 1.085 | 0.99 | 0.929 |
+| 401 | 5% | 0.041 | 0.858 | 1.057 | 0.96 | 0.982 |
+
+So the bias is at most about one sigma of the line's own measure. In sky 15 even the true gains miss the aim, since the test takes out the noise as it was before they turned its phases.
+In the others, the shared bandpass and the continuum's spectrum have fitted that noise, and the true ones would not have. We tried no further fix.

@@ -22,17 +22,28 @@ With 20 antennas or more, a compact source now has gains of its own even if it i
 
 [Corrected data now keep the changes too](light-curves-go-to-the-wrong-uses.md).
 
+**Sources that had no curve.** Only a direction has a light curve, and two rules that limit the antennas' gains also denied sources their curves. With 20 antennas or more they no longer do.
+
+| sky | it kept, at so many times the noise | cause | fix |
+|---|---|---|---|
+| 210 | 0.82, and now 0.97 | It shared the direction of a source 23 pixels away | A neighbour is a direction of its own, whose antennas' gains are fitted together with the other's. It has no vote on the common gains, since it may be an artefact |
+| 313, 323 | 0.74 at 1.4 and 0.95 at 13, and now 0.93 and 1.00 at 1.0 | Emission around its patch made it count as part of a larger source | A patch that is nearly all in its core counts as compact |
+| 320 | No gains, at 7.6, and now 0.96 at 1.1 | A step that filled 44% of the time was subtracted as a flare, while the model still held its mean. The next solve then diverged | A rise whose mean is over a quarter of its peak is left to the curve. A new patch also leaves a brighter one its pixels |
+| 401, 404 | No gains, at 7 and 9, and now 1.00 at 1.1 and 1.0 | The judge counted the mean of a subtracted flare as lost | That mean is added to the image that it compares |
+| 304, 327 | 0.93 and 0.96, and now 0.97 and 0.98 | The first models keep a little of the brightest source's curve, so all the others seemed to agree on it | The common gains give back whatever follows that curve, up to a fifth of it |
+
+The tests are `test_a_variable_source_keeps_its_changes_and_the_run_its_gains`, `test_the_mean_of_a_flare_is_not_judged_to_be_lost`, and the last two of `tests/science/test_patches.py`.
+Those directions count towards `--directions`, so a plan needs no more memory, but a fainter source may now find no place left. A true drift of the gains that happens to follow the brightest source's curve is taken for up to a fifth more of that curve.
+
 **Open.**
 
-- Sky 210 keeps 0.82 of its swing. Its source is 23 pixels from one seven times as bright, and so shares that one's gains and curve. The expected failure is `test_a_fainter_variable_source_keeps_its_changes`.
-- A source with no gains of its own has no curve in the model, so the antennas' gains in every other direction each take a few percent of its changes. One beside extended emission kept 0.74, where 61a1122a kept 0.47. The expected failure is `test_a_variable_source_beside_an_extended_one_keeps_its_changes`.
-- If such a source is bright, the judge may give up the gains, and warn. Sky 323 so kept 0.95 of its flare at 13 times the noise, where 61a1122a kept 0.17 at 4 times.
-- A dominant source that trebled for nearly half of the time was taken for a flare. Its new direction held it nearly twice over, since an artefact's patch overlapped its own. So that solve took too much away, and flagged those dumps as weak. The cycles diverged, and the run ended with no gains and a warning, as at 61a1122a. The expected failure is `test_a_run_keeps_its_gains_though_its_brightest_source_trebles`.
-- Cycles end when the image stops improving, which may be before the curve has settled. Two skies kept 0.92 and 0.93. Forcing more major cycles took the second to 0.98, but not the first, whose clean had nothing left to gain.
+- Sky 301 keeps 0.92 of a ramp. The antennas' common gains took a part of it before there were directions, and give it back so slowly that they still hold 5% when the image stops improving. The expected failure is `test_a_ramp_is_given_back_before_the_cycles_end`.
+- A source beyond the number of `--directions` still has no curve, nor has an extended one. With under 20 antennas the earlier rules hold.
 
 **Tried in vain.**
 
 | change | what it gained | why it was not kept |
 |---|---|---|
-| With 20 antennas or more, sources share gains only within 16 pixels | Skies 210 and 303 kept 0.96 and 0.98, for 0.82 and 0.95 | A flare on an east-west array came out 23% too bright (901028), where 7% is allowed. It may be sound for other arrays, but was not tried on the real sets |
-| A new patch leaves out the points that another new one has | Nothing: the source that trebled still lost its gains | The noise went from 7.6 to 21 |
+| With 20 antennas or more, sources share gains only within 16 pixels | Skies 210 and 303 kept 0.96 and 0.98, for 0.82 and 0.95 | A flare on an east-west array came out 23% too bright (901028), where 7% is allowed |
+| A source that comes and goes keeps its curve, though not its gains | Nothing, on five skies | It had no effect |
+| Measuring a source where the image has it, in case the gains had shifted the sky | Sky 301 kept 0.923 for 0.919 | The loss is real |

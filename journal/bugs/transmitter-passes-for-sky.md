@@ -32,15 +32,28 @@ The search for faint flares took its highest peak, and now wants a flare to expl
 |---|---|---|---|
 | 210 | 22, and now 0.9 | Its three dumps counted as the four that a line of many sources needs, since noise put stray outliers in the others | A dump counts by its share of the outliers |
 | 301 | 15, and now 1.1 | The gains turned it into the brightest source. They were not set aside as following a flare, since that made the source only 18% brighter | The data's whole amplitude is judged, which no phase can raise |
-| 103 | 3.6, and now 1.8 | The gains turned a part of it into that source, which so seemed to flare | A loud interval has a flare only if that source's rise explains half of its power |
+| 103 | 3.6, and then 1.8 | The gains turned a part of it into that source, which so seemed to flare | A loud interval has a flare only if that source's rise explains half of its power |
 
 Judging that by the brightness of all the sources together brought sky 103 to 0.9. But an independent review showed that a true flare of the brightest source then kept 61%, against 91% without it and 81% at 61a1122a.
-So it was undone, and that seed is expected to fail. The other figures for unseen skies were measured before it was undone. `tests/client/test_light_curves.py::test_the_brightest_source_keeps_a_loud_flare` guards against it.
+So it was undone, and `tests/client/test_light_curves.py::test_the_brightest_source_keeps_a_loud_flare` guards against it.
+The real fault was one of units: the rise was that of the uncorrected data, and the loudness that of the corrected. With both corrected, sky 103 ends at 0.9.
 
-**Open.** Three kinds still stay in. The expected failure for the first two is `test_a_transmitter_is_never_taken_for_a_flare_or_a_line`.
+**In the first survey.** Before there are gains, a transmitter's best peak can explain as much of its power as a true flare's does. The first gains then turned all of it into that point.
+The survey now passes over a loud run if a transmitter could give such a peak by chance, and its phases also scatter with over 2.5 times the variance of the steady sky's.
+About 220 true lines and flares of `benchmarks.no_harm`, on five antennas or more, all passed. Those that a transmitter might have explained had at most 1.0 times that variance, and the three transmitters had 3, 13 and 26.
 
-- On 12 antennas, one that fills a single dump can pass the first survey as a flare, since its best peak explains as much as a true flare's does before there are gains. Sky 204 ends at 13.6 times the noise, with a warning, and had 13.5 by the same path at 61a1122a. Such a one on a Y of 27 antennas left 30 times the noise in both, and was not traced.
-- One whose phases never change can pass the first survey as a line near the phase centre. That was seen once, on 12 antennas. Before there are gains, it equals a true line with steady errors of phase.
+| sky | times the noise before | now | without its transmitter |
+|---|---|---|---|
+| 402 | 30 | 1.06 | not run |
+| 204 | 14 | 3.4 | 4.9 |
+| 13 | 39 | 11 | 15 |
+
+The tests are `test_a_transmitter_in_one_dump_of_a_y_stays_out_of_the_image` and `test_a_transmitter_is_never_taken_for_a_flare_or_a_line`.
+The cost is that a true flare of one dump on about 12 antennas or fewer is taken for interference if the phases of that very dump are unusually bad.
+
+**Open.**
+
+- Sky 319 ends at 15 times the noise, and at 3.5 without its transmitter. That is rightly rejected, but only after cleaning alone has put it into the model from which the cycles start. A false source then seems to vary, and the judge gives up the slight gains, with a warning. We traced that, and tried no fix. Its expected failure is `test_a_steady_transmitter_does_not_cost_a_run_its_slight_gains`.
 - One that only six of 24 antennas hear, over the whole band and for over half of the time, is rejected only in part. The review had 31 times the noise, with a warning, and 71 at 61a1122a. Its expected failure is `test_a_lasting_transmitter_that_six_antennas_hear_stays_out`.
 
 **Tried in vain.** Judging a sample by its row's lower quartile would keep the clean half of the band for the solves. Three skies went from 9.0, 4.8 and 4.8 times the noise to 4.3, 1.9 and 4.4, but one of them gave up its gains, and a fourth went from 2.2 to 3.4.

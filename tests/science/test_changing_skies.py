@@ -136,6 +136,12 @@ def test_a_variable_source_keeps_its_changes_and_the_run_its_gains(seed):
     assert case.share_kept(run) == pytest.approx(1, abs=0.07)
 
 
+@open_bug("gains-flatten-a-variable-source")
+def test_a_ramp_is_given_back_before_the_cycles_end():
+    case = ChangingCase.of("variable", 301)
+    assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
+
+
 def test_the_mean_of_a_flare_is_not_judged_to_be_lost():
     case = ChangingCase.of("variable", 401)
     run = case.selfcal()
@@ -144,6 +150,7 @@ def test_the_mean_of_a_flare_is_not_judged_to_be_lost():
 
 
 @open_bug("bandpass-fills-an-absorption-line")
-def test_a_line_on_a_fainter_source_keeps_its_depth():
-    case = ChangingCase.of("absorption", 15)
+@pytest.mark.parametrize("seed", [15, 401], ids=["on a fainter source", "shallow"])
+def test_a_faint_line_keeps_its_depth(seed):
+    case = ChangingCase.of("absorption", seed)
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.05)

@@ -9,6 +9,8 @@ from skyfacet.science.calibration.patches import (
     PatchFitter,
     brightest_of,
     cosines_of,
+    sharing_gains,
+    with_neighbours_apart,
     with_new_directions,
 )
 
@@ -94,3 +96,19 @@ def test_a_point_placed_by_eye_finds_the_source_beside_it(pixels_away, places) -
     assert [
         each.place for each in fitter_of(pixels).in_region([(pixels, (0, 0))], region)
     ] == places
+
+
+def test_neighbours_get_light_curves_of_their_own_while_there_is_room() -> None:
+    offered = brightest(point(30, 30, 3) + point(30, 45, 2) + point(70, 70, 1), 4)
+    chosen = with_new_directions([], offered, 2, 0, 1, IMAGE)
+    assert with_neighbours_apart(chosen, offered, 2, IMAGE) == chosen
+    apart = with_neighbours_apart(chosen, offered, 3, IMAGE)
+    assert [each.patches for each in apart] == [((30, 30),), ((70, 70),), ((30, 45),)]
+    assert [len(each.points) for each in apart] == [1, 1, 1]
+    assert sharing_gains(apart) == [[0, 2], [1]]
+
+
+def test_a_new_patch_holds_nothing_of_a_brighter_new_one() -> None:
+    pixels = np.zeros((96, 96))
+    pixels[40, [40, 41, 49]] = 2, 1, 0.1
+    assert brightest(pixels, 2)[1].flux == pytest.approx(0.1)
