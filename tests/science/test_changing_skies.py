@@ -26,18 +26,24 @@ def test_a_steady_transmitter_makes_no_sources_for_the_gains_to_lose():
     assert run.has_gains and case.noise_and_flux(run)[0] < 3  # as without it, and not 70
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [210, 301, pytest.param(103, marks=open_bug("transmitter-passes-for-sky"))],
-    ids=["by chance", "by gains", "as a flare"],
-)
+@pytest.mark.parametrize("seed", [210, 301, 103], ids=["by chance", "by gains", "as a flare"])
 def test_a_transmitter_in_half_of_the_band_does_not_pass_for_sky(seed):
     case = ChangingCase.of("transmitter", seed)
     run = case.selfcal()
     assert case.noise_and_flux(run)[0] < 1.2 and HAS_TRANSIENTS not in run.history.warnings
 
 
+def test_a_transmitter_in_one_dump_of_a_y_stays_out_of_the_image():
+    case = ChangingCase.of("transmitter", 402)
+    assert case.noise_and_flux(case.selfcal())[0] < 1.2
+
+
 @open_bug("transmitter-passes-for-sky")
+def test_a_steady_transmitter_does_not_cost_a_run_its_slight_gains():
+    case = ChangingCase.of("transmitter", 319)
+    assert case.noise_and_flux(case.selfcal())[0] < 5  # it has 3.5 without the transmitter
+
+
 @pytest.mark.parametrize("seed", [204, 13], ids=["a dump of 12 antennas", "steady on 12 antennas"])
 def test_a_transmitter_is_never_taken_for_a_flare_or_a_line(seed):
     assert HAS_TRANSIENTS not in ChangingCase.of("transmitter", seed).selfcal().history.warnings

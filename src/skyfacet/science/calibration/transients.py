@@ -4,6 +4,7 @@ No model image holds one, so gains that were solved without it would absorb it. 
 of times or channels in which most of a sample is louder than usual, and which one point explains.
 """
 
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from functools import partial
@@ -17,6 +18,7 @@ from skyfacet.science.calibration.closure import has_few_gains, placed_by_closur
 from skyfacet.science.calibration.directions import Axis, PointSource, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.strips import strip_of
+from skyfacet.science.calibration.transmitters import coherence_of, evidence_against_transmitter
 
 AXES: tuple[Axis, ...] = "time", "frequency"
 MAX_BINS = 512
@@ -31,6 +33,7 @@ _LEAST = {False: 0.8, True: 0.3}
 whether errors of phase are ruled out. A single dump averages few of them away."""
 
 _COHERENT = 0.5  # of the highest peak, at a flare's true place: errors of 30 degrees leave 0.75
+_WORSE_PHASES = 2.5  # times the variance of the steady sky's: true lines and flares had up to 1
 _TELLING_SHARE = 0.1  # of its peak: a fainter bin may hold only errors, and cannot tell its place
 STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
 ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
@@ -120,6 +123,8 @@ def _fit(
     point = min(filter(None, fitted), key=partial(_misfit, part, data), default=None)
     if not (point and part.is_compact(point)):
         return None
+    if not is_corrected and _is_transmitter(sky, others, part, point):
+        return None
     share = _LEAST[is_corrected or _shows_in_power(part, data, point)]
     least = share * float(np.median(np.abs(sky.samples["value"])))
     found = measured(part, Transient(point.l, point.m, axis, edges, ()))
@@ -143,6 +148,21 @@ def _fit(
     fluxes = fluxes_of(found, part.samples[axis])
     part.ignore(fluxes < _TELLING_SHARE * fluxes.max())
     return replace(found, is_loud=True, strip=strip_of(sky, part, found, part.flux_of(point)))
+
+
+def _is_transmitter(
+    sky: Pursuit, others: NDArray[np.bool_], part: Pursuit, point: PointSource
+) -> bool:
+    """Return whether a loud `part` of the data shows a point no better than a transmitter would.
+
+    Large errors of phase make a true one look so too, but they show in the `others` as well.
+    """
+    fringe = part.samples, part.left, part.wave(point.l, point.m)
+    data = sky.samples["value"][others]
+    steady = max(float(np.sign(data * (data - sky.left[others]).conj()).real.mean()), 0)
+    if coherence_of(*fringe) >= steady**_WORSE_PHASES:
+        return False
+    return evidence_against_transmitter(*fringe) < 2 * math.log(sky.image.size / 2)  # for its peaks
 
 
 def _misfit(part: Pursuit, data: Visibilities, point: PointSource) -> float:

@@ -48,8 +48,7 @@ def evidence_against_transmitter(
     """
     phases = np.sign(values)
     turned = phases * wave.conj()
-    cells = group_numbers(samples["time"], samples["frequency"])
-    ends = group_numbers(cells.repeat(2), samples["antennas"].ravel()).reshape(-1, 2)
+    ends = _ends_of(samples)
     links = scipy.sparse.coo_array((np.ones(len(ends)), ends.T), (ends.max() + 1,) * 2)
     snapshots = scipy.sparse.csgraph.connected_components(links, directed=False)[0]
     free = links.shape[0] - snapshots
@@ -66,6 +65,22 @@ def evidence_against_transmitter(
     new = _new_share(samples, (phases / by_antennas).astype(np.complex64))
     least = min((len(np.unique(samples["antennas"])) - 1) / free, 1)
     return float(in_all) * (least + (1 - least) * new)
+
+
+def coherence_of(samples: Samples, values: Visibilities, wave: Visibilities) -> float:
+    """Return the share that a fringe explains of what free phases on the antennas would.
+
+    For a point that is the coherence of the gains. The arguments are as above.
+    """
+    turned = np.sign(values) * wave.conj()
+    by_sky = float(turned.real.mean())
+    return by_sky / max(_best_cosine(turned, _ends_of(samples)), by_sky, 1e-30)
+
+
+def _ends_of(samples: Samples) -> NDArray[np.intp]:
+    """Number the free phases at each sample's [sample, 2] antennas, by time and frequency."""
+    cells = group_numbers(samples["time"], samples["frequency"])
+    return group_numbers(cells.repeat(2), samples["antennas"].ravel()).reshape(-1, 2)
 
 
 def group_numbers(*keys: np.ndarray) -> NDArray[np.intp]:

@@ -53,21 +53,22 @@ def without_flares(
     excess = _flaring_excess(curves / levels, common, weights, is_known)
     is_brief = excess.mean(axis=1) <= _MOST_FILLED * excess.max(axis=1)
     excess *= np.c_[is_brief | is_known.any(axis=1)]
-    excess *= is_known | ~_are_drowned(sums[present], excess)
+    excess *= is_known | ~_are_drowned(sums[present], seen[1:] * excess / (1 + excess))
     more[:, present] = excess * levels[1:] / np.median(gains[0])
     taken[:, present] = seen[1:] * excess / (1 + excess)
     return _less(sums, taken) if excess.any() else sums, more
 
 
-def _are_drowned(sums: Floats, excess: Floats) -> Mask:
+def _are_drowned(sums: Floats, rises: Floats) -> Mask:
     """Return which [direction, interval] rises would leave most of a loud interval's power.
 
     Gains that follow a transmitter turn a part of it into the model's brightest source.
+    The rises are shares of each source's model, in the data as the old gains correct them.
     """
     janskys = mean_levels(sums[..., columns.LEVELS].sum(axis=1))[:, 1]
     powers = parts_of(sums)[:, :, 1:-1, columns.POWER.start].sum(axis=1).T
     fluxes = np.median(powers / sums[..., columns.WEIGHT].sum(axis=1), axis=1, keepdims=True) ** 0.5
-    return np.asarray(janskys > np.maximum(LOUD * np.median(janskys), 2**0.5 * fluxes * excess))
+    return np.asarray(janskys > np.maximum(LOUD * np.median(janskys), 2**0.5 * fluxes * rises))
 
 
 def _brightness(
