@@ -33,7 +33,8 @@ def change_of_steady(
     """
     parts = [(asked[0], precisions[0], True)]
     for group in groups:
-        own, its = (np.array([each[1 + k] for k in group]) for each in (asked, precisions))
+        own = np.array([asked[1 + each] for each in group])
+        its = np.array([precisions[1 + each] for each in group])
         joint = weighted_mean(own, its, 0) if len(group) > 1 else own
         parts.append((joint[0], its.sum(axis=0), inside[group[0]]))
     varying = [varying[0], *(varying[1 + first] for first, *_ in groups)]
