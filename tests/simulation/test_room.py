@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from skyfacet.operations.base import Result
-from skyfacet.runtime.simulated.backends import LATEST_ARRIVAL, Write
+from skyfacet.runtime.simulated.backends import Write
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.service.following import drop_batches
 from skyfacet.service.routes.observations import _upload_check
@@ -271,15 +271,22 @@ def puts_arrive_after_their_repeat(desk: Desk) -> None:
     store, late, peaks = desk.cluster.store, set[str](), list[int]()
 
     def delay(write: Write) -> None:
-        if write.verb == "put" and "/tiles/" in write.key and len(late | {write.key}) <= 3:
+        if write.verb == "put" and "/tiles/" in write.key and not late:
             late.add(write.key)
-            write.fate = "racing"  # so it arrives as late as any can, since its repeats race too
+            node = desk.cluster.nodes[write.sender.machine.name]
+            for process in node.supervisor.with_descendants():
+                process.pause(100 if process is write.sender else 105)
 
     def measure(*_: object) -> None:
-        time.sleep(LATEST_ARRIVAL + 10)
+        time.sleep(110)
         peaks.append(sum(stored(desk, "runs/run/tiles/").values()))
 
+    def kill_before_it_tidies(write: Write) -> None:
+        if write.verb == "put" and write.key in late:
+            write.sender.kill()
+
     store.on_send.append(delay)
+    store.on_effect.append(kill_before_it_tidies)
     before(FencedRun, "write_manifest", measure)
     pause(desk, desk.submit("invert", "other"))
     kept = kept_bytes(
