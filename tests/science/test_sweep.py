@@ -6,13 +6,14 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from skyfacet.data.chunks import Sampling
-from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration import SolutionIntervals, _loops
 from skyfacet.science.calibration.antenna_sums import SlowSums
 from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.directions import Direction, PointSource
 from skyfacet.science.calibration.gain_table import ChainTable, chain_dtype
+from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.calibration.sweep import BinnedRows, Limits, Rows, Summing, edges_of
 from skyfacet.transform import _native
 
@@ -207,3 +208,21 @@ def test_arrays_that_do_not_fit_never_reach_the_loops():
         gains = rows.gains._replace(**{name: change(getattr(rows.gains, name))})
         with pytest.raises(ValueError, match=r"shape|range|ascend"):
             replace(rows, gains=gains).sweep()
+
+
+@pytest.mark.parametrize("outliers", [0, 3.6])
+def test_residuals_in_double_precision_are_those_of_the_sweep(outliers):
+    case = Case(CHANNELS["descending"])
+    values, weights, model = case.rows.visibilities, case.rows.weights, case.rows.model
+    values[::5, ::30] *= 100
+    values[weights == 0], case.table.row(0)["flag"][2] = np.nan, 1
+    case.table._last_rows = None  # which were looked up before that flag
+    chunk = Chunk(case.sampling, values, weights)
+    usual = Subtraction(ImageGeometry(64, 1e-6), case.table, outliers)
+
+    single, double = (e.residuals(chunk, model) for e in (usual, replace(usual, doubles=True)))
+
+    used, found = single.chunk.weights > 0, double.chunk.visibilities
+    assert found.dtype == complex and np.array_equal(double.chunk.weights, single.chunk.weights)
+    assert np.abs(found - single.chunk.visibilities)[used].max() < 1e-3
+    assert double.rejected == single.rejected and bool(single.rejected) == bool(outliers)
