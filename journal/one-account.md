@@ -39,7 +39,7 @@ That quarter [refused runs that fit](bugs/slack-refuses-runs-that-fit.md), so it
 |---|---|
 | tiles that are padded to the facets' size, and to blocks of 4 KiB | exactly that, from each step's plan |
 | manifests, indices and planes' records | 8 KiB for each step and receipt, 128 bytes for each predicted chunk, and 1/256 of the grant |
-| the middle of each PSF, saved boxes and a list of sources | the first exactly, and one model for the rest |
+| the middle of each PSF, saved boxes and a list of sources | the first exactly, and a quarter of one model for the rest |
 | the entries and frequencies of a cube's pieces | an estimate from the numbers of objects and planes |
 | whatever the data decide: surveys, batches, regrouped chunks | the old quarter |
 | work that is done twice | nothing |

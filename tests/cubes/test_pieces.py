@@ -87,7 +87,7 @@ def test_a_checkpoint_can_hold_a_scatters_finished_facet(scattered):
     assert data == store.get(listing.key)
 
 
-def make(store, table, plane, is_last_try=False, recipe=RECIPE):
+def make(store, table, plane, is_last_try=False, recipe=RECIPE, job_id="job"):
     def stored(value):
         return write_document(store, "a", "document", encode(value))
 
@@ -96,7 +96,7 @@ def make(store, table, plane, is_last_try=False, recipe=RECIPE):
     operation = ImagePlanes(axes=stored(AXES), recipe=recipe, plane_count=5, **settings)
     observation = Observation("sky", "sky", "me", SKY.pointing, "sky")
     layout = task_plan(np.ones(5, int), np.ones(5), 0).layout
-    job = Job("job", "a", observation, layout, 1, 5, 0, 0, operation)
+    job = Job(job_id, "a", observation, layout, 1, 5, 0, 0, operation)
     with ThreadPoolExecutor(2) as threads:
         return operation.rewrite(RewriteUnit(job, plane, store, None, threads, lambda: None, {}))
 

@@ -2,10 +2,12 @@
 
 from contextlib import suppress
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from skyfacet.coordinator.inheritance import new_job_id
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import StoreFullError
@@ -31,8 +33,8 @@ class Plane:
         )
         self.taken, self.before = [], lambda name: None
 
-    def make(self, recipe=CLEANING):
-        return make(self.store, self._table, 2, recipe=recipe)
+    def make(self, recipe=CLEANING, job_id="job"):
+        return make(self.store, self._table, 2, recipe=recipe, job_id=job_id)
 
     def pixels(self, receipt):
         products = read_plane(self.store, receipt.index).images
@@ -141,6 +143,15 @@ def test_a_finished_plane_is_made_again_only_if_it_has_lost_a_tile(plane):
 
     plane.store.put(tiles_of_plane(plane.store, first.index)[0].key, b"damaged")
     assert plane.pixels(plane.make(SAVING)) == right and plane.taken == 2 * steps
+
+
+def test_a_finished_plane_is_not_taken_up_once_its_tiles_may_be_freed_as_orphans(plane):
+    def tiles(clearings: int) -> set:
+        job_id = new_job_id(SimpleNamespace(id="a", step=0, submitted=0, clearings=clearings))
+        return set(tiles_of_plane(plane.store, plane.make(SAVING, job_id).index))
+
+    first = tiles(0)
+    assert first == tiles(0) and first.isdisjoint(tiles(1))
 
 
 def test_a_plane_does_without_the_saves_that_the_store_refuses(plane, monkeypatch):

@@ -16,7 +16,7 @@ from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, UnavailableError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.service import callers
+from skyfacet.service import admission, callers
 from skyfacet.service.admission import submit
 from skyfacet.service.app import create_app
 from skyfacet.service.context import Context
@@ -27,7 +27,7 @@ from skyfacet.state.observations import Observations
 from skyfacet.state.quotas import StorageUsage
 from skyfacet.state.room import read_account
 from skyfacet.state.runs import Runs
-from skyfacet.state.users import User
+from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Health, checksum, directory
 from tests.service.test_intents import before_commit_of
 from tests.support.plans import new_epoch
@@ -314,6 +314,32 @@ def test_a_run_is_refused_if_its_result_would_not_fit_beside_those_accepted(serv
     assert service.contents() == before
     ann.cancel(first.id)
     ann.invert("obs", image)
+
+
+def test_runs_that_are_planned_at_once_do_not_pass_their_owners_limit(service, monkeypatch):
+    service.add_node()
+    service.simulate(streamed=True)
+    context, ann = Context(service.catalog, service.store, Limits()), User("ann", max_runs=1)
+    new, plan = NewInvert(owner="ann", observation="obs", image=IMAGE), admission.quick_submission
+
+    def overtaken(*arguments):
+        monkeypatch.setattr(admission, "quick_submission", plan)
+        admission.submit(context, "second", new, ann)
+        return plan(*arguments)
+
+    monkeypatch.setattr(admission, "quick_submission", overtaken)
+    with pytest.raises(UnavailableError, match="may queue 1 runs"):
+        admission.submit(context, "first", new, ann)
+
+
+def test_a_started_run_needs_no_room_for_the_padding_that_it_has_stored(service, free_bytes):
+    service.add_node()
+    service.simulate(streamed=True)
+    context = Context(service.catalog, service.store, Limits())
+    run = context.runs.get(service.client.invert("obs", IMAGE).id)
+    agenda = replace(run.agenda, held_bytes=10 * free_bytes(), step_bytes=free_bytes() // 2)
+    run = replace(run, agenda=agenda, started=1.0, padding=0.2)
+    assert context.room.grant(run, CLUSTER, agenda.needed_bytes)[0] == agenda.needed_bytes
 
 
 def test_a_run_that_leaves_little_to_spare_is_accepted(service, free_bytes):

@@ -1,4 +1,4 @@
-"""Every kind of run, by itself in just the room that is kept for it, while its writers crash.
+"""Every kind of run, beside paused ones in a store with nothing to spare, while its writers crash.
 
     python -m tests.simulation.crashes FIRST_SEED LAST_SEED
 
@@ -12,8 +12,7 @@ from collections import Counter
 from copy import copy
 
 from skyfacet.runtime.simulated.backends import Write
-from tests.simulation.every_kind import KINDS
-from tests.simulation.room import CrampedUser, RoomJudge, cramp
+from tests.simulation.room import KINDS, CrampedUser, RoomJudge, cramp
 from tests.simulation.scenarios import Desk, play
 
 CRASHES_IN_A_RUN = 4
@@ -32,6 +31,7 @@ def every_kind_runs_in_its_room(desk: Desk, seed: int, most: int = CRASHES_IN_A_
     cramp()
     cluster, counts, user = desk.cluster, Counter[str](), copy(desk)
     user.__class__, user._judge, user._counts = CrampedUser, BareJudge(cluster, counts), counts
+    desk._judge = user._judge
     user.leaving = True  # so that it cancels nothing
     dice, crashes = cluster.world.random, Counter[str]()
     dice.seed(seed)
@@ -47,6 +47,10 @@ def every_kind_runs_in_its_room(desk: Desk, seed: int, most: int = CRASHES_IN_A_
             victim = dice.choice([write.sender, dice.choice(others or [write.sender])])
             cluster.world.after(0, victim.kill)
 
+    for number in range(3):  # without whose room, the store itself would refuse any excess
+        with user._judge.lending(2**20):
+            id = desk.submit("clean", f"bystander-{number}")
+        desk._ask(lambda api, id=id: api.runs.amend(id, paused=True))
     cluster.store.on_effect.append(crash)
     for kind in KINDS:
         user._run(kind, kind)

@@ -267,6 +267,22 @@ def test_a_runs_orphans_are_freed_when_it_needs_their_room(victim: str) -> None:
     play(a_crash_leaves_orphans, 4, "invert", victim)
 
 
+def a_unit_always_fails_after_writing(desk: Desk) -> None:
+    def fail(writer: PieceWriter) -> None:
+        finish(writer)
+        raise ZeroDivisionError
+
+    finish, PieceWriter.finish = PieceWriter.finish, fail
+    ask_for(desk, "invert", channels_out=8)
+    run = desk.submit("cube", "run")
+    desk.cluster.store.leave_room(kept_bytes(desk.judge.latest[run]) * 3 // 4)
+    assert "fails every time" in desk.ended(run).error and desk.judge.latest[run].clearings
+
+
+def test_a_run_that_always_fails_ends_although_its_orphans_keep_ending_its_passes() -> None:
+    play(a_unit_always_fails_after_writing, 2)
+
+
 def puts_arrive_after_their_repeat(desk: Desk) -> None:
     store, late, peaks = desk.cluster.store, set[str](), list[int]()
 

@@ -4,16 +4,18 @@ import json
 from dataclasses import replace
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError, UnreadableError
+from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.state.artifacts import ChunkIndex, ChunkRange, Manifest, Receipt, StoredImage
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.commits import DeposedError, FencedRun, RunEndedError, StepEndedError
 from skyfacet.state.predictions import read_index
 from skyfacet.state.records import Agenda, Checkpoint, LivePassProgress, Run, encode
-from skyfacet.state.runs import Runs, catalog_changes_for, step_key
+from skyfacet.state.runs import Runs, bytes_written, catalog_changes_for, step_key
 from skyfacet.store import Ref, write
 from skyfacet.workflows import complete_step
 from tests.support.plans import new_epoch, observe, one_pass, plan_of
@@ -133,6 +135,16 @@ def test_a_chunk_is_absent_until_named_and_then_never_changes(runs: Runs) -> Non
     assert runs.predicted_chunk(fenced.run, chunk) == f"first{chunk}".encode()
     assert runs.predicted(fenced.run) == list(range(len(PLAN.chunks)))
     assert runs.get("run").progress < 1
+
+
+def test_a_predict_has_filled_its_room_by_its_units_sizes_and_not_by_their_costs(runs) -> None:
+    plan = replace(PLAN, costs=np.array([9.0, 1.0]), sizes=np.array([1, 3]))
+    fenced, schedule = started(runs), PredictSchedule(plan, (), 0.0)
+    shares = schedule.durable_fraction_with([0]), schedule.filled_fraction_with([0])
+    fenced.name_receipts({0: receipt(runs, 0, "first")}, *shares)
+    assert (
+        fenced.run.progress == 0.9 and 4 * bytes_written(fenced.run) == fenced.run.stored_bytes > 0
+    )
 
 
 def checkpoint(units: int) -> Checkpoint:

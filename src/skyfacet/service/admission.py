@@ -1,5 +1,6 @@
 """Checking and planning a submitted run, before it joins the queue."""
 
+import threading
 from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -86,7 +87,16 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
         return require_same_request(context.runs.get(id), new)
     _require_queue_space(context.runs.tickets().values(), context.limits.queued_runs, caller)
     submission = context.run_in_child_process(partial(quick_submission, context, id, new))
-    run = submission.run
+    if caller.max_runs is None and caller.max_bytes is None:
+        return _enqueue(context, submission, new, caller)
+    with context.submitting.setdefault(caller.name, threading.Lock()):
+        others = [ticket for each, ticket in context.runs.tickets().items() if each != id]
+        _require_queue_space(others, context.limits.queued_runs, caller)
+        return _enqueue(context, submission, new, caller)
+
+
+def _enqueue(context: Context, submission: Submission, new: NewRun, caller: User) -> Run:
+    run, id = submission.run, submission.run.id
     records = record_bytes(run) + steps_bytes(run, len(run.agenda.forecast))
     if not (isinstance(new, NewRegroup) and _has_reserved(context, new, id)):
         usage = Usage(run.stored_bytes, records, receipt_bytes(run))

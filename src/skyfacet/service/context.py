@@ -1,5 +1,6 @@
 """What the routes of one API process share: the backends, the budgets, and no state."""
 
+import threading
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import lru_cache, partial
@@ -79,6 +80,8 @@ class Context:
         self.confirming = brief("second opinions", MAX_OPINIONS, 2)
         self.writers: set[tuple[str, str]] = set()
         """Pairs of a user and an observation that they were lately found to own."""
+        self.submitting: dict[str, threading.Lock] = {}
+        """By user. It is held from the check of their quotas until their run is in the queue."""
         self.pyramids = Pyramids(store)
         self._sources: dict[str, WholeSource] = {}
 

@@ -109,6 +109,13 @@ def kept_bytes(run: Run) -> int:
     return unwritten_bytes(run) - lent + overhead_bytes(run)
 
 
+def _still_to_store(run: Run, held: float) -> int:
+    """Leave out `held` more bytes of the grant, and the overhead of all that has been written."""
+    rest = max(unwritten_bytes(run) - held, 0)
+    rest += overhead_bytes(run) * rest / max(granted_bytes(run), 1)
+    return round(rest) - min(_later_bytes(run), _checkpoint_bytes(run))
+
+
 def _later_bytes(run: Run) -> int:
     """Return the part of a run's grant that only its later steps will fill."""
     unwritten = unwritten_bytes(run)
@@ -200,10 +207,7 @@ class Room:
             held: The part of its grant that it has filled, beyond what the record shows.
             least: The bytes that it is known to need, whatever its grant.
         """
-        rest = max(unwritten_bytes(run) - held, 0)
-        rest += overhead_bytes(run) * rest / max(granted_bytes(run), 1)
-        rest -= min(_later_bytes(run), _checkpoint_bytes(run))
-        return self.left(max(round(rest), least), CLUSTER, run.id)
+        return self.left(max(_still_to_store(run, held), least), CLUSTER, run.id)
 
     def is_overdrawn(self) -> bool:
         """Tell whether less is free than is kept, as when lost workers have left objects."""
@@ -261,8 +265,10 @@ class Room:
         # Only the excess is new to an owner who is charged for the run already.
         margin = self._margin(size, user, run.stored_bytes * (run.id in self._account.kept))
         left = self._left(documents, margin, run.id)
-        padding = (run.padding or 0.0) if run.started else run.padding  # no guess may fail a run
-        needed = kept_bytes(replace(run, room_bytes=least, padding=padding))
+        smallest = replace(run, room_bytes=least)
+        needed = kept_bytes(smallest)
+        if run.started:  # whose finished steps' padding is in the store already
+            needed = min(needed, _still_to_store(smallest, 0) + STEP_OVERHEAD)
         if left < needed:
             raise no_room_error(documents + needed)
         granted = wanted if left >= kept_bytes(whole) else least

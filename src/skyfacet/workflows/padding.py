@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from skyfacet.operations import MinorCycle
 from skyfacet.operations.base import PIXEL_BYTES, Map, Operation, Rewrite
 from skyfacet.science.deconvolution.minor_cycles import widest_box
-from skyfacet.state.room import BLOCK
+from skyfacet.state.room import BLOCK, unknown_padding
 from skyfacet.transform import Layout
 
 
@@ -19,8 +19,8 @@ def padding_of(layout: Layout) -> float:
 def padding_bytes(steps: Iterable[tuple[Operation, Layout, int]]) -> float:
     """Add up the padding of some steps, given each one's operation, layout and counted bytes.
 
-    Cleaning also stores the middle of each PSF. It is allowed one more model for a round's saved
-    boxes, and then for the restored image's list of sources.
+    Cleaning also stores the middle of each PSF. A round's saved boxes and the list of sources
+    depend on the sky, and count as the unknown padding of one model.
     """
     tiles, middles, model = 0.0, dict[str | None, int](), 0
     for operation, layout, size in steps:
@@ -31,4 +31,4 @@ def padding_bytes(steps: Iterable[tuple[Operation, Layout, int]]) -> float:
             planes = max(len(operation.band_edges), 1)
             middles[operation.inputs.get("psf")] = PIXEL_BYTES * side**2 * planes
             model = max(model, size)
-    return tiles + sum(middles.values()) + model
+    return tiles + sum(middles.values()) + unknown_padding(model)
