@@ -20,6 +20,7 @@ from skyfacet.planning.memory import SLACK, spectrum_bytes
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
+from skyfacet.state import orphans
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.checkpoints import Ledger, read_checkpoint, write_finished_checkpoint
 from skyfacet.state.images import read_region
@@ -85,6 +86,9 @@ def test_a_checkpoint_can_hold_a_scatters_finished_facet(scattered):
 
     [(listing, data)] = read_checkpoint(store, saved)[1].objects.items()
     assert data == store.get(listing.key)
+    run = Mock(id="a", step=Mock(kind="pieces"), checkpoints={0: Mock(copies=[saved])})
+    pieces = {f"runs/a/pieces/{each.name}" for each in objects_in(table)}
+    assert set(orphans._in_checkpoints(store, run)) == {listing.key, *pieces}
 
 
 def make(store, table, plane, is_last_try=False, recipe=RECIPE, job_id="job"):

@@ -104,7 +104,7 @@ def test_a_pause_that_found_no_room_takes_effect_once_there_is_some() -> None:
 
 def an_admins_clean_outgrows_the_store(desk: Desk, is_freed: bool) -> None:
     desk._ask(lambda api: api.users.add(User("ann")))  # for whom the admin submits it
-    desk.cluster.store.leave_room(10 * RESULT)
+    desk.cluster.store.leave_room(9 * RESULT)
     run = desk.submit("clean", "run")
     desk.wait(lambda: (live := desk.status(run).live) and "no room" in live.waiting_for)
     if is_freed:

@@ -45,9 +45,12 @@ def _in_checkpoints(store: Store, run: Run) -> Iterator[str]:
     for checkpoint in (each for each in run.checkpoints.values() if is_scatter or each.done >= 1):
         saved = read_checkpoint(store, checkpoint.copies[0])[1]
         if isinstance(saved, FinishedFacet):
-            yield from store.keys(pieces) if is_scatter else (ref.key for ref in saved.objects)
-        elif is_scatter:  # whose rows of sums only add names that no object has
-            yield from (pieces + name for name in names_in(saved.data))
+            yield from (ref.key for ref in saved.objects)
+            lists = list(saved.objects.values())
+        else:
+            lists = [saved.data]  # whose rows of sums only add names that no object has
+        if is_scatter:
+            yield from (pieces + name for rows in lists for name in names_in(rows))
 
 
 def _in_scratch(store: Store, run: Run) -> Iterator[str]:
