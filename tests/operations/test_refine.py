@@ -261,6 +261,28 @@ def test_regions_choose_the_directions() -> None:
     assert directions["a"].inside and not directions["b"].inside
 
 
+@pytest.mark.parametrize(
+    ("middle", "beyond", "expected"),
+    [
+        (60, 0.5, {"both": True, "outside-1": False}),
+        (68, 0.5, {"both": True, "outside-1": False}),
+        (60, 9.0, {"both": False}),
+    ],
+)
+def test_a_region_across_the_edge_names_its_brighter_side(middle, beyond, expected) -> None:
+    cluster = cluster_of(noise=0.02, channels=8)
+    pixels, pixel = cluster.simulation.model(*WHOLE).copy(), cluster.simulation.image.pixel
+    pixels[64, 64 - 56] += 3
+    for l, flux in (56, 3), (76, beyond):
+        add_source(cluster, l * pixel, 0, lambda r, flux=flux: flux + 0 * r, np.zeros((8, 24)))
+    regions, gains = (SkyCircle("both", middle * pixel, 0, 18 * pixel),), None
+    solver = cluster.solver(AMPLITUDES, refinement=Refinement(regions=regions, search=True))
+    for _ in range(3):
+        gains = cluster.run(Solve(model=cluster.model(pixels), solver=solver, gains=gains))
+    assert [(e.name, e.inside) for e in cluster.gains(gains).directions] == [*expected.items()]
+    assert np.abs(values_of(cluster, gains, 0) - 1).max() < 0.1
+
+
 def test_an_image_is_of_the_data_as_the_table_corrects_them() -> None:
     cluster = cluster_of(noise=0.1, dead=1, **ERRORS)
     gains, simulation = refined(cluster, CHAIN, CHAIN, CHAIN), cluster.simulation

@@ -254,7 +254,9 @@ class ChainRefinement:
         image, wanted = self.job.layout.image, self.settings.directions
         offered = brightest_of([shard.candidates for shard in shards], self.lacking, image)
         offered += [patch for shard in shards for patch in shard.in_regions]
-        offered = [patch.scaled(scale) for patch in offered]
+        offered, found = outside.with_one_name_each(
+            [patch.scaled(scale) for patch in offered], [*from_outside], directions, self.table.band
+        )
         faintest = unit * MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
         antennas = total.good / len(self.solving.intervals.times) or 1
         may_vary = self.follows_any_point(antennas)
@@ -262,7 +264,7 @@ class ChainRefinement:
         directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
         if may_vary:
             directions = with_neighbours_apart(directions, offered, wanted, image)
-        directions += from_outside
+        directions += found
         chain = Chain(tuple(directions), tuple(columns), tuple(map(tuple, offsets.tolist())), power)
         medians = np.array([each.median_levels for shard in shards for each in shard.statistics])
         levels = usual_levels(
@@ -629,8 +631,7 @@ class _FacetSums:
             for y, x in known
             if rows.start <= y < rows.stop and columns.start <= x < columns.stop
         ]
-        regions = [each for each in refinement.new_regions if not refinement.is_outside(each)]
-        offered, layout = [], facet.job.layout
+        regions, offered, layout = refinement.new_regions, [], facet.job.layout
         for each in regions[facet.index :: layout.facet_count]:
             squares = squares_of(each, model.geometry, layout.facet_size)
             parts = ((facet.read(model, (y, x), "model"), (y.start, x.start)) for y, x in squares)

@@ -14,6 +14,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import MAX_OUTSIDE, OUTSIDE_PREFIX, SkyCircle, Span
 from skyfacet.science.calibration.chain import Floats, flux_of, towards
 from skyfacet.science.calibration.directions import Direction, PointSource, unused_name
+from skyfacet.science.calibration.patches import Patch
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Imager, Peak, Pursuit
 from skyfacet.science.calibration.samples import (
     FAR,
@@ -186,6 +187,29 @@ class Search:
         distances = (math.hypot(l - each.l, m - each.m) for each in (*self._known, *self.outside))
         is_apart = min(distances, default=math.inf) > _KEEP_AWAY * self._near.pixel
         return is_apart and is_outside(self._sky.image, l, m, rim)
+
+
+def with_one_name_each(
+    patches: list[Patch], found: list[Direction], known: Sequence[Direction], band: Span
+) -> tuple[list[Patch], list[Direction]]:
+    """Give the name of a region that has sources on both sides of the edge to the brighter side.
+
+    Returns:
+        The patches, and the sources `found` outside, that stay. Such a source that has lost its
+        name counts as one that no region names, unless it may be an artefact.
+    """
+    kept = list[Direction]()
+    room = MAX_OUTSIDE - sum(not each.inside for each in (*known, *found))
+    for each in found:
+        inside = sum(patch.flux for patch in patches if patch.region == each.name)
+        flux = flux_of(each, band, np.linspace(*band)).mean()
+        if flux > inside or not inside:
+            patches = [patch for patch in patches if patch.region != each.name]
+            kept.append(each)
+        elif flux > MAX_ARTEFACT * inside and room >= 0:
+            names = (other.name for other in (*known, *found, *kept))
+            kept.append(replace(each, name=unused_name(OUTSIDE_PREFIX, names)))
+    return patches, kept
 
 
 def find_outside_sources(
