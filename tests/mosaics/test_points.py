@@ -18,6 +18,7 @@ from skyfacet.data.contents import Contents, Window, band_centre_and_width
 from skyfacet.data.directions import direction_at
 from skyfacet.data.listed import ListedSource
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SPEED_OF_LIGHT, Beam, ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.science.deconvolution import Cleaning
@@ -54,7 +55,7 @@ def push(client, name, side, flux, band=BAND, weights=1.0, stokes="I", night=Non
     window = Window(0, tuple(band.tolist()), tuple(np.gradient(band).tolist()))
     names, site = tuple(map(str, range(16))), (5109224.0, 2006790.0, -3239101.0)
     contents = Contents((window,), (times[0], times[-1]), tuple(times), names, dish=13.5, site=site)
-    centre = POINT[0], POINT[1] + side * APART
+    centre = declared.pop("centre", (POINT[0], POINT[1] + side * APART))
     new = NewObservation(
         owner=client.owner,
         pointing=Pointing(*centre, *band_centre_and_width(window.channels), times[0], "", stokes),
@@ -118,6 +119,16 @@ def test_a_negative_source_is_corrected_for_its_own_spectrum(client, tmp_path):
     found = fits.getdata(path)[0, 0, 32, 96], joined(client, [run])
     assert found == pytest.approx([true] * 2, rel=0.005)
     assert min(client.sources(run, "auto")["flux_pb"].value) == pytest.approx(true, rel=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/pb-of-a-rotating-q.md")
+def test_a_source_with_faraday_rotation_is_corrected_for_the_primary_beam(client, tmp_path):
+    def rotating(hertz):
+        return np.cos(2 * 40 * (SPEED_OF_LIGHT / hertz) ** 2)
+
+    run = imaged(client, push(client, "rotating.Q", 1, rotating, stokes="Q"), cleaning=CLEANING)
+    [path] = client.export(run, tmp_path / "a.fits", ["pb"])
+    assert fits.getdata(path)[0, 0, 32, 96] == pytest.approx(rotating(BAND).mean(), abs=0.02)
 
 
 SHALLOW = Cleaning(niter=5000, threshold=0.25)
@@ -215,6 +226,28 @@ def test_data_that_were_turned_elsewhere_are_joined_with_those_that_need_parang(
     ours = imaged(client, "feeds", stokes="Q", psf=True, parang=True)
     run = client.mosaic([ours, imaged(client, "turned", stokes="Q", psf=True)], size=32)
     assert any("sky's frame already" in each for each in client.wait(run.id).warnings)
+
+
+@pytest.mark.parametrize("declination", [-75, -89])
+def test_q_is_joined_only_where_the_pointings_norths_nearly_agree(client, declination):
+    middle = 1.0, math.radians(declination)
+    for side, stokes in product((1, -1), "QU"):
+        centre = 1 + side * APART / math.cos(middle[1]), middle[1]
+        push(
+            client, f"p{declination}x{side}.{stokes}", side, usual, stokes=stokes, centre=centre
+        )
+
+    def join(**how):
+        how |= {"stokes": "Q", "psf": True, "parang": True}
+        runs = [imaged(client, f"p{declination}x{side}", **how) for side in (1, -1)]
+        return client.wait(client.mosaic(runs, size=32).id).state
+
+    if declination == -89:
+        with pytest.raises(BadInputError, match="different norths"):
+            join()
+        assert join(selection=Selection(centre=middle)) == "complete"
+    else:
+        assert join() == "complete"
 
 
 def test_runs_of_different_skies_or_frames_are_not_joined(client):

@@ -32,6 +32,7 @@ from skyfacet.service.context import Context
 from skyfacet.service.description import describe
 from skyfacet.service.inputs import frames_differ_in
 from skyfacet.service.model_cover import Footprint, shows_in, source_shows_in
+from skyfacet.service.mosaic_norths import PolarisedPointing, require_alike_norths
 from skyfacet.service.planes import Planes
 from skyfacet.service.repeats import require_no_shared_samples
 from skyfacet.service.views import run_status
@@ -108,6 +109,8 @@ def mosaic_workflow(
         first.axes.require_one_file()
     joined = [_joined(builder, each, new.primary_beam, grid) for each in found]
     places = [(each, _footprint(each, own)) for each, own in zip(found, joined, strict=True)]
+    if first.image.pointing.stokes in "QU":
+        require_alike_norths([_polarised(*each) for each in places])
     _require_one_sky(builder, places, grid)
     _require_same_sources(builder.context.store, places, grid)
     window = np.transpose([(each.start, each.stop) for each in grid.geometry.window])
@@ -307,6 +310,12 @@ def _unrestored(store: Store, found: _Imaged) -> list[Direction]:
 def _footprint(found: _Imaged, run: JoinedRun) -> Footprint:
     lowest = min(each.middle - abs(each.width) / 2 for each in found.bands)
     return Footprint(grid_of(found.image), beam_called(run.primary_beam), run.aim, lowest)
+
+
+def _polarised(found: _Imaged, footprint: Footprint) -> PolarisedPointing:
+    """Data that were turned elsewhere have the north of the place where the antennas pointed."""
+    north = footprint.grid.centre if found.made.is_turned else footprint.aim
+    return PolarisedPointing(found.run.id, north, footprint)
 
 
 def _require_own_data(context: Context, found: list[_Imaged]) -> None:
