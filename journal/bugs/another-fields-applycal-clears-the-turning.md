@@ -8,7 +8,11 @@ Found by: an independent review of commit 54157aa3.
 
 **Cause.** [The check](polarisation-keeps-the-old-north.md) took every task to have written every row.
 
-**Fix.** A task turns the fields that it may have selected, and clears only those that it surely selected whole. Fields are known by name, or by number unless a later task may have renumbered them.
+**Fix.** A task turns the fields that it selected, and clears only those that it selected whole. Fields are known by name, or by numbers that are traced back through each `split`.
+A selection that cannot be traced, as when numbers precede a `split` by name, still counts for all the fields, since the set holds nothing more.
+
+**Review.** An independent review ran CASA 6.7.0, and found two regressions in the first fix, which did not trace numbers. `cvel` and `partition` hid a turning, and a target that had been split from its turned calibrator was refused.
+It also found that `applymode='flagonly'` cleared a turning, although it writes no data. All three are mended, and are cases of the test.
 
 **Test.** `tests/polarisation/test_odd_tables.py::test_a_task_of_casa_turns_and_clears_only_the_fields_that_it_selected`
 

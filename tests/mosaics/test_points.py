@@ -233,9 +233,7 @@ def test_q_is_joined_only_where_the_pointings_norths_nearly_agree(client, declin
     middle = 1.0, math.radians(declination)
     for side, stokes in product((1, -1), "QU"):
         centre = 1 + side * APART / math.cos(middle[1]), middle[1]
-        push(
-            client, f"p{declination}x{side}.{stokes}", side, usual, stokes=stokes, centre=centre
-        )
+        push(client, f"p{declination}x{side}.{stokes}", side, usual, stokes=stokes, centre=centre)
 
     def join(**how):
         how |= {"stokes": "Q", "psf": True, "parang": True}

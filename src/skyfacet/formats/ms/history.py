@@ -11,6 +11,10 @@ from skyfacet.formats.ms.tables import Table, open_subtable
 
 Task = dict[str, str]
 
+COPYING = (
+    *("split", "mstransform", "oldsplit", "hanningsmooth", "cvel", "cvel2"),
+    *("partition", "phaseshift", "uvcontsub"),
+)
 _ROW_SELECTIONS = "spw intent timerange uvrange antenna scan observation msselect"
 
 
@@ -30,24 +34,46 @@ def casa_tasks(main: Table) -> list[Task]:
     return tasks
 
 
-def selected_fields(task: Task, names: Sequence[str], is_renumbered: bool) -> set[int] | None:
-    """Return the numbers of the fields that a task selected, or None if that cannot be told.
+def selected_fields(tasks: Sequence[Task], names: Sequence[str]) -> list[set[int]]:
+    """Return the fields that each task selected, by their numbers now: all, if that is unknown.
 
     Args:
         names: Those of the set's fields now.
-        is_renumbered: Whether they may have had other numbers when the task ran.
     """
-    selected = set[int]()
-    for item in (each.strip(" \"'") for each in (task.get("field") or "*").split(",")):
-        named = {number for number, name in enumerate(names) if fnmatchcase(name, item)}
-        span = re.fullmatch(r"(\d+)(?:~(\d+))?", item)
-        if span and not (is_renumbered or named):
-            selected.update(range(len(names))[int(span[1]) : int(span[2] or span[1]) + 1])
-        elif named and not span:
-            selected |= named
-        else:
-            return None
-    return selected
+    found, everything, has_lost_some = list[set[int]](), range(len(names)), False
+    numbers: list[int] | None = list(everything)  # which they had just after the task
+    for task in reversed(tasks):
+        items = [each.strip(" \"'") for each in (task.get("field") or "*").split(",")]
+        if task["taskname"] in COPYING and task.get("field") and task.get("reindex") != "False":
+            kept = sorted({number for item in items for number in _span(item)})
+            is_known = numbers and all(map(_span, items)) and max(numbers) < len(kept)
+            numbers = [kept[each] for each in numbers or ()] if is_known else None
+            has_lost_some = True
+        elif task["taskname"].endswith("concat"):
+            numbers = None
+        elif not has_lost_some and any(_span(item).stop > len(names) for item in items):
+            numbers, has_lost_some = None, True  # as by `partition`, which leaves no record
+        chosen = set[int]()
+        for item in items:
+            if span := _span(item):
+                chosen.update(each for each in everything if not numbers or numbers[each] in span)
+            else:
+                named = {each for each in everything if fnmatchcase(names[each], item)}
+                is_name = has_lost_some and not item.startswith(tuple("<>!/"))
+                chosen.update(named if named or is_name else everything)
+        found.append(chosen)
+    return found[::-1]
+
+
+def _span(item: str) -> range:
+    """Return the numbers that a part of a selection such as `2~4` stands for, if any."""
+    ends = re.fullmatch(r"(\d{1,5})(?:~(\d{1,5}))?", item)
+    return range(int(ends[1]), int(ends[2] or ends[1]) + 1) if ends else range(0)
+
+
+def writes_corrected_data(task: Task) -> bool:
+    is_dry = task.get("applymode", "").lower().startswith(("flagonly", "trial"))
+    return task["taskname"] in ("applycal", "clearcal") and not is_dry
 
 
 def takes_whole_fields(task: Task) -> bool:

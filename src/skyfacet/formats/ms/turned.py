@@ -9,14 +9,19 @@ import json
 from collections.abc import Mapping
 from typing import Any
 
-from skyfacet.formats.ms.history import Task, casa_tasks, selected_fields, takes_whole_fields
+from skyfacet.formats.ms.history import (
+    COPYING,
+    casa_tasks,
+    selected_fields,
+    takes_whole_fields,
+    writes_corrected_data,
+)
 from skyfacet.formats.ms.ownership import KEPT, is_ours, record_of
 from skyfacet.formats.ms.swap import Draft
 from skyfacet.formats.ms.tables import Table, open_subtable
 
 _KEYWORD = "SKYFACET_TURNED"
 _CORRECTED = "CORRECTED_DATA"
-_COPYING = "split", "mstransform", "oldsplit", "hanningsmooth", "cvel2", "phaseshift", "uvcontsub"
 
 
 def turned_fields(main: Table, column: str) -> set[int]:
@@ -56,29 +61,22 @@ def note_turned(
 def _replay(main: Table, notes: Mapping[str, dict[str, Any]]) -> dict[str, set[int]]:
     """Follow CASA's tasks and the exports' `notes` in order. Return each column's turned fields."""
     tasks, turned = casa_tasks(main), {"DATA": set[int](), _CORRECTED: set[int]()}
-    names = _field_names(main)
+    chosen = selected_fields(tasks, _field_names(main))
     for done, task in enumerate([*tasks, {"taskname": ""}]):
         for name, note in notes.items():
             if note and min(note["tasks"], len(tasks)) == done:
                 turned[name] = set(note["fields"])
-        if task["taskname"] in ("applycal", "clearcal"):
-            chosen = selected_fields(task, names, any(map(_renumbers, tasks[done:])))
+        if writes_corrected_data(task):
             if task.get("parang") == "True":
-                written = range(len(names)) if chosen is None else chosen
-                turned[_CORRECTED] = turned[_CORRECTED].union(written)
-            elif chosen and takes_whole_fields(task):
-                turned[_CORRECTED] = turned[_CORRECTED] - chosen
+                turned[_CORRECTED] = turned[_CORRECTED] | chosen[done]
+            elif takes_whole_fields(task):
+                turned[_CORRECTED] = turned[_CORRECTED] - chosen[done]
             turned[_CORRECTED] = turned[_CORRECTED] | turned["DATA"]
-        elif task["taskname"] in _COPYING and task.get("datacolumn", "").lower() == "corrected":
+        elif task["taskname"] in COPYING and task.get("datacolumn", "").lower() == "corrected":
             turned["DATA"] = turned[_CORRECTED] = turned["DATA"] | turned[_CORRECTED]
     if not notes.get(_CORRECTED):
         turned[_CORRECTED] = turned[_CORRECTED] | turned["DATA"]
     return turned
-
-
-def _renumbers(task: Task) -> bool:
-    is_part = task["taskname"] in _COPYING and task.get("field")
-    return bool(is_part) or task["taskname"].endswith("concat")
 
 
 def _field_names(main: Table) -> list[str]:
