@@ -75,6 +75,10 @@ def test_an_east_west_array_gives_a_flare_to_the_right_source(crowded):
     assert (-flare.l / PIXEL, flare.m / PIXEL) == pytest.approx((truth.x, truth.y), abs=3)
 
 
+def test_neighbours_in_a_fan_beam_get_no_false_flare():
+    assert len(flares_of(LineSky(901027, flare=True, channels=8, east_west=True))) == 1
+
+
 def test_the_common_gains_give_back_a_flare_of_the_brightest_source():
     sky = LineSky(4, flare=True, channels=8, host=0)
 

@@ -43,6 +43,7 @@ from skyfacet.science.calibration.antenna_sums import (
     UnitAntennaSums,
     blocks_of_shard,
     columns_for,
+    has_fan_beam,
     time_blocks,
     weights_beside,
 )
@@ -140,6 +141,7 @@ class _RefinedShard(NamedTuple):
     flares: Sequence[Floats] = ()  # of each of its blocks: see `without_flares`
     sightings: Sightings | None = None  # from the last facet's sample
     measured: Mapping[Transient, Transient | None] = {}  # likewise: what each faint flare is now
+    has_fan_beam: bool = False  # in which neighbours overlap, so that their curves would swing
 
 
 class ChainRefinement:
@@ -262,7 +264,7 @@ class ChainRefinement:
         may_vary = self.follows_any_point(antennas)
         dominant = math.inf if may_vary else DOMINANT_SHARE * power**0.5
         directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
-        if may_vary:
+        if may_vary and not any(shard.has_fan_beam for shard in shards):
             directions = with_neighbours_apart(directions, offered, wanted, image)
         directions += found
         chain = Chain(tuple(directions), tuple(columns), tuple(map(tuple, offsets.tolist())), power)
@@ -492,6 +494,7 @@ class _FacetSums:
             spans = np.array(times[block.start : block.stop])
             statistics.append(found._replace(flag_digest=flag_digest(spans, solutions["flag"])))
         shard = _RefinedShard(tiles, statistics, *self._patches(), pools=pools, flares=flares)
+        shard = shard._replace(has_fan_beam=has_fan_beam(self._fast))
         if not self._is_last:
             return shard._replace(slow=self._share)
         slow = self._whole_slow_sums()

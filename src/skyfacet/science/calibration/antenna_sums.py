@@ -27,6 +27,7 @@ from skyfacet.science.calibration.chain import (
     BandpassBins,
     Floats,
     band_position,
+    lie_in_a_line,
 )
 from skyfacet.science.calibration.connections import Marks, marks_of
 from skyfacet.science.calibration.gain_sums import IntervalLocator, scaled_weights, tapered_weights
@@ -140,6 +141,12 @@ def parts_of(sums: NDArray) -> NDArray:
     """View [..., column] sums as [..., part of the sky, column of that part]."""
     count = (sums.shape[-1] - SHARED_COLUMNS) // PART_COLUMNS
     return sums[..., :-SHARED_COLUMNS].reshape(*sums.shape[:-1], count, PART_COLUMNS)
+
+
+def has_fan_beam(sums: Floats) -> bool:
+    """Return whether most intervals of [interval, antenna, column] sums have antennas in a line."""
+    places = sums[..., PLACE] / sums[..., PLACED, None].clip(1)
+    return bool(2 * lie_in_a_line(places).sum() > places.any(axis=(1, 2)).sum())
 
 
 class SlowSums:

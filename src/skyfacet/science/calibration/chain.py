@@ -22,6 +22,8 @@ FAST_TERMS = 3
 SPECTRUM_TERMS = 6
 """The terms in the spectrum of a source outside the image, which the primary beam bends sharply."""
 
+_PARALLEL = 0.1  # radians, rms: the beam of such baselines is ten times as long as it is wide
+
 Floats = NDArray[np.float64]
 Visibilities = NDArray[np.complex64]
 
@@ -46,6 +48,12 @@ def towards(l: float, m: float) -> Floats:
     """Return (l, m, n - 1), whose product with uvw is a source's path difference."""
     squared = l * l + m * m
     return np.array([l, m, -squared / (1 + math.sqrt(max(1 - squared, 0)))])
+
+
+def lie_in_a_line(uv: NDArray) -> NDArray[np.bool_]:
+    """Return whether each set of [..., point, (u, v)] lies on a line through the origin."""
+    least, most = np.linalg.eigvalsh(uv.swapaxes(-1, -2) @ uv).T
+    return np.asarray(least < _PARALLEL**2 * most)
 
 
 def spectra_of(points: Sequence[PointSource], band: Span, frequencies: Floats) -> Floats:

@@ -11,6 +11,7 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
+from skyfacet.science.calibration.chain import lie_in_a_line
 from skyfacet.science.calibration.directions import Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.samples import Samples
@@ -26,15 +27,12 @@ from skyfacet.science.calibration.transients import (
 LEAST_LEFT = 0.25
 """The share of a ridge that a steady model leaves, on the short baselines that all dumps share."""
 
-_PARALLEL = 0.1  # radians, rms: the beam of such baselines is ten times as long as it is wide
 _BESIDE = 0.25  # of a flare's peak: the least that a fit of its place expects in the bins beside
 
 
 def are_parallel(samples: Samples) -> bool:
     """Return whether some samples lie on a line of the uv plane."""
-    uv = samples["uvw"][:, :2]
-    least, most = np.linalg.eigvalsh(uv.T @ uv)
-    return bool(least < _PARALLEL**2 * most)
+    return bool(lie_in_a_line(samples["uvw"][:, :2]))
 
 
 def at_peak(sky: Pursuit, flare: Transient) -> Samples:
