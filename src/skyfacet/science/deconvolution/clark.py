@@ -55,6 +55,7 @@ _DEPTH_PER_PIXEL = 0.012  # a round leaves this much of a Gaussian's peak for ea
 _SHALLOWEST = 0.2  # up to this much
 _CUT_EDGES = 2  # of the box, and of the PSF that is subtracted
 _PROGRESS, _MAX_STALLED_SWEEPS = 0.9, 2  # a sweep has stalled unless the peak falls this far
+_PLAIN_DEPTH, _PLAIN_STALLING = 0.93, (0.99, 10)  # the same for `ClarkCleaner._is_plain`
 _NEAR_ENOUGH = 3.0  # times the threshold, at which stalling counts as having reached it
 _ITERATIONS_AT_ONCE = 100_000  # a second or less, after which cleaning can be stopped
 
@@ -310,6 +311,7 @@ class ClarkCleaner:
         """
         most, done, lowest, stalled = self._orders.iterations, 0, math.inf, 0
         floors, failed, brightest = list[float](), False, 0.0
+        progress, patience = _PLAIN_STALLING if self._is_plain else (_PROGRESS, _MAX_STALLED_SWEEPS)
         while done < most:
             check()
             self._forget_padding()
@@ -319,8 +321,8 @@ class ClarkCleaner:
             peaks = list(map(self._peak, self._states, heights, allowed))
             floors = floors or self._floors(peaks)
             peak = max((x for x, floor in zip(peaks, floors, strict=True) if x > floor), default=0)
-            stalled = stalled + 1 if peak > _PROGRESS * lowest else 0
-            if not peak or peak > 2 * lowest or stalled == _MAX_STALLED_SWEEPS:
+            stalled = stalled + 1 if peak > progress * lowest else 0
+            if not peak or peak > 2 * lowest or stalled == patience:
                 failed = peak > _NEAR_ENOUGH * self._deepest_gaussian
                 break
             level, before, lowest = self._depth * peak, done, min(lowest, peak)
@@ -330,7 +332,7 @@ class ClarkCleaner:
                     done += self._clean(state, own, allowed[place], stop, most - done)
             if done - before >= _ITERATIONS_AT_ONCE:  # the sweep was cut short
                 lowest = math.inf
-            elif level <= floors[0]:
+            elif level <= floors[0] and not self._is_plain:
                 break
         self.depth = math.inf if failed or done >= most else max(floors)
         ending = Ending.REACHED
@@ -370,8 +372,19 @@ class ClarkCleaner:
         return [floor] + [max(floor, self._deepest_gaussian)] * (len(peaks) - 1)
 
     @property
+    def _is_plain(self) -> bool:
+        """Whether it has only points in one band, and so stands in for Hogbom's CLEAN.
+
+        It does that under high sidelobes. Those of an extended source add up beyond the patch, and
+        a deep sweep would clean them as sources. So its sweeps are shallow, and check the last.
+        """
+        return len(self._states) == len(self._psf.shares) == 1
+
+    @property
     def _depth(self) -> float:
         """A sweep stops above what the PSF's sidelobes beyond its patch can be."""
+        if self._is_plain:
+            return _PLAIN_DEPTH
         least = SWEEP_DEPTH if self._states[1:] else 0.1
         return float(np.clip(3 * self._psf.scales[0].sidelobe, least, 0.7))
 
