@@ -79,6 +79,12 @@ class RoomJudge(judge.Judge):
         finally:
             self._lent -= size
 
+    def lend_until_accepted(self, run: str) -> None:
+        """Give a follower the room for batches, without which it would have none to drop."""
+        while run not in self._most:
+            with self.lending(UNCHECKED_UPLOADS + self.overdraft()):
+                time.sleep(1)
+
     def leave_nothing_spare(self) -> None:
         self._cluster.store.leave_room(sum(map(room.kept_bytes, self.runs.queued())))
 
@@ -200,6 +206,7 @@ def send_if_room(user: CrampedUser, id: str, indices: list[int]) -> None:
     body = b"".join(part for index in indices for part in encode_chunk(user._chunks[index]))
 
     if "cramped" in name:
+        user._judge.lend_until_accepted(name.removesuffix("-data"))
         user._judge.leave_nothing_spare()
 
     def upload(api: Context) -> None:
