@@ -8,6 +8,9 @@ Found by: an independent review of [the fix for such ripples](mosaic-takes-rippl
 
 **Cause.** A model counts as showing only where it passes 1% of the absolute flux nearby, which includes the bright point's ripples.
 
-**Fix.** None has been tried.
+**Tried in vain.** We also counted every peak of the smoothed model that passed 1e-5 of its surroundings. On 149 random pairs of drawn points, that found the ten faint ones that are missed now.
+But it took four lone points' ripples for sources, which would refuse sound mosaics. A limit that is higher beside the bright point still did so for five of 298. Neither passed the test below, and we did not find why.
+
+**Left to try.** A drawn list could store its sources' places, as a summed one does. That would not help with a model from a FITS file.
 
 **Test.** `tests/mosaics/test_points.py::test_a_bright_points_ripples_hide_no_faint_source_in_the_overlap` is expected to fail.

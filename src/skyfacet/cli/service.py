@@ -6,6 +6,7 @@ starts a temporary cluster, unless another command has: then it shares that one,
 when that one stops. A cluster that `up` started is never replaced, only waited for.
 """
 
+import logging
 import os
 import secrets
 import threading
@@ -89,6 +90,7 @@ def _serve_api_locally(home: Path) -> Iterator[Address]:
     token = secrets.token_urlsafe()
     objects = open_cluster_store(str(home / "store"), catalog)
     objects.check()
+    logging.getLogger("skyfacet.service.traffic").disabled = True  # the client says what failed
     with serving(create_app(catalog, objects, token)) as url:
         yield Address((url,), users_token() or token)
     deletion = Deletion(catalog, objects)
