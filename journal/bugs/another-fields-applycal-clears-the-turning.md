@@ -9,11 +9,14 @@ Found by: an independent review of commit 54157aa3.
 **Cause.** [The check](polarisation-keeps-the-old-north.md) took every task to have written every row.
 
 **Fix.** A task turns the fields that it selected, and clears only those that it selected whole. Fields are known by name, or by numbers that are traced back through each `split`.
-A selection that cannot be traced, as when numbers precede a `split` by name, still counts for all the fields, since the set holds nothing more.
+A selection that cannot be traced, as when numbers precede a `split` by name, turns all the fields and clears none.
 
 **Review.** An independent review ran CASA 6.7.0, and found two regressions in the first fix, which did not trace numbers. `cvel` and `partition` hid a turning, and a target that had been split from its turned calibrator was refused.
-It also found that `applymode='flagonly'` cleared a turning, although it writes no data. All three are mended, and are cases of the test.
+It also found that `applymode='flagonly'` cleared a turning, although it writes no data. The second fix then let an unknown selection clear every field, to avoid refusals, and reversed the case of the test that forbade it. The same review showed that this brought the bug back.
+All of those are mended, and are cases of the test.
+
+**Not covered.** `partition` renumbers fields and writes nothing in HISTORY. That shows only if a task names a number that the set no longer has. Otherwise it can exchange a turned field with one that is not.
 
 **Test.** `tests/polarisation/test_odd_tables.py::test_a_task_of_casa_turns_and_clears_only_the_fields_that_it_selected`
 
-**Cost.** A field that was turned, and was then calibrated again one window or scan at a time, still counts as turned. `--parang` is refused for it until one `applycal` or `clearcal` has covered the field.
+**Cost.** A field that was turned, and was then calibrated again one window or scan at a time, still counts as turned. So does a target that was split off by name, if its calibrator had been turned by number. `--parang` is refused for both: select the fields in one way throughout, and split again.

@@ -61,16 +61,18 @@ def note_turned(
 def _replay(main: Table, notes: Mapping[str, dict[str, Any]]) -> dict[str, set[int]]:
     """Follow CASA's tasks and the exports' `notes` in order. Return each column's turned fields."""
     tasks, turned = casa_tasks(main), {"DATA": set[int](), _CORRECTED: set[int]()}
-    chosen = selected_fields(tasks, _field_names(main))
+    selections = selected_fields(tasks, names := _field_names(main))
     for done, task in enumerate([*tasks, {"taskname": ""}]):
         for name, note in notes.items():
             if note and min(note["tasks"], len(tasks)) == done:
                 turned[name] = set(note["fields"])
         if writes_corrected_data(task):
+            chosen = selections[done]
             if task.get("parang") == "True":
-                turned[_CORRECTED] = turned[_CORRECTED] | chosen[done]
-            elif takes_whole_fields(task):
-                turned[_CORRECTED] = turned[_CORRECTED] - chosen[done]
+                written = range(len(names)) if chosen is None else chosen
+                turned[_CORRECTED] = turned[_CORRECTED].union(written)
+            elif chosen and takes_whole_fields(task):
+                turned[_CORRECTED] = turned[_CORRECTED] - chosen
             turned[_CORRECTED] = turned[_CORRECTED] | turned["DATA"]
         elif task["taskname"] in COPYING and task.get("datacolumn", "").lower() == "corrected":
             turned["DATA"] = turned[_CORRECTED] = turned["DATA"] | turned[_CORRECTED]
