@@ -29,7 +29,12 @@ The flags of 6611 and 6612 had not been recorded, so we rebuilt them from their 
 | 7301 | with both fixes | 3.5 of its four | 0.5 | 6 rounds | over 304 s | **failed**: four self-calibrations had not ended. All 2,831 commits and 1,321 objects were kept |
 | 7305 | before them | four, shared | | 8 rounds | | no breach: all 2,494 commits and 992 objects were kept, and each round healed in 37 to 74 s |
 
-None lost data or gave a wrong answer. Seed 7303 was not run again, for want of time.
+None lost data or gave a wrong answer. Both seeds that had missed the deadline were then run once more at 54157aa3, free to use any of 32 cores. Other work kept the machine's load at 70 to 100.
+
+| seed | voters | kept | outcome |
+|---|---|---|---|
+| 7301 | 5 | all 2,972 commits and 1,758 objects | **failed**: two branches of self-calibrations were at 98.8% and 99.9% after the 300 s. One parent could therefore not be judged |
+| 7303 | 3 | all 2,914 commits and 2,129 objects | no breach |
 
 ## What we found
 
@@ -52,6 +57,15 @@ Both had the Makefile's `FEATURES` without its calibrator, `--facet-memory 6GiB`
 | 8803 | `--faults 20 --cluster s3 --upgrades --vast-planes` | No promise was broken, and 16 runs outlasted a change of build. It **failed** its claims, since no mosaic or dynamic spectrum met a fault and then completed. |
 | 8802 | `--faults 14 --tight --astronomers 4` | All 18 runs that were left no room to spare ended, no write found the store full, and no promise was broken. It **failed** its claims for regroupings, mosaics and polarised runs. |
 
-A mosaic's user must first make two images. On so few cores that outlasted the faults of every campaign on this page, so those claims need more cores or more faults.
+A mosaic's user must first make two images, and on so few cores that outlasted the faults. These three lines of `make chaos` were then run as they stand, with 40 faults, on the same busy machine.
+
+| seed | line | commit | outcome |
+|---|---|---|---|
+| 9101 | `--cluster s3` | 54157aa3 | **failed**: [two tiles outlasted the sweep](bugs/late-tiles-outlast-the-sweep.md), and no continued clean met a fault |
+| 9101 | the same | 11f5f303, with that fix | no breach, and every claim was met |
+| 9102 | `--upgrades` | 54157aa3 | no breach, and every claim was met |
+| 9103 | `--tight` | 11f5f303 | **failed**: one put of a manifest found the store full, and no dynamic spectrum met a fault. Every run ended |
+
+So whether a campaign meets every feature is still partly luck.
 `--upgrades` changes neither the stored format nor the methods, since the audit cannot yet judge a run that begins again. It would also complain of a following run that drops its batches for want of room.
 `--tight` checks the store as a whole, and not each run against its own grant.
