@@ -292,6 +292,18 @@ def test_an_ingest_is_not_held_back_by_the_room_of_a_run_that_awaits_it(service,
     client.put_chunk(followed, 0, chunk)
 
 
+def test_nor_is_the_ingest_of_another_stokes_parameter_that_is_sent_with_it(service, free_bytes):
+    service.add_node()
+    client, runs = service.client, Runs(service.catalog, service.store)
+    _, sibling = client.open("obs", NEW), client.open("obs.Q", NEW)
+    assert not following(service, 256).warnings
+    client.connection.patience = 0
+    with pytest.raises(UnavailableError, match="kept for queued runs"):
+        for index in range(1000):
+            client.put_chunk(sibling, index, SIMULATION.chunk(0))
+    assert runs.get("run").drops_batches
+
+
 def test_a_run_makes_no_batches_that_would_take_the_room_of_its_ingest(service, free_bytes):
     service.add_node()
     empty = free_bytes()

@@ -12,6 +12,7 @@ import pytest
 from skyfacet.operations.base import Result
 from skyfacet.runtime.simulated.backends import Write
 from skyfacet.runtime.simulated.world import this_thread
+from skyfacet.service import following_cubes
 from skyfacet.service.following import drop_batches
 from skyfacet.service.routes.observations import _upload_check
 from skyfacet.state.commits import FencedRun
@@ -25,6 +26,7 @@ from skyfacet.workers.gridder import Gridder
 from skyfacet.workflows.cube.tasks import AveragePlanes
 from tests.simulation.crashes import CRASHES_IN_A_RUN, every_kind_runs_in_its_room
 from tests.simulation.data import SHAPE
+from tests.simulation.following import Follower
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_following import Ingest
 from tests.simulation.test_scratch import ask_for, stored
@@ -168,7 +170,11 @@ def a_cube_follows_an_ingest(desk: Desk, lacking: str) -> None:
         store.leave_room(kept_bytes(latest["run"]))
         sender = CLUSTER
     if lacking:
-        desk._ask(lambda api: _upload_check(api, sender, "live", [15])(RESULT, ExitStack()))
+        name = "another" if lacking == "room for another" else "live"
+        Follower.begin_ingest(desk, name)
+        desk.cluster.request(
+            lambda api: _upload_check(api, sender, name, [15])(RESULT, ExitStack())
+        )
         time.sleep(10)
         assert latest["run"].stored_bytes == granted_bytes(latest["run"]) == images
     else:
@@ -176,9 +182,25 @@ def a_cube_follows_an_ingest(desk: Desk, lacking: str) -> None:
         assert desk.completed("run").planes
 
 
-@pytest.mark.parametrize("lacking", ["", "room", "quota"])
+@pytest.mark.parametrize("lacking", ["", "room", "room for another", "quota"])
 def test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it(lacking) -> None:
     play(a_cube_follows_an_ingest, 2, lacking)
+
+
+def an_estimate_of_scratch_fills_the_quota(desk: Desk) -> None:
+    runs, request, following_cubes._PIECES_PER_BYTE = desk.judge.runs, desk._request, 10
+    desk._request = lambda kind: request(kind).model_copy(update={"channels_out": 8})
+    ingest = Ingest(desk)
+    ingest.send(*range(16))
+    time.sleep(10)
+    used = StorageUsage(runs.catalog, runs.store, 0).count()["ann"].total
+    desk._ask(lambda api: api.users.add(User("ann", max_bytes=used)))
+    ingest.seal()
+    desk.wait(lambda: desk.judge.latest["run"].state == "complete", 100)
+
+
+def test_a_following_cube_does_not_wait_for_quota_that_only_its_estimate_takes() -> None:
+    play(an_estimate_of_scratch_fills_the_quota, 2)
 
 
 def an_ingest_needs_a_paused_runs_batches(desk: Desk, moment: str) -> None:

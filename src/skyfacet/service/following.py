@@ -15,7 +15,8 @@ import numpy as np
 from skyfacet import __version__
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.data.chunks import footprints
-from skyfacet.errors import BadInputError
+from skyfacet.data.sky import stokes_sibling_names
+from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.operations.base import PIXEL_BYTES, Precision
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
@@ -150,8 +151,11 @@ def drop_batches(context: Context, name: str, size: int, user: User) -> bool:
         room = run.agenda.held_bytes + run.stored_bytes // (1 + JOINED_AT_ONCE)
         return replace(run, drops_batches=True, room_bytes=room)
 
-    followers = context.runs.followers(context.observations.versioned(name)[0])
-    ids = [run.id for run in followers if dropping(run) != run]
+    followers = list[Run]()
+    for each in stokes_sibling_names(name):  # which are sent in step
+        with suppress(NotFoundError):
+            followers += context.runs.followers(context.observations.versioned(each)[0])
+    ids = sorted({run.id for run in followers if dropping(run) != run})
     if not ids or context.room.left(size, user, *ids) < 0:
         return False
     for id in ids:

@@ -1,6 +1,6 @@
 """The scratch of a cube that waits for a seal, which has no plan yet to tell its size.
 
-The coordinator grants it from spare room as the chunks arrive. Its own ingest may take that back.
+The coordinator grants it from spare room as the chunks arrive. An ingest may take that back.
 """
 
 from dataclasses import replace
@@ -54,7 +54,10 @@ def _selected_share(context: Context, name: str, selection: Selection) -> float:
 
 
 def release_scratch(context: Context, name: str) -> bool:
-    """Take back the room and the quota of an ingest's cubes' scratch, and tell if there was any."""
+    """Take back the room and the quota of cubes' scratch for an ingest, and tell if there was any.
+
+    One sender may send several in step, so this covers the followers of all its owner's ingests.
+    """
 
     def releasing(run: Run) -> Run:
         least = run.agenda.needed_bytes
@@ -63,7 +66,10 @@ def release_scratch(context: Context, name: str) -> bool:
         room = min(run.room_bytes or least, least)
         return replace(run, foreseen_scratch=None, stored_bytes=least, room_bytes=room)
 
-    followers = context.runs.followers(context.observations.versioned(name)[0])
+    owner = context.observations.versioned(name)[0].owner
+    followers = (
+        e for e in context.runs.queued() if e.observation.owner == owner and not e.finished
+    )
     ids = [run.id for run in followers if releasing(run) != run]
     for id in ids:
         context.runs.change_follower(id, releasing)

@@ -116,7 +116,7 @@ def _follow(context: Context, run: Run, new: NewRun) -> Submission:
         assert isinstance(flow, Follow) and isinstance(new, NewInvert)
         return batch_submission(context, run, new, flow, _any_cluster(context, run))
     submission = _build(context, run, new)
-    more = max(submission.run.stored_bytes - run.stored_bytes, 0)  # than it was accepted with
+    more = submission.run.stored_bytes - run.stored_bytes  # negative if its estimate was too large
     owner = context.users.find(run.owner) or CLUSTER
     context.holdings.require_quota(owner, Usage(more, receipts=receipt_bytes(submission.run)))
     return submission
