@@ -66,3 +66,22 @@ Seeds 300 to 329 were used for the last fixes. Those from 400 were then run once
 
 The most that any got worse was the noise of variable sky 406, from 0.94 to 0.98.
 In sky 404 the gains reached the noise, but a step of the brightest source had been taken for a flare. The judge then found 10% of the flux lost, probably since it does not count that flare's mean.
+
+## Light curves for more sources
+
+[Neighbours, and points beside extended emission, now have curves](bugs/gains-flatten-a-variable-source.md), and [the first survey tests for a transmitter](bugs/transmitter-passes-for-sky.md). That mends variable skies 210, 313, 320, 323, 401 and 404, and transmitters 13, 103, 204 and 402.
+Seeds from 600 were run once, after the last of those changes.
+
+| | 54157aa3 | now |
+|---|---|---|
+| of variable skies 0 to 17, the least that any keeps | 0.944 | 0.956 |
+| of variable skies 600 to 617, those within 7% | 16 | 18 |
+| their highest noise | 10.7 | 1.4 |
+| of transmitters 600 to 607, those under 1.2 times the noise | 7 | 7 |
+| of `no_harm` 5000 to 5059, those that came to harm | 0 | 0 |
+| `no_harm` 5017, in sigmas | 3.34 | 3.34 |
+| the loss of flare 902427 | 9.9% | 8.4% |
+
+Eight skies whose gains truly share a drift did not change. Transmitter 601, in half of the band, leaves 1.9 times the noise in both.
+Some skies are worse. Variable sky 608 keeps 0.934 at 1.21 times the noise, for 0.995 at 0.99. Its step is no longer taken for a flare, so nothing makes the cycles wait for it to settle.
+Letting them go on while a curve still changes is the next thing to try. Variable sky 614 keeps 0.984 for 0.998, the noise of variable sky 11 went from 1.13 to 1.22, and the error of `no_harm` 5056 from 2.54 to 2.61.
