@@ -1,6 +1,6 @@
 # `--parang` turned a field twice if CASA had since calibrated another
 
-Script: `another-fields-applycal-lets-parang-turn-twice`. State: fixed.
+Script: `another-fields-applycal-lets-parang-turn-twice`. State: partly fixed.
 
 Found by: an independent review of commit 54157aa3.
 
@@ -16,6 +16,7 @@ It also found that `applymode='flagonly'` cleared a turning, although it writes 
 All of those are mended, and are cases of the test.
 
 **Not covered.** `partition` renumbers fields and writes nothing in HISTORY. That shows only if a task names a number that the set no longer has. Otherwise it can exchange a turned field with one that is not.
+Its HISTORY then equals a sound set's. Distrusting the numbers in every joined set would cover most such cases, but would refuse sound ones, and has not been tried. The expected failure is `test_a_field_stays_turned_after_a_renumbering_that_left_no_record`.
 
 **Test.** `tests/polarisation/test_odd_tables.py::test_a_task_of_casa_turns_and_clears_only_the_fields_that_it_selected`
 

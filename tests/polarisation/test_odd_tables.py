@@ -151,6 +151,21 @@ def test_a_task_of_casa_turns_and_clears_only_the_fields_that_it_selected(path, 
         assert turned_fields(main, "CORRECTED_DATA") == turned
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/another-fields-applycal-clears-the-turning.md",
+)
+def test_a_field_stays_turned_after_a_renumbering_that_left_no_record(path):
+    """As `partition` leaves a set of which it took the fields 1 and 2."""
+    with edit(path, "FIELD") as fields:
+        fields.copyrows(fields, nrow=1)
+    add_column(path, "CORRECTED_DATA", wsclean.column(path, "DATA"))
+    record(path, [*TURNED, "field = '1'"])
+    with edit(path) as main:
+        assert 0 in turned_fields(main, "CORRECTED_DATA")
+
+
 def record(path, messages):
     with edit(path, "HISTORY") as history:
         history.addrows(len(messages))
