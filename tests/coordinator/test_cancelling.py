@@ -251,6 +251,11 @@ def test_an_image_whose_scored_channel_is_its_only_faint_one(client):
     assert not run_case(client, 900173, ("chain",)).is_miss
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_an_image_of_two_corrected_rows_is_repeated_for_their_gains_rounding(client):
+    assert run_case(client, 911073, ("shift", "chain")).repeated
+
+
 def test_an_image_that_is_too_faint_for_the_finest_kernel_says_so(client):
     assert not run_case(client, 802377).is_miss
 
