@@ -1,6 +1,6 @@
 # An image that cancels below the rounding of its imaging weights
 
-Found while reproducing the limits of [a source outside the image](source-outside-the-image.md). State: fixed.
+Found while reproducing the limits of [a source outside the image](source-outside-the-image.md). State: fixed, but for dynamic spectra of few channels.
 
 Found by: an independent review of commit 61a1122a listed it, by reading.
 
@@ -20,6 +20,9 @@ A cube's planes are made from scratch that was rounded once. A plane that misses
 At first only the warning was added, and the promise was given a new limit. That limit is gone again. Exact factors with a rounded product were tried too, and left 2.0e-6.
 
 **What remains.** A plain invert whose density 61a1122a had already stored goes on with it. If it then cancels below that rounding, it warns.
+
+A dump of under about ten channels may cancel by chance. At first those were made again too, and an independent review showed that a light curve of plain noise then outgrew its room (`light-curve-of-noise-outgrows-its-room`).
+A dump must now cancel beyond a chance of 1e-8. So noiseless spectra of few channels, in which every dump cancels, can still miss with no warning, as in 61a1122a. They would need to be judged as a whole. One case in `tests/science/test_dynamic_spectra.py` is expected to fail.
 
 **Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the test after it.
 [The fuzzer](../checked-predicts.md#the-fuzzer) now has tapers, gains and shifts.
