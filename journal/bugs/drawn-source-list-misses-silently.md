@@ -21,6 +21,7 @@ To draw every such list at the finest was not tried. Most lists of a clean have 
 Those baselines were made up, so they could not show that all the real ones lie in a list's nulls. The service now gives the client the 64 or so samples on which it tries any model.
 If the list cancels on those, the error of its drawing is measured there, and it is drawn more finely until that is under 3e-7. A list that was already right keeps its terms.
 If an image's edge or a wide band leaves an error of over 1e-6, the list is summed directly if it can be, and is otherwise refused.
+At first a list was measured only if it was fainter than random phases would make it. An independent review showed 5,000 crowded sources whose errors add up, to 2.2e-6 (`crowded-list-is-not-measured`). Any list that is under a third of the sum of its fluxes is now measured, which is most long ones.
 
 **Test.** `tests/coordinator/test_cancelling.py::test_a_list_of_sources_that_cancel` and the three tests after it, and `tests/formats/test_source_lists.py::test_sources_that_cancel_are_drawn_more_finely` and the four after it.
 

@@ -112,6 +112,15 @@ def test_such_sources_are_refused_if_an_edge_leaves_no_room_to_draw_them_finely(
         in_the_nulls([near(1), near(1, 0.01)], image)
 
 
+def test_errors_that_many_sources_share_are_measured():
+    sources = 400 * [near(1, index=-0.7), near(-1, index=-0.6)]
+    probes = np.c_[UVW[:3], [[8e8, 1], [1.5e9, 1], [1.6e9, 1]]]
+    image = geometry_for(sources, POINTING, LONGEST)
+    drawing = DrawnSources(sources, image, POINTING, Baselines(*[LONGEST] * 3, probes))
+    drawing._fluxes[0, ::2] *= 1 + 1e-7  # as the fit of their spectra may err
+    assert drawing.error_on_probes() > 1e-6
+
+
 def test_a_gaussian_that_the_probes_resolve_out_takes_no_more_terms():
     probes = np.c_[UVW[:50] * 4, [[1.2e9, 1]] * 50]
     bounds, listed = Baselines(*[LONGEST] * 3), SourceList([near(1, width=0.02)])

@@ -240,7 +240,7 @@ class DrawnSources:
             raise self._refusal(sources[worst].name, geometry, baselines)
 
     def error_on_probes(self) -> float:
-        """Measure the relative error on the baselines' probes. It is 0 if nothing cancels there."""
+        """Measure the relative error on the baselines' probes. It is 0 for a usual list."""
         sources, pointing, baselines = self._sky
         u, v, w = np.abs(baselines.probes.T[:3])
         reach = min(baselines.reach, 0.5 / self.geometry.pixel)
@@ -259,7 +259,7 @@ class DrawnSources:
 
         parts = (np.array([flux * shape, flux**2, abs(flux)]) for flux, shape in each_source())
         true, squares, sizes = reduce(np.add, parts)
-        if _SPARE * rms(true) >= rms(np.sqrt(squares)):
+        if _SPARE * rms(true) >= rms(sizes):
             return 0.0
         powers = self.terms.powers(hertz) if self.terms else np.ones((1, len(hertz)))
         misses, unmeasured = np.zeros(len(hertz), complex), np.zeros(len(hertz))
@@ -268,7 +268,9 @@ class DrawnSources:
             if not self._is_smooth(index):
                 misses += flux * self._misses(index, uvw)
             unmeasured += (flux * self._unmeasured_error(index)) ** 2
-        return math.hypot(rms(misses), rms(unmeasured**0.5)) / max(rms(true), FINEST * rms(sizes))
+        error = math.hypot(rms(misses), rms(unmeasured**0.5)) / max(rms(true), FINEST * rms(sizes))
+        is_usual = _SPARE * rms(true) >= rms(np.sqrt(squares))  # as with random phases
+        return 0.0 if is_usual and error <= _DRAWING_ERROR + _SPECTRAL_ERROR else error
 
     def _misses(self, index: int, uvw: Floats) -> NDArray[Any]:
         """Return the errors of the interpolation of a source of 1 Jy, at [probe, 3] wavelengths.
