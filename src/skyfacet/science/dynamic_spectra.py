@@ -57,7 +57,7 @@ def is_below_rounding(
     channels often cancels by chance, which does no harm, since its other dumps do not.
     """
     used = weights > 0
-    by_chance = _CHANCE ** (2 / max(np.count_nonzero(used), 1)) / np.e
+    by_chance = _CHANCE ** (2 / max(int(used.sum()), 1)) / np.e
     random = np.sum(powers[used] / weights[used] ** 2) / 2
     return bool(
         np.sum(brightness[:, used] ** 2) < min(_FAINTEST**2, by_chance) * len(brightness) * random
