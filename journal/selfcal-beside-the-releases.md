@@ -31,3 +31,14 @@ These are all the random skies that are over 2% worse than at either release.
 | 930008 | 1.539 | 1.578 | 1.576 |
 
 The guide's two other skies were not compared for lack of time.
+
+## Which of those differences are chance
+
+Each case was run again after a79b4ca8, as it is and with three changes of its visibilities by one part in a million.
+
+| case | those four runs | beside | verdict |
+|---|---|---|---|
+| `m87`, in mJy/beam | 0.909 to 0.918 | 0.914 in all four at 61a1122a | chance |
+| 930007 | 1.39 to 1.88, with a mean of 1.52 | 1.54 at 111f88ec | chance |
+| 930008 | 1.577 in all | 1.539 at 111f88ec | It is not rounding. But five draws of the noise give 1.55 to 1.68, against 1.54 to 1.60, and each version wins some |
+| `hd142b9` | the same to five digits | 1% lower at 111f88ec | It is not rounding. The cause came before 61a1122a, and was not traced |

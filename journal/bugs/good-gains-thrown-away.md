@@ -74,3 +74,4 @@ Three remedies were tried, and none was kept. The first [fits points between pix
 
 In all but 909196, most of the error is thus a shift of 0.01 to 0.04 beams, which the phases absorb and the residual cannot show. Only [a better measure of the sky's place](../steady-errors.md) would mend that.
 In 909196, cleaning alone absorbs the errors of six antennas first, and the solves then find under half of their phases.
+The five seeds other than 820145 have their expected failures in `tests/science/test_sparse_misses.py`.

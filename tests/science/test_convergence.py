@@ -13,7 +13,8 @@ from skyfacet.science.deconvolution.restoring import beam_pixels
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.simulate import Simulation
 from tests.support.inline_runs import Finished, InlineService
-from tests.support.random_skies import NOISE, PIXEL, Case, Source
+from tests.support.jets import jet
+from tests.support.random_skies import NOISE, PIXEL
 from tests.support.true_sky import FlatSky
 
 DEEP = replace(FINAL_CLEANING, mgain=0.8)
@@ -61,9 +62,7 @@ def test_deep_rounds_do_not_diverge_on_four_dumps_of_a_line_of_antennas():
 
 
 def test_the_sidelobes_of_a_jet_on_ten_antennas_are_not_cleaned_as_sources():
-    along = 4 * np.exp(2j * np.pi * np.random.default_rng(40).random())
-    knots = (Source(k * along.real, k * along.imag, 1.2, 2.0 + k) for k in range(1, 11))
-    case = Case(40, (Source(0.3, 0.2, 2.0), *knots), "Y", 10, 12, 8, (1.2e9, 1.45e9))
+    case = jet(40, "Y", dumps=12)
     run = case.service.clean(**case.request, cleaning=replace(DEEP, spectral_terms=1))
     assert run.model.sum() > 13.3 and case.errors(run).image < 3  # or 12.0 of 14 Jy, and 8.3
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.jets import jet
 from tests.support.random_skies import NEAR_IDEAL, Case
 
 WITH_TRUE_GAINS = {871081: 1.19, 909241: 1.01, 909226: 1.47, 909196: 1.14, 33033: 1.13}
@@ -16,3 +17,12 @@ def test_a_sparse_array_comes_near_the_true_gains(seed):
     case = Case.random(seed)
     error = case.errors(case.service.selfcal(**case.request)).image
     assert error <= NEAR_IDEAL * WITH_TRUE_GAINS[seed]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/steady-jet-is-taken-to-vary.md"
+)
+def test_a_steady_jet_keeps_its_gains():
+    case = jet(2, "east-west", dumps=12, degrees=15)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and case.errors(run).image < 15  # as at 61a1122a
