@@ -60,7 +60,7 @@ Its probes are drawn by weight. If they find weight on under six baselines, whic
 
 ## The fuzzer
 
-`python -m benchmarks.fuzz_cancelling` ran the 3,000 seeds from 800000 at 981dcc9e, as whole runs on a local cluster. It has natural and uniform weights, but no tapers, gains or shifted centres.
+`python -m benchmarks.fuzz_cancelling` ran the 3,000 seeds from 800000 at 981dcc9e, as whole runs on a local cluster. It then had natural and uniform weights, but no tapers, gains or shifted centres.
 
 | kind | cases | repeated | warned | over 1e-5 of their input | the worst error of those |
 |---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # An image that cancels below the rounding of its imaging weights
 
-Found while reproducing the limits of [a source outside the image](source-outside-the-image.md). State: fixed, but for dynamic spectra of few channels.
+Found while reproducing the limits of [a source outside the image](source-outside-the-image.md). State: fixed, but for dynamic spectra.
 
 Found by: an independent review of commit 61a1122a listed it, by reading.
 
@@ -15,17 +15,19 @@ A repeat that has no room for a quick plan takes a slow one, with much refolding
 A pass with a fine kernel widens each sample to double precision before it changes it, and grids it so. Weights stay in single precision, since only their product with a sample matters: the sample is multiplied by what rounding took from its weight.
 A chain of gains is still swept in single precision, but only for its outliers and for a solve's sums. The density is made before any image shows what it needs, so it is always stored in double precision.
 
-A cube's planes are made from scratch that was rounded once. A plane that misses for that reason is not published. It is left for another try, like one whose scratch was lost, and that try writes doubles. So is a dump of dynamic spectra, which nothing had judged before.
+A cube's planes are made from scratch that was rounded once. A plane that misses for that reason is not published. It is left for another try, like one whose scratch was lost, and that try writes doubles.
 
 At first only the warning was added, and the promise was given a new limit. That limit is gone again. Exact factors with a rounded product were tried too, and left 2.0e-6.
 
 **What remains.** A plain invert whose density 61a1122a had already stored goes on with it. If it then cancels below that rounding, it warns.
 
-A dump of under about ten channels may cancel by chance. At first those were made again too, and an independent review showed that a light curve of plain noise then outgrew its room (`light-curve-of-noise-outgrows-its-room`).
-A dump must now cancel beyond a chance of 1e-8. So noiseless spectra of few channels, in which every dump cancels, can still miss with no warning, as in 61a1122a. They would need to be judged as a whole. One case in `tests/science/test_dynamic_spectra.py` is expected to fail.
+Dynamic spectra are still summed from rounded pieces, as in 61a1122a. With gains, a model or `--centre`, noiseless ones that cancel in every dump can miss with no warning: one was off by 3.5e-5.
+We made a dump again from doubles if it was under a tenth of what random phases give. Independent reviews showed that a light curve of plain noise does that by chance, and the run then outgrew the room that it had been accepted with (`light-curve-of-noise-outgrows-its-room`).
+Allowing for the number of channels was not enough, since one noisy channel or a sidelobe can rule them all (`dynspec-with-a-thin-channel-outgrows-its-room`). So that was undone.
+Two ways are left to try: to judge the spectra as a whole, or to plan their room and memory for doubles from the start.
 
-**Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the test after it.
+**Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the test after it, which is of dynamic spectra and is expected to fail.
 [The fuzzer](../checked-predicts.md#the-fuzzer) now has tapers, gains and shifts.
 
 **Cost.** A density takes twice the room in the store and in a quota, and each gridder reads twice as much of it. A fine pass that changes its samples needs 40 more bytes for each sample of its largest chunk, and evaluates a chain of gains in NumPy, which is slow.
-A cube or dynamic spectrum that needs doubles reads its data again, shows no progress meanwhile, and needs up to two thirds more scratch. It fails if the store does not get that room.
+A cube that needs doubles reads its data again, shows no progress meanwhile, and needs up to two thirds more scratch. It fails if the store does not get that room.

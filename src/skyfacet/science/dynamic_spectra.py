@@ -8,8 +8,6 @@ from skyfacet.data.sky import SPEED_OF_LIGHT
 
 _PHASORS_IN_CACHE = 2**14
 _PHASE_ERROR = 1e-9  # radians, which taking the channels as evenly spaced may cost
-_FAINTEST = 0.1  # of the rms that random phases would give, below which rounded samples err by 1e-6
-_CHANCE = 1e-8  # that a dump of noise is taken for one that cancels
 
 
 def sums_at_places(chunk: Chunk, places: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -40,25 +38,3 @@ def sums_at_places(chunk: Chunk, places: NDArray[np.float64]) -> NDArray[np.floa
                 phasors = np.exp(1j * wave * rates)
             out[channel] += (values[channel] @ phasors).real
     return out.T
-
-
-def weighted_powers(chunk: Chunk) -> NDArray[np.float64]:
-    """Sum |W V|^2 over a chunk's rows, as [channel]."""
-    sizes = np.abs(np.where(chunk.weights > 0, chunk.visibilities, 0)) * chunk.weights.astype(float)
-    return np.einsum("rc,rc->c", sizes, sizes)
-
-
-def is_below_rounding(
-    brightness: NDArray[np.float64], powers: NDArray[np.float64], weights: NDArray[np.float64]
-) -> bool:
-    """Tell whether a dump's [place, channel] brightness cancels too far for rounded samples.
-
-    `powers` and `weights` are the sums of |W V|^2 and of W in each channel. Noise in a few
-    channels often cancels by chance, which does no harm, since its other dumps do not.
-    """
-    used = weights > 0
-    by_chance = _CHANCE ** (2 / max(int(used.sum()), 1)) / np.e
-    random = np.sum(powers[used] / weights[used] ** 2) / 2
-    return bool(
-        np.sum(brightness[:, used] ** 2) < min(_FAINTEST**2, by_chance) * len(brightness) * random
-    )

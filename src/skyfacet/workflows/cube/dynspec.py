@@ -10,7 +10,7 @@ from skyfacet.data.planes import PlaneNames
 from skyfacet.data.sky import Direction
 from skyfacet.operations import OPERATIONS
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, RewriteUnit
-from skyfacet.science.dynamic_spectra import is_below_rounding, sums_at_places, weighted_powers
+from skyfacet.science.dynamic_spectra import sums_at_places
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.planes import PlaneRecord
 from skyfacet.state.records import decode, encode
@@ -18,7 +18,7 @@ from skyfacet.state.scratch import SampleSums
 from skyfacet.store import Ref, read
 from skyfacet.workflows.base import StepHistory
 from skyfacet.workflows.cube import Scattering, from_pieces
-from skyfacet.workflows.cube.tasks import NEEDS_DOUBLES, FromPieces
+from skyfacet.workflows.cube.tasks import FromPieces
 
 
 @dataclass(frozen=True)
@@ -49,7 +49,7 @@ class SumPlaces(FromPieces):
         )
         starts = np.array([each.first for each in unit.cached(self._read_axes).bands])
         sums, found = np.zeros((places.shape[1] + 1, len(starts))), SampleSums()
-        [reader], powers = self._readers(unit), np.zeros(len(starts))
+        [reader] = self._readers(unit)
         for piece in (each for some in reader.pieces_of(unit.index) for each in some[:, None]):
             unit.check()
             [chunk] = reader.read(piece)
@@ -57,12 +57,8 @@ class SumPlaces(FromPieces):
             weights = np.broadcast_to(chunk.weights, chunk.sampling.shape).sum(axis=0, dtype=float)
             channels = starts.searchsorted(chunk.sampling.frequencies, side="right") - 1
             np.add.at(sums.T, channels, np.vstack([sums_at_places(chunk, places), weights]).T)
-            if self._has_rounded_pieces(unit):
-                np.add.at(powers, channels, weighted_powers(chunk))
         self._require_all_samples(unit, [found])
         sums[:-1] /= np.where(sums[-1] > 0, sums[-1], np.nan)
-        if is_below_rounding(sums[:-1], powers, sums[-1]):
-            return NEEDS_DOUBLES
         array = self._written(unit, sums.astype("<f4").tobytes())
         record = PlaneRecord({}, (found,), arrays=(array,))
         return Receipt(Tally(visibilities=found.samples), self._written(unit, encode(record)))
