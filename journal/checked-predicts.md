@@ -72,3 +72,22 @@ Its probes are drawn by weight. If they find weight on under six baselines, whic
 
 No result over 1e-5 of its input missed. [One below that](bugs/faintest-image-misses-without-a-warning.md) missed with no warning, and now has one. Many runs warned although they were right, since the estimates are cautious.
 Earlier seeds found [planes' remainders](bugs/remainders-of-planes-were-zero.md), a residual whose weight lay on two rows, and [an alias at the edge](bugs/alias-beside-a-source-at-the-edge.md), which are fixed.
+
+### With tapers, gains and shifts
+
+The fuzzer now also draws Briggs weights, tapers, plain gains, chains of gains and shifted centres. Of the 3,000 seeds from 910000, there was time for 2,200 at d213ba67. The table has the first 2,100.
+
+| kind | cases | repeated | warned | over 1e-5 of their input | misses |
+|---|---|---|---|---|---|
+| predicts | 525 | 4 | 24 | 492 | 0 |
+| inverts | 525 | 392 | 21 | 502 | 3 |
+| residuals | 525 | 0 | 95 | 444 | 0 |
+| planes | 257 | 137 | 14 | 243 | 2 |
+| planes of residuals | 268 | 44 | 50 | 234 | 0 |
+
+Of those, 1,045 had a shift, 741 drawn weights, 421 plain gains and 399 a chain.
+
+- Seeds 911073, 911617, 911693 and 912027 missed by up to 2.2 times, with no warning. All have a chain, [whose rounding errs alike along a baseline](bugs/rounded-gains-err-alike-along-a-row.md). We measured that for the first and the last.
+  Seeds 912131 and 912183 are planes with a chain too, and missed by four times. They were not traced.
+- Seed 911631 differed by 0.9% from the reference. It has 450 samples exactly on the edges of cells of the weights, and the two round about 200 of those to different sides. That is no error of either.
+- An earlier 200 seeds from 900000 found [an estimate that read only some channels](bugs/unscored-channels-hide-an-images-error.md), which is fixed.
