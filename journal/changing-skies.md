@@ -69,8 +69,8 @@ In sky 404 the gains reached the noise, but a step of the brightest source had b
 
 ## Light curves for more sources
 
-[Neighbours, and points beside extended emission, now have curves](bugs/gains-flatten-a-variable-source.md), and [the first survey tests for a transmitter](bugs/transmitter-passes-for-sky.md). That mends variable skies 210, 313, 320, 323, 401 and 404, and transmitters 13, 103, 204 and 402.
-Seeds from 600 were run once, after the last of those changes.
+[Neighbours, and points beside extended emission, now have curves](bugs/gains-flatten-a-variable-source.md), and [the first survey tests for a transmitter](bugs/transmitter-passes-for-sky.md). That mends variable skies 210, 313, 320, 323, 401 and 404, and transmitters 13, 103 and 402.
+Seeds from 600 were run once, before a review narrowed that test.
 
 | | 54157aa3 | now |
 |---|---|---|

@@ -37,6 +37,7 @@ Those directions count towards `--directions`, so a plan needs no more memory, b
 
 **Open.**
 
+- An independent review found four of its skies 18 to 43% noisier since more sources have curves, though more had improved. They have a jet or a halo. That was not traced.
 - Sky 301 keeps 0.92 of a ramp. The antennas' common gains took a part of it before there were directions, and give it back so slowly that they still hold 5% when the image stops improving. The expected failure is `test_a_ramp_is_given_back_before_the_cycles_end`.
 - A source beyond the number of `--directions` still has no curve, nor has an extended one. With under 20 antennas the earlier rules hold.
 - Neighbours still share one curve if the antennas lie in a line. They overlap in each dump, and with curves of their own two of eight east-west skies got a false second flare. Fitting the curves together should cure that, and was not tried.

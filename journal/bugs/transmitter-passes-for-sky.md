@@ -45,14 +45,17 @@ About 220 true lines and flares of `benchmarks.no_harm`, on five antennas or mor
 | sky | times the noise before | now | without its transmitter |
 |---|---|---|---|
 | 402 | 30 | 1.06 | not run |
-| 204 | 14 | 3.4 | 4.9 |
 | 13 | 39 | 11 | 15 |
 
 The tests are `test_a_transmitter_in_one_dump_of_a_y_stays_out_of_the_image` and `test_a_transmitter_is_never_taken_for_a_flare_or_a_line`.
-The cost is that a true flare of one dump on about 12 antennas or fewer is taken for interference if the phases of that very dump are unusually bad.
+
+An independent review found that this deleted true flares in silence on 8 to 12 antennas, if their own dumps had 25 degrees more error than the rest.
+So a flare's phases must now also be as bad as errors of 63 degrees would make them. `test_a_flare_in_bad_weather_is_not_taken_for_a_transmitter` guards that.
 
 **Open.**
 
+- Sky 204 therefore still passes for a flare, and ends at 14 times the noise, with a warning. Without that last condition it had 3.4. On 12 antennas its one dump looks like a flare with errors of 40 degrees. It is an expected failure of the test above for flares and lines.
+- The same review found that the older test of the outliers deletes a true flare of one dump in silence on 12 to 14 antennas, if it is resolved or its phases are bad. 61a1122a kept about a fifth of it, and warned. That came too late for a fix or a test.
 - Sky 319 ends at 15 times the noise, and at 3.5 without its transmitter. That is rightly rejected, but only after cleaning alone has put it into the model from which the cycles start. A false source then seems to vary, and the judge gives up the slight gains, with a warning. We traced that, and tried no fix. Its expected failure is `test_a_steady_transmitter_does_not_cost_a_run_its_slight_gains`.
 - One that only six of 24 antennas hear, over the whole band and for over half of the time, is rejected only in part. The review had 31 times the noise, with a warning, and 71 at 61a1122a. Its expected failure is `test_a_lasting_transmitter_that_six_antennas_hear_stays_out`.
 

@@ -34,6 +34,7 @@ whether errors of phase are ruled out. A single dump averages few of them away."
 
 _COHERENT = 0.5  # of the highest peak, at a flare's true place: errors of 30 degrees leave 0.75
 _WORSE_PHASES = 2.5  # times the variance of the steady sky's: true lines and flares had up to 1
+_RANDOM = 0.3  # the coherence of phases with errors of 63 degrees
 _TELLING_SHARE = 0.1  # of its peak: a fainter bin may hold only errors, and cannot tell its place
 STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
 ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
@@ -123,7 +124,7 @@ def _fit(
     point = min(filter(None, fitted), key=partial(_misfit, part, data), default=None)
     if not (point and part.is_compact(point)):
         return None
-    if not is_corrected and _is_transmitter(sky, others, part, point):
+    if not is_corrected and _is_transmitter(sky, axis, others, part, point):
         return None
     share = _LEAST[is_corrected or _shows_in_power(part, data, point)]
     least = share * float(np.median(np.abs(sky.samples["value"])))
@@ -151,16 +152,17 @@ def _fit(
 
 
 def _is_transmitter(
-    sky: Pursuit, others: NDArray[np.bool_], part: Pursuit, point: PointSource
+    sky: Pursuit, axis: Axis, others: NDArray[np.bool_], part: Pursuit, point: PointSource
 ) -> bool:
     """Return whether a loud `part` of the data shows a point no better than a transmitter would.
 
     Large errors of phase make a true one look so too, but they show in the `others` as well.
+    A flare may have worse weather than those, so its phases must also be nearly random.
     """
     fringe = part.samples, part.left, part.wave(point.l, point.m)
     data = sky.samples["value"][others]
     steady = max(float(np.sign(data * (data - sky.left[others]).conj()).real.mean()), 0)
-    if coherence_of(*fringe) >= steady**_WORSE_PHASES:
+    if coherence_of(*fringe) >= min(steady**_WORSE_PHASES, _RANDOM if axis == "time" else 1):
         return False
     return evidence_against_transmitter(*fringe) < 2 * math.log(sky.image.size / 2)  # for its peaks
 
