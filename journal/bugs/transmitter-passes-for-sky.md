@@ -55,7 +55,7 @@ So a flare's phases must now also be as bad as errors of 63 degrees would make t
 **Open.**
 
 - Sky 204 therefore still passes for a flare, and ends at 14 times the noise, with a warning. Without that last condition it had 3.4. On 12 antennas its one dump looks like a flare with errors of 40 degrees. It is an expected failure of the test above for flares and lines.
-- The same review found that the older test of the outliers deletes a true flare of one dump in silence on 12 to 14 antennas, if it is resolved or its phases are bad. 61a1122a kept about a fifth of it, and warned. That came too late for a fix or a test.
+- The same review found that the older test of the outliers deletes a true flare of one dump in silence on 12 to 14 antennas, if it is resolved or its phases are bad. 61a1122a kept about a fifth of it, and warned. That came too late for a fix. The expected failure is `test_a_resolved_flare_on_twelve_antennas_stays_in_the_image`.
 - Sky 319 ends at 15 times the noise, and at 3.5 without its transmitter. That is rightly rejected, but only after cleaning alone has put it into the model from which the cycles start. A false source then seems to vary, and the judge gives up the slight gains, with a warning. We traced that, and tried no fix. Its expected failure is `test_a_steady_transmitter_does_not_cost_a_run_its_slight_gains`.
 - One that only six of 24 antennas hear, over the whole band and for over half of the time, is rejected only in part. The review had 31 times the noise, with a warning, and 71 at 61a1122a. Its expected failure is `test_a_lasting_transmitter_that_six_antennas_hear_stays_out`.
 

@@ -50,6 +50,13 @@ def test_a_steady_transmitter_does_not_cost_a_run_its_slight_gains():
     assert case.noise_and_flux(case.selfcal())[0] < 5  # it has 3.5 without the transmitter
 
 
+@open_bug("transmitter-passes-for-sky")
+def test_a_resolved_flare_on_twelve_antennas_stays_in_the_image():
+    sky = Source(20, -30, 1.5), Source(-35, 12, 0.6), Source(-20, -30, 0.5, 3.5, dump=10)
+    run = ChangingCase(1, sky, antennas=12, dumps=24, degrees=25).selfcal()
+    assert run.image[34, 44] > 0.2  # of 0.27 Jy/beam
+
+
 def test_a_flare_in_bad_weather_is_not_taken_for_a_transmitter():
     pairs, image = np.transpose(np.triu_indices(10, 1)), ImageGeometry(128, PIXEL)
     samples = np.zeros((2, len(pairs)), SAMPLE)
