@@ -15,6 +15,7 @@ Found by: independent reviews of [the one account](../one-account.md). None lost
 In `tests/service/test_users.py`: `test_such_a_run_leaves_others_the_room_that_it_does_not_need_yet`.
 
 Two expected failures were replaced, since no right fix could pass them. One forbade a cube to grow although its owner had no quota. The other wanted room for the scratch of an ingest that had sent and announced nothing.
+An independent review found the replacements weaker, since the following cube was never sealed after giving its room back. It now is. The cube that outgrows its quota is made to by a false statistic, and a real one was seen to wait.
 
 **Cost.** A cube that 61a1122a completed past its owner's quota now waits, and fails after ten minutes in which no other run was at work. Others may take the room of an admin's later steps.
 A following cube's estimate may be half as large again as its scratch. If it selects from an ingest that has not yet described its contents, room is kept only for its planes, and it asks for the rest at the seal.

@@ -52,7 +52,7 @@ def every_kind_runs_in_its_room(desk: Desk, seed: int, most: int = CRASHES_IN_A_
             id = desk.submit("clean", f"bystander-{number}")
         desk._ask(lambda api, id=id: api.runs.amend(id, paused=True))
     cluster.store.on_effect.append(crash)
-    for kind in KINDS:
+    for kind in *KINDS, "following-cramped-clean":  # which has no batches to give up
         user._run(kind, kind)
     assert counts["runs complete"] >= len(KINDS) and counts["requests refused for lack of room"]
     assert counts["runs that freed their orphans"] >= most

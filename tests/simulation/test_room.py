@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from skyfacet.operations import MinorCycle
 from skyfacet.operations.base import Result
 from skyfacet.runtime.simulated.backends import Write
 from skyfacet.runtime.simulated.world import this_thread
@@ -177,9 +178,11 @@ def a_cube_follows_an_ingest(desk: Desk, lacking: str) -> None:
         )
         time.sleep(10)
         assert latest["run"].stored_bytes == granted_bytes(latest["run"]) == images
-    else:
-        ingest.seal()
-        assert desk.completed("run").planes
+        store.leave_room(None)
+        desk._observation = "live"
+        ingest.send(15)
+    ingest.seal()
+    assert desk.completed("run").planes
 
 
 @pytest.mark.parametrize("lacking", ["", "room", "room for another", "quota"])
@@ -287,6 +290,23 @@ def a_crash_leaves_orphans(desk: Desk, kind: str, victim: str) -> None:
 @pytest.mark.parametrize("victim", ["coordinator", "FacetWorker"])
 def test_a_runs_orphans_are_freed_when_it_needs_their_room(victim: str) -> None:
     play(a_crash_leaves_orphans, 4, "invert", victim)
+
+
+def an_orphan_arrives_before_the_psf_is_copied(desk: Desk) -> None:
+    store, arrived = desk.cluster.store, list[None]()
+
+    def arrive(*_: object) -> None:
+        if not arrived:
+            arrived.append(store.put("runs/run/checkpoints/late", bytes(store.health().free_bytes)))
+
+    before(MinorCycle, "prepare", arrive)
+    store.leave_room(kept_bytes(desk.judge.latest[desk.submit("clean", "run")]))
+    desk.wait(lambda: desk.judge.latest["run"].state == "complete", 200)
+    assert arrived
+
+
+def test_orphans_are_freed_if_a_step_has_no_room_even_to_prepare() -> None:
+    play(an_orphan_arrives_before_the_psf_is_copied, 2)
 
 
 def a_unit_always_fails_after_writing(desk: Desk) -> None:

@@ -3,6 +3,7 @@
 A pass is a thin shell, which carries out what its schedule decides. None knows any operation.
 """
 
+import time
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -12,11 +13,29 @@ from skyfacet.coordinator.passes.map import MapPass
 from skyfacet.coordinator.passes.per_facet import PerFacetPass
 from skyfacet.coordinator.passes.reduce import ReducePass
 from skyfacet.coordinator.passes.rewrite import RewritePass
+from skyfacet.coordinator.passes.room import ORPHAN_SECONDS
+from skyfacet.errors import UnavailableError
 from skyfacet.operations import operation_of
 from skyfacet.operations.base import Job, Map, PerFacet, Reduce, Rewrite
 from skyfacet.scheduler.predict import PredictSchedule
-from skyfacet.state.commits import FencedRun
+from skyfacet.state.commits import FencedRun, StepEndedError
 from skyfacet.state.runs import Runs
+from skyfacet.store import Store
+
+
+async def _prepared(operation: PerFacet, job: Job, store: Store) -> Any:
+    """Return an operation's materials. If it cannot store them, its run must look for orphans."""
+    patient_until = time.monotonic() + ORPHAN_SECONDS
+
+    def prepare() -> Any:
+        try:
+            return operation.prepare(job, store)
+        except UnavailableError as error:
+            if error.unwritten_bytes and time.monotonic() > patient_until:
+                raise StepEndedError from error
+            raise
+
+    return await retry_until_available(prepare)
 
 
 async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str) -> Pass[Any, Any]:
@@ -43,7 +62,7 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
         term_copies=plan.term_copies,
     )
     if isinstance(operation, PerFacet):
-        materials = await retry_until_available(operation.prepare, job, store)
+        materials = await _prepared(operation, job, store)
         return PerFacetPass(context, fenced, job, plan, materials)
     source = operation.model if isinstance(operation, Map | Reduce) else None
     model = await retry_until_available(source.image, store) if source else None
