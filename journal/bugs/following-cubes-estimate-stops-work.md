@@ -11,6 +11,6 @@ Found by: an independent review of [the fix that added the estimate](grants-that
 **Fix.** The plan's charge replaces the estimate. Any ingest of the same owner takes an estimate back. Batches had the same fault, and are now dropped for any Stokes parameter of their data.
 
 **Test.** In `tests/simulation/test_room.py`: `test_a_following_cube_does_not_wait_for_quota_that_only_its_estimate_takes` and `test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it`.
-In `tests/service/test_users.py`: `test_nor_is_the_ingest_of_another_stokes_parameter_that_is_sent_with_it`.
+In `tests/service/test_users.py`: `test_nor_is_an_ingest_that_is_sent_in_step_with_it`.
 
-**Cost.** None.
+**Cost.** An unrelated ingest of the same owner that fills the store takes a cube's scratch room too. The cube then waits at the seal, and fails if no room comes.

@@ -292,10 +292,16 @@ def test_an_ingest_is_not_held_back_by_the_room_of_a_run_that_awaits_it(service,
     client.put_chunk(followed, 0, chunk)
 
 
-def test_nor_is_the_ingest_of_another_stokes_parameter_that_is_sent_with_it(service, free_bytes):
+NOT_A_SIBLING = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/follower-stops-an-ingest-in-step.md"
+)
+
+
+@pytest.mark.parametrize("name", ["obs.Q", pytest.param("band2", marks=NOT_A_SIBLING)])
+def test_nor_is_an_ingest_that_is_sent_in_step_with_it(service, free_bytes, name):
     service.add_node()
     client, runs = service.client, Runs(service.catalog, service.store)
-    _, sibling = client.open("obs", NEW), client.open("obs.Q", NEW)
+    _, sibling = client.open("obs", NEW), client.open(name, NEW)
     assert not following(service, 256).warnings
     client.connection.patience = 0
     with pytest.raises(UnavailableError, match="kept for queued runs"):
