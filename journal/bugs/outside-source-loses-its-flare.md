@@ -1,6 +1,6 @@
 # A source outside the image lost its flare to its gains
 
-State: partly fixed.
+State: fixed.
 
 Found by: an independent test of the fixes to commit 61a1122a.
 
@@ -8,10 +8,10 @@ Found by: an independent test of the fixes to commit 61a1122a.
 
 **Cause.** Its own gains hold its changes, and the correction subtracts it with them. Only sources within the image were left their light curves.
 
-**Fix.** A dynamic spectrum also leaves the light curve of any such source that lies at one of its places. Other sources outside stay wholly subtracted, since their sidelobes would pass for changes elsewhere.
+**Fix.** A dynamic spectrum also leaves the light curve of any such source that lies at one of its places. So does an image of some of the times that has `--subtract`, for the sources on its pixels. The run states which they are, and its export leaves the same. Other sources outside stay wholly subtracted, since their sidelobes would pass for changes elsewhere.
 
-**What is left.** Wider snapshots with `--subtract` still lack the changes, and now say so. The same remedy would serve, but their exported residual must then use the same gains, and there was no time to test that. `test_snapshots_that_subtract_the_sky_have_a_subtracted_sources_flare` is expected to fail. Exported data lack the changes too. Snapshots that are cleaned without `--subtract` [have them](snapshots-restore-a-constant-outside-source.md).
+Snapshots that are cleaned without `--subtract` [restore the source with its changes](snapshots-restore-a-constant-outside-source.md). An export that peels the source says so, and `--no-peel` keeps all of it.
 
-**Test.** `tests/coordinator/test_directions.py::test_a_dynamic_spectrum_of_a_subtracted_source_has_its_flare`
+**Test.** `tests/coordinator/test_directions.py::test_a_dynamic_spectrum_of_a_subtracted_source_has_its_flare`, and the two tests that follow it
 
-**Cost.** A stored chain has one more field. The other places of such a run see the sidelobes of that source's changes.
+**Cost.** A stored chain has one more field. The other places or pixels of such a run see the sidelobes of that source's changes.

@@ -262,8 +262,31 @@ def test_a_dynamic_spectrum_of_a_subtracted_source_has_its_flare(client, flaring
     assert curve[2] - np.median(curve) == pytest.approx(FLUX, rel=0.07)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_snapshots_that_subtract_the_sky_have_a_subtracted_sources_flare(client, flaring) -> None:
     run = client.wait(client.invert("flare", WIDE, intervals_out=4, **flaring).id).id
     before, during = (client.image(run, f"t000{each}-image")[106, 16] for each in (1, 2))
     assert during - before == pytest.approx(FLUX, rel=0.07)
+
+
+@pytest.mark.parametrize(("image", "excess"), [(WIDE, 0.75), (IMAGE, 0)], ids=["wide", "narrow"])
+def test_an_export_has_that_flare_if_its_run_looks_at_it(client, flaring, path, image, excess):
+    during = Selection(dumps=(2, 3))
+    run = client.wait(client.invert("flare", image, selection=during, **flaring).id).id
+
+    def exported(**choices) -> np.ndarray:
+        client.export_corrected(run, path.with_name("flare.ms"), "OUT", residual=True, **choices)
+        with edit(path.with_name("flare.ms")) as main:
+            values = main.getcol("OUT")[..., [0, -1]].mean(axis=-1)
+            is_during = np.unique(main.getcol("TIME"), return_inverse=True)[1] == 2
+            uvw, weights = main.getcol("UVW"), np.zeros(values.shape)
+        for index in range(client.observation("flare").accepted.chunks):
+            at = (chunk := client.chunk("flare", index)).sampling
+            weights[at.rows, at.first_channel : at.first_channel + at.shape[1]] = chunk.weights
+        weights *= is_during[:, None] * np.isfinite(values)
+        data = np.nan_to_num(values)
+        return reference.invert(uvw, SKY.frequencies, data, weights, WIDE.size, PIXEL)
+
+    left, own = exported(), slice((WIDE.size - image.size) // 2, (WIDE.size + image.size) // 2)
+    np.testing.assert_allclose(left[own, own], client.image(run), atol=1e-6 * FLUX)
+    assert left[106, 16] / FLUX == pytest.approx(excess, abs=0.1)
+    assert exported(peel=False)[106, 16] / FLUX == pytest.approx(2, rel=0.07)

@@ -112,7 +112,7 @@ def gain_tables(
     solved = fetch_gain_table(api, made.gains, info)
     if not (isinstance(solved, ChainTable) and info.chain and info.chain.has_light_curves):
         return solved, solved
-    true_to_sky = solved.without_light_curves()
+    true_to_sky = solved.without_light_curves(made.watched)
     applied = true_to_sky if made.leaves_changes else solved
     return applied, true_to_sky if made.gains == run.id and not residual else applied
 

@@ -14,7 +14,7 @@ from skyfacet.data.planes import SPECTRAL_FRAMES
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import STOKES
 from skyfacet.science.calibration.selfcal import CONTINUUM
-from skyfacet.state.gains import LIGHT_CURVES
+from skyfacet.state.gains import LIGHT_CURVES, WATCHED
 from skyfacet.state.records import Run, Step
 
 _SELECTION = TypeAdapter(Selection)
@@ -57,6 +57,9 @@ def describe(run: Run) -> RunDescription:
         continuum_order=asked.get("fit_order"),
         gains=gains,
         leaves_changes=gains != run.id and LIGHT_CURVES in run.provenance.inputs,
+        watched=tuple(
+            each.removeprefix(WATCHED) for each in run.provenance.inputs if each.startswith(WATCHED)
+        ),
         is_calibrated=bool(gains) or run.kind in ("solve", "selfcal"),
         outliers=last.operation.get("outliers", 0.0) if last else 0.0,
         outliers_min_uv=asked.get("calibration", {}).get("min_uv", 0.0),

@@ -41,6 +41,9 @@ GAIN_CACHE_BYTES = 32 * 2**20
 CHAIN_CACHE_BYTES = 512 * 2**20
 """The most for a chain of gains, which is larger by its slopes and its directions."""
 
+WATCHED = "light curve of "
+"""Begins the name of a run's input for each source outside whose changes it leaves in its data."""
+
 LIGHT_CURVES = "light curves"
 """An input in a run's provenance, if the gains that it was given leave them in its data."""
 

@@ -54,6 +54,9 @@ class RunDescription(ResponseBody):
     )
     gains: str | None = Field(description="The run whose gains correct its data: maybe itself.")
     leaves_changes: bool = Field(description="It took the sources' light curves out of those.")
+    watched: tuple[str, ...] = Field(
+        (), description="The sources that those subtract, and whose changes it leaves too."
+    )
     is_calibrated: bool = Field(description="It has gains, or has sought them and left them at 1.")
     outliers: float = Field(description="The threshold of its last pass, or 0 if that kept all.")
     outliers_min_uv: float = Field(description="Wavelengths, below which it rejects none.")

@@ -308,15 +308,16 @@ class ChainTable(GainTable):
         bands = tuple((each, each) for each in frequencies.tolist())
         return replace(intervals, bands=bands), table.reshape(-1, len(intervals.antennas))
 
-    def without_light_curves(self) -> "ChainTable":
-        """Return a table that leaves the sources in the image their changes with time."""
+    def without_light_curves(self, watched: Sequence[str] = ()) -> "ChainTable":
+        """Return a table that leaves the sources in the image, and any `watched`, their changes."""
 
         @cache
         def row(interval: int) -> NDArray[np.void]:
             solutions = self.row(interval).copy()
             if "directions" in (solutions.dtype.names or ()):
                 solved = self.directions[: solutions["directions"].shape[1]]
-                take_out_light_curves(solutions[None], [each.inside for each in solved])
+                seen = [each.inside or each.name in watched for each in solved]
+                take_out_light_curves(solutions[None], seen)
             return solutions
 
         table = copy(self)

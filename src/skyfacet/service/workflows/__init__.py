@@ -16,7 +16,7 @@ from skyfacet.service.workflows.image import image_workflow
 from skyfacet.service.workflows.predict import predict_workflow
 from skyfacet.service.workflows.selfcal import selfcal_workflow
 from skyfacet.service.workflows.solve import solve_workflow
-from skyfacet.service.workflows.subtracted_sources import heed_subtracted_sources
+from skyfacet.service.workflows.subtracted_sources import heed_subtracted_sources, watching
 from skyfacet.workflows.base import Workflow
 
 
@@ -36,6 +36,7 @@ def build_workflow(
     if isinstance(new, NewSelfcal):
         return selfcal_workflow(builder, new, inputs)
     found = builder.find_gains(new.gains, splits_times=new.intervals_out > 1)
+    found = watching(builder, found, new)
     gains = builder.documents.gains(found) if found else None
     duties = duties_of(new).needing(builder.chain_size(found))
     heed_subtracted_sources(builder, found, new)

@@ -23,7 +23,7 @@ def dynspec_workflow(builder: WorkflowBuilder, new: NewDynspec) -> DynamicSpectr
     inputs = InvertInputs(builder.context, reading, by_channel=True)
     builder.observation, whole = inputs.whole.observation, inputs.whole
     builder.warnings += inputs.warnings
-    found = watching(builder, builder.find_gains(new.gains, splits_times=True), new.places)
+    found = watching(builder, builder.find_gains(new.gains, splits_times=True), reading, new.places)
     gains = builder.documents.gains(found) if found else None
     duties = duties_of(reading).needing(builder.chain_size(found))
     heed_subtracted_sources(builder, found, reading, new.places)

@@ -22,6 +22,7 @@ from skyfacet.service.description import describe
 from skyfacet.service.extents import extent_of
 from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.state.artifacts import StoredGains, StoredImage
+from skyfacet.state.gains import WATCHED
 from skyfacet.state.images import read_region
 from skyfacet.store import read
 
@@ -47,10 +48,7 @@ def heed_subtracted_sources(
         if not (is_run and describe(context.runs.get(new.subtract)).gains == new.gains):
             _require_model_lacks(builder, gains, model, _grid_of_solve(builder, new.gains))
     for each in sources:
-        at = direction_at(each.l, each.m, data.direction)
-        is_seen = (
-            any(_are_at(builder, at, places)) if places else on_pixels(new.image, each.l, each.m)
-        )
+        is_seen = _is_seen(builder, each.l, each.m, new, places)
         keeps_changes = each.name in gains.chain.watched
         wants_changes = places or gains.chain.leaves_changes
         if not is_seen or (new.subtract and (keeps_changes or not wants_changes)):
@@ -70,18 +68,29 @@ def heed_subtracted_sources(
 
 
 def watching(
-    builder: WorkflowBuilder, gains: StoredGains | None, places: Sequence[Direction]
+    builder: WorkflowBuilder,
+    gains: StoredGains | None,
+    new: NewInvert,
+    places: Sequence[Direction] = (),
 ) -> StoredGains | None:
-    """Return gains that subtract only the steady flux of any source at these places."""
-    if not (gains and gains.chain and gains.chain.leaves_changes):
+    """Return gains that subtract only the steady flux of the sources where a run seeks changes.
+
+    That is at its `places`, or in an image of some of the times from which the sky is subtracted.
+    """
+    if not (gains and gains.chain and gains.chain.leaves_changes and (places or new.subtract)):
         return gains
-    data = builder.observation.pointing
-    watched = tuple(
-        each.name
-        for each in gains.chain.outside_for(data)
-        if any(_are_at(builder, direction_at(each.l, each.m, data.direction), places))
-    )
+    sources = gains.chain.outside_for(builder.observation.pointing)
+    watched = tuple(e.name for e in sources if _is_seen(builder, e.l, e.m, new, places))
+    builder.fingerprints |= {WATCHED + name: builder.fingerprints["gains"] for name in watched}
     return replace(gains, chain=replace(gains.chain, watched=watched))
+
+
+def _is_seen(
+    builder: WorkflowBuilder, l: float, m: float, new: NewInvert, places: Sequence[Direction]
+) -> bool:
+    if not places:
+        return bool(on_pixels(new.image, l, m))
+    return any(_are_at(builder, direction_at(l, m, builder.observation.pointing.direction), places))
 
 
 def _are_at(builder: WorkflowBuilder, source: Direction, places: Sequence[Direction]) -> list[bool]:
