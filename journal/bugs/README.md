@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 516 bugs, 470 are fixed, 11 went with their feature, 1 was none, 13 leave a stated limit, 17 are only partly fixed, and 4 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 540 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a stated limit, 14 are only partly fixed, and 7 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -428,6 +428,7 @@ Of 516 bugs, 470 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A learner that went away kept every other member from rejoining](absent-learner-blocks-every-rejoin.md) | fixed |
 | [Runs were accepted that the store could not hold, and then waited for ever](accepted-runs-that-cannot-fit.md) | fixed |
 | [An alias beside a source at the edge missed 1e-6](alias-beside-a-source-at-the-edge.md) | fixed |
+| [`--parang` turned a field twice if CASA had since calibrated another](another-fields-applycal-clears-the-turning.md) | partly fixed |
 | [An array given as a model lost its mask and failed on its unit](array-model-ignores-its-mask.md) | fixed |
 | [A backup from a stopped disk spoke to the running members in that member's name](backup-of-a-disk-dials-live-members.md) | fixed |
 | [A backup could lack what a restored run needed](backup-omits-what-a-restored-run-needs.md) | fixed |
@@ -446,14 +447,16 @@ Of 516 bugs, 470 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [Ctrl-C left unfinished cubes in hidden folders](ctrl-c-leaves-hidden-cubes.md) | fixed |
 | [Options of exports were accepted and ignored](cube-ignores-the-primary-beam.md) | fixed |
 | [A job that writes planes did not outlast a long restart](cube-job-dies-in-a-restart.md) | fixed |
+| [A monitor's keyring that was cut short passed for an old key](cut-keyring-passes-for-an-old-key.md) | fixed |
 | [A cut-out of a cube was of its first plane alone](cut-out-of-a-cube-is-its-first-plane.md) | fixed |
 | [Decoding a plan could fail if another thread was decoding one](decoding-a-plan-can-fail.md) | fixed |
 | [Deleting an observation changed the H5parm of its run](deleting-an-observation-changes-its-h5parm.md) | fixed |
 | [A dirty cube stood for its first plane](dirty-cube-as-a-model-is-its-first-plane.md) | fixed |
 | [After a drain, a command's own cluster never ran its job](drained-node-hangs-a-job.md) | fixed |
-| [A list of sources that partly cancel missed 1e-6 in silence](drawn-source-list-misses-silently.md) | partly fixed |
+| [A list of sources that partly cancel missed 1e-6 in silence](drawn-source-list-misses-silently.md) | fixed |
 | [Dynamic spectra were judged as a continuum image](dynspec-takes-its-inputs-for-a-continuum.md) | fixed |
 | [An earlier version's gains of a set in TAI were applied 37 s out of step](earlier-gains-of-a-set-in-tai-are-37-s-off.md) | fixed |
+| [Near an edge, the restored image was not the model convolved with the beam](edge-point-is-redrawn.md) | fixed |
 | [A monitor with an empty keyring kept its old secrets through a rotation](empty-keyring-skips-the-rotation.md) | fixed |
 | [A set that was ingested with an H5parm could not be exported to](export-after-an-h5parm-is-refused-for-ever.md) | fixed |
 | [An export kept interference if the solve's model had another scale](export-keeps-interference-if-the-model-has-another-scale.md) | fixed |
@@ -464,25 +467,31 @@ Of 516 bugs, 470 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A polynomial made lines out of noise](fit-order-makes-lines-out-of-noise.md) | fixed |
 | [A few users could hold every place for planning, or all the memory for transfers](five-users-hold-every-place.md) | fixed |
 | [A flagged NaN in a new set spread through CASA](flagged-nan-leaks-through-casa.md) | fixed |
-| [A run that waited for the seal was promised the room of one image](follower-is-promised-one-image.md) | partly fixed |
+| [A run that waited for the seal was promised the room of one image](follower-is-promised-one-image.md) | fixed |
+| [A following run can stop an ingest that is sent in step with its own](follower-stops-an-ingest-in-step.md) | open |
 | [A run that followed an ingest kept the room that the ingest needed](follower-stops-its-own-ingest.md) | fixed |
 | [A following clean with --subtract was written as another kind of run](following-clean-with-subtract-exits-1.md) | fixed |
+| [A following cube's estimate of its scratch stopped the cube, or another ingest](following-cubes-estimate-stops-work.md) | fixed |
 | [A following run that could never fit waited for ever](following-run-that-cannot-fit-waits-for-ever.md) | fixed |
 | [Frequencies of unknown or differing frames were taken to agree](frames-of-frequencies-are-guessed.md) | fixed |
 | [Members whose disks filled resigned, and two of five went on acknowledging](full-disks-leave-the-catalog-on-two-of-five.md) | fixed |
 | [A source's own gains take its changes](gains-flatten-a-variable-source.md) | partly fixed |
 | [A clean with another run's gains drew a source that is not in the sky](gains-restore-a-phantom-source.md) | fixed |
 | [A UVFITS file in galactic coordinates was taken for J2000](galactic-uvfits-is-called-j2000.md) | fixed |
-| [Some runs are granted too much room, or too little](grants-that-miss-the-need.md) | open |
+| [Some runs were granted too much room, or too little](grants-that-miss-the-need.md) | fixed |
 | [Skyfacet's own H5parm was refused on a track of 13 hours](h5parm-is-refused-on-a-long-track.md) | fixed |
 | [An H5parm was applied to another night of the same set](h5parm-reaches-a-night-a-week-away.md) | fixed |
 | [Skyfacet's own H5parm of one night corrected the next](h5parm-reaches-the-next-night.md) | fixed |
 | [Ray's head ran out of files, and stopped answering](head-runs-out-of-files.md) | fixed |
 | [An image that cancels below the rounding of its imaging weights](image-below-the-rounding-of-its-weights.md) | partly fixed |
 | [An ingest took its follower's room, and the follower then took another user's](ingest-and-follower-take-anothers-room.md) | fixed |
+| [A plain clean of a jet on few antennas lost flux](jet-on-few-antennas-loses-flux.md) | fixed |
 | [A regrouped copy of several files barred a joint run's export to another set](joint-run-with-a-mixed-copy-is-not-exported.md) | fixed |
 | [The judge passes what it has not measured](judge-passes-what-it-has-not-measured.md) | fixed |
 | [A voter or an OSD that was 10 s late was given up](late-disk-is-given-up.md) | fixed |
+| [Tiles that a woken node stored after the sweep stayed for ever](late-tiles-outlast-the-sweep.md) | fixed |
+| [A worker that was given up can still store more than was kept for its run](late-writes-pass-a-runs-room.md) | open |
+| [Three leads that were not borne out](leads-that-were-not-borne-out.md) | no bug |
 | [Light curves were left in the wrong jobs and exports](light-curves-go-to-the-wrong-uses.md) | fixed |
 | [A limit on reads costs right answers](limit-on-reads-costs-answers.md) | fixed |
 | [A source outside was badly subtracted from line channels at the end of a band](line-at-the-band-end-keeps-a-source-outside.md) | fixed |
@@ -493,6 +502,7 @@ Of 516 bugs, 470 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A model swung wildly in a window that was all named as lines](model-swings-in-a-window-of-lines.md) | partly fixed |
 | [A mosaic dimmed a source that one run's gains subtract](mosaic-dims-a-source-that-gains-subtract.md) | fixed |
 | [A mosaic joined runs that do not show one sky](mosaic-joins-unlike-runs.md) | fixed |
+| [A mosaic of Q or U near a pole lost polarised flux](mosaic-near-the-pole-depolarises.md) | fixed |
 | [A mosaic of planes averaged its beam over flagged channels](mosaic-of-planes-ignores-flags-in-its-beam.md) | fixed |
 | [A mosaic refused runs that do show one sky](mosaic-refuses-a-pointing-that-lost-an-outlier.md) | fixed |
 | [Sources at the rim of a wide band were corrected for the wrong spectrum](mosaic-rim-in-a-wide-band.md) | fixed |
@@ -503,19 +513,24 @@ Of 516 bugs, 470 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A node's key for Ceph was of a kind that may forge an administrator's](nodes-key-can-forge-an-admins.md) | fixed |
 | [The noise was measured on an image that had been cleaned below it](noise-map-is-far-too-low-after-a-deep-clean.md) | fixed |
 | [A DS9 region whose label was a number ended in a traceback](numbered-regions-crash.md) | fixed |
+| [After an upgrade, an old default counted as the user's choice](old-default-becomes-a-choice.md) | fixed |
 | [A node that was left running could commit once to a restored catalog](old-node-commits-to-a-restored-catalog.md) | fixed |
 | [`delete --older-than` deleted the run or the model that a remaining run went on from](older-than-takes-an-input.md) | fixed |
+| [One node let a user pass --max-runs](one-node-passes-max-runs.md) | fixed |
 | [One user's survey held up every other user's solves](one-survey-holds-up-every-solve.md) | fixed |
 | [Jobs accepted options that they then ignored](options-accepted-and-ignored.md) | fixed |
-| [After a crash, a run's own orphans took its room](orphans-take-a-runs-room.md) | partly fixed |
-| [A source outside the image lost its flare to its gains](outside-source-loses-its-flare.md) | partly fixed |
+| [After a crash, a run's own orphans took its room](orphans-take-a-runs-room.md) | fixed |
+| [A source outside the image lost its flare to its gains](outside-source-loses-its-flare.md) | fixed |
 | [Skyfacet's own series of models could lack its end](own-last-sub-bands-missing-unnoticed.md) | fixed |
 | [A cube's own model was read back as another spectrum](own-model-of-a-flagged-plane-spoils-the-others.md) | fixed |
+| [A command printed its own server's log](own-servers-log-reaches-the-terminal.md) | fixed |
 | [The page gave a self-calibration's first PSF](page-gives-the-first-psf.md) | fixed |
 | [`--parang` was refused for a column that Skyfacet had made from DATA](parang-is-refused-for-our-own-unturned-column.md) | fixed |
 | [`--parang` took one date's pole for all the nights of a set](parang-takes-one-pole-for-all-nights.md) | fixed |
 | [A source at a model's edge, or a part of one, was still subtracted twice](part-of-a-source-is-subtracted-twice.md) | fixed |
+| [A pause could not save a finished facet of a cube's scatter](pause-cannot-save-a-finished-scatter.md) | fixed |
 | [A pause that had found no room was not tried again when room was freed](pause-is-not-retried-when-room-is-freed.md) | fixed |
+| [The beam's correction is wrong for Q and U that rotate within the band](pb-of-a-rotating-q.md) | open |
 | [A branch with plain solves dropped its parent's sources outside, and diverged](plain-branch-drops-sources-outside.md) | fixed |
 | [The plan of a cube needed a fence](plan-of-a-cube-needs-a-fence.md) | fixed |
 | [`--parang` kept the north of the pointing, and turned data twice](polarisation-keeps-the-old-north.md) | fixed |
@@ -524,10 +539,12 @@ Of 516 bugs, 470 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [A predict of one field gave the others a model of 0](predict-zeroes-the-calibrators-model.md) | fixed |
 | [A Python export failed under a default timeout for sockets](python-export-fails-under-a-default-timeout.md) | fixed |
 | [Sound sets were refused for rows or units that do not matter](pyuvdatas-sets-are-refused.md) | fixed |
-| [A predict that the last release had accepted was not checked](queued-predict-of-the-last-release-misses-silently.md) | partly fixed |
+| [An invert with `--parang` that 61a1122a had accepted kept the old north](queued-parang-keeps-the-old-north.md) | fixed |
+| [A predict that the last release had accepted was not checked](queued-predict-of-the-last-release-misses-silently.md) | fixed |
 | [A raylet could kill another program that had taken a dead worker's id](raylet-kills-a-reused-id.md) | fixed |
 | [A source just outside a rectangle was neither cleaned nor subtracted](rectangle-keeps-a-source-outside.md) | fixed |
 | [Refinements ignored --reference and --min-baselines](refinements-ignore-reference-and-min-baselines.md) | fixed |
+| [A region that crosses the image's edge fails the run](region-across-the-edge.md) | fixed |
 | [A regrouped copy forgot how its original was ingested](regrouped-copy-forgets-its-ingest.md) | fixed |
 | [A self-calibration that gave its gains up still wrote their image](rejected-image-keeps-its-name.md) | fixed |
 | [The mean of planes that cancel kept their rounding](remainders-of-planes-were-zero.md) | fixed |
@@ -540,24 +557,31 @@ Of 516 bugs, 470 are fixed, 11 went with their feature, 1 was none, 13 leave a s
 | [Two ways of restoring revived revoked tokens](restores-revive-tokens.md) | fixed |
 | [A bright point hid a faint subtracted source from a mosaic's check](ripples-hide-a-source-from-a-mosaic.md) | open |
 | [In a rolling upgrade, a node dropped an option, and the run completed with a wrong image](rolling-upgrade-drops-fields.md) | fixed |
+| [Rounded gains err alike in all of a baseline's samples](rounded-gains-err-alike-along-a-row.md) | open |
 | [A scrub or a backup upgraded the catalog, which its own release then refused](scrub-and-copy-upgrade.md) | fixed |
 | [A self-calibration against a useless model failed in its last step](selfcal-divides-by-zero.md) | fixed |
 | [The printed settings of a dynamic spectrum or a regrouping could not be used](settings-do-not-repeat-a-dynspec.md) | fixed |
 | [Printed settings turned a self-calibration's thresholds back on](settings-turn-thresholds-back-on.md) | fixed |
 | [Four silent nodes at the head of the list stopped a client, although others answered](silent-nodes-stop-a-client.md) | fixed |
+| [A slack of a quarter refused runs that fit](slack-refuses-runs-that-fit.md) | fixed |
+| [A clean that diverged slowly gave its worst image](slow-divergence-is-kept.md) | partly fixed |
 | [With four copies or more, small objects were acknowledged on three](small-objects-on-three-copies.md) | fixed |
 | [A deeply cleaned cube held every gridder, and another user's tiny run did not start](small-run-waits-for-planes.md) | fixed |
 | [Cleaned snapshots drew a variable source at a constant flux](snapshots-restore-a-constant-outside-source.md) | fixed |
 | [A solve judged its model by channels that were not selected](solve-judges-a-model-by-unselected-channels.md) | fixed |
 | [A sparse H5parm reached 12 days past its last solution](sparse-h5parm-reaches-beyond-its-end.md) | fixed |
 | [Aligning uneven channels smeared a line](spectral-frame-smears-uneven-channels.md) | fixed |
+| [A steady jet on a line of antennas is taken to vary, and good gains are given up](steady-jet-is-taken-to-vary.md) | open |
+| [Thinning dropped whole dumps of a large array](thinning-drops-whole-dumps.md) | fixed |
 | [Times in TAI were labelled UTC](times-in-tai-are-labelled-utc.md) | fixed |
 | [With an erasure code, one unfinished write kept a site from healing](torn-coded-write-leaves-site-unhealthy.md) | fixed |
 | [A transmitter's interference passes for sky, and is put back for the final clean](transmitter-passes-for-sky.md) | partly fixed |
 | [After an orderly shutdown, two empty disks left sealed data unreadable](two-empty-disks-after-a-shutdown-strand-data.md) | fixed |
 | [A monitor with a damaged database crashed for ever](unreadable-monitor-is-never-refilled.md) | fixed |
+| [An image's error was estimated from only a third of its channels](unscored-channels-hide-an-images-error.md) | fixed |
 | [Another window changed how a model was aligned](unselected-window-changes-an-aligned-model.md) | fixed |
 | [The viewer misnumbered a rectangle's pixels, and rounded fine positions](viewer-misplaces-pixels.md) | fixed |
 | [A job with `--weights-from SIGMA` reused an ingest by `WEIGHT`](weights-from-sigma-reuses-the-other-ingest.md) | fixed |
-| [Multiscale cleaning diverged in fields of 30 degrees](wide-field-gaussians.md) | open |
+| [Multiscale cleaning diverged in fields of 30 degrees](wide-field-gaussians.md) | fixed |
 | [A wider clean with another run's gains did not list its brightest source](wider-clean-lacks-its-brightest-source.md) | fixed |
+| [A run withheld its progress, and said that it had lost none](withheld-progress-with-none-lost.md) | fixed |

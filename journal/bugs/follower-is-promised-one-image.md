@@ -1,6 +1,6 @@
 # A run that waited for the seal was promised the room of one image
 
-Scripts: none. State: partly fixed. Its scratch is still reserved only at the seal.
+Scripts: none. State: fixed. [Its scratch](grants-that-miss-the-need.md) is reserved as the chunks arrive.
 
 Found by: an independent review of commit 8cf52825.
 

@@ -1,6 +1,6 @@
 # An image that cancels below the rounding of its imaging weights
 
-Found while reproducing the limits of [a source outside the image](source-outside-the-image.md). State: fixed, but for dynamic spectra.
+Found while reproducing the limits of [a source outside the image](source-outside-the-image.md). State: partly fixed, since dynamic spectra are not.
 
 Found by: an independent review of commit 61a1122a listed it, by reading.
 
