@@ -110,6 +110,16 @@ def test_a_selfcals_corrected_data_keep_the_changes_and_its_residual_is_its_own(
     assert monday - tuesday == pytest.approx(1.2, rel=0.07)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/corrected-data-do-not-give-the-runs-image.md",
+)
+def test_a_selfcals_corrected_data_are_those_that_it_imaged(client, folder, solved):
+    dirty = client.image(client.wait(client.invert(list(NIGHTS), IMAGE, gains=solved).id).id)
+    assert reference.error(dirty, exported_image(client, folder, solved, list(NIGHTS))) <= 1e-6
+
+
 def test_the_gains_of_the_whole_field_have_no_part_of_the_change(client, solved):
     table = client.gain_table(solved)
     gains = table.evaluate(np.mean(table.intervals.times, axis=1), SKY.frequencies)

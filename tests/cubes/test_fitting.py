@@ -87,6 +87,17 @@ def test_a_fit_does_not_pass_through_a_line_and_take_the_bands_end_for_one(count
     assert abs(left[line < 1]).max() < 10
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/fit-order-dims-a-line-at-the-bands-end.md",
+)
+@pytest.mark.parametrize(("count", "order"), [(16, 3), (32, 5)])
+def test_a_line_that_touches_the_bands_end_keeps_its_flux(count, order):
+    line, left = fitted_gaussians(count, order, 0.1)
+    assert left[line > 5].mean() == pytest.approx(line[line > 5].mean(), rel=0.04)
+
+
 def test_an_image_of_two_strips_is_fitted_as_a_whole(client):
     line = 50 * (abs(np.arange(20) - 9) < 2)
     push_blocks(client, "wide", SKY, [(uvw, f, v + line, w) for uvw, f, v, w in blocks_of()])
