@@ -6,13 +6,13 @@ The two commits took turns for three rounds on a fresh machine with 32 AMD EPYC 
 
     python -m benchmarks.main_job standin --set size=4096 --set dumps=16 --nodes 4 --cores-per-node 8 --seed 910901
 
-| | 61a1122a | dc39232a |
+| | 61a1122a | 9bb1a6c7 |
 |---|---|---|
-| ingest, millions of visibilities a second | 40, 69, 82 | 65, 79, 81 |
-| invert, seconds | 2.80, 3.37, 2.95 | 3.21, 3.14, 3.05 |
-| predict, seconds | 3.58, 3.61, 3.41 | 4.89, 4.12, 4.24 |
-| of which fixed | 0.62, 0.72, 0.71 | 1.84, 1.50, 1.54 |
-| predict's marginal rate, millions a second for each core | 5.4, 5.5, 5.9 | 5.2, 6.1, 5.9 |
+| ingest, millions of visibilities a second | 34, 73, 64 | 69, 69, 67 |
+| invert, seconds | 4.10, 3.26, 3.59 | 3.47, 3.43, 3.45 |
+| predict, seconds | 4.21, 3.58, 3.99 | 4.77, 4.72, 4.68 |
+| of which fixed | 0.91, 0.75, 0.84 | 1.76, 1.72, 1.84 |
+| predict's marginal rate, millions a second for each core | 4.8, 5.6, 5.1 | 5.3, 5.3, 5.6 |
 
 Every count was exact. The errors were 2.8e-8 for inverts, and 1.5e-7 to 1.6e-7 for predicts, with either commit.
 

@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 540 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a stated limit, 14 are only partly fixed, and 7 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 542 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a stated limit, 14 are only partly fixed, and 9 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -444,6 +444,7 @@ Of 540 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [Cleaning stopped after two rounds, at 500 times the noise](cleaning-stops-after-a-shallow-round.md) | fixed |
 | [A common beam dimmed points that were not cleaned](common-beam-dims-points-in-a-dirty-cube.md) | fixed |
 | [A notebook could not copy a set that it had open to write](copy-is-refused-while-the-caller-has-the-set.md) | fixed |
+| [A self-calibration's corrected data do not give its image](corrected-data-do-not-give-the-runs-image.md) | open |
 | [Ctrl-C left unfinished cubes in hidden folders](ctrl-c-leaves-hidden-cubes.md) | fixed |
 | [Options of exports were accepted and ignored](cube-ignores-the-primary-beam.md) | fixed |
 | [A job that writes planes did not outlast a long restart](cube-job-dies-in-a-restart.md) | fixed |
@@ -462,6 +463,7 @@ Of 540 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [An export kept interference if the solve's model had another scale](export-keeps-interference-if-the-model-has-another-scale.md) | fixed |
 | [Data that CASA had turned were turned again once Skyfacet had exported them](exported-copy-is-turned-twice.md) | fixed |
 | [An image under 1e-5 of its input missed without a warning](faintest-image-misses-without-a-warning.md) | fixed |
+| [A polynomial dims a line that touches the band's end](fit-order-dims-a-line-at-the-bands-end.md) | open |
 | [A polynomial bent through a broad line](fit-order-eats-a-broad-line-in-mid-band.md) | fixed |
 | [A polynomial took the wing of a line near the band's end](fit-order-eats-the-wing-of-a-line-near-the-end.md) | fixed |
 | [A polynomial made lines out of noise](fit-order-makes-lines-out-of-noise.md) | fixed |
