@@ -20,6 +20,7 @@ from skyfacet.service.limits import MIB, Limits
 from skyfacet.state import chunk_table, table_sample
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import Run
+from skyfacet.state.room import grant_for_plan
 from skyfacet.state.table_sample import TableSample
 from tests.support.cancelling import BAND, push
 from tests.support.planning import plan_once
@@ -69,11 +70,13 @@ def test_it_ends_up_with_the_plans_that_the_request_would_have_made(service, con
     assert context.runs.get("run").provisional and (status.state, status.progress) == ("queued", 0)
     assert new.selection or status.chunks == SIMULATION.chunk_count
     assert service.client.submit("run", new) == status
-    place = context.runs.tickets()["run"].accepted
+    place, sampled = context.runs.tickets()["run"].accepted, context.runs.get("run")
 
     run, direct = planned(context, "run"), admission.build_submission(context, "run", new)
 
-    granted = status.stored_bytes if status.stored_bytes < run.stored_bytes else None
+    left = grant_for_plan(sampled, direct.run)  # a sample may foresee too little overhead
+    assert left <= status.stored_bytes
+    granted = left if left < run.stored_bytes else None
     assert run == replace(direct.run, submitted=run.submitted, room_bytes=granted)
     assert context.runs.tickets()["run"] == replace(direct.ticket, accepted=place)
     assert all(context.store.get(ref.key) == data for ref, data in direct.documents.items())
