@@ -106,7 +106,7 @@ def test_an_earlier_clean_that_subtracted_is_read_as_one_that_continues(
 
 
 def miss_in_a_far_window(client, index, noise, seed=0, first=1e9, step=7e6):
-    """Clean a point in 16 channels, and return its model's error at 1.42 GHz, where it has 1 Jy."""
+    """Clean a point in 16 channels, and return what `subtract` leaves at 1.42 GHz of its 1 Jy."""
     band = np.r_[first + step * np.arange(16), 1.42e9 + 1e5 * np.arange(4)]
     spectrum, dice = (band / 1.42e9) ** index, np.random.default_rng(seed)
     blocks = [
@@ -116,7 +116,7 @@ def miss_in_a_far_window(client, index, noise, seed=0, first=1e9, step=7e6):
     push(client, name := f"beyond{noise}-{seed}-{first:.0f}", JULY, blocks)
     lines, cleaning = Selection(line_channels="0:16~19"), replace(DEEP, auto_threshold=3)
     model = client.wait(client.invert(name, IMAGE, selection=lines, cleaning=cleaning).id).id
-    run = client.wait(client.predict(name, model).id).id
+    run = client.wait(client.predict(name, model, as_subtracted=True).id).id
     return abs(client.predicted_chunk(run, 1).visibilities - 1).max()
 
 
@@ -129,6 +129,5 @@ def test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others(client):
     assert max(misses) < 0.4  # of which a straight line has 0.07, and its noise 0.13
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_a_model_follows_a_power_law_into_line_channels_far_beyond_the_others(client):
     assert miss_in_a_far_window(client, -1.5, 0) < 0.04

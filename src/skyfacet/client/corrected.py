@@ -298,11 +298,21 @@ def sky_chunks(
 
     has_other = residual and made.model.has_continuum
     chunks = whole(has_other)
+    if residual and made.model.is_extended and not has_other:
+        chunks, has_other = map(partial(_with_lines_of, made.selection), chunks, whole(True)), True
     if flag_outliers:
         judged, other = (whole(False), chunks) if has_other else (chunks, None)
         chunks = with_outliers_marked(api, run, destination, judged, table, other)
     blanks = residual and is_limited
     return map(partial(_blank_unselected, made.selection), chunks) if blanks else chunks
+
+
+def _with_lines_of(selection: Selection, fitted: Chunk, extended: Chunk) -> Chunk:
+    """Join the run's own model, in the channels that it imaged, to that which reaches its lines."""
+    own = fitted.sampling
+    imaged = selection.continuum(own.window, own.first_channel, own.frequencies.tolist())
+    values = np.where(imaged, fitted.visibilities, extended.visibilities)
+    return replace(fitted, visibilities=values)
 
 
 def _blank_unselected(selection: Selection, chunk: Chunk) -> Chunk:

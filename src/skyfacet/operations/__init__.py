@@ -14,6 +14,7 @@ from skyfacet.operations.base import Map, Operation, Reduce
 from skyfacet.operations.batches import InvertBatch, JoinBatches
 from skyfacet.operations.copy import Copy
 from skyfacet.operations.density import Density
+from skyfacet.operations.extend import Extend
 from skyfacet.operations.invert import Invert, Psf
 from skyfacet.operations.minor_cycle import MinorCycle
 from skyfacet.operations.outliers import MeasureOutliers
@@ -34,6 +35,7 @@ OPERATIONS: list[type[Operation]] = [
     Average,
     Copy,
     Density,
+    Extend,
     Gather,
     Invert,
     InvertAndSurvey,

@@ -13,6 +13,7 @@ from skyfacet.api.schemas.description import Product
 from skyfacet.data.planes import SPECTRAL_FRAMES
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import STOKES
+from skyfacet.operations.extend import EXTENDED
 from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.state.gains import LIGHT_CURVES, WATCHED
 from skyfacet.state.records import Run, Step
@@ -85,4 +86,5 @@ def _whole_model(run: Run) -> WholeModel:
         is_subtracted=bool(asked.get("subtract")),
         is_cleaned=bool(asked.get("cleaning")) or run.cleans,
         has_continuum=CONTINUUM in run.agenda.aliases,
+        is_extended=bool(run.result_of(EXTENDED)),
     )

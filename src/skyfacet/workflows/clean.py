@@ -5,10 +5,12 @@ from typing import Any, Generic, TypeVar
 
 from skyfacet.operations import Density, Invert, MinorCycle, Psf, Residual, Restore
 from skyfacet.operations.base import Dataset, Input, Operation
+from skyfacet.operations.extend import EXTENDED, Extend
 from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.science.deconvolution import MAX_ITERATIONS, Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor, chance_peak
 from skyfacet.science.noise_map import CleaningDepth
+from skyfacet.science.power_laws import Extension
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.store import Ref
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow, finer_of
@@ -26,6 +28,8 @@ left, and with a higher peak."""
 NEARLY = 2.0
 """Within this factor, a round has reached its automatic threshold. Among many pixels, the peaks of
 the noise keep it from ever doing so exactly."""
+
+_BEFORE_EXTENDING = "unextended-image"
 
 C = TypeVar("C", bound=Candidate)
 
@@ -50,6 +54,7 @@ class Clean(Workflow):
     gains: Input | None = None
     band_edges: tuple[float, ...] = ()  # Hz, of the sub-bands that minor cycles join
     inherits_finer: bool = False  # its dirty image is a copy of one that needed a finer kernel
+    extension: Extension | None = None  # to line channels that lie beyond all the others
 
     def needs_finer(self, history: StepHistory) -> bool:
         """Return whether the dirty image needed a finer kernel, as every later image then does."""
@@ -58,9 +63,14 @@ class Clean(Workflow):
     def steps(self, history: StepHistory) -> None:
         try:
             candidate = _with_any_shortfall(self.recipe(history))
+            candidate = Cleaner[Candidate](self, history).with_extended_model(candidate)
         except _UnfinishedError as stop:
             candidate = stop.candidate
-            self.forecast(Forecaster(history, self.band_edges, candidate.gains), candidate)
+            ahead = Forecaster(history, self.band_edges, candidate.gains)
+            self.forecast(ahead, candidate)
+            if extend := self.extending(ahead.under_way.result):
+                ahead.expect(EXTENDED, extend, self.data)
+                ahead.image(self.cleaning, self.data, _BEFORE_EXTENDING)
         history.warnings += candidate.warnings
         for each in history.outcomes:
             each.discarded = each.finished and each not in candidate.steps + candidate.beside
@@ -79,6 +89,13 @@ class Clean(Workflow):
         if all(each.kind != "restored" for each in ahead.history.outcomes):
             ahead.major_cycles(CLEANING, self.cleaning, self.data)
         ahead.image(self.cleaning, self.data)
+
+    def extending(self, model: Input) -> Extend | None:
+        """Return the operation that carries a model to the lines. A flat one has no slope."""
+        terms = self.cleaning.terms_for(self.band_edges)
+        if not (self.extension and terms > 1):
+            return None
+        return Extend(model=model, terms=terms, extension=self.extension)
 
     def share_done(self, history: StepHistory) -> float:
         done = sum(each.effort for each in history.outcomes if each.finished and not each.is_coarse)
@@ -173,6 +190,16 @@ class Cleaner(Generic[C]):
         self.history.rename(image, "modelless-image")
         candidate = self.idle_round(restored, "model-0", self.latest_series)
         return self.run(candidate, "image", image.operation, image.data)
+
+    def with_extended_model(self, restored: C) -> C:
+        """Add the model that `--subtract` takes, if there are lines beyond the fitted channels."""
+        image, model = restored.last, (restored.beside or restored.rounds)[-1]
+        if not (extend := self.settings.extending(model.result)):
+            return restored
+        self.history.rename(image, _BEFORE_EXTENDING)  # a run ends with its image
+        beside = *restored.beside, self.run(restored, EXTENDED, extend, image.data).last
+        restored = replace(restored, steps=restored.steps[:-1], beside=beside)
+        return self.run(restored, "image", image.operation, image.data)
 
     # What self-calibration decides otherwise
 

@@ -63,8 +63,8 @@ class Forecaster:
                 name = f"{prefix}-{label_of(series, place)}"
                 self.expect(name, operation, data, series, CHANCE_OF_ANOTHER ** (place - first))
 
-    def image(self, cleaning: Cleaning, data: Dataset) -> None:
-        self.expect("image", Restore(**self._cleaned, cleaning=cleaning), data)
+    def image(self, cleaning: Cleaning, data: Dataset, name: str = "image") -> None:
+        self.expect(name, Restore(**self._cleaned, cleaning=cleaning), data)
 
     @property
     def _cleaned(self) -> dict:

@@ -27,6 +27,11 @@ class WholeModel(ResponseBody):
     has_continuum: bool = Field(
         default=False, description="It has also cleaned one without the channels of faint lines."
     )
+    is_extended: bool = Field(
+        default=False,
+        description="It has the product `extended`, for line channels beyond all the others. "
+        "`subtract` reads that before any other.",
+    )
 
 
 class RunDescription(ResponseBody):

@@ -30,6 +30,7 @@ from skyfacet.data.sky import (
 from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.operations.base import Dataset, Input, Precision
 from skyfacet.operations.density import WeighingMemory
+from skyfacet.operations.extend import EXTENDED
 from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.operations.refine_memory import ChainSize
 from skyfacet.operations.solve import Solver
@@ -273,6 +274,8 @@ class WorkflowBuilder:
                 product = "model" if cleans else "image"
                 if id == self.subtracted and CONTINUUM in run.agenda.aliases:
                     product = CONTINUUM
+                if id == self.subtracted and run.result_of(EXTENDED):
+                    product = EXTENDED
                 model = runs.manifest(run, product).image
         if model is None:
             raise NotFoundError(

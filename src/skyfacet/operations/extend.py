@@ -1,0 +1,62 @@
+"""Extend: a model with more terms, which follows power laws into a window of lines."""
+
+from dataclasses import dataclass, replace
+from itertools import chain, product
+
+import numpy as np
+
+from skyfacet.operations.base import Facet, Input, PassResults, PerFacet, Result
+from skyfacet.science.power_laws import MARGIN, Extension, extended_count
+from skyfacet.state.images import read_region
+from skyfacet.store import Ref
+
+EXTENDED = "extended"
+"""The name of the step, and so of its product."""
+
+_BLOCK = 256  # pixels along a side that are worked on at once
+
+
+@dataclass(frozen=True, kw_only=True)
+class Extend(PerFacet):
+    """Give a cleaned model the terms that its band was too narrow to fit."""
+
+    KIND = EXTENDED
+
+    model: Input
+    terms: int  # of that model
+    extension: Extension
+
+    @property
+    def planes(self) -> int:
+        return 1 + extended_count(self.terms)
+
+    def finish(self, facet: Facet, state: None, orders: None) -> list[Ref | None]:
+        model, region = self.model.image(facet.store), facet.job.layout.facet_region(facet.index)
+        assert model.terms
+        whole = read_region(facet.store, model, *region)
+        wider = [slice(max(e.start - MARGIN, 0), e.stop + MARGIN) for e in region]
+        size = model.geometry.size
+        lacking = [(max(MARGIN - e.start, 0), max(e.stop + MARGIN - size, 0)) for e in region]
+        terms = [
+            np.pad(read_region(facet.store, model.plane(each), *wider), lacking)
+            for each in model.term_planes
+        ]
+        out = np.zeros((extended_count(len(terms)), *whole.shape), np.float32)
+        side, inner = _BLOCK + 2 * MARGIN, slice(MARGIN, -MARGIN)
+        for y, x in product(*(range(0, each, _BLOCK) for each in whole.shape)):
+            block = np.array([each[y : y + side, x : x + side] for each in terms])
+            extended = self.extension.of(block, model.terms)
+            out[:, y : y + _BLOCK, x : x + _BLOCK] = extended[:, inner, inner]
+        planes = enumerate([whole, *out])
+        return [facet.write_tile(each, plane) if each.any() else None for plane, each in planes]
+
+    def result(self, gathered: PassResults) -> Result:
+        model = self.model.image(gathered.store)
+        assert model.terms
+        image = replace(
+            model,
+            tile=gathered.job.layout.facet_size,
+            tiles=tuple(chain.from_iterable(zip(*gathered.parts, strict=True))),
+            terms=replace(model.terms, count=extended_count(model.terms.count)),
+        )
+        return Result(gathered.manifest_like(self.model, image=image), {})
