@@ -1,21 +1,35 @@
 # A polynomial dims a line that touches the band's end
 
-State: open. It is worse than at 61a1122a.
+State: partly fixed. The spectrum cannot decide what is left.
 
 Found by: the measurements of [an earlier fix](fit-order-eats-the-wing-of-a-line-near-the-end.md).
 
-**How it shows.** A Gaussian line is a tenth of the band wide, and lies a tenth of the way along it. These are the shares of its flux that `--fit-order` keeps, in 144 pixels.
+**How it showed.** A Gaussian line is a tenth of the band wide, and lies a tenth of the way along it. `--fit-order` kept as little as 59% of its flux, where 61a1122a had kept 98% on average.
 
-| planes, order | height in sigmas | 61a1122a | now |
-|---|---|---|---|
-| 16, 2 | 10 | 95% | 82% |
-| 24, 2 | 10 | 93% | 75% |
-| 16, 3 | 100 | 101% | 90% |
-| 32, 5 | 100 | 98% | 59% |
-| 64, 5 | 100 | 92% | 75% |
+**Cause.** [Bins go back into a loose fit](fit-order-makes-lines-out-of-noise.md) unless they stand clear of its noise. A bin on the line's flank often went first. The fit then overshot the last plane, which passed for a second line of the opposite sign.
 
-**Cause.** [Bins go back into a loose fit](fit-order-makes-lines-out-of-noise.md) unless they stand clear of its noise. The fit is loosest at the end, so the line's outer wing goes back, and the fit climbs it.
+**Fix.** In choosing the bin, a miss at the band's end that is opposite to a line counts five times. Each cell has the mean share of the flux that was kept in 144 pixels, the rms error of that share, and the highest error in sigmas.
 
-**Fix.** None yet. Name such a line with `--line-channels`.
+| planes, order | height in sigmas | 61a1122a | before | now |
+|---|---|---|---|---|
+| 16, 2 | 10 | 98%, 39%, 7 | 85%, 21%, 4 | 87%, 18%, 4 |
+| 24, 2 | 10 | 95%, 20%, 5 | 87%, 23%, 7 | 91%, 16%, 4 |
+| 16, 3 | 100 | 102%, 13%, 27 | 91%, 12%, 26 | 91%, 12%, 26 |
+| 32, 5 | 100 | 99%, 35%, 108 | 62%, 41%, 145 | 93%, 7%, 10 |
+| 64, 5 | 30 | 36%, 75%, 71 | 69%, 42%, 67 | 90%, 12%, 6 |
+| 64, 5 | 100 | 90%, 23%, 79 | 75%, 29%, 79 | 94%, 6%, 9 |
 
-**Test.** `tests/cubes/test_fitting.py::test_a_line_that_touches_the_bands_end_keeps_its_flux` is expected to fail.
+**Tried in vain.** We judged each on Gaussian, flat and P Cygni profiles, at four distances from the end.
+
+| attempt | why it was dropped |
+|---|---|
+| The last bin goes back first, always or if it is within three sigmas | A line of 100 sigmas that peaks there kept nothing at order 5 in 32 planes, instead of 68% |
+| Misses of the rarer sign count three times, wherever they are | P Cygni profiles got errors of 27 sigmas instead of 7 |
+| Three sigmas keep a bin out if the doubted bins together are clearly no polynomial | It changed nothing: such a fit passes through the whole line |
+
+**What is left.** The last plane goes back with the line's wing in it, which costs the 6 to 13% above. A line that peaks in the last plane is lost if it is under six sigmas of the fit that lacks it: at order 5 in 32 planes, one of 30 sigmas keeps nothing.
+Such a spectrum is as close to a polynomial as noise is in some pixels of any image. 61a1122a kept that line on average, with a scatter of 38%, and for the same reason made lines of 72 sigmas from noise. Name such a line with `--line-channels`, as the guide has always asked.
+
+**Test.** In `tests/cubes/test_fitting.py`, `test_a_fit_of_high_order_does_not_climb_a_line_that_touches_the_bands_end`. `test_a_line_that_touches_the_bands_end_keeps_its_flux` asks for 4%, and is still expected to fail.
+
+**Cost.** At order 5 in 32 planes, a line of 100 sigmas that peaks in the last plane is badly wrong in 24% of its pixels instead of 11%. It was 27% at 61a1122a.

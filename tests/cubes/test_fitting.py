@@ -87,6 +87,14 @@ def test_a_fit_does_not_pass_through_a_line_and_take_the_bands_end_for_one(count
     assert abs(left[line < 1]).max() < 10
 
 
+@pytest.mark.parametrize("count", [32, 48, 64])
+@pytest.mark.parametrize("place", [0.1, 0.9])
+def test_a_fit_of_high_order_does_not_climb_a_line_that_touches_the_bands_end(count, place):
+    line, left = fitted_gaussians(count, 5, place)
+    assert (left[line > 5].sum(axis=0) / line[line > 5].sum()).min() > 0.85
+    assert abs(left - line[:, None, None]).max() < 15
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

@@ -34,6 +34,7 @@ _SIGMAS_PER_DEVIATION = 1.4826
 _LEFT_OUT = 1e-9  # the weight of such a bin, which keeps the fit determined
 _PARTS = 16  # of the band, of which trial fits leave some out
 _MOST_LEVERAGE = 1.0  # the fit's variance at a bin that it lacks, over that of the bin itself
+_OVERSHOOT = 4  # how many more times such a miss counts: see `_cost_of_lines`
 _TINY = np.finfo(float).tiny
 _ODDS = 1e4  # by which such a fit must be likelier than the first
 
@@ -86,7 +87,7 @@ def _steady_fit(
 
     They go back one at a time, as each may show that the next holds a line. A loose fit is about as
     close to any of them, so the first is that which leaves the least to be explained by lines:
-    the likeliest, if it holds only noise and the other bins' misses have Cauchy's long tails.
+    the likeliest, if it holds only noise.
     """
     weights, active = np.where(left_out, _LEFT_OUT, 1.0), np.flatnonzero(left_out.any(axis=1))
     while len(active):
@@ -100,13 +101,28 @@ def _steady_fit(
         pixels, bins = is_doubted.nonzero()
         pulls = (misses / (1 + leverages))[is_doubted, None] * basis[bins]
         changes = np.einsum("pij,pj->pi", covariances[pixels], pulls) @ basis.T
-        spread = 2 * sigmas[active[pixels], None] ** 2 + (misses[pixels] - changes) ** 2
+        lines = _cost_of_lines(misses[pixels] - changes, sigmas[active[pixels]], own[pixels] < 1)
         own_misfit = (misses[is_doubted] / (noise[is_doubted] + _TINY)) ** 2 / 2
         unexplained = np.full(own.shape, np.inf)
-        unexplained[is_doubted] = own_misfit + np.log(spread + _TINY).sum(axis=1)
+        unexplained[is_doubted] = own_misfit + lines
         active = active[has_doubts := is_doubted.any(axis=1)]
         weights[active, unexplained[has_doubts].argmin(axis=1)] = 1
     return _fit(spectra, basis, weights)[0].astype(float)
+
+
+def _cost_of_lines(misses: Floats, sigmas: Floats, left_out: NDArray[np.bool_]) -> Floats:
+    """Return how unlikely [pixel, bin] misses are, as a logarithm, with Cauchy's long tails.
+
+    A fit that has climbed a line overshoots the band's end. So a miss there that is opposite to a
+    line is less likely than any other.
+    """
+    floor = 2 * sigmas[:, None] ** 2 + _TINY
+    costs = np.log(floor + misses**2) - np.log(floor)
+    total = costs.sum(axis=1)
+    for end in 0, -1:
+        opposite = costs.max(axis=1, where=left_out & (misses * misses[:, [end]] < 0), initial=0)
+        total += _OVERSHOOT * np.minimum(costs[:, end], opposite)
+    return total
 
 
 def _in_clear_lines(misses: Floats, noise: Floats) -> NDArray[np.bool_]:
