@@ -1,6 +1,6 @@
 # A model swung wildly in a window that was all named as lines
 
-State: partly fixed.
+State: fixed for `--subtract` and exported residuals.
 
 Found by: an independent review of commit 61a1122a.
 
@@ -19,20 +19,22 @@ This is the share of each source's flux that is left in the window of lines. One
 | 1.3 to 1.33, and 1.6 | 0.3 Jy | -0.25, -7.7 | -0.14, -0.36 |
 | 1.0 to 1.27, and 1.6 | 0.3 Jy | -0.76, 3.8 | 0.10, 0.38 |
 
-**What is left.** The swings have gone, but no polynomial of few terms follows a power law so far, and the quietest case got worse. That would take a model of power laws, which cleaning does not have. `test_a_model_follows_a_power_law_into_line_channels_far_beyond_the_others` is expected to fail.
+**What that left.** The swings had gone, but no polynomial of few terms follows a power law so far, and the quietest case got worse.
 
-**A second attempt.** Real cleaned models of those two sources, both between pixels, were carried to the lines in three other ways, outside the product. These are the shares that were left, with 14 antennas and six blocks of rows.
+**Other forms.** Real cleaned models of those two sources, both between pixels, were carried to the lines in three other ways, outside the product. These are the shares that were left, with 14 antennas and six blocks of rows.
 
-| continuum, and lines, in GHz | noise | as now | a line times the usual power law | a power law for each pixel | one for each beam |
+| continuum, and lines, in GHz | noise | the polynomial | a line times the usual power law | a power law for each pixel | one for each beam |
 |---|---|---|---|---|---|
 | 1.0 to 1.19, and 1.42 | 0.02 Jy | 0.04, 0.20 | -0.01, 0.04 | -0.03, 0.06 | -0.01, 0.00 |
 | the same | 0.3 Jy | 0.10, 0.29 | 0.04, 0.11 | 0.09, 0.05 | -0.01, 0.03 |
 | 1.3 to 1.33, and 1.6 | 0.1 Jy | 0.18, -0.12 | 0.12, -0.16 | 0.19, -0.18 | 0.07, -0.16 |
 | 1.0 to 1.27, and 1.6 | 0.1 Jy | 0.07, 0.39 | -0.01, 0.07 | -0.03, 0.15 | 0.00, -0.03 |
 
-The last takes each component's index from the slope and the mean of the model, both smoothed by two pixels. It meets the aim of 4% except in the narrowest band, so a fix is known.
-It was not built, for want of time: it needs a step after the clean that stores a model of more terms as the product `continuum`, with its own room and forecast.
+The last takes each component's index from the slope and the mean of the model, both smoothed by two pixels. It meets the aim of 4% except in the narrowest band, whose slope is mostly noise.
 
-**Test.** `tests/cubes/test_subtracting.py::test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others`
+**The second fix.** If lines lie over 2% beyond the other channels, a clean of Stokes I ends with a step that stores the product `extended`. It has up to three more terms, which give each component what a fit of few terms leaves out of that power law. Indices are held between -3 and 2.
+`--subtract` takes that product, and so does an exported residual in the lines' channels. `model` stays what was fitted, so that the run's image, its exported model and a plain predict agree with each other.
 
-**Cost.** With fewer terms a bright source is fitted less closely in the continuum.
+**Test.** In `tests/cubes/test_subtracting.py`, `test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others` and `test_a_model_follows_a_power_law_into_line_channels_far_beyond_the_others`. `tests/client/test_far_lines.py` checks a clean and a self-calibration from a Measurement Set, to 2%.
+
+**Cost.** With fewer terms a bright source is fitted less closely in the continuum. Such a run stores one more model, and restores its image twice. It reads no more data.

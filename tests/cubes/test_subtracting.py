@@ -105,8 +105,11 @@ def test_an_earlier_clean_that_subtracted_is_read_as_one_that_continues(
     assert {name for name in ("subtract", "continue_from") if getattr(new, name)} == {meant}
 
 
-def miss_in_a_far_window(client, index, noise, seed=0, first=1e9, step=7e6):
-    """Clean a point in 16 channels, and return what `subtract` leaves at 1.42 GHz of its 1 Jy."""
+def miss_in_a_far_window(client, index, noise, seed=0, first=1e9, step=7e6, ways=(False, True)):
+    """Clean a point in 16 channels, and return its model's error at 1.42 GHz, where it has 1 Jy.
+
+    That is the worst among predicts with these `ways` for `as_subtracted`.
+    """
     band = np.r_[first + step * np.arange(16), 1.42e9 + 1e5 * np.arange(4)]
     spectrum, dice = (band / 1.42e9) ** index, np.random.default_rng(seed)
     blocks = [
@@ -116,8 +119,8 @@ def miss_in_a_far_window(client, index, noise, seed=0, first=1e9, step=7e6):
     push(client, name := f"beyond{noise}-{seed}-{first:.0f}", JULY, blocks)
     lines, cleaning = Selection(line_channels="0:16~19"), replace(DEEP, auto_threshold=3)
     model = client.wait(client.invert(name, IMAGE, selection=lines, cleaning=cleaning).id).id
-    run = client.wait(client.predict(name, model, as_subtracted=True).id).id
-    return abs(client.predicted_chunk(run, 1).visibilities - 1).max()
+    runs = [client.wait(client.predict(name, model, as_subtracted=each).id).id for each in ways]
+    return max(abs(client.predicted_chunk(run, 1).visibilities - 1).max() for run in runs)
 
 
 def test_a_model_keeps_its_slope_for_line_channels_beside_a_narrow_band(client):
@@ -130,4 +133,4 @@ def test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others(client):
 
 
 def test_a_model_follows_a_power_law_into_line_channels_far_beyond_the_others(client):
-    assert miss_in_a_far_window(client, -1.5, 0) < 0.04
+    assert miss_in_a_far_window(client, -1.5, 0, ways=[True]) < 0.04

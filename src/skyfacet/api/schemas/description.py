@@ -18,7 +18,7 @@ class WholeModel(ResponseBody):
     given: str | None = Field(description="The id of a model or a run, which it leaves unchanged.")
     is_subtracted: bool = Field(
         description="The given model is read as by `subtract`: about its own centre, and if it is "
-        "a run that has the product `continuum`, as that."
+        "a run that has the product `extended` or `continuum`, as that."
     )
     is_cleaned: bool = Field(
         description="It has a product `model` of its own, for each plane. That includes any model "

@@ -195,7 +195,7 @@ class NewPredict(RequestBody):
     as_subtracted: bool = Field(
         default=False,
         description="Take the model as `subtract` does: about its own centre, and if it is a run "
-        "that has the product `continuum`, as that.",
+        "that has the product `extended` or `continuum`, as that.",
     )
     needed: Selection | None = Field(
         default=None, description="The model's planes need only reach these channels."
