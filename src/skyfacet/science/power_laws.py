@@ -48,7 +48,7 @@ class Extension:
         wider = TaylorTerms(form.reference, extended_count(form.count))
         out = np.zeros((wider.count, *terms.shape[1:]), np.float32)
         out[: form.count] = terms
-        if not (held := terms.any(axis=0)).any():
+        if not (held := np.asarray(terms.any(axis=0))).any():
             return out
         fitted, across = np.array(self.fitted), frequencies_across(*self.span)
         middle = float(fitted.mean())
