@@ -20,7 +20,7 @@ It also found a false light curve of 0.8% on a steady source. The solve took the
 **Cost.** A turning beam changes a source in the same way, and now stays in light curves too. So does a true drift of all the gains in a field with only one bright source.
 With 20 antennas or more, a compact source now has gains of its own even if it is the only one. With fewer, with `--directions 0`, or if it is extended, the common gains still follow such a source.
 
-[Corrected data now keep the changes too](light-curves-go-to-the-wrong-uses.md).
+[Corrected data keep the changes with `--no-peel`](corrected-data-do-not-give-the-runs-image.md).
 
 **Sources that had no curve.** Only a direction has a light curve, and two rules that limit the antennas' gains also denied sources their curves. With 20 antennas or more they no longer do.
 

@@ -11,9 +11,7 @@ Found by: an independent review of commit 8cf52825. All four came with [the fix 
 | An image of some dumps showed an excess of 0.71 Jy, and its exported residual had 0.003 | An export always took the gains as they were solved | A job's provenance says whether it left the curves in, and its export does the same |
 | With the gains of 61a1122a, steady sources varied by up to 19% | Every self-calibration's directions were taken to hold light curves. Those only undo what its common gains took | A chain of gains says whether it has them |
 
-**What an export should hold.** No one column can both keep a source's changes and give an image without their artefacts. But a residual and corrected data are two columns.
-So a residual is always the run's own, and a self-calibration's corrected data keep the changes, as they already kept its flares. The H5parm needed no change: its direction for the whole field has no light curve, and a source's own direction must give that source from the run's model.
+**What an export should hold.** No one column can both keep a source's changes and give an image without their artefacts. So every export is the run's own.
+At first a self-calibration's corrected data kept the changes, which [broke a promise](corrected-data-do-not-give-the-runs-image.md). The H5parm needed no change: its direction for the whole field has no light curve, and a source's own direction must give that source from the run's model.
 
 **Test.** `tests/client/test_light_curves.py`
-
-**Cost.** A self-calibration's corrected data less its model now differ from its residual by the light curves, including those of a turning beam. The export of an `invert --gains` has no such difference.

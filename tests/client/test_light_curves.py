@@ -101,20 +101,21 @@ def test_an_image_has_the_flux_of_its_own_times_and_so_has_its_export(
     np.testing.assert_allclose(exported, image, atol=5e-6)
 
 
-def test_a_selfcals_corrected_data_keep_the_changes_and_its_residual_is_its_own(
-    client, folder, solved
-):
+def test_a_selfcals_residual_is_its_own(client, folder, solved):
     left = exported_image(client, folder, solved, list(NIGHTS), residual=True)
     np.testing.assert_allclose(left, client.image(solved, "residual"), atol=5e-6)
-    monday, tuesday = (flux_in(exported_image(client, folder, solved, [e])) for e in NIGHTS)
-    assert monday - tuesday == pytest.approx(1.2, rel=0.07)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/corrected-data-do-not-give-the-runs-image.md",
-)
+def test_data_that_are_not_peeled_or_are_those_of_snapshots_keep_the_changes(
+    client, folder, solved
+):
+    snapshots = client.wait(client.invert(list(NIGHTS), IMAGE, gains=solved, intervals_out=2).id).id
+    for run, peel in (solved, False), (snapshots, True):
+        images = (exported_image(client, folder, run, [each], peel=peel) for each in NIGHTS)
+        monday, tuesday = map(flux_in, images)
+        assert monday - tuesday == pytest.approx(1.2, rel=0.07)
+
+
 def test_a_selfcals_corrected_data_are_those_that_it_imaged(client, folder, solved):
     dirty = client.image(client.wait(client.invert(list(NIGHTS), IMAGE, gains=solved).id).id)
     assert reference.error(dirty, exported_image(client, folder, solved, list(NIGHTS))) <= 1e-6
@@ -155,4 +156,10 @@ def test_the_brightest_source_keeps_a_loud_flare(client, folder, seed):
     client.wait(snapshots)
     pixel = 64 + VARIABLE[1], 64 + VARIABLE[0]
     curve = [client.image(snapshots, f"t{k:04}-image")[pixel] for k in range(6)]
+    assert curve[3] - np.median(curve) == pytest.approx(3, rel=0.15)
+    client.export_corrected(run, path, "OUT")
+    with edit(path) as main:
+        steady = sum(jy * fringe(main, at, night) for at, jy in STEADY.items())
+        seen = ((main.getcol("OUT")[..., 0] - steady) / fringe(main, VARIABLE, night)).real
+    curve = [np.nanmean(seen[dumps // 2 == k]) for k in range(6)]
     assert curve[3] - np.median(curve) == pytest.approx(3, rel=0.15)

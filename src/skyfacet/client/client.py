@@ -512,10 +512,10 @@ class Client(Jobs):
             )
         if product and not solved:
             raise BadInputError(f"Run {run} has no gains named {product}: leave out --product.")
-        table = written = None
+        table = None
         if solved:
             info = self.gains_info(solved, product)
-            table, written = corrected.gain_tables(self, status, info, residual)
+            table = corrected.applied_gains(self, status, info)
         api, names = self.pinned(status.observations), [each.name for each in status.observations]
         flag_outliers = flag_outliers and calibrated and made.outliers > 0
         if residual:
@@ -547,8 +547,8 @@ class Client(Jobs):
                 corrections, models = [], []
                 for target in fields:
                     own = target.correction
-                    if written:
-                        own = corrected.with_gains(api, target, written, info, peel)
+                    if table:
+                        own = corrected.with_gains(api, target, table, info, peel)
                     corrections.append(replace(own, subtract=residual))
                     if residual or flag_outliers:
                         choices = table, residual, flag_outliers

@@ -99,22 +99,15 @@ def destinations(
     return found
 
 
-def gain_tables(
-    api: Api, run: RunStatus, info: GainsInfo, residual: bool
-) -> tuple[GainTable, GainTable]:
-    """Fetch the gains that `info` describes as a run applied them, and as its export does.
-
-    A self-calibration images a variable source as if it were steady, and so that is how its
-    residual is. But its corrected data serve any later use, and keep the source's changes.
-    """
+def applied_gains(api: Api, run: RunStatus, info: GainsInfo) -> GainTable:
+    """Fetch the gains that `info` describes, as a run applied them."""
     made = run.description
     assert made.gains
     solved = fetch_gain_table(api, made.gains, info)
-    if not (isinstance(solved, ChainTable) and info.chain and info.chain.has_light_curves):
-        return solved, solved
-    true_to_sky = solved.without_light_curves(made.watched)
-    applied = true_to_sky if made.leaves_changes else solved
-    return applied, true_to_sky if made.gains == run.id and not residual else applied
+    has_curves = info.chain and info.chain.has_light_curves
+    if isinstance(solved, ChainTable) and has_curves and made.leaves_changes:
+        return solved.without_light_curves(made.watched)
+    return solved
 
 
 def with_gains(
