@@ -4,16 +4,13 @@ Each job is run in each of its `WAYS`, with an option and without it. A new opti
 here until it has a row in `OPTIONS`, and so is tried in every way.
 """
 
-import threading
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import pytest
 
-from skyfacet.client import Client, apart, parallel
-from tests.support.clusters import local_cluster
-from tests.support.jobs import COMMAND, Desk, flags_in
+from tests.support.jobs import COMMAND, Desk, cluster_for_commands, flags_in
 
 
 class Row(NamedTuple):
@@ -234,15 +231,7 @@ def options_of(job: str) -> list[str]:
 @pytest.fixture(scope="module")
 def desk(tmp_path_factory):
     folder = tmp_path_factory.mktemp("options")
-    with (
-        local_cluster(folder / "home", nodes=1) as cluster,
-        Client(home=cluster.home) as client,
-        pytest.MonkeyPatch.context() as patch,
-    ):
-        patch.setenv("SKYFACET_HOME", str(cluster.home))
-        patch.delenv("SKYFACET_URL", raising=False)
-        patch.setattr(apart, "_MAY_END", threading.Event())  # which commands set for good
-        patch.setattr(parallel, "_forking_allowed", threading.Event())
+    with cluster_for_commands(folder) as (cluster, client):
         yield Desk(cluster, client, folder)
 
 

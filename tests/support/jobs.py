@@ -6,13 +6,15 @@ An `Outcome` holds all that a user gets from a command, so that two of them can 
 import io
 import itertools
 import shutil
+import threading
 from collections.abc import Iterator, Mapping
-from contextlib import chdir, redirect_stdout
+from contextlib import chdir, contextmanager, redirect_stdout
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import h5py
 import numpy as np
+import pytest
 import typer
 import xarray
 from astropy.io import fits
@@ -20,7 +22,7 @@ from pydantic import ValidationError
 
 from skyfacet.api.schemas import NewObservation, explain
 from skyfacet.cli import app
-from skyfacet.client import Client
+from skyfacet.client import Client, apart, parallel
 from skyfacet.client.wording import date_text
 from skyfacet.data.directions import direction_at
 from skyfacet.data.sky import SPEED_OF_LIGHT
@@ -31,7 +33,7 @@ from skyfacet.formats.output import MODEL
 from skyfacet.science.calibration.chain import towards
 from skyfacet.simulate import Simulation
 from skyfacet.state.runs import Runs
-from tests.support.clusters import LocalCluster
+from tests.support.clusters import LocalCluster, local_cluster
 from tests.support.measurement_sets import edit
 
 _ARRAY = {"antennas": 14, "dumps": 6, "channels": 12, "windows": 2, "size": 64, "field": 0.5}
@@ -262,3 +264,18 @@ def _add_choices(path: Path) -> None:
         main.putcol("SIGMA", sigmas * np.random.default_rng(0).uniform(1, 3, (len(sigmas), 1)))
         for rows in main.iter("DATA_DESC_ID"):
             rows.putcol("OTHER_DATA", rows.getcol("DATA").conj())
+
+
+@contextmanager
+def cluster_for_commands(folder):
+    """Yield a cluster and its client. Commands that run in this process use it too."""
+    with (
+        local_cluster(folder / "home", nodes=1) as cluster,
+        Client(home=cluster.home) as client,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        patch.setenv("SKYFACET_HOME", str(cluster.home))
+        patch.delenv("SKYFACET_URL", raising=False)
+        patch.setattr(apart, "_MAY_END", threading.Event())  # which commands set for good
+        patch.setattr(parallel, "_forking_allowed", threading.Event())
+        yield cluster, client

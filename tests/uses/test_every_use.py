@@ -5,13 +5,12 @@ run, input of a job or option of `export` fails here until it is in the table.
 """
 
 import shutil
-import threading
 from typing import get_args
 
 import numpy as np
 import pytest
 
-from skyfacet.client import Client, Selection, apart, parallel
+from skyfacet.client import Selection
 from skyfacet.client.cycles import parent_named
 from skyfacet.client.models import Model
 from skyfacet.data.run_inputs import INPUT_FIELDS, named_inputs
@@ -21,8 +20,8 @@ from skyfacet.science.calibration.selfcal import default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.state.backends import open_store
 from skyfacet.state.records import RunKind
-from tests.support.clusters import local_cluster, wait_for
-from tests.support.jobs import COMMAND
+from tests.support.clusters import wait_for
+from tests.support.jobs import COMMAND, cluster_for_commands
 from tests.support.measurement_sets import edit
 from tests.uses.truth import CENTRE, IMAGE, SIMULATION, SKY, Case, Kind, command
 from tests.uses.users import USERS, invert, selfcal
@@ -151,15 +150,7 @@ def place(tmp_path_factory):
     write_simulation(SIMULATION, folder / "obs.ms")
     with edit(folder / "obs.ms") as main:
         main.putcol("DATA", main.getcol("DATA") * np.float32([1.3, 1, 1, 0.7]))
-    with (
-        local_cluster(folder / "home", nodes=1) as cluster,
-        Client(home=cluster.home) as client,
-        pytest.MonkeyPatch.context() as patch,
-    ):
-        patch.setenv("SKYFACET_HOME", str(cluster.home))
-        patch.delenv("SKYFACET_URL", raising=False)
-        patch.setattr(apart, "_MAY_END", threading.Event())  # which commands set for good
-        patch.setattr(parallel, "_forking_allowed", threading.Event())
+    with cluster_for_commands(folder) as (cluster, client):
         command("ingest", folder / "obs.ms", "--name", "obs", "--stokes", "IQ")
         yield cluster, client, folder / "obs.ms"
 
