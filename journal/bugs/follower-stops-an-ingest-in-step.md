@@ -1,13 +1,26 @@
-# A following run can stop an ingest that is sent in step with its own
+# A following run stopped an ingest that was sent in step, or lost its room to an unrelated one
 
-Scripts: none. State: open.
+Scripts: none. State: fixed.
 
-Found by: an independent review of commit 39f09263. 61a1122a, which kept a follower only one image's room, completes the same case.
+Found by: an independent review of commit 39f09263. 61a1122a, which kept a follower only one image's room, completes the first case.
 
-**How it shows.** One sender pushed `obs` and `band2` in turn, and a clean followed `obs`. A chunk of `band2` got 503 with 105 of 148 MB free, so `obs` was never sealed. Cancelling the run, or making room, lets both go on.
+**How it showed.** One sender pushed `obs` and `band2` in turn, and a clean followed `obs`. A chunk of `band2` got 503 with 105 of 148 MB free, so `obs` was never sealed.
+A cube had the opposite fault. Its owner's unrelated ingest took the room of its scratch, and the cube failed after the seal.
 
-**Cause.** A follower gives its room back only to the Stokes parameters of the data that it follows. Nothing tells the service that two other names have one sender.
+**Cause.** Both rules guessed from names whether the seal waits for an upload. Batches were given up only for the data's Stokes parameters, and scratch for any ingest of the same owner.
 
-**Why it is not fixed.** Any ingest of the same owner could be allowed to take the room. But an unrelated one would then take what the followed ingest needs, which `test_an_ingest_is_not_held_back_by_the_room_of_a_run_that_awaits_it` forbids. That was weighed by reading, and no fix was built.
+**Fix.** `service/following_room.py` has one rule: a follower gives its room to an upload that its seal waits for, if that room is enough.
+That is known at once of its own ingest and Stokes parameters. For any other upload by someone who may send to that ingest, it is observed: the followed ingest takes nothing for 20 s from a refusal.
+The refusal is noted in the run's record, since each try may go to another node. A cube's share of a quota goes by the same rule.
 
-**Test.** `tests/service/test_users.py::test_nor_is_an_ingest_that_is_sent_in_step_with_it` is expected to fail for `band2`.
+| also weighed | why not |
+|---|---|
+| Give way to any ingest of the same owner | An archive's upload then fails the run that follows a live observation. |
+| Keep a follower only one image's room, as 61a1122a did | [Anybody can then take what it needs](grants-that-miss-the-need.md). |
+| Have senders declare what goes in step | Those that were written for 61a1122a do not. |
+
+**Test.** In `tests/service/test_users.py`: `test_nor_is_an_ingest_that_is_sent_in_step_with_it` and `test_an_unrelated_ingest_leaves_a_follower_its_room`.
+Also the cases "for another" of `tests/simulation/test_room.py::test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it`. Both of the review's scripts pass on a real cluster.
+
+**Cost.** A sender in step gets 503 for 20 to 45 s, once, before the room is given. The client waits through that. An ingest that rests for 20 s looks the same, so its sender's other uploads can then still take the room.
+An upload that passes its quota only by a cube's scratch gets 503 while the followed ingest goes on.

@@ -13,4 +13,4 @@ Found by: an independent review of [the fix that added the estimate](grants-that
 **Test.** In `tests/simulation/test_room.py`: `test_a_following_cube_does_not_wait_for_quota_that_only_its_estimate_takes` and `test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it`.
 In `tests/service/test_users.py`: `test_nor_is_an_ingest_that_is_sent_in_step_with_it`.
 
-**Cost.** An unrelated ingest of the same owner that fills the store takes a cube's scratch room too. The cube then waits at the seal, and fails if no room comes.
+**Cost.** An unrelated ingest of the same owner that fills the store took a cube's scratch room too, until [one rule replaced both](follower-stops-an-ingest-in-step.md).

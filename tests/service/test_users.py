@@ -3,6 +3,7 @@ import shutil
 import time
 from dataclasses import replace
 from functools import partial
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -16,12 +17,13 @@ from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, UnavailableError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.service import admission, callers
+from skyfacet.service import admission, callers, following_room
 from skyfacet.service.admission import submit
 from skyfacet.service.app import create_app
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.service.server import serving
+from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.observations import Observations
 from skyfacet.state.quotas import StorageUsage
@@ -280,7 +282,24 @@ def following(service, size: int):
     return service.client.submit("run", new)
 
 
-def test_an_ingest_is_not_held_back_by_the_room_of_a_run_that_awaits_it(service, free_bytes):
+@pytest.fixture
+def clock(monkeypatch):
+    """The clock by which an ingest stands still. It moves only when a test sets `now`."""
+    clock = SimpleNamespace(now=0.0, time=lambda: clock.now)
+    monkeypatch.setattr(following_room, "time", clock)
+    return clock
+
+
+def fill(client: Client, observation) -> int:
+    """Upload chunks until one is refused, and return how many there are."""
+    client.connection.patience = 0
+    with pytest.raises(UnavailableError, match="kept for queued runs"):
+        for index in range(1000):
+            client.put_chunk(observation, index, SIMULATION.chunk(0))
+    return index
+
+
+def test_an_ingest_is_not_held_back_by_the_room_of_a_run_that_awaits_it(service, free_bytes, clock):
     service.add_node()
     client, chunk = service.client, SIMULATION.chunk(0)
     followed, other = client.open("obs", NEW), client.open("other", NEW)
@@ -292,22 +311,35 @@ def test_an_ingest_is_not_held_back_by_the_room_of_a_run_that_awaits_it(service,
     client.put_chunk(followed, 0, chunk)
 
 
-NOT_A_SIBLING = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/follower-stops-an-ingest-in-step.md"
-)
-
-
-@pytest.mark.parametrize("name", ["obs.Q", pytest.param("band2", marks=NOT_A_SIBLING)])
-def test_nor_is_an_ingest_that_is_sent_in_step_with_it(service, free_bytes, name):
+@pytest.mark.parametrize(("name", "waits"), [("obs.Q", 0), ("band2", 1), ("band2", -100)])
+def test_nor_is_an_ingest_that_is_sent_in_step_with_it(service, free_bytes, clock, name, waits):
     service.add_node()
     client, runs = service.client, Runs(service.catalog, service.store)
     _, sibling = client.open("obs", NEW), client.open(name, NEW)
     assert not following(service, 256).warnings
-    client.connection.patience = 0
-    with pytest.raises(UnavailableError, match="kept for queued runs"):
-        for index in range(1000):
-            client.put_chunk(sibling, index, SIMULATION.chunk(0))
-    assert runs.get("run").drops_batches
+    fill(client, sibling)
+    clock.now += waits * following_room.STILL_SECONDS
+    fill(client, sibling)
+    assert runs.get("run").drops_batches and 4 * 256**2 < free_bytes() < 3 * 4 * 256**2
+
+
+@pytest.mark.parametrize("sender", ["its own", "another user"])
+def test_an_unrelated_ingest_leaves_a_follower_its_room(service, free_bytes, clock, sender):
+    service.add_node()
+    client, runs = service.client, Runs(service.catalog, service.store)
+    followed, chunk = client.open("obs", NEW), SIMULATION.chunk(0)
+    hog = client if sender == "its own" else service.user("hog")
+    other = hog.open("other", NEW)
+    assert not following(service, 256).warnings
+    for index in range(3):
+        fill(hog, other)
+        assert not runs.get("run").drops_batches
+        if sender == "its own":  # whose followed ingest goes on meanwhile
+            body = b"".join(encode_chunk(chunk))
+            Observations(service.catalog, service.store).accept_several(
+                "obs", [index], body, followed.id
+            )
+        clock.now += following_room.STILL_SECONDS
 
 
 def test_a_run_makes_no_batches_that_would_take_the_room_of_its_ingest(service, free_bytes):

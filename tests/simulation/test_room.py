@@ -9,12 +9,14 @@ from pathlib import Path
 
 import pytest
 
+from skyfacet.errors import StoreFullError
 from skyfacet.operations import MinorCycle
 from skyfacet.operations.base import Result
 from skyfacet.runtime.simulated.backends import Write
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.service import following_cubes
-from skyfacet.service.following import drop_batches
+from skyfacet.service.context import Context
+from skyfacet.service.following_room import STILL_SECONDS, _free_room
 from skyfacet.service.routes.observations import _upload_check
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.pieces import PieceWriter
@@ -161,31 +163,40 @@ def a_cube_follows_an_ingest(desk: Desk, lacking: str) -> None:
     desk._request = lambda kind: request(kind).model_copy(update={"channels_out": 8})
     ingest = Ingest(desk)
     images = latest["run"].stored_bytes
-    ingest.send(*range(15 if lacking else 16))
+    ingest.send(*range(12 if "another" in lacking else 15 if lacking else 16))
     time.sleep(10)
     assert latest["run"].stored_bytes > images
-    if lacking == "quota":
+    if "quota" in lacking:
         used = StorageUsage(runs.catalog, runs.store, 0).count()["ann"].total
         sender = User("ann", max_bytes=used)
     else:
         store.leave_room(kept_bytes(latest["run"]))
         sender = CLUSTER
     if lacking:
-        name = "another" if lacking == "room for another" else "live"
+        name = "another" if "another" in lacking else "live"
         Follower.begin_ingest(desk, name)
-        desk.cluster.request(
-            lambda api: _upload_check(api, sender, name, [15])(RESULT, ExitStack())
-        )
+        desk._observation = "live"
+
+        def upload(api: Context) -> None:
+            _upload_check(api, sender, name, [15])(RESULT, ExitStack())
+
+        for index in (12, 13, 14, 14) * (name == "another"):  # until the followed one stands still
+            with pytest.raises(StoreFullError):
+                desk.cluster.request(upload)
+            assert granted_bytes(latest["run"]) > images
+            ingest.send(index)
+            store.leave_room(None if "quota" in lacking else kept_bytes(latest["run"]))
+            time.sleep(STILL_SECONDS)
+        desk.cluster.request(upload)
         time.sleep(10)
         assert latest["run"].stored_bytes == granted_bytes(latest["run"]) == images
         store.leave_room(None)
-        desk._observation = "live"
         ingest.send(15)
     ingest.seal()
     assert desk.completed("run").planes
 
 
-@pytest.mark.parametrize("lacking", ["", "room", "room for another", "quota"])
+@pytest.mark.parametrize("lacking", ["", "room", "room for another", "quota", "quota for another"])
 def test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it(lacking) -> None:
     play(a_cube_follows_an_ingest, 2, lacking)
 
@@ -220,7 +231,7 @@ def an_ingest_needs_a_paused_runs_batches(desk: Desk, moment: str) -> None:
         ingest.send(4, 5)
     time.sleep(20)
     store.leave_room(kept_bytes(latest["run"]))
-    assert desk._ask(lambda api: drop_batches(api, "live", RESULT, CLUSTER))
+    assert desk._ask(lambda api: _free_room(api, "live", RESULT, CLUSTER))
     time.sleep(60)
     assert not list(store.contents.keys("runs/run/tiles/")) and latest["run"].paused
     store.leave_room(None)
@@ -243,7 +254,7 @@ def an_ingest_needs_the_room_of_batches(desk: Desk, is_gridding: bool) -> None:
         ingest.send(*range(4, 15))
         desk.wait(lambda: not latest["run"].awaits_ingest)
     store.leave_room(kept_bytes(latest["run"]))
-    assert desk._ask(lambda api: drop_batches(api, "live", RESULT, CLUSTER))
+    assert desk._ask(lambda api: _free_room(api, "live", RESULT, CLUSTER))
     desk.wait(lambda: latest["run"].beginnings and not list(store.contents.keys("runs/run/tiles/")))
     assert latest["run"].stored_bytes == RESULT
     ingest.send(*range(16))

@@ -15,9 +15,8 @@ import numpy as np
 from skyfacet import __version__
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.data.chunks import footprints
-from skyfacet.data.sky import stokes_sibling_names
-from skyfacet.errors import BadInputError, NotFoundError
-from skyfacet.operations.base import PIXEL_BYTES, Precision
+from skyfacet.errors import BadInputError
+from skyfacet.operations.base import Precision
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.tasks import task_plan
@@ -26,14 +25,14 @@ from skyfacet.service.context import Context
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.state.records import Observation, Provenance, Run
-from skyfacet.state.room import Room, granted_bytes, kept_bytes
+from skyfacet.state.room import Room, kept_bytes
 from skyfacet.state.runs import Submission, folder, folders_of
 from skyfacet.state.sources import simulation_of, whole_source
-from skyfacet.state.users import CLUSTER, User
+from skyfacet.state.users import CLUSTER
 from skyfacet.store import read
 from skyfacet.workflows import new_submission
 from skyfacet.workflows.base import RunDocuments
-from skyfacet.workflows.following import JOINED_AT_ONCE, Batch, Follow, joined
+from skyfacet.workflows.following import Batch, Follow, joined
 
 _BATCHES_SHARE = 0.98  # of the run's progress; the rest is for their mean
 _IMAGES_OF_A_CLEAN = 5  # the dirty one, the PSF, the model, the residual and the restored one
@@ -133,35 +132,6 @@ def _is_plain(new: NewInvert | NewSelfcal) -> bool:
     """Tell whether a request is for nothing but one naturally weighted image of all the data."""
     kept = {name: getattr(new, name) for name in ("owner", "observation", "image", "options")}
     return new.model_dump() == NewInvert(**kept, pointing=new.pointing, follow=True).model_dump()
-
-
-def drop_batches(context: Context, name: str, size: int, user: User) -> bool:
-    """Have an ingest's followers give up their batches, if their room is what an upload lacks.
-
-    They cannot end before the ingest has. Each keeps the room for one image, even if it had no
-    batches, and asks for the rest at the seal. Returns whether any had room to give.
-    """
-
-    def dropping(run: Run) -> Run:
-        if run.drops_batches:
-            return run
-        if not (run.has_batches or run.agenda.awaited_bytes):
-            image = PIXEL_BYTES * run.provenance.settings["image"]["size"] ** 2
-            return replace(run, room_bytes=image) if image < granted_bytes(run) else run
-        room = run.agenda.held_bytes + run.stored_bytes // (1 + JOINED_AT_ONCE)
-        return replace(run, drops_batches=True, room_bytes=room)
-
-    followers = list[Run]()
-    for each in stokes_sibling_names(name):  # which are sent in step
-        with suppress(NotFoundError):
-            followers += context.runs.followers(context.observations.versioned(each)[0])
-    ids = sorted({run.id for run in followers if dropping(run) != run})
-    if not ids or context.room.left(size, user, *ids) < 0:
-        return False
-    for id in ids:
-        context.runs.change_follower(id, dropping)
-    context.room.refresh(math.inf)
-    return True
 
 
 def _batches_fit(context: Context, submission: Submission, observation: Observation) -> bool:

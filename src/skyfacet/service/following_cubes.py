@@ -1,9 +1,7 @@
 """The scratch of a cube that waits for a seal, which has no plan yet to tell its size.
 
-The coordinator grants it from spare room as the chunks arrive. An ingest may take that back.
+The coordinator grants it from spare room as the chunks arrive. `following_room` may take that back.
 """
-
-from dataclasses import replace
 
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.data.contents import Contents
@@ -51,26 +49,3 @@ def _selected_share(context: Context, name: str, selection: Selection) -> float:
     (start, end), (first, last) = contents.times, selection.times_of(contents)
     of_time = max(min(last, end) - max(first, start), 0) / (end - start) if end > start else 1.0
     return of_time * len(selection.channels_of(contents)) / max(channels, 1)
-
-
-def release_scratch(context: Context, name: str) -> bool:
-    """Take back the room and the quota of cubes' scratch for an ingest, and tell if there was any.
-
-    One sender may send several in step, so this covers the followers of all its owner's ingests.
-    """
-
-    def releasing(run: Run) -> Run:
-        least = run.agenda.needed_bytes
-        if run.agenda.awaited_bytes != 0 or run.stored_bytes <= least:
-            return run
-        room = min(run.room_bytes or least, least)
-        return replace(run, foreseen_scratch=None, stored_bytes=least, room_bytes=room)
-
-    owner = context.observations.versioned(name)[0].owner
-    followers = (
-        e for e in context.runs.queued() if e.observation.owner == owner and not e.finished
-    )
-    ids = [run.id for run in followers if releasing(run) != run]
-    for id in ids:
-        context.runs.change_follower(id, releasing)
-    return bool(ids)

@@ -406,6 +406,8 @@ class Run:
     foreseen_scratch: tuple[int, float] | None = None
     """If it waits for a seal to make a cube: the bytes of scratch that it expects to need in any
     case, and for each byte that is ingested. It is granted those as the chunks arrive."""
+    ingested_at_refusal: tuple[int, float] | None = None
+    """If another ingest has lacked its room: the bytes that its own had then, and the time."""
 
     @property
     def steps(self) -> tuple[Step, ...]:

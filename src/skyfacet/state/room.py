@@ -49,7 +49,7 @@ LISTS_SHARE = 1 / 256
 GRANTS_KEY = "grants"
 """Rewritten with each grant that passes a process's share, so that of two at once, one loses."""
 
-_RETRY_SECONDS = 5.0
+RETRY_SECONDS = 5.0
 _LONGEST_WAIT = 2.0  # seconds, for another thread's measurement
 
 
@@ -166,7 +166,7 @@ def no_room_error(size: int) -> StoreFullError:
     return StoreFullError(
         f"The store has no room for {size:,} bytes more of yours, since it is full or what is free "
         "is kept for queued runs and other users: use `skyfacet delete`, or add disks.",
-        _RETRY_SECONDS,
+        RETRY_SECONDS,
     )
 
 

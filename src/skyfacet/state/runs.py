@@ -197,7 +197,7 @@ def folders_needed(run: Run, ticket: QueueEntry) -> set[str]:
     }
 
 
-def _is_following(run: Run) -> bool:
+def is_following(run: Run) -> bool:
     return run.state in ACTIVE and run.observation.state == "open"
 
 
@@ -379,13 +379,13 @@ class Runs(RunResults):
             if chunk_objects.folder(observation.id) in (ticket.needs or ()):
                 with suppress(NotFoundError, UnreadableError):
                     found.append(self.get(id))
-        return list(filter(_is_following, found))
+        return list(filter(is_following, found))
 
     def change_follower(self, id: str, change: Callable[[Run], Run]) -> None:
         """Commit a change to a run's record, unless the run has ended or seen its seal."""
         with suppress(NotFoundError, UnreadableError):
             run, version = self.versioned(id)
-            while _is_following(run) and (changed := change(run)) != run:
+            while is_following(run) and (changed := change(run)) != run:
                 self.catalog.commit({f"runs/{id}": version}, *catalog_changes_for(changed))
                 run, version = self.versioned(id)
 

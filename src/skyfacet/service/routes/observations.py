@@ -1,6 +1,5 @@
 """Ingest: open an observation, put its chunks in any order through any nodes, seal it."""
 
-import math
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -27,8 +26,7 @@ from skyfacet.data.merging import SourceFile
 from skyfacet.errors import BadInputError, ForbiddenError, NotFoundError, StoreFullError
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.following import drop_batches
-from skyfacet.service.following_cubes import release_scratch
+from skyfacet.service.following_room import take_room_for_upload
 from skyfacet.service.transfers import (
     BINARY_REQUEST,
     BINARY_RESPONSE,
@@ -165,16 +163,9 @@ def _upload_check(
             _remember_writer(context, caller, name)
         try:
             context.require_room(caller, Usage(size), afresh=False, writing=writing)
-        except (ForbiddenError, StoreFullError) as refusal:
-            if context.observations.has_accepted(name, indices):  # a repeat takes no room
-                return
-            if release_scratch(context, name):
-                context.room.refresh(math.inf)
-                authorise(size, writing)
-                return
-            if isinstance(refusal, ForbiddenError) or not drop_batches(context, name, size, caller):
-                raise
-            writing.enter_context(context.room.taking(size, caller))
+        except (ForbiddenError, StoreFullError):
+            if not context.observations.has_accepted(name, indices):  # a repeat takes no room
+                take_room_for_upload(context, name, size, caller, writing)
 
     return authorise
 
