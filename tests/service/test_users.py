@@ -1,6 +1,7 @@
 import re
 import shutil
 import time
+from contextlib import ExitStack, nullcontext
 from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
@@ -14,7 +15,13 @@ from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model, upload_model
 from skyfacet.coordinator.granting import _extend_grant
 from skyfacet.data.merging import FileSetDescription, SourceFile
-from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, UnavailableError
+from skyfacet.errors import (
+    BadInputError,
+    ConflictError,
+    ForbiddenError,
+    UnauthorisedError,
+    UnavailableError,
+)
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.service import admission, callers, following_room
@@ -22,6 +29,7 @@ from skyfacet.service.admission import submit
 from skyfacet.service.app import create_app
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
+from skyfacet.service.routes.observations import _upload_check
 from skyfacet.service.server import serving
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.commits import FencedRun
@@ -364,6 +372,37 @@ def test_a_run_is_refused_if_its_result_would_not_fit_beside_those_accepted(serv
     assert service.contents() == before
     ann.cancel(first.id)
     ann.invert("obs", image)
+
+
+@pytest.mark.parametrize("first_fails", [False, True])
+def test_uploads_at_once_do_not_pass_their_owners_quota(service, first_fails):
+    context, ann = Context(service.catalog, service.store, Limits()), User("ann", max_bytes=10**6)
+    service.user("ann").open("obs", NEW)
+    authorise = _upload_check(context, ann, "obs", [0])
+    with ExitStack() as first:
+        authorise(640_000, first)
+        with pytest.raises(UnavailableError, match="held for your other requests"):
+            authorise(640_000, ExitStack())
+        if not first_fails:
+            context.models.accept("model", 400, "float32", bytes(640_000), ann)
+    with nullcontext() if first_fails else pytest.raises(ForbiddenError, match="that you may"):
+        authorise(640_000, ExitStack())
+
+
+@pytest.mark.parametrize("error", [ForbiddenError, BadInputError])
+def test_a_model_that_is_refused_half_way_holds_no_quota(service, monkeypatch, error):
+    monkeypatch.setattr("skyfacet.client.models.LARGEST_TILE", 128)
+    monkeypatch.setattr("skyfacet.client.models._TILES_AT_ONCE", 1)
+    context, pixels = Context(service.catalog, service.store, Limits()), np.ones((256, 256))
+    pixels[::128, ::128] = [[2, 3], [4, np.nan]]
+    ann = service.user("ann", max_bytes=150_000 if error is ForbiddenError else None)
+    model = Model(replace(IMAGE, size=256), lambda y, x: pixels[y, x])
+    with pytest.raises(error):
+        upload_model(ann, model, SIMULATION.pointing, None)
+    [id] = context.models.claims()
+    assert context.deletion.list_deleted_folders() == [f"models/{id}/"]
+    ann.add_tile(id, 8, "float32", [bytes(256)])  # as one that was on its way would
+    assert context.holdings.count()["ann"].store == 0
 
 
 def test_runs_that_are_planned_at_once_do_not_pass_their_owners_limit(service, monkeypatch):

@@ -3,6 +3,7 @@
 import glob
 import math
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain, product
@@ -20,7 +21,7 @@ from skyfacet.data.listed import MAX_SUMMED, ListedSource
 from skyfacet.data.quantities import Written, angle, frequency
 from skyfacet.data.sky import SMALLEST_IMAGE, Direction, ImageGeometry, Pointing, separation
 from skyfacet.data.spectra import TaylorTerms
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, ForbiddenError, SkyfacetError
 from skyfacet.formats.output import read_padded
 from skyfacet.store import checksum
 from skyfacet.transform.direct import can_be_summed
@@ -221,7 +222,20 @@ def _series_length(files: Sequence[str]) -> int:
 
 def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress | None) -> str:
     """Upload a model a tile at a time, and return the id under which the service keeps it."""
-    id, size = new_id(), model.geometry.size
+    id = new_id()
+    try:
+        _send_model(api, id, model, pointing, progress)
+    except (BadInputError, ForbiddenError):
+        with suppress(SkyfacetError):  # its tiles would hold the user's quota for an hour
+            api.delete_model(id)
+        raise
+    return id
+
+
+def _send_model(
+    api: Api, id: str, model: Model, pointing: Pointing, progress: Progress | None
+) -> None:
+    size = model.geometry.size
     tile = math.ceil(size / math.ceil(size / LARGEST_TILE))
     spans = [slice(start, min(start + tile, size)) for start in range(0, size, tile)]
 
@@ -249,7 +263,6 @@ def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress 
         sources=model.listed,
     )
     api.commit_model(id, new)
-    return id
 
 
 def _read_terms(model: Model, y: slice, x: slice) -> list[NDArray[np.floating] | None]:

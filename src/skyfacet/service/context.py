@@ -86,16 +86,17 @@ class Context:
         self._sources: dict[str, WholeSource] = {}
 
     def require_room(
-        self, user: User, wanted: Usage, afresh: bool = True, writing: ExitStack | None = None
+        self, user: User, wanted: Usage, writing: ExitStack, afresh: bool = True
     ) -> None:
         """Raise `ForbiddenError` or `StoreFullError`, unless the user may upload this much more.
 
-        Its room is held until `writing` ends. `afresh` is as for `StorageUsage.require_quota`.
+        Its room and quota are held until `writing` ends. See `StorageUsage.require_quota`.
         """
-        self.holdings.require_quota(user, wanted, afresh)
-        with ExitStack() as briefly:
+        with ExitStack() as both:
+            self.holdings.require_quota(user, wanted, afresh, both)
             if wanted.store:
-                (writing or briefly).enter_context(self.room.taking(wanted.store, user))
+                both.enter_context(self.room.taking(wanted.store, user))
+            writing.push(both.pop_all())
 
     def run_in_child_process(self, work: Callable[[], T], deadline: bool = True) -> T:
         """Do work whose cost the user chooses in a child process, and wait for its result.

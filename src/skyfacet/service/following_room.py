@@ -45,7 +45,7 @@ def take_room_for_upload(
         StoreFullError: It has no room, or none yet.
     """
     try:
-        context.require_room(user, Usage(size), afresh=False, writing=writing)
+        context.require_room(user, Usage(size), writing, afresh=False)
     except ForbiddenError:
         followers = [run for run in _followers(context) if run.owner == user.name]
         if not _frees_quota(context, size, user, followers):

@@ -138,12 +138,17 @@ class Models:
         return sum(int(tile) ** 2 * np.dtype(dtype).itemsize for tile, dtype, _ in names)
 
     def deletion_change(self, model: str, by: User) -> Change:
-        """Return the catalog change that deletes a model and keeps its id from being used again."""
-        entry = self._catalog.get(f"models/{model}")
-        if entry is None or entry.value == _GIVEN_UP:
+        """Return the catalog change that deletes a model, or gives up its upload.
+
+        It keeps the id from being used again.
+        """
+        entry = self._catalog.get(key := f"models/{model}")
+        if entry.value == _GIVEN_UP if entry else not self.is_claimed(model, by):
             raise NotFoundError(f"There is no model {model}.")
         self._claim(model, by)
-        return {}, {f"models/{model}": _GIVEN_UP}, []
+        if entry:
+            return {}, {key: _GIVEN_UP}, []
+        return {key: ABSENT}, {key: _GIVEN_UP}, [f"uploads/{model}"]
 
     def _claim(self, model: str, by: User) -> None:
         """Reserve a model id for this user, or raise if another user or a run has it.

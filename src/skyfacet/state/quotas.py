@@ -1,13 +1,14 @@
-"""How much a user may store. Several nodes may check at once, so a quota is not exact."""
+"""How much a user may store. Several processes may check at once, so a quota is not exact."""
 
 import operator
 import threading
 import time
 from collections import defaultdict
+from contextlib import ExitStack
 from dataclasses import astuple, dataclass, field
 
 from skyfacet.catalog import Catalog
-from skyfacet.errors import ForbiddenError
+from skyfacet.errors import ForbiddenError, UnavailableError
 from skyfacet.state.charges import charges
 from skyfacet.state.records import Observation, Run, encode
 from skyfacet.state.room import trusted_until
@@ -25,6 +26,8 @@ RECEIPT_BYTES = 1000
 MAX_RECEIPT_SHARES = 20
 """The most shares of the catalog that one run's receipts may take, which is a quarter of etcd.
 Regrouping 400 TB needs about eight."""
+
+_HELD = "The rest of your quota is held for your other requests, which are under way."
 
 
 def record_bytes(record: object) -> int:
@@ -62,6 +65,7 @@ class _CachedUsage:
     """One user's last counted usage of storage, plus what this process has admitted since."""
 
     usage: Usage = Usage()
+    under_way: dict[object, Usage] = field(default_factory=dict)  # which no count may see yet
     expires: float = 0.0
     lock: threading.Lock = field(default_factory=threading.Lock)
 
@@ -92,11 +96,17 @@ class StorageUsage:
                 usage[owner] += Usage(0, steps_bytes(record, earlier), receipt_bytes(record))
         return dict(usage)
 
-    def require_quota(self, user: User, wanted: Usage, afresh: bool = True) -> None:
-        """Raise `ForbiddenError`, unless the user may store this much more.
+    def require_quota(
+        self, user: User, wanted: Usage, afresh: bool = True, writing: ExitStack | None = None
+    ) -> None:
+        """Raise unless the user may store this much more. It is held until `writing` ends.
 
         A recent count is used for the catalog's share, and unless `afresh` also for the user's
         quota. Nothing is refused without a new count. Data of a user with no quota cost no read.
+
+        Raises:
+            ForbiddenError: It does not fit.
+            UnavailableError: That depends on the user's requests that are under way.
         """
         has_quota = user.max_bytes is not None
         if not has_quota and (user.admin or not wanted.catalog):
@@ -105,15 +115,22 @@ class StorageUsage:
         with account.lock:  # so that a user's many requests cause one count at a time
             stale = time.monotonic() > account.expires or (afresh and has_quota)
             if stale or self._refusal(user, account.usage, wanted):
-                self._recount(user, account, has_quota)
-            if sentence := self._refusal(user, account.usage, wanted):
-                raise ForbiddenError(sentence)
+                counted = self._recount(user, account, has_quota)
+                if sentence := self._refusal(user, counted, wanted):
+                    raise ForbiddenError(sentence)
+            if self._refusal(user, account.usage, wanted):
+                raise UnavailableError(_HELD)
             account.usage += wanted
+            if writing:
+                account.under_way[request := object()] = wanted
+                writing.callback(account.under_way.pop, request)
 
-    def _recount(self, user: User, account: _CachedUsage, stored: bool) -> None:
-        began = time.monotonic()
-        account.usage = self.count(user.name, stored).get(user.name, Usage())
-        account.expires = trusted_until(began)
+    def _recount(self, user: User, account: _CachedUsage, stored: bool) -> Usage:
+        """Bring an account up to date, and return the part of it that is committed."""
+        began, under_way = time.monotonic(), account.under_way.copy().values()
+        counted = self.count(user.name, stored).get(user.name, Usage())
+        account.usage, account.expires = sum(under_way, counted), trusted_until(began)
+        return counted
 
     def _refusal(self, user: User, held: Usage, wanted: Usage) -> str | None:
         if user.max_bytes is not None and held.total + wanted.total > user.max_bytes:

@@ -37,10 +37,11 @@ async def add_tile(
 
     def authorise(size: int, writing: ExitStack) -> None:
         claim = 0 if context.models.is_claimed(model, caller) else record_bytes(None)
-        context.require_room(caller, Usage(size, claim), afresh=False, writing=writing)
+        context.require_room(caller, Usage(size, claim), writing, afresh=False)
 
     def keep(body: memoryview) -> None:
         context.models.accept(model, tile, dtype, body, caller)
+        context.deletion.empty_if_deleted(f"models/{model}/")
 
     await upload(request, context.uploads, checksum, authorise, keep)
 
@@ -53,11 +54,11 @@ async def commit_model(
     parts = new.geometry, new.pointing, new.tile, new.dtype, new.tiles
 
     def commit() -> StoredImage:
-        if context.models.find(model) is None:
-            record = record_bytes((*parts, *new.sources)) + _TILE_RECORD_BYTES * sum(
-                map(bool, new.tiles)
-            )
-            context.holdings.require_quota(caller, Usage(catalog=record))
-        return context.models.commit(model, *parts, caller, new.terms, new.max_uv, new.sources)
+        with ExitStack() as writing:
+            if context.models.find(model) is None:
+                record = record_bytes((*parts, *new.sources))
+                record += _TILE_RECORD_BYTES * sum(map(bool, new.tiles))
+                context.require_room(caller, Usage(catalog=record), writing)
+            return context.models.commit(model, *parts, caller, new.terms, new.max_uv, new.sources)
 
     return image_info(await context.planning.run(commit))

@@ -1,7 +1,7 @@
 """Ingest: open an observation, put its chunks in any order through any nodes, seal it."""
 
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import Annotated
 
@@ -78,9 +78,9 @@ def open_observation(
     context.observations.require_own_stokes_siblings(name, caller.owner(new.owner))
     record = record_bytes([name, new.pointing, new.fingerprint, recipe]) + _OBSERVATION_BYTES
     record += new.senders * RECORD_BYTES
-    _require_room_if_new(context, caller, name, Usage(len(encode(new.contents)), record))
     source = new.pointing, new.fingerprint, recipe, new.contents, new.senders
-    opened = context.observations.open(name, caller.owner(new.owner), *source)
+    with _room_if_new(context, caller, name, Usage(len(encode(new.contents)), record)):
+        opened = context.observations.open(name, caller.owner(new.owner), *source)
     _remember_writer(context, caller, name)
     return observation_info(opened)
 
@@ -98,16 +98,18 @@ def declare_files(
 
     It is safe to repeat.
     """
-    try:
-        context.require_room(caller, Usage(len(encode(new.description))), afresh=False)
-    except (ForbiddenError, StoreFullError):
-        observation = context.observations.versioned(name)[0]
-        if not context.observations.deliveries(observation).of(sender):  # it can only repeat itself
-            raise
-    context.catalog.admit()
-    declared = context.observations.declare(
-        name, sender, new.fingerprint, new.description, id, caller, new.version
-    )
+    wanted = Usage(len(encode(new.description)))
+    with ExitStack() as writing:
+        try:
+            context.require_room(caller, wanted, writing, afresh=False)
+        except (ForbiddenError, StoreFullError):
+            observation = context.observations.versioned(name)[0]
+            if not context.observations.deliveries(observation).of(sender):  # it can only repeat
+                raise
+        context.catalog.admit()
+        declared = context.observations.declare(
+            name, sender, new.fingerprint, new.description, id, caller, new.version
+        )
     return DeliveryInfo.model_validate(declared)
 
 
@@ -133,13 +135,16 @@ def get_source_files(context: Shared, name: str, id: ObservationId = None) -> li
     return context.observations.source_files(context.observations.get(name, id))
 
 
-def _require_room_if_new(context: Context, caller: User, name: str, wanted: Usage) -> None:
-    """Check the user's quota, unless the observation exists already and so needs no more room."""
-    with suppress(NotFoundError):
-        context.observations.get(name)
-        return
-    context.require_room(caller, wanted)
-    context.catalog.admit()
+@contextmanager
+def _room_if_new(context: Context, caller: User, name: str, wanted: Usage) -> Iterator[None]:
+    """Hold room and quota, unless the observation exists already and so needs no more."""
+    with ExitStack() as writing:
+        try:
+            context.observations.get(name)
+        except NotFoundError:
+            context.require_room(caller, wanted, writing)
+            context.catalog.admit()
+        yield
 
 
 def _remember_writer(context: Context, caller: User, name: str) -> None:
@@ -162,7 +167,7 @@ def _upload_check(
             context.observations.versioned(name, by=caller)
             _remember_writer(context, caller, name)
         try:
-            context.require_room(caller, Usage(size), afresh=False, writing=writing)
+            context.require_room(caller, Usage(size), writing, afresh=False)
         except (ForbiddenError, StoreFullError):
             if not context.observations.has_accepted(name, indices):  # a repeat takes no room
                 take_room_for_upload(context, name, size, caller, writing)
@@ -194,9 +199,9 @@ async def add_streamed_observation(
         require_affordable_tally(recipe)
         context.observations.require_own_stokes_siblings(name, owner)
         record = record_bytes([name, recipe]) + _OBSERVATION_BYTES
-        _require_room_if_new(context, caller, name, Usage(catalog=record))
-        wanted = context.run_in_child_process(partial(streamed_observation, name, owner, recipe))
-        return context.observations.create(wanted)
+        tally = partial(streamed_observation, name, owner, recipe)
+        with _room_if_new(context, caller, name, Usage(catalog=record)):
+            return context.observations.create(context.run_in_child_process(tally))
 
     return observation_info(await context.planning.run(add))
 
