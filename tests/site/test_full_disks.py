@@ -11,7 +11,7 @@ import httpx
 import psutil
 import pytest
 
-from skyfacet.errors import DamagedError, UnavailableError
+from skyfacet.errors import BadInputError, DamagedError, UnavailableError
 from skyfacet.network.certificates import Keys
 from skyfacet.site import ceph_keys, etcd_backup, positions
 from skyfacet.site.ceph_rekeying import take_keyring
@@ -199,6 +199,22 @@ def test_a_monitors_key_that_is_cut_short_is_not_taken_for_an_earlier_key(tmp_pa
         (tmp_path / "keyring").write_text(keyring[:length])
         with pytest.raises(DamagedError, match="keyring is damaged"):
             take_keyring(tmp_path, keyring)
+
+
+@pytest.mark.parametrize(
+    ("file", "read"),
+    [
+        (ceph_keys.admin_keyring, ceph_keys.monitor_keyring),
+        (ceph_keys.node_keyring, ceph_keys.is_node_key_sound),
+    ],
+)
+def test_a_sites_keyring_that_is_cut_short_is_not_taken_for_a_new_key(tmp_path, file, read):
+    ceph_keys.complete(keys := Keys(tmp_path))
+    whole = file(keys).read_text()
+    for length in range(len(whole.rstrip())):
+        file(keys).write_text(whole[:length])
+        with pytest.raises(BadInputError, match="keyring is cut short"):
+            read(keys)
 
 
 def test_a_disk_lacks_room_unless_a_second_copy_would_fit(tmp_path):

@@ -27,7 +27,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from skyfacet.errors import DamagedError
+from skyfacet.errors import BadInputError, DamagedError
 from skyfacet.network.certificates import Keys, write_private
 from skyfacet.site import ceph_keys, ceph_rekeying, ceph_rotation, ceph_watch, positions
 from skyfacet.site.ceph_admission import Admission
@@ -260,6 +260,7 @@ class MonitorLauncher:
         self._make_disk()
 
     def _make_disk(self) -> None:
+        ceph_keys.monitor_keyring(self._keys)  # which refuses a file that is not whole
         shutil.rmtree("new", ignore_errors=True)
         options = (
             "--mon-data=new",
@@ -272,8 +273,9 @@ class MonitorLauncher:
         self.witness.adopt_new_disk()
 
     def _run(self) -> None:
+        keyring = ceph_keys.monitor_keyring(self._keys)
         try:
-            ceph_rekeying.take_keyring(self._disk.folder, ceph_keys.monitor_keyring(self._keys))
+            ceph_rekeying.take_keyring(self._disk.folder, keyring)
         except ValueError as error:
             sys.exit(f"This monitor cannot replace its secrets, so it does not start: {error}.")
         except (DamagedError, subprocess.CalledProcessError) as error:
@@ -675,5 +677,5 @@ if __name__ == "__main__":
     logging.basicConfig(format="%(asctime)s %(name)s: %(message)s")
     try:
         app()
-    except OSError as error:
+    except (OSError, BadInputError) as error:
         sys.exit(f"Ceph cannot start yet: {error}")

@@ -10,6 +10,7 @@ import subprocess
 import uuid
 from pathlib import Path
 
+from skyfacet.errors import BadInputError
 from skyfacet.network.certificates import Keys, write_private
 
 USER = "skyfacet"
@@ -26,6 +27,11 @@ CIPHERS = {
 }
 """For the monitors' map. The administrator's keys stay of the kind that every release takes."""
 
+_ADMINISTRATORS = {
+    "mon.": {"mon": "allow *"},
+    "client.admin": dict.fromkeys(("mon", "osd", "mgr"), "allow *"),
+}
+
 
 def admin_keyring(keys: Keys) -> Path:
     """The keys that found and administer the cluster. Only storage machines need them."""
@@ -40,10 +46,8 @@ def node_keyring(keys: Keys) -> Path:
 def complete(keys: Keys) -> None:
     """Make whichever keyring is missing."""
     if not admin_keyring(keys).exists():
-        everything = dict.fromkeys(("mon", "osd", "mgr"), "allow *")
-        text = section("mon.", new_secret(), mon="allow *")
-        text += section("client.admin", new_secret(), **everything)
-        write_private(admin_keyring(keys), text.encode())
+        sections = (section(name, new_secret(), **caps) for name, caps in _ADMINISTRATORS.items())
+        write_private(admin_keyring(keys), "".join(sections).encode())
     if not node_keyring(keys).exists():
         secret = new_secret(AES256K if has_sound_kind() else AES)
         write_private(node_keyring(keys), section(f"client.{USER}", secret).encode())
@@ -58,7 +62,7 @@ def has_sound_kind() -> bool:
 
 
 def is_node_key_sound(keys: Keys) -> bool:
-    return base64.b64decode(first_secret(node_keyring(keys).read_text()))[0] == AES256K
+    return base64.b64decode(first_secret(node_user(keys)))[0] == AES256K
 
 
 def monitor_keyring(keys: Keys) -> str:
@@ -85,9 +89,25 @@ def client_keyring(keys: Keys) -> str:
     return _section_of(keys, "client.admin")
 
 
+def node_user(keys: Keys) -> str:
+    """The name and key of the nodes' user, without its capabilities."""
+    return _whole_sections(node_keyring(keys), {f"client.{USER}": {}})[f"client.{USER}"]
+
+
 def _section_of(keys: Keys, entity: str) -> str:
-    sections = re.split(r"(?m)^(?=\[)", admin_keyring(keys).read_text())
-    return "".join(each for each in sections if each.startswith(f"[{entity}]"))
+    return _whole_sections(admin_keyring(keys), _ADMINISTRATORS)[entity]
+
+
+def _whole_sections(file: Path, grants: dict[str, dict[str, str]]) -> dict[str, str]:
+    """Read each entity's section. A file that lacks a part must never pass for a new key."""
+    parts = re.split(r"(?m)^(?=\[)", file.read_text(errors="replace"))
+    sections = {name: "".join(e for e in parts if e.startswith(f"[{name}]")) for name in grants}
+    for name, text in sections.items():
+        lines = capabilities(**grants[name]).splitlines()
+        found = re.search(r"key = (\S+)", text)
+        if not (found and is_whole(found[1]) and all(each.strip() in text for each in lines)):
+            raise BadInputError(f"{file} is cut short or damaged: copy the whole file there again.")
+    return sections
 
 
 def new_secret(kind: int = AES) -> str:

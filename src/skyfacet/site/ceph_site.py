@@ -219,7 +219,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         least = min(SAFE_COPIES, self.index_size - 1)
         _make_pool(admin, index, min(self._groups(8), ceph.SHARDS), self.index_size, least)
         pools = ", ".join(f"allow rw pool={pool}" for pool in (self.pool, index))
-        user = ceph_keys.node_keyring(keys).read_text()
+        user = ceph_keys.node_user(keys)
         user += ceph_keys.capabilities(mon="allow r", osd=pools)
         admin.monitor_command("auth import", user.encode())
         # The managers are given no modules, on purpose.
