@@ -44,6 +44,23 @@ def test_dead_and_paused_nodes_are_passed_over(service):
             client.runs()
 
 
+@pytest.mark.parametrize(
+    ("call", "arguments"), [("models", ()), ("received", ["obs"]), ("drain", ["node"])]
+)
+def test_listings_and_commands_leave_a_silent_node_after_three_seconds(call, arguments):
+    waits = []
+
+    def stay_silent(request):
+        waits.append(request.extensions["timeout"]["read"])
+        raise httpx.ReadTimeout("silent")
+
+    transport = httpx.MockTransport(stay_silent)
+    client = Client("http://a:1", TOKEN, transport=transport, patience=0.01)
+    with client, pytest.raises(UnavailableError):
+        getattr(client, call)(*arguments)
+    assert waits[0] == 3
+
+
 def test_many_paused_nodes_in_a_row_cost_the_wait_for_one(service):
     asked = []
 

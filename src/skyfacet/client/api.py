@@ -39,7 +39,15 @@ from skyfacet.api.schemas import (
     SelfcalPlanRequest,
     VerificationResult,
 )
-from skyfacet.client.connection import BULK, LABORIOUS, QUICK, Connection, RetryPolicy, escape
+from skyfacet.client.connection import (
+    BULK,
+    LABORIOUS,
+    QUICK,
+    SUBMIT,
+    Connection,
+    RetryPolicy,
+    escape,
+)
 from skyfacet.client.users import Users
 from skyfacet.data.contents import Contents
 from skyfacet.data.merging import SourceFile
@@ -220,7 +228,7 @@ class Api:
         self._request("POST", path, BULK, body=parts)
 
     def commit_model(self, model: str, new: NewModel) -> ImageInfo:
-        answer = self._request("PUT", f"/models/{escape(model)}", LABORIOUS, json=new.model_dump())
+        answer = self._request("PUT", f"/models/{escape(model)}", SUBMIT, json=new.model_dump())
         return ImageInfo(**answer.json())
 
     def estimate(
@@ -368,8 +376,8 @@ def _planning_retry_policy(chunks: int) -> RetryPolicy:
 
     Giving up too soon would only start the same long calculation on another node.
     """
-    longer = 1 + chunks * _PLANNING_SECONDS / LABORIOUS.timeout
-    return RetryPolicy(longer * LABORIOUS.timeout, longer * LABORIOUS.patience)
+    longer = 1 + chunks * _PLANNING_SECONDS / SUBMIT.timeout
+    return RetryPolicy(longer * SUBMIT.timeout, longer * SUBMIT.patience)
 
 
 def _observation(name: str) -> str:

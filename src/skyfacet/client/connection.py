@@ -86,7 +86,8 @@ class RetryPolicy:
 
 
 QUICK = RetryPolicy(timeout=3, patience=1)
-LABORIOUS = RetryPolicy(timeout=10, patience=4)
+LABORIOUS = RetryPolicy(timeout=3, patience=4)
+SUBMIT = RetryPolicy(timeout=10, patience=4)
 BULK = RetryPolicy(timeout=10, patience=120, spread=True)
 _PARTING = RetryPolicy(timeout=1, patience=0.1)
 
