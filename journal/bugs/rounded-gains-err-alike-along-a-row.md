@@ -1,16 +1,33 @@
 # Rounded gains err alike in all of a baseline's samples
 
-Scripts: none. State: open.
+Scripts: none. State: fixed.
 
-Found by: [the fuzzer](../checked-predicts.md#the-fuzzer), at seeds 911073, 911617 and 911693.
+Found by: [the fuzzer](../checked-predicts.md#the-fuzzer), at seeds 911073, 911617, 911693, 912027, 912131 and 912183.
 
-**How it showed.** Two rows of 300 channels were corrected by a chain of gains. Their image had 7% of their amplitude, and was off by 1.3e-6. It was neither repeated nor warned of. Two more, of 7 and 76 rows, were off by up to 1.4e-6. All three had a chain and eight antennas.
-Planes of a noiseless source outside the image were off by 2.2e-6 (seed 912027), and the chain's rounding alone gave the same error. Two like them, off by 4e-6, were not traced.
+**How it showed.** Two rows of 300 channels were corrected by a chain of gains. Their image had 7% of their amplitude, and was off by 1.3e-6. It was neither repeated nor warned of. Two more, of 7 and 76 rows, were off by up to 1.4e-6.
+Planes of a noiseless source outside the image were off by up to 4.1e-6. All six had a chain and eight antennas.
 
-**Cause.** The estimate of an image's error takes rounding to differ from sample to sample. But a baseline's samples share their gains, whose rounding left a mean error of 8e-8.
+**Cause.** The estimate of an image's error takes rounding to differ from sample to sample. But a baseline's samples share their gains, which were worked out in single precision, to 2e-7. That error does not average down.
 
-**Fix.** None yet. We gave the estimate a term of 6e-7 of the brightest source, over the root of the number of baselines. That changed nothing, since so few rows do not show their source surely.
-Counting all the amplitude where the samples cannot rule a source out mended the first case, but not the other two. To count the bound on a hidden source would repeat ordinary images of noise. So neither was kept.
-One way is left to try: always to evaluate a chain in double precision, and round only the product. `ChainTable.exact_residuals` does that, but in NumPy, which would slow every job that has such gains.
+**Fix.** A chain's gains, and the sky of its directions, are now worked out and applied in double precision, to 2e-10. Only each corrected sample is rounded. That mended five of the six.
 
-**Test.** `tests/coordinator/test_cancelling.py::test_an_image_of_two_corrected_rows_is_repeated_for_their_gains_rounding` is expected to fail.
+The sixth also had a shifted centre, and was still off by 1.2e-6. A shift rounded its angle, its sine and its product, which together with the gain's product was more than the estimate allows. It too now rounds only its result.
+Plain gains had the same flaw as a chain, at a sixth of the size, and are applied in the same way. The six cases now err by 1.4e-7 to 4.6e-7.
+
+One factor is still rounded: that of a plain gain, where the usual kernel grids a row as a ray. The ray's steps are rounded by as much anyway. A fine kernel has no rays.
+
+Two changes to the estimate were tried first, and not kept. A term of 6e-7 of the brightest source, over the root of the number of baselines, changed nothing, since so few rows do not show their source surely.
+Counting all the amplitude where the samples cannot rule a source out mended only the first case.
+
+**Test.** `test_gains_whose_rounding_would_err_alike_along_each_row` in `tests/coordinator/test_cancelling.py`, `test_a_corrected_sample_is_rounded_only_once` and the next in `tests/science/test_sweep.py`.
+
+**Cost.** These are nanoseconds for each sample on one core, in rows of 1,100 channels, or 256 for a shift. NumPy takes 80 for a chain, which is why the native sweep was widened instead.
+
+| | before | after |
+|---|---|---|
+| a chain with a bandpass, with AVX-512 and with AVX2 | 1.7 and 2.1 | 3.4 and 5.4 |
+| the same with three directions, of six points in all | 3.6 and 6.2 | 9.8 and 18 |
+| plain gains | 1.3 | 2.8 |
+| a shift, in a usual pass and in a fine one | 4.8 and 24 | 6.6 and 6.4 |
+
+A gridder allows 256 more bytes for each channel of each direction.

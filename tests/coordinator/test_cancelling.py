@@ -28,7 +28,7 @@ from tests.support.cancelling import BAND, CENTRE, beside_a_source, in_the_nulls
 from tests.support.cancelling_cases import Data
 from tests.support.cancelling_cases import true_image as true_of_all
 from tests.support.cancelling_changes import any_gains
-from tests.support.cancelling_runs import Case, run_case
+from tests.support.cancelling_runs import Case, changes_of, run_case
 from tests.support.clusters import local_cluster
 from tests.support.samples import Samples, band, geometry, noise
 
@@ -251,9 +251,9 @@ def test_an_image_whose_scored_channel_is_its_only_faint_one(client):
     assert not run_case(client, 900173, ("chain",)).is_miss
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-def test_an_image_of_two_corrected_rows_is_repeated_for_their_gains_rounding(client):
-    assert run_case(client, 911073, ("shift", "chain")).repeated
+@pytest.mark.parametrize("seed", [911073, 911693, 912131])
+def test_gains_whose_rounding_would_err_alike_along_each_row(client, seed):
+    assert run_case(client, seed, changes_of(seed)).error <= 1e-6
 
 
 def test_an_image_that_is_too_faint_for_the_finest_kernel_says_so(client):

@@ -12,7 +12,7 @@ from skyfacet.science.calibration import SolutionIntervals, _loops
 from skyfacet.science.calibration.antenna_sums import SlowSums
 from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.directions import Direction, PointSource
-from skyfacet.science.calibration.gain_table import ChainTable, chain_dtype
+from skyfacet.science.calibration.gain_table import ChainTable, GainTable, chain_dtype
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.calibration.sweep import BinnedRows, Limits, Rows, Summing, edges_of
 from skyfacet.transform import _native
@@ -111,6 +111,26 @@ def test_residuals(channels, points):
     assert_close(case.rows.residuals, case.residuals(), 4e-7)
     step = -(-case.shape[1] // 128)
     assert_close(case.rows.glimpse.residuals, case.residuals()[:, ::step], 4e-7)
+
+
+@pytest.mark.parametrize("channels", CHANNELS)
+@pytest.mark.parametrize("points", [(), (3, 1, 2)])
+def test_a_corrected_sample_is_rounded_only_once(channels, points):
+    case = Case(CHANNELS[channels], points)
+    chunk = Chunk(case.sampling, case.rows.visibilities, np.ones(case.shape, np.float32))
+    exact = case.table.exact_residuals(chunk, np.zeros(case.shape))
+    misses = np.abs(case.table.correct(chunk).visibilities - exact)
+    assert (misses <= np.abs(exact.astype(np.complex64) - exact) + 1e-8).all()
+
+
+@pytest.mark.parametrize("bands", [(BAND,), ((1e9, 1.2e9), (1.2001e9, 1.4e9))])
+def test_so_is_one_that_plain_gains_correct(bands):
+    case = Case(CHANNELS["few"], ())
+    table = GainTable(replace(case.table.intervals, bands=bands), case.table.row)
+    first, second = table.row(0)["gain"][case.pairs.T].astype(complex)
+    exact = case.rows.visibilities / (first * second.conj())[:, None]
+    found = table.correct(Chunk(case.sampling, case.rows.visibilities, case.rows.weights))
+    assert_close(found.with_gain_factors_applied().visibilities, exact.astype(np.complex64), 1e-8)
 
 
 @pytest.mark.parametrize("octaves", [0, 120, -120])

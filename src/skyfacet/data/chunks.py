@@ -140,8 +140,8 @@ class Chunk:
         """
         if self.factors is None:
             return self
-        with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
-            products = self.visibilities * self.factors[:, None]
+        products = np.empty(self.visibilities.shape, self.visibilities.dtype)
+        times_row_factors(self.visibilities, self.factors, products)
         return replace(self, visibilities=products, factors=None)
 
     def as_type(self, kind: type[np.complexfloating[Any, Any]]) -> "Chunk":
@@ -231,6 +231,15 @@ class Chunk:
         all_finite = np.isfinite(parts).all()  # several times as fast as for complex numbers
         if not (all_finite or (np.isfinite(self.visibilities) | (self.weights == 0)).all()):
             raise BadInputError("Some visibilities are not finite: give those samples weight 0.")
+
+
+def times_row_factors(visibilities: NDArray[Any], factors: NDArray[Any], out: NDArray[Any]) -> None:
+    """Multiply [row, channel] visibilities by [row] factors, and round only the products.
+
+    A rounded factor would err alike all along its row, and so would not average down in an image.
+    """
+    with np.errstate(invalid="ignore", over="ignore"):  # a flagged sample need not be finite
+        np.multiply(visibilities, factors[:, None], out=out, dtype=complex, casting="same_kind")
 
 
 def with_single_weights(

@@ -12,6 +12,8 @@ from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, Direction
 
 _SAMPLES_IN_CACHE = 2**14
+_STEPS = 2**12  # of a turn, whose phasors are listed
+_PHASORS = np.exp(2j * np.pi * np.fft.fftfreq(_STEPS))
 
 
 def direction_cosines(
@@ -92,26 +94,32 @@ class PhaseShift:
     def _turn(self, visibilities: NDArray[Any], old: Sampling, sign: int) -> NDArray[Any]:
         """Multiply by the phase of a source at the new centre, or with `sign` -1 divide by it.
 
-        Whole turns are removed in double precision, and the rest has that of the visibilities.
-        Single precision errs by 1e-7, and its sines are ten times as fast.
+        Only the product is rounded, since an image's estimate of its error allows for no more.
         """
         cosines = direction_cosines(*self.new, self.old)
         out = np.empty(old.shape, visibilities.dtype)
         step = max(1, _SAMPLES_IN_CACHE // old.shape[1])
-        with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
+        with np.errstate(invalid="ignore", over="ignore"):  # a flagged sample need not be finite
             for rows in (slice(first, first + step) for first in range(0, len(out), step)):
                 delays = old.uvw[rows] @ cosines * (sign / SPEED_OF_LIGHT)
-                turns = delays[:, None] * old.frequencies
-                turns -= np.rint(turns)
-                turns *= 2 * math.pi
-                angles, own = turns.astype(out.real.dtype), out[rows]
-                own.real, own.imag = np.cos(angles), np.sin(angles)
-                own *= visibilities[rows]
+                factors = _phasors(delays[:, None] * old.frequencies)
+                np.multiply(factors, visibilities[rows], out=out[rows], casting="same_kind")
         return out
 
     @cached_property
     def _rotation(self) -> NDArray[np.float64]:
         return rotation_between(self.old, self.new)
+
+
+def _phasors(turns: NDArray[np.float64]) -> NDArray[np.complex128]:
+    """Return exp(2 pi i turns) to 2e-14, by a table and a series, which are quicker than sines."""
+    steps = turns * _STEPS
+    nearest, out = np.rint(steps), np.empty(turns.shape, complex)
+    rest = (steps - nearest) * (math.tau / _STEPS)
+    squares = rest * rest
+    out.real, out.imag = 1 - 0.5 * squares, rest * (1 - squares * (1 / 6))
+    out *= _PHASORS.take(nearest.astype(np.int64) & (_STEPS - 1))
+    return out
 
 
 def uvw_axes(centre: Direction) -> NDArray[np.float64]:

@@ -58,7 +58,7 @@ class ChainSize(OperationMemory):
         return self.intervals.solutions * chain_dtype(self.directions).itemsize + bandpass
 
     def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
-        block = 48 * min(chunk.samples, BLOCK_SAMPLES) + 256 * chunk.channels * self.directions
+        block = 48 * min(chunk.samples, BLOCK_SAMPLES) + 512 * chunk.channels * self.directions
         block += min(chunk.rows, BLOCK_ROWS) * 256 * (1 + self.directions)
         return block + min(self.table_bytes, CHAIN_CACHE_BYTES)
 

@@ -289,7 +289,9 @@ class Unit:
             rows.check_skipped(weights)
             for points in self._methods.points[index]:
                 points.load(band, visibilities, weights, self._stores[0])
-            held[band.channels.start] = visibilities, weights, chunk.factors
+            # A ray's steps are rounded anyway, and its factor's rounding is no more than theirs.
+            factors = None if chunk.factors is None else chunk.factors.astype(np.complex64)
+            held[band.channels.start] = visibilities, weights, factors
             off_grid, gridded = rows.off_grid_in(band), rows.weight_on_grid(band, chunk)
             tally += replace(chunk.tally, off_grid=off_grid, gridded_weight=Fraction(gridded))
         if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.chunks import Chunk, Sampling, times_row_factors
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.science.calibration import (
     Coverage,
@@ -221,21 +221,22 @@ class GainTable:
         """
         sampling, weights = chunk.sampling, chunk.weights
         assert sampling.antennas is not None
-        times, kind = self._locator.times(sampling), chunk.visibilities.dtype
+        times = self._locator.times(sampling)
         runs = [
-            (channels, self._row_corrections(band, times, sampling.antennas).astype(kind))
+            (channels, self._row_corrections(band, times, sampling.antennas))
             for band, channels in self._locator.bands(sampling)
         ]
         if len(runs) == 1:
             [(_, factors)] = runs
             weights = weights if factors.all() else weights * (factors != 0)[:, None]
             return replace(chunk, weights=weights, factors=factors, whole=chunk.tally)
-        widths = [channels.stop - channels.start for channels, _ in runs]
-        each = np.column_stack([factors for _, factors in runs]).repeat(widths, axis=1)
-        weights = weights if all(own.all() for _, own in runs) else weights * (each != 0)
-        with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
-            each *= chunk.visibilities
-        return replace(chunk, visibilities=each, weights=weights, whole=chunk.tally)
+        out = np.empty(sampling.shape, chunk.visibilities.dtype)
+        for channels, factors in runs:
+            times_row_factors(chunk.visibilities[:, channels], factors, out[:, channels])
+        if not all(factors.all() for _, factors in runs):
+            widths = [channels.stop - channels.start for channels, _ in runs]
+            weights = weights * np.column_stack([e != 0 for _, e in runs]).repeat(widths, axis=1)
+        return replace(chunk, visibilities=out, weights=weights, whole=chunk.tally)
 
     def _row_corrections(
         self, band: int, times: NDArray[np.intp], pairs: NDArray[np.integer]
@@ -350,7 +351,7 @@ class ChainTable(GainTable):
     def _gains(
         self, solutions: NDArray[np.void], frequencies: Floats, direction: int | None
     ) -> NDArray[np.complex64]:
-        logarithms = logarithms_of(solutions, len(self.directions))
+        logarithms = logarithms_of(solutions, len(self.directions)).astype(complex)
         own = 0 if direction is None else logarithms[:, 1 + direction]
         total = (logarithms[:, 0] + own) @ fast_basis(self.band, frequencies)
         if self.bandpass is not None:
@@ -425,10 +426,11 @@ class ChainTable(GainTable):
         if not (last and last[1] == directions and same_rows(last[0], sampling)):
             solutions = self._solutions(sampling)
             logarithms = logarithms_of(solutions, len(directions))
+            both = np.add(logarithms[:, 0], logarithms[:, 1].conj(), dtype=complex)
             fields = {
                 "good": solutions["flag"] == Flag.GOOD,
                 "antennas": sampling.antennas,
-                "logarithms": (logarithms[:, 0] + logarithms[:, 1].conj()).swapaxes(0, 1).copy(),
+                "logarithms": both.swapaxes(0, 1).copy(),
                 "paths": paths_of(_points_of(directions), sampling.uvw),
             }
             last = self._last_rows = sampling, directions, fields
@@ -441,10 +443,10 @@ class ChainTable(GainTable):
         frequencies, points = np.frombuffer(packed_frequencies), _points_of(directions)
         bins, offsets = self._places_in_bandpass(frequencies)
         return {
-            "basis": fast_basis(self.band, frequencies).astype(np.float32),
+            "basis": fast_basis(self.band, frequencies),
             "waves": frequencies / SPEED_OF_LIGHT,
-            "spectra": spectra_of(points, self.band, frequencies).astype(np.float32),
-            "offsets": offsets.astype(np.float32),
+            "spectra": spectra_of(points, self.band, frequencies),
+            "offsets": offsets,
             "channel_bins": bins,
             "bandpass": self._sloped,
             "point_edges": np.cumsum([0, *(len(each.points) for each in directions)]),

@@ -36,13 +36,13 @@ class RowGains(NamedTuple):
 
     good: NDArray[np.bool_]  # [row, 2], whether each antenna's gain is unflagged
     antennas: NDArray[np.integer]  # [row, 2]
-    logarithms: Visibilities  # [1 + direction, row, term], of G_p conj(G_q) and each E_p conj(E_q)
+    logarithms: NDArray[np.complex128]  # [1 + direction, row, term], of G_p conj(G_q) and each E's
     paths: Floats  # [row, point], metres
 
-    basis: Singles  # [term, channel], the `fast_basis`
+    basis: Floats  # [term, channel], the `fast_basis`
     waves: Floats  # [channel], turns for each metre
-    spectra: Singles  # [point, channel], Jy
-    offsets: Singles  # [channel], Hz from the middle of its bin of the bandpass
+    spectra: Floats  # [point, channel], Jy
+    offsets: Floats  # [channel], Hz from the middle of its bin of the bandpass
     channel_bins: NDArray[np.intp]  # [channel]
 
     bandpass: Visibilities  # [antenna, bin, (logarithm, slope)], which may have no bins

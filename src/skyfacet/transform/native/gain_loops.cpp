@@ -25,6 +25,7 @@ namespace {
 
 using Index = py::ssize_t;
 using Single = std::complex<float>;
+using Double = std::complex<double>;
 constexpr int TERMS = 3, COLUMNS = 12;
 
 // A [row, channel] array, with its strides in floats.
@@ -41,9 +42,9 @@ struct Runs {
 
 // These three follow the records of sweep.py. Each is left out if its first pointer is null.
 struct Gains {
-  const float *logarithms, *basis, *bandpass, *offsets, *spectra;
+  const double *logarithms, *basis, *offsets, *spectra, *paths, *waves;
+  const float* bandpass;
   const int32_t *antennas, *bins;
-  const double *paths, *waves;
   const bool* inside;
   Runs runs, points_of;
   Index bin_count, directions, points;
@@ -83,11 +84,6 @@ namespace portable {
 constexpr int WIDTH = 4;
 template <typename Mask>
 INLINE bool any(Mask mask) { return mask[0] | mask[1] | mask[2] | mask[3]; }
-template <typename Half>
-INLINE auto joined(Half low, Half high) {
-  typedef float Four __attribute__((vector_size(16)));
-  return Four{low[0], low[1], high[0], high[1]};
-}
 #include "sweep.hpp"
 constexpr Loops LOOPS{"portable", sweep, total_weights};
 }  // namespace portable
@@ -98,7 +94,6 @@ constexpr Loops LOOPS{"portable", sweep, total_weights};
 namespace avx2 {
 constexpr int WIDTH = 8;
 INLINE bool any(__v8si mask) { return _mm256_movemask_ps((__m256)mask); }
-INLINE __m256 joined(__m128 low, __m128 high) { return _mm256_set_m128(high, low); }
 #include "sweep.hpp"
 constexpr Loops LOOPS{"avx2", sweep, total_weights};
 }  // namespace avx2
@@ -106,7 +101,6 @@ constexpr Loops LOOPS{"avx2", sweep, total_weights};
 namespace avx512 {
 constexpr int WIDTH = 16;
 INLINE bool any(__v16si mask) { return _mm512_movepi32_mask((__m512i)mask); }
-INLINE __m512 joined(__m256 low, __m256 high) { return _mm512_insertf32x8(_mm512_castps256_ps512(low), high, 1); }
 #include "sweep.hpp"
 constexpr Loops LOOPS{"avx512", sweep, total_weights};
 }  // namespace avx512
@@ -165,16 +159,16 @@ class Fields {
 Gains read_gains(Fields& from, Index rows, Index n) {
   Gains gains{};
   gains.inside = from.array<bool>("inside", {ANY}), gains.directions = from.last_size(0);
-  gains.logarithms = (const float*)from.array<Single>("logarithms", {1 + gains.directions, rows, TERMS});
-  gains.basis = from.array<float>("basis", {TERMS, n});
-  gains.offsets = from.array<float>("offsets", {n});
+  gains.logarithms = (const double*)from.array<Double>("logarithms", {1 + gains.directions, rows, TERMS});
+  gains.basis = from.array<double>("basis", {TERMS, n});
+  gains.offsets = from.array<double>("offsets", {n});
   gains.bandpass = (const float*)from.array<Single>("bandpass", {ANY, ANY, 2});
   if (const Index antennas = from.last_size(0); (gains.bin_count = from.last_size(1))) {
     gains.antennas = from.indices("antennas", {rows, 2}, antennas);
     gains.runs = from.runs("bin_edges", n);
     gains.bins = from.indices("bins", {gains.runs.count}, gains.bin_count);
   }
-  gains.spectra = from.array<float>("spectra", {ANY, n}), gains.points = from.last_size(0);
+  gains.spectra = from.array<double>("spectra", {ANY, n}), gains.points = from.last_size(0);
   gains.paths = from.array<double>("paths", {rows, gains.points});
   gains.waves = from.array<double>("waves", {n});
   gains.points_of = from.runs("point_edges", gains.points);

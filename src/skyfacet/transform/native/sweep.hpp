@@ -1,14 +1,21 @@
 // One sweep along each row of a block: it applies the gains, subtracts the sky, weighs the outliers and
 // makes a refinement's sums, all while the row is in the cache. gain_loops.cpp includes this once for
-// each instruction set, in a namespace that defines WIDTH, `any` and `joined`.
+// each instruction set, in a namespace that defines WIDTH and `any`.
+//
+// Gains and the directions' sky are worked out and applied in double precision. Their errors would be
+// alike in all of a baseline's samples, and not average down as the one rounding of each result does.
 
 typedef float Vector __attribute__((vector_size(4 * WIDTH), aligned(4)));
 typedef int32_t Integers __attribute__((vector_size(4 * WIDTH)));
 typedef double Doubles __attribute__((vector_size(4 * WIDTH), aligned(8)));
 typedef float Half __attribute__((vector_size(2 * WIDTH), aligned(4)));
+typedef int64_t Longs __attribute__((vector_size(4 * WIDTH)));
+constexpr int HALF = WIDTH / 2;
 
 INLINE Vector& at(float* values, Index first) { return *(Vector*)(values + first); }
 INLINE Vector at(const float* values, Index first) { return *(const Vector*)(values + first); }
+INLINE Doubles& at(double* values, Index first) { return *(Doubles*)(values + first); }
+INLINE Doubles at(const double* values, Index first) { return *(const Doubles*)(values + first); }
 
 INLINE float total(Vector values) {
   typedef float Four __attribute__((vector_size(16)));
@@ -24,84 +31,102 @@ INLINE Vector lane_numbers() {
   return numbers;
 }
 
-// WIDTH complex numbers.
-struct Complex {
-  Vector real, imag;
+// One vector of complex numbers: WIDTH in single precision, or HALF in double.
+template <typename Real>
+struct ComplexOf {
+  typedef Real Reals __attribute__((vector_size(4 * WIDTH), aligned(sizeof(Real))));
+  Reals real, imag;
 
-  INLINE Complex operator+(const Complex& b) const { return {real + b.real, imag + b.imag}; }
-  INLINE Complex operator-(const Complex& b) const { return {real - b.real, imag - b.imag}; }
-  INLINE Complex operator*(const Complex& b) const { return {real * b.real - imag * b.imag, real * b.imag + imag * b.real}; }
-  INLINE Complex operator*(Vector factor) const { return {real * factor, imag * factor}; }
-  INLINE Complex operator*(float factor) const { return {real * factor, imag * factor}; }
+  INLINE ComplexOf operator+(const ComplexOf& b) const { return {real + b.real, imag + b.imag}; }
+  INLINE ComplexOf operator-(const ComplexOf& b) const { return {real - b.real, imag - b.imag}; }
+  INLINE ComplexOf operator*(const ComplexOf& b) const { return {real * b.real - imag * b.imag, real * b.imag + imag * b.real}; }
+  template <typename Factor>
+  INLINE ComplexOf operator*(Factor factor) const { return {real * factor, imag * factor}; }
 };
+using Complex = ComplexOf<float>;
+using Wide = ComplexOf<double>;
 
 // A complex number for each channel.
 struct Line {
   float *real, *imag;
 
   INLINE Complex operator[](Index c) const { return {at(real, c), at(imag, c)}; }
-  INLINE Complex repeated(Index c) const { return {real[c] - Vector{}, imag[c] - Vector{}}; }
   INLINE void set(Index c, const Complex& values) const { at(real, c) = values.real, at(imag, c) = values.imag; }
+  INLINE Wide widened(Index c) const {
+    return {__builtin_convertvector(*(Half*)(real + c), Doubles), __builtin_convertvector(*(Half*)(imag + c), Doubles)};
+  }
+  INLINE void set_rounded(Index c, const Wide& values) const {
+    *(Half*)(real + c) = __builtin_convertvector(values.real, Half);
+    *(Half*)(imag + c) = __builtin_convertvector(values.imag, Half);
+  }
 };
 
-// Adding a number this large pushes the fraction out of a float, and leaves the whole part in its last bits.
-constexpr float ROUNDING = 0x1.8p23f;
+struct WideLine {
+  double *real, *imag;
 
-// size exp(2 pi i turns), to 2e-7, by the series of half the angle.
-INLINE Complex phasor(Vector turns, Vector size = 1 - Vector{}) {
-  const Vector x = (turns - ((turns + ROUNDING) - ROUNDING)) * 3.14159265358979f, y = x * x;
-  const Vector sine =
-      x + x * y * (-1.f / 6 + y * (1.f / 120 + y * (-1.f / 5040 + y * (1.f / 362880 - y * (1.f / 40560000)))));
-  const Vector cosine =
-      1 + y * (-.5f + y * (1.f / 24 + y * (-1.f / 720 + y * (1.f / 40320 + y * (-1.f / 3628800 + y * (1.f / 479001600))))));
-  const Vector twice = (size + size) * sine;
-  return {size - twice * sine, twice * cosine};
+  INLINE Wide operator[](Index c) const { return {at(real, c), at(imag, c)}; }
+  INLINE Wide repeated(Index c) const { return {real[c] - Doubles{}, imag[c] - Doubles{}}; }
+  INLINE void set(Index c, const Wide& values) const { at(real, c) = values.real, at(imag, c) = values.imag; }
+};
+
+// Adding a number this large pushes the fraction out of a double, and leaves the whole part in its last bits.
+constexpr double ROUNDING = 0x1.8p52;
+
+constexpr double inverse_factorial(int k) { return k ? inverse_factorial(k - 1) / k : 1; }
+
+// The sum of x^j / (First + Step j)!, up to the term with Last!.
+template <int First, int Last, int Step>
+INLINE Doubles series(Doubles x) {
+  constexpr double term = inverse_factorial(First);
+  if constexpr (First == Last) return term - Doubles{};
+  else return term + x * series<First + Step, Last, Step>(x);
 }
 
-// exp(2 pi i path waves), whose whole turns are removed in double precision.
-INLINE Complex fringe(double path, const double* waves) {
-  const auto fractions = [=](int first) {
-    const Doubles turns = path * *(const Doubles*)(waves + first);
-    return __builtin_convertvector(turns - ((turns + 0x1.8p52) - 0x1.8p52), Half);
-  };
-  return phasor(joined(fractions(0), fractions(WIDTH / 2)));
+// size exp(2 pi i turns), to 2e-10, by the series of half the angle.
+INLINE Wide phasor(Doubles turns, Doubles size = 1 - Doubles{}) {
+  const Doubles x = (turns - ((turns + ROUNDING) - ROUNDING)) * M_PI, y = -x * x;
+  const Doubles sine = x * series<1, 15, 2>(y), twice = (size + size) * sine;
+  return {size - twice * sine, twice * series<0, 14, 2>(y)};
 }
+
+// exp(2 pi i path waves).
+INLINE Wide fringe(double path, const double* waves) { return phasor(path * at(waves, 0)); }
 
 // exp(logarithm), for a real part within 80 of 0.
-INLINE Complex exponential(const Complex& logarithm) {
-  Vector real = logarithm.real < -80 ? -80 - Vector{} : logarithm.real;
-  real = real > 80 ? 80 - Vector{} : real;
-  const Vector octaves = real * 1.44269504f + (ROUNDING + 127), x = real - (octaves - (ROUNDING + 127)) * 0.69314718f;
-  const Vector rest =
-      1 + x * (1 + x * (.5f + x * (1.f / 6 + x * (1.f / 24 + x * (1.f / 120 + x * (1.f / 720 + x * (1.f / 5040)))))));
-  return phasor(logarithm.imag * 0.15915494309189535f, rest * (Vector)((Integers)octaves << 23));
+INLINE Wide exponential(const Wide& logarithm) {
+  Doubles real = logarithm.real < -80 ? -80 - Doubles{} : logarithm.real;
+  real = real > 80 ? 80 - Doubles{} : real;
+  const Doubles octaves = real * M_LOG2E + (ROUNDING + 1023), x = real - (octaves - (ROUNDING + 1023)) * M_LN2;
+  return phasor(logarithm.imag * (0.5 * M_1_PI), series<0, 9, 1>(x) * (Doubles)((Longs)octaves << 52));
 }
 
 // factor exp(x), for a small x.
-INLINE Complex times_exponential(const Complex& factor, const Complex& x) {
-  Complex series = x * Complex{.5f + x.real * (1.f / 6), x.imag * (1.f / 6)};
-  series.real += 1;
-  return factor + factor * x * series;
+INLINE Wide times_exponential(const Wide& factor, const Wide& x) {
+  Wide sum = x * Wide{1. / 6 + x.real * (1. / 24), x.imag * (1. / 24)};
+  sum.real += .5, sum = x * sum, sum.real += 1;
+  return factor + factor * x * sum;
 }
 
-#define EACH_VECTOR _Pragma("GCC unroll 4") for (size_t v = 0, c = first; v < Count; ++v, c += WIDTH)
+#define EACH_VECTOR _Pragma("GCC unroll 4") for (size_t v = 0, c = first; v < Count; ++v, c += HALF)
 
 class Sweep {
  public:
   Sweep(const Job& job) : job(job), n(job.channels), spans(n / SPAN + 1) {
     const Gains& gains = job.gains;
     for (Line* each : {&residuals, &model, &added, &patches, &scratch, &weighted, &cross}) *each = line(n);
-    weights = blank(n), kept = blank(n), power = blank(n);
+    weights = blank<float>(n), kept = blank<float>(n), power = blank<float>(n);
     if (!gains.logarithms) return;
     basis = {copy(gains.basis + n), copy(gains.basis + 2 * n)}, offsets = copy(gains.offsets);
+    of_bandpass = wide_line(n), wide_added = wide_line(n), rounded_basis = line(n);
+    for (Index c = 0; c < n; c += HALF) rounded_basis.set_rounded(c, basis[c]);
     if (!gains.directions) return;
-    for (Index d = 0; d < gains.directions; ++d) directions.push_back({line(n), line(n), line(spans)});
-    for (Index p = 0; p < gains.points; ++p) points.push_back({copy(gains.spectra + p * n), line(SPAN), line(spans)});
+    for (Index d = 0; d < gains.directions; ++d) directions.push_back({line(n), line(n), wide_line(spans)});
+    for (Index p = 0; p < gains.points; ++p) points.push_back({copy(gains.spectra + p * n), wide_line(SPAN), wide_line(spans)});
     waves.assign(gains.waves, gains.waves + n), waves.resize(n + SPAN, waves.back());
     for (Index c = 0; c < SPAN; ++c) within_span.push_back(waves[c] - waves[0]);
     for (Index c = 0; c < n; c += SPAN) firsts.push_back(waves[c]);
     firsts.resize(spans + WIDTH);
-    middles = line(spans), from_middle = line(n);
+    middles = wide_line(spans), from_middle = wide_line(n);
     for (Index c = 0; c < n; ++c) {
       unevenness = std::max(unevenness, std::abs(waves[c] - firsts[c / SPAN] - within_span[c % SPAN]));
       const Index middle = std::min(c / SPAN * SPAN + SPAN / 2, n - 1);
@@ -114,8 +139,8 @@ class Sweep {
   void run() {
     for (row = 0; row < job.rows; ++row) {
       load(job.data, residuals), load(job.model, model), load(job.weights, weights);
-      if (job.gains.logarithms) divide_by_gains();
       if (job.gains.directions) predict_directions();
+      if (job.gains.logarithms) correct();
       subtract();
       if (job.sums.parts) load(job.sums.weights, kept), job.sums.totals[2 * row + 1] = sum(kept);
       if (job.limits.scales) weigh_outliers();
@@ -129,42 +154,45 @@ class Sweep {
 
  private:
   // Channels are taken in spans. Where they are even, a point's fringe is that of its span's first times
-  // one from a table. Where a direction's gain changes slowly, it is that of the middle times a cubic.
+  // one from a table. Where a direction's gain changes slowly, it is that of the middle times a quartic.
   static constexpr Index SPAN = 16;
-  static constexpr double NEGLIGIBLE_TURNS = 1e-8;
-  static constexpr float SMALL_CHANGE = 0.03f;  // in the logarithm, for which the cubic errs by 3e-8
+  static constexpr double NEGLIGIBLE_TURNS = 1e-10;
+  static constexpr double SMALL_CHANGE = 0.03;  // in the logarithm, for which the quartic errs by 2e-10
 
   // The logarithm of a row's G, or of one direction's E: three complex coefficients.
   struct FastTerm {
-    float k[2 * TERMS];
+    double k[2 * TERMS];
 
-    INLINE Complex change(const Complex& xy) const { return {k[2] * xy.real + k[4] * xy.imag, k[3] * xy.real + k[5] * xy.imag}; }
-    INLINE Complex operator()(const Complex& xy) const { return change(xy) + Complex{k[0] - Vector{}, k[1] - Vector{}}; }
+    INLINE Wide change(const Wide& xy) const { return {k[2] * xy.real + k[4] * xy.imag, k[3] * xy.real + k[5] * xy.imag}; }
+    INLINE Wide operator()(const Wide& xy) const { return change(xy) + Wide{k[0] - Doubles{}, k[1] - Doubles{}}; }
   };
 
   struct Point {
-    const float* fluxes;
-    Line table, of_spans;
+    const double* fluxes;
+    WideLine table, of_spans;
     double path = 0;
     bool is_even = false;
   };
 
   struct Direction {
-    Line seen, over_rows, of_spans;
+    Line seen, over_rows;
+    WideLine of_spans;
     FastTerm fast = {};
     bool is_slow = false;
   };
 
   // Zeros, with room for a vector beyond their end.
-  float* blank(Index count) {
-    void* start = storage.emplace_back(new float[count + 2 * WIDTH]()).get();
+  template <typename Real>
+  Real* blank(Index count) {
     size_t room = 2 * sizeof(Vector);
-    return (float*)std::align(sizeof(Vector), sizeof(Vector), start, room);
+    void* start = storage.emplace_back(new char[count * sizeof(Real) + room]()).get();
+    return (Real*)std::align(sizeof(Vector), sizeof(Vector), start, room);
   }
 
-  Line line(Index count) { return {blank(count), blank(count)}; }
+  Line line(Index count) { return {blank<float>(count), blank<float>(count)}; }
+  WideLine wide_line(Index count) { return {blank<double>(count), blank<double>(count)}; }
 
-  float* copy(const float* values) { return std::copy_n(values, n, blank(n)) - n; }
+  double* copy(const double* values) { return std::copy_n(values, n, blank<double>(n)) - n; }
 
   void load(const Samples& samples, float* __restrict out) const {
     const float* __restrict from = samples.start + row * samples.row_step;
@@ -192,7 +220,7 @@ class Sweep {
   // Has the next row's samples, and the place for this row's residuals, come from memory meanwhile.
   INLINE void fetch_ahead(Index c) const {
     const auto fetch = [=](const float* start, Index step) {
-      for (Index k = 0; k < WIDTH; k += 8) __builtin_prefetch(start + (c + k) * step, 0, 2);
+      for (Index k = 0; k < HALF; k += 8) __builtin_prefetch(start + (c + k) * step, 0, 2);
     };
     for (const Samples* each : {&job.data, &job.model, &job.weights})
       fetch(each->start + (row + 1) * each->row_step, each->step);
@@ -205,24 +233,27 @@ class Sweep {
     return found;
   }
 
-  void divide_by_gains() {
+  // Divides by the gains, and takes away what the directions add to the model.
+  void correct() {
     const Gains& gains = job.gains;
-    const Line bandpass = scratch, values = residuals, xy = basis;
+    const Line values = residuals;
+    const WideLine bandpass = of_bandpass, xy = basis, sky = wide_added;
     if (gains.bin_count) {
       const float* first = gains.bandpass + 4 * gains.bin_count * gains.antennas[2 * row];
       const float* second = gains.bandpass + 4 * gains.bin_count * gains.antennas[2 * row + 1];
       for (Index run = 0; run < gains.runs.count; ++run) {  // each one writes over the end of the last
         const float *p = first + 4 * gains.bins[run], *q = second + 4 * gains.bins[run];
-        const float a = p[0] + q[0], b = p[1] - q[1], da = p[2] + q[2], db = p[3] - q[3];
-        for (Index c = gains.runs.edges[run], stop = gains.runs.edges[run + 1]; c < stop; c += WIDTH)
+        const double a = double(p[0]) + q[0], b = double(p[1]) - q[1], da = double(p[2]) + q[2], db = double(p[3]) - q[3];
+        for (Index c = gains.runs.edges[run], stop = gains.runs.edges[run + 1]; c < stop; c += HALF)
           bandpass.set(c, {a + da * at(offsets, c), b + db * at(offsets, c)});
       }
     }
     const FastTerm fast = fast_term(0);
     const bool has_bandpass = gains.bin_count;
-    for (Index c = 0, stop = n; c < stop; c += WIDTH) {
+    for (Index c = 0, stop = n; c < stop; c += HALF) {
       if (!gains.directions) fetch_ahead(c);
-      values.set(c, values[c] * exponential((has_bandpass ? fast(xy[c]) + bandpass[c] : fast(xy[c])) * -1.f));
+      const Wide logarithm = has_bandpass ? fast(xy[c]) + bandpass[c] : fast(xy[c]);
+      values.set_rounded(c, values.widened(c) * exponential(logarithm * -1.) - sky[c]);
     }
   }
 
@@ -232,29 +263,29 @@ class Sweep {
       point.path = job.gains.paths[row * job.gains.points + p];
       point.is_even = n > 2 * SPAN && std::abs(point.path) * unevenness < NEGLIGIBLE_TURNS;
       if (!point.is_even) continue;
-      for (Index c = 0; c < SPAN; c += WIDTH) point.table.set(c, fringe(point.path, &within_span[c]));
-      for (Index s = 0; s < spans; s += WIDTH) point.of_spans.set(s, fringe(point.path, &firsts[s]));
+      for (Index c = 0; c < SPAN; c += HALF) point.table.set(c, fringe(point.path, &within_span[c]));
+      for (Index s = 0; s < spans; s += HALF) point.of_spans.set(s, fringe(point.path, &firsts[s]));
     }
     for (Index d = 0; d < job.gains.directions; ++d) {
       Direction& own = directions[d];
-      const float* k = (own.fast = fast_term(1 + d)).k;
-      const float change = most_x * std::sqrt(k[2] * k[2] + k[3] * k[3]) + most_y * std::sqrt(k[4] * k[4] + k[5] * k[5]);
+      const double* k = (own.fast = fast_term(1 + d)).k;
+      const double change = most_x * std::sqrt(k[2] * k[2] + k[3] * k[3]) + most_y * std::sqrt(k[4] * k[4] + k[5] * k[5]);
       own.is_slow = n > 2 * SPAN && change < SMALL_CHANGE;
-      for (Index s = 0; own.is_slow && s < spans; s += WIDTH) own.of_spans.set(s, exponential(own.fast(middles[s])));
+      for (Index s = 0; own.is_slow && s < spans; s += HALF) own.of_spans.set(s, exponential(own.fast(middles[s])));
     }
     Index c = 0;
-    for (; c + 3 * WIDTH < n; c += 4 * WIDTH) predict_at<4>(c);
-    if (c + WIDTH < n) predict_at<2>(c), c += 2 * WIDTH;
+    for (; c + 3 * HALF < n; c += 4 * HALF) predict_at<4>(c);
+    if (c + HALF < n) predict_at<2>(c), c += 2 * HALF;
     if (c < n) predict_at<1>(c);
   }
 
   // Predicts all the directions in `Count` vectors of channels, whose totals stay in registers.
   template <int Count>
   INLINE void predict_at(const size_t first) {
-    Complex all_added[Count] = {}, all_patches[Count] = {};
+    Wide all_added[Count] = {}, all_patches[Count] = {};
     EACH_VECTOR fetch_ahead(c);
     for (Index d = 0; d < job.gains.directions; ++d) {
-      Complex sky[Count] = {};
+      Wide sky[Count] = {};
       for (Index p = job.gains.points_of.edges[d]; p < job.gains.points_of.edges[d + 1]; ++p) {
         const Point& point = points[p];
         if (point.is_even) {
@@ -264,19 +295,19 @@ class Sweep {
         }
       }
       const Direction& own = directions[d];
-      Complex seen[Count];
+      Wide seen[Count];
       if (own.is_slow) {
         EACH_VECTOR seen[v] = sky[v] * times_exponential(own.of_spans.repeated(c / SPAN), own.fast.change(from_middle[c]));
       } else {
         EACH_VECTOR seen[v] = sky[v] * exponential(own.fast(basis[c]));
       }
-      const float inside = job.gains.inside[d];
+      const double inside = job.gains.inside[d];
       EACH_VECTOR {
-        own.seen.set(c, seen[v]);
+        own.seen.set_rounded(c, seen[v]);
         all_added[v] = all_added[v] + (seen[v] - sky[v] * inside), all_patches[v] = all_patches[v] + sky[v] * inside;
       }
     }
-    EACH_VECTOR added.set(c, all_added[v]), patches.set(c, all_patches[v]);
+    EACH_VECTOR wide_added.set(c, all_added[v]), added.set_rounded(c, all_added[v]), patches.set_rounded(c, all_patches[v]);
   }
 
   // A flagged sample need not be finite. What stays in `residuals` for it is 0.
@@ -284,7 +315,7 @@ class Sweep {
     const Line values = residuals, stored = scratch;
     const Index count = n;
     for (Index c = 0; c < count; c += WIDTH) {
-      const Complex left = (values[c] - added[c]) - model[c];
+      const Complex left = values[c] - model[c];
       const Integers has_weight = at(weights, c) > 0;
       const Integers stays = has_weight | (left.real * 0 + left.imag * 0 == 0);
       values.set(c, {has_weight ? left.real : 0, has_weight ? left.imag : 0});
@@ -319,7 +350,7 @@ class Sweep {
   template <typename Sky, typename Also>
   INLINE void sum_part(Index part, Sky sky, Also also) const {
     const Line left = weighted;
-    const float *w = kept, *xs = basis.real, *ys = basis.imag;
+    const float *w = kept, *xs = rounded_basis.real, *ys = rounded_basis.imag;
     Vector s[COLUMNS] = {};
     for (Index c = 0, stop = n; c < stop; c += WIDTH) {
       const Complex own = sky(c), product = left[c] * Complex{own.real, -own.imag}, heavy = own * at(w, c);
@@ -378,11 +409,12 @@ class Sweep {
   const Job job;
   const Index n, spans;
   Index row = 0;
-  std::vector<std::unique_ptr<float[]>> storage;
+  std::vector<std::unique_ptr<char[]>> storage;
 
-  // Of the channels. The three lines hold the second and third functions of the fast basis, x and y.
-  Line basis, middles, from_middle;
-  float *offsets = nullptr, most_x = 0, most_y = 0;
+  // Of the channels. The four lines hold the second and third functions of the fast basis, x and y.
+  WideLine basis, middles, from_middle;
+  Line rounded_basis;
+  double *offsets = nullptr, most_x = 0, most_y = 0;
   std::vector<double> waves, within_span, firsts;
   double unevenness = 0;
 
@@ -390,6 +422,7 @@ class Sweep {
   std::vector<Point> points;
   std::vector<Direction> directions;
   Line residuals, model, added, patches, scratch, weighted, cross;
+  WideLine of_bandpass, wide_added;
   float *weights, *kept, *power;
 };
 
