@@ -23,7 +23,8 @@ With the fix, 30 new jets are no more than 2% worse than at 61a1122a, as are 23 
 
 **Test.** `tests/science/test_convergence.py::test_the_sidelobes_of_a_jet_on_ten_antennas_are_not_cleaned_as_sources`.
 
-**Cost.** Such a round takes at least five times as many FFTs. A flare on a line of six antennas (905100) now loses 7.1% after `--subtract`, where it lost 5.8% and 7% is allowed.
-The next four seeds went from errors of 4.4, 2.1, 4.2 and 1.3% to 1.8, 2.1, 4.1 and 1.4%. The jets were far worse, so the fix stays, and `test_a_flare_is_left_whole_on_six_antennas` is expected to fail with its limit unchanged.
+**Cost.** Such a round takes at least five times as many FFTs. A flare on a line of six antennas (905100) then lost 7.1% after `--subtract`, where it had lost 5.8% and 7% is allowed.
+The next four seeds went from errors of 4.4, 2.1, 4.2 and 1.3% to 1.8, 2.1, 4.1 and 1.4%. The jets were far worse, so the fix stays.
+That flare's loss turned on the last digits of its gains, and was 6.4% with another instruction set. Since [gains are applied in double precision](rounded-gains-err-alike-along-a-row.md) it is 6.6% with each, so `test_a_flare_is_left_whole_on_six_antennas` passes again, by chance and not by a mend.
 
 **A lead that did not repeat.** An independent review had seen a model of 20.6 Jy for such a jet, but kept no script. With `--multiscale`, twelve jets gave the same fluxes as at 61a1122a, and none had over 14.4 Jy.

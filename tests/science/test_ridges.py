@@ -54,9 +54,6 @@ def test_a_flare_is_found_on_six_antennas(on_six_antennas):
     assert_flare_is_placed(*on_six_antennas)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/jet-on-few-antennas-loses-flux.md"
-)
 def test_a_flare_is_left_whole_on_six_antennas(on_six_antennas):
     sky, run = on_six_antennas
     assert abs(sky.error_of("flare", sky.service.residuals(run))) < LIMITS["flare"]
