@@ -1,10 +1,11 @@
 """A differential fuzzer of results that partly cancel: random runs on a local cluster.
 
-    python -m benchmarks.fuzz_cancelling [--cases 3000] [--first SEED] [--cores 4]
+    python -m benchmarks.fuzz_cancelling [--cases 3000] [--first SEED] [--cores 4] [--spectra]
 
 The cases are predicts, inverts, residuals and planes in turn. Most have imaging weights, a taper,
 gains or a shifted centre. Each is compared with ducc0, and is a miss if it errs by over 1e-6,
 unless it is under 1e-5 of its input and its run has warned. The exit status is 1 after a miss.
+With --spectra, every case is a dynamic spectrum.
 """
 
 import argparse
@@ -15,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from skyfacet.client import Client
-from tests.support.cancelling_runs import LEAST_HELD, Outcome, changes_of, run_case
+from tests.support.cancelling_runs import LEAST_HELD, Outcome, changes_of, run_case, spectra
 from tests.support.clusters import local_cluster
 
 
@@ -24,6 +25,7 @@ def main() -> None:
     parser.add_argument("--cases", type=int, default=3000)
     parser.add_argument("--first", type=int, default=secrets.randbelow(10**9), metavar="SEED")
     parser.add_argument("--cores", type=int, default=4)
+    parser.add_argument("--spectra", action="store_const", const=spectra, dest="kind")
     arguments = parser.parse_args()
     kinds, misses = defaultdict[str, list[Outcome]](list), 0
     with (
@@ -34,7 +36,7 @@ def main() -> None:
 
         def run(seed: int) -> Outcome:
             try:
-                return run_case(client, seed, changes_of(seed))
+                return run_case(client, seed, changes_of(seed), arguments.kind)
             except Exception as error:  # which counts as a miss, and ends no other case
                 return Outcome(seed, "failed", repr(error), 1, 1, False, False, changes_of(seed))
 

@@ -1,6 +1,6 @@
 # An image that cancels below the rounding of its imaging weights
 
-Found while reproducing the limits of [a source outside the image](source-outside-the-image.md). State: partly fixed, since dynamic spectra are not.
+Found while reproducing the limits of [a source outside the image](source-outside-the-image.md). State: fixed.
 
 Found by: an independent review of commit 61a1122a listed it, by reading.
 
@@ -19,15 +19,18 @@ A cube's planes are made from scratch that was rounded once. A plane that misses
 
 At first only the warning was added, and the promise was given a new limit. That limit is gone again. Exact factors with a rounded product were tried too, and left 2.0e-6.
 
+**Dynamic spectra** were summed from rounded pieces too. With gains, a model or `--centre`, noiseless ones that cancel in every dump missed with no warning, by up to 3.5e-5 (`few-channels-miss-in-silence`).
+A run that changes its samples now keeps them in double precision from the start, and is accepted with the room and the memory for that. Any model is predicted with the finest kernel. If the workers have no room for that one, the run takes the next, and warns.
+The sum also took channels as evenly spaced if that cost under 1e-9 radians, which a spectrum of 1e-3 of its input would show. They must now be even to their own rounding.
+
+We first made a dump again from doubles if it was under a tenth of what random phases give. Independent reviews showed that a light curve of plain noise does that by chance, and the run then outgrew the room that it had been accepted with (`light-curve-of-noise-outgrows-its-room`).
+Allowing for the number of channels was not enough, since one noisy channel or a sidelobe can rule them all (`dynspec-with-a-thin-channel-outgrows-its-room`). So that was undone.
+Judging the spectra as a whole would have made such repeats rarer, but a spectrum may be a single number. It was not built.
+
 **What remains.** A plain invert whose density 61a1122a had already stored goes on with it. If it then cancels below that rounding, it warns.
 
-Dynamic spectra are still summed from rounded pieces, as in 61a1122a. With gains, a model or `--centre`, noiseless ones that cancel in every dump can miss with no warning: one was off by 3.5e-5.
-We made a dump again from doubles if it was under a tenth of what random phases give. Independent reviews showed that a light curve of plain noise does that by chance, and the run then outgrew the room that it had been accepted with (`light-curve-of-noise-outgrows-its-room`).
-Allowing for the number of channels was not enough, since one noisy channel or a sidelobe can rule them all (`dynspec-with-a-thin-channel-outgrows-its-room`). So that was undone.
-Two ways are left to try: to judge the spectra as a whole, or to plan their room and memory for doubles from the start.
-
-**Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the test after it, which is of dynamic spectra and is expected to fail.
-[The fuzzer](../checked-predicts.md#the-fuzzer) now has tapers, gains and shifts.
+**Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the two after it, which are of dynamic spectra. `tests/cubes/test_dynspec.py` checks their room, and a cluster that is too small for the finest kernel.
+[The fuzzer](../checked-predicts.md#the-fuzzer) now has tapers, gains, shifts and dynamic spectra.
 
 **Cost.** A density takes twice the room in the store and in a quota, and each gridder reads twice as much of it. A fine pass that changes its samples needs 40 more bytes for each sample of its largest chunk, and evaluates a chain of gains in NumPy, which is slow.
 A cube that needs doubles reads its data again, shows no progress meanwhile, and needs up to two thirds more scratch. It fails if the store does not get that room.

@@ -25,9 +25,8 @@ from skyfacet.store import read
 from skyfacet.workflows import new_submission, workflow_of
 from skyfacet.workflows.base import RunDocuments
 from tests.support.cancelling import BAND, CENTRE, beside_a_source, in_the_nulls, push
-from tests.support.cancelling_cases import Data
+from tests.support.cancelling_cases import Data, Sky
 from tests.support.cancelling_cases import true_image as true_of_all
-from tests.support.cancelling_changes import any_gains
 from tests.support.cancelling_runs import Case, changes_of, run_case
 from tests.support.clusters import local_cluster
 from tests.support.samples import Samples, band, geometry, noise
@@ -283,18 +282,24 @@ def test_samples_that_are_changed_before_they_cancel(client, planes, change):
     assert outcome.error <= 1e-6 and not outcome.warned
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-def test_dynamic_spectra_of_corrected_samples_that_cancel(client):
+@pytest.mark.parametrize("change", ["gains", "chain", "shift"])
+def test_dynamic_spectra_of_samples_that_are_changed_before_they_cancel(client, change):
     samples, values = twins()
-    gains, factors = any_gains(client, "calibrator", np.random.default_rng(0), samples, False)
-    stored = (values / factors).astype(np.complex64)
-    push(client, "faint-spectra", samples, stored, np.ones(samples.shape))
+    case = Case(client, 0, (change,))
+    case.name, data = f"{change}-spectra", Data(samples, values, np.ones(samples.shape), "twins")
+    outcome = case.spectra("twins", data)
+    assert outcome.error <= 1e-6 and not (outcome.warned or outcome.repeated)
+    assert client.verify(case.run) == []
 
-    run = client.wait(client.dynspec("faint-spectra", [CENTRE], gains=gains).id)
 
-    true = (stored * factors).real.mean(axis=0)
-    assert reference.error(client.dynamic_spectra(run.id)[0].ravel(), true) <= 1e-6
-    assert (run.warnings, client.verify(run.id)) == ([], [])
+def test_dynamic_spectra_less_a_model_whose_own_spectra_cancel(client):
+    half, pixels = Samples.scattered(IMAGE, 45, BAND, w_depth=0), np.zeros((1, 128, 128))
+    pixels[0, 64, 4] = 1  # whose fringe is half a turn on in the other half of the rows
+    moved = half.uvw / 2 + [0.5001 / 60 / IMAGE.pixel, 0, 0]
+    samples, case = replace(half, uvw=np.r_[half.uvw / 2, moved]), Case(client, 0, ())
+    case.name, data = "in-a-null", Data(samples, np.zeros((90, 1)), np.ones((90, 1)), "null")
+    outcome = case.spectra("null", data, Sky(samples, pixels, "null"))
+    assert outcome.error <= 1e-6 and not outcome.warned
 
 
 def true_image(samples, values, weights):

@@ -36,7 +36,7 @@ class Outcome(NamedTuple):
 
     @property
     def is_miss(self) -> bool:
-        return self.error > ACCURACY and (self.left >= LEAST_HELD or not self.warned)
+        return not (self.error <= ACCURACY or (self.left < LEAST_HELD and self.warned))  # or NaN
 
 
 class Case:
@@ -99,14 +99,26 @@ class Case:
         for product, own in products.items():
             part, used = replace(samples, frequencies=samples.frequencies[own]), weights[:, own]
             true = true_image(part, (data.values - model)[:, own], used)
-            # A residual is within 1e-6 of itself or of its model's dirty image.
             scales = [true, true_image(part, model[:, own], used)] if sky else [true]
-            misses = self.client.image(self.run, product) - true
-            peak = max(np.abs(each).max() for each in scales)
-            in_norm = np.linalg.norm(misses) / max(map(np.linalg.norm, scales))
             given = np.average(np.abs(data.values[:, own]), weights=used) + (sky.flux if sky else 0)
-            errors.append((float(max(in_norm, np.abs(misses).max() / peak)), float(peak / given)))
+            errors.append(_judged(self.client.image(self.run, product), scales, given))
         return self.outcome(kind, data.shape, errors)
+
+    def spectra(self, kind: str, data: Data, sky: Sky | None = None) -> Outcome:
+        """Make the dynamic spectrum of the data, less any model, at the middle of their image."""
+        settings, stored, factors = self._changes(data.samples)
+        settings.pop("weighting", None)
+        values, weights = (data.values / factors).astype(np.complex64), data.weights.astype(float)
+        self.ingest(replace(data, samples=stored, values=values))
+        place = settings["selection"].centre if "selection" in settings else CENTRE
+        settings["subtract"] = sky and _model_of(sky)
+        self.run = self.client.dynspec(self.name, [place], self.options, **settings).id
+        self.client.wait(self.run)
+        model, values = sky.visibilities() if sky else np.zeros(values.shape), values * factors
+        scales = [np.average(each.real, 0, weights) for each in (values - model, model)]
+        given = np.average(np.abs(values), weights=weights) + (sky.flux if sky else 0)
+        found = self.client.dynamic_spectra(self.run).ravel()
+        return self.outcome(kind, data.shape, [_judged(found, scales, given)])
 
     def _changes(self, samples: Samples) -> tuple[dict, Samples, np.ndarray]:
         """Return the settings of its `changes`, the samples to store, and their factors."""
@@ -121,6 +133,17 @@ class Case:
             self.solve, corrections = any_gains(self.client, *how)
             settings["gains"], factors = self.solve, factors * corrections
         return settings, stored, factors
+
+
+def _judged(found: np.ndarray, scales: list[np.ndarray], given: float) -> tuple[float, float]:
+    """Return a result's error, and the share of its input that is left.
+
+    The first of the `scales` is the true result. A residual is within 1e-6 of that or of its
+    model's own, which is the second.
+    """
+    misses, peak = found - scales[0], max(np.abs(each).max() for each in scales)
+    in_norm = np.linalg.norm(misses) / max(map(np.linalg.norm, scales))
+    return float(max(in_norm, np.abs(misses).max() / peak)), float(peak / given)
 
 
 def _model_of(sky: Sky) -> Model:
@@ -177,6 +200,13 @@ def planes(case: Case) -> Outcome:
     return case.image("planes-residual", _observed(dice, sky), sky, count)
 
 
+def spectra(case: Case) -> Outcome:
+    if case.dice.random() < 0.5:
+        return case.spectra("spectra", data_of(case.dice))
+    sky = sky_of(case.dice, largest=260)
+    return case.spectra("spectra-residual", _observed(case.dice, sky), sky)
+
+
 KINDS: list[Callable[[Case], Outcome]] = [predict, invert, residual, planes]
 
 
@@ -188,11 +218,16 @@ def changes_of(seed: int) -> tuple[str, ...]:
     return tuple(filter(None, (str(dice.choice(e)) for e in choices[: 1 if is_predict else 3])))
 
 
-def run_case(client: Client, seed: int, changes: tuple[str, ...] = ()) -> Outcome:
-    """Carry out the case of this seed, and delete what it has stored."""
+def run_case(
+    client: Client,
+    seed: int,
+    changes: tuple[str, ...] = (),
+    kind: Callable[[Case], Outcome] | None = None,
+) -> Outcome:
+    """Carry out this seed's case, of its own kind or of another, and delete what it has stored."""
     case = Case(client, seed, changes)
     try:
-        outcome = KINDS[seed % len(KINDS)](case)
+        outcome = (kind or KINDS[seed % len(KINDS)])(case)
     except Exception as error:
         error.add_note(f"The seed was {seed}.")
         raise

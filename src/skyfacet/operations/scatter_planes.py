@@ -30,12 +30,14 @@ from skyfacet.operations.base import (
     Unit,
 )
 from skyfacet.operations.density import gain_table
+from skyfacet.planning.memory import DOUBLES_BYTES
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration.subtraction import Subtraction
-from skyfacet.state.pieces import PieceWriter
+from skyfacet.state.pieces import PieceWriter, sample_bytes
 from skyfacet.state.records import PIECES, VISIBILITY_BYTES, decode, encode
 from skyfacet.state.run_keys import pieces_folder, write_document
 from skyfacet.state.scratch import ROW_BYTES, Page, Scratch, ScratchTable
+from skyfacet.state.views import is_turned
 from skyfacet.store import Bytes, Ref, Store, read
 from skyfacet.transform import Layout, Subgrid
 from skyfacet.transform.rows import channels_on_grid
@@ -111,8 +113,7 @@ class ScatterPlanes(Reduce):
 
     def _changes(self, job: Job, axes: PlaneAxes) -> bool:
         """Tell whether the pieces have other values or weights than the stored ones."""
-        is_turned = job.observation.selection.centre or job.observation.turnings
-        return bool(self.model or self.gains or axes.alignment or is_turned)
+        return bool(self.model or self.gains or axes.alignment or is_turned(job.observation))
 
     def _reaches_grid(self, sampling: Sampling, shift: PhaseShift | None) -> bool:
         u, v, _ = np.abs(shift.uvw(sampling.uvw) if shift else sampling.uvw).T
@@ -143,9 +144,11 @@ class ScatteringMemory(OperationMemory):
 
     object_bytes: int
     chunks: float
+    doubles: bool = False  # as for `ScatterPlanes`
 
     def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
-        return 3 * (self.object_bytes + 12 * chunk.samples + 48 * min(chunk.rows, chunk.samples))
+        last = sample_bytes(self.doubles) * chunk.samples + 48 * min(chunk.rows, chunk.samples)
+        return 3 * (self.object_bytes + last) + self.doubles * DOUBLES_BYTES * chunk.samples
 
     def shard_bytes(self, facets: int) -> int:
         return ROW_BYTES * (MAX_PLANES + int(self.chunks / facets))

@@ -63,6 +63,9 @@ _SPARE = 24 * MIB  # what the allocator keeps
 _FULLEST = 0.9  # of the places for shards, with the copies. The rest are for those of lost nodes.
 _PEER = MIB // 4  # a connection to another worker
 
+DOUBLES_BYTES = 40
+"""What changing a chunk in double precision takes besides, for each of its samples."""
+
 
 def image_bytes(layout: Layout, units: UvBoundingBoxes) -> Floats:
     """Return an upper bound on the bytes of all the subgrid images of each work unit."""
@@ -131,7 +134,7 @@ def duty_bytes(faceting: Faceting, chunk: LargestChunk, duties: ExtraPassWork) -
     """Return the bytes that a gridder needs for its operation, and for subtracting a model."""
     operations = sum(each.gridder_bytes(faceting.image, chunk) for each in duties.needs)
     changes_samples = bool(duties.needs) or (duties.subtracting and duties.imaging)
-    doubles = 40 * (faceting.fine and changes_samples)
+    doubles = DOUBLES_BYTES * (faceting.fine and changes_samples)
     return operations + (duties.subtracting * 16 + doubles) * chunk.samples
 
 

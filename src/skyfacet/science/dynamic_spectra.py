@@ -7,7 +7,7 @@ from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
 
 _PHASORS_IN_CACHE = 2**14
-_PHASE_ERROR = 1e-9  # radians, which taking the channels as evenly spaced may cost
+_EVEN = 1e-15  # of a frequency, by which rounding may move a channel from an even spacing
 
 
 def sums_at_places(chunk: Chunk, places: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -22,6 +22,7 @@ def sums_at_places(chunk: Chunk, places: NDArray[np.float64]) -> NDArray[np.floa
     waves, uvw = chunk.sampling.frequencies / SPEED_OF_LIGHT, chunk.sampling.uvw
     gap = (waves[-1] - waves[0]) / max(len(waves) - 1, 1)
     unevenness = np.abs(waves - waves[0] - gap * np.arange(len(waves))).max()
+    is_even = len(waves) > 2 and unevenness <= _EVEN * waves.max()
     out, step = (
         np.zeros((len(waves), places.shape[1])),
         max(_PHASORS_IN_CACHE // places.shape[1], 8),
@@ -29,7 +30,6 @@ def sums_at_places(chunk: Chunk, places: NDArray[np.float64]) -> NDArray[np.floa
     for rows in (slice(first, first + step) for first in range(0, len(uvw), step)):
         weights, rates = chunk.weights[rows].astype(float), -2 * np.pi * uvw[rows] @ places
         values = (np.where(weights > 0, chunk.visibilities[rows], 0) * weights).T.copy()
-        is_even = len(waves) > 2 and unevenness * np.abs(rates).max() <= _PHASE_ERROR
         phasors, turn = np.exp(1j * waves[0] * rates), np.exp(1j * gap * rates) if is_even else None
         for channel, wave in enumerate(waves):
             if channel and turn is not None:

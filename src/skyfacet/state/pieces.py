@@ -57,6 +57,11 @@ _Channels = tuple[bytes, int, int]  # their frequencies, how many weights a row 
 _Times = NDArray[np.float64]
 
 
+def sample_bytes(doubles: bool) -> int:
+    """Return the most that a piece takes for each sample: its visibility and its weight."""
+    return 20 if doubles else 12
+
+
 def header_bytes(axes: PlaneAxes, channels: int) -> int:
     """Return the bytes of the entries and frequencies in an object with pieces of every plane."""
     return _ENTRY.itemsize * axes.count + 8 * channels * (axes.count // axes.band_count)

@@ -54,6 +54,11 @@ def open_source(
     return View(observation, sources, lambda: bytes(read(store, picks)), doubles)
 
 
+def is_turned(observation: Observation) -> bool:
+    """Tell whether reading changes the visibilities, by a new centre or the parallactic angle."""
+    return bool(observation.selection.centre or observation.turnings)
+
+
 def parts_of_member(
     store: Store, observation: Observation, parts: NDArray[np.void], name: str
 ) -> NDArray[np.void]:
@@ -107,7 +112,7 @@ class View(ChunkSource):
             row, sample = row + 24, sample + 8
         if self.observation.turnings:  # the partner's chunk, and new visibilities and weights
             row, sample = row + 2 * HeldBytes()[0], sample + 24
-        is_widened = self._doubles and bool(selection.centre or self.observation.turnings)
+        is_widened = self._doubles and is_turned(self.observation)
         return HeldBytes(row, sample + _WIDENING_BYTES * is_widened)
 
     @classmethod
@@ -152,6 +157,10 @@ class View(ChunkSource):
         )
         bits = _compress_mask(np.concatenate(picks))
         return cls(observation, sources, lambda: bits)
+
+    def in_doubles(self) -> "View":
+        """Return this view as a pass reads it that keeps double precision."""
+        return View(self.observation, self._sources, self._read_picks, doubles=True)
 
     def turned(
         self, turnings: dict[str, Turning], partners: Sequence[tuple[Observation, WholeSource]]

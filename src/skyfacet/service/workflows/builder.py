@@ -144,7 +144,7 @@ class WorkflowBuilder:
             return duties
         kernel = kernel_for(self.context.store, model, data, options.accuracy, is_imaged=True)
         self.model_errors = kernel.reached or 0.0, kernel.floor
-        return replace(duties, finer_accuracy=kernel.planned)
+        return replace(duties, finer_accuracy=min(kernel.planned, duties.finer_accuracy))
 
     def imaged(
         self,

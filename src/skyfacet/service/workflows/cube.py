@@ -34,9 +34,10 @@ from skyfacet.service.workflows.cube_costs import (
     reach_grid,
 )
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.pieces import header_bytes
+from skyfacet.state.pieces import header_bytes, sample_bytes
 from skyfacet.state.records import encode
 from skyfacet.state.room import BLOCK, unknown_padding
+from skyfacet.state.views import View, is_turned
 from skyfacet.workflows.cube import Averaging, ContinuumFit, Cube
 from skyfacet.workflows.cube.fitting import Bins, too_few_planes
 from skyfacet.workflows.cube.plane import PlaneRecipe
@@ -157,6 +158,7 @@ class PlannedScatter:
     plans: dict[Stokes, tuple[ImageData, Plan]]
     resources: WorkerResources
     object_bytes: int
+    doubles: bool
 
     def header_bytes(self, axes: PlaneAxes, size: int) -> int:
         """Estimate what the objects that hold `size` bytes of pieces take besides.
@@ -182,6 +184,7 @@ class PlannedScatter:
             gains=self.gains,
             centre=self.centre,
             pixel=pixel,
+            doubles=self.doubles,
         )
         return operation, {
             stokes: documents.dataset(portion.observation, plan, portion.picks)
@@ -195,8 +198,12 @@ def plan_scatter(
     inputs: InvertInputs,
     duties: ExtraPassWork,
     gains: Input | None,
+    doubles: bool = False,
 ) -> PlannedScatter:
-    """Plan the one read, on the pixels and about the centre of any model that it subtracts."""
+    """Plan the one read, on the pixels and about the centre of any model that it subtracts.
+
+    With `doubles`, it keeps double precision if it changes the samples.
+    """
     stored = builder.stored_image(new.subtract) if new.subtract else None
     selection, centre = inputs.selection, None
     if stored and not _is_centred(stored, inputs):
@@ -211,13 +218,16 @@ def plan_scatter(
     edges = _block_edges(builder, new) if is_cut_finely else ()
     duties = replace(duties, antialiasing=False, imaging=False)
     duties = duties.with_spectrum(term_count(model), edges, by_sub_band=True)
-    duties = duties.needing(ScatteringMemory(size, first.chunks))
+    doubles &= bool(model or gains or is_turned(first.observation))
+    duties = duties.needing(ScatteringMemory(size, first.chunks, doubles))
     duties = builder.fine_enough(duties, model, first, new.options)
     field = model.geometry if model else ImageGeometry(new.image.size, _NARROW * new.image.pixel)
     for stokes, portion in portions.items():
-        plan, resources = builder.planner(portion.source, field, duties, None)
+        source = portion.source
+        source = source.in_doubles() if doubles and isinstance(source, View) else source
+        plan, resources = builder.planner(source, field, duties, None)
         plans[stokes] = portion, plan
-    return PlannedScatter(model, gains, centre, plans, resources, size)
+    return PlannedScatter(model, gains, centre, plans, resources, size, doubles)
 
 
 def _block_edges(builder: WorkflowBuilder, new: NewInvert) -> tuple[float, ...]:
@@ -359,9 +369,10 @@ def tasks_of(
     return builder.documents.dataset(whole.observation, plan, whole.picks)
 
 
-def scratch_bytes(whole: ImageData, pixel: float = 0.0) -> int:
+def scratch_bytes(whole: ImageData, pixel: float = 0.0, doubles: bool = False) -> int:
+    sample = sample_bytes(doubles)
     pages = (each[reach_grid(each, pixel)] for each in whole.source.footprint_pages())
-    size = sum(int(each["rows"] @ (24 + 12 * each["channels"].astype(int))) for each in pages)
+    size = sum(int(each["rows"] @ (24 + sample * each["channels"].astype(int))) for each in pages)
     return round(whole.source.stands_for * size)
 
 

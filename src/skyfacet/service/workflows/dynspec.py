@@ -1,14 +1,24 @@
-"""From a request for dynamic spectra to its workflow."""
+"""From a request for dynamic spectra to its workflow.
 
+A spectrum may be only a few numbers, which can all cancel by chance, and a repeat would need room
+that the run was not accepted with. So they take the highest precision from the start.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 from skyfacet.api.schemas import NewDynspec, NewInvert
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.sky import ImageGeometry
+from skyfacet.errors import BadInputError
+from skyfacet.planning import ExtraPassWork
+from skyfacet.planning.faceting import FINE_KERNELS
 from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
-from skyfacet.service.workflows.cube import plan_scatter, scratch_bytes, tasks_of
+from skyfacet.service.workflows.cube import PlannedScatter, plan_scatter, scratch_bytes, tasks_of
 from skyfacet.service.workflows.subtracted_sources import heed_subtracted_sources, watching
 from skyfacet.state.records import encode
 from skyfacet.workflows.cube.dynspec import DynamicSpectra, Places, SumPlaces
@@ -28,12 +38,13 @@ def dynspec_workflow(builder: WorkflowBuilder, new: NewDynspec) -> DynamicSpectr
     duties = duties_of(reading).needing(builder.chain_size(found))
     heed_subtracted_sources(builder, found, reading, new.places)
     axes = PlaneAxes.finest(builder.contents(), new.selection)
-    scatter = plan_scatter(builder, reading, inputs, duties, gains)
+    plan = partial(plan_scatter, builder, reading, inputs, gains=gains, doubles=True)
+    scatter = _finest(builder, plan, duties) if new.subtract else plan(duties)
     count, values = len(axes.intervals), (len(new.places) + 1) * len(axes.bands)
     sums = whole.observation.accepted.visibilities * (len(new.places) + 10) / count
     memory = PROCESS_BYTES + IO_BYTES + 4 * scatter.object_bytes + _VALUE_BYTES * values
     operation, data = scatter.register(builder, replace(axes, bands=()))
-    pieces = scratch_bytes(whole)
+    pieces = scratch_bytes(whole, doubles=scatter.doubles)
     return DynamicSpectra(
         scatter=operation,
         data=data,
@@ -47,3 +58,20 @@ def dynspec_workflow(builder: WorkflowBuilder, new: NewDynspec) -> DynamicSpectr
         scratch_bytes=pieces,
         header_bytes=scatter.header_bytes(replace(axes, bands=()), pieces),
     )
+
+
+def _finest(
+    builder: WorkflowBuilder, plan: Callable[[ExtraPassWork], PlannedScatter], duties: ExtraPassWork
+) -> PlannedScatter:
+    """Plan to predict the model with the finest kernel that the workers have room for."""
+    finest, *others = sorted(FINE_KERNELS)
+    with suppress(BadInputError):
+        return plan(replace(duties, finer_accuracy=finest))
+    builder.warnings.append(
+        "The cluster has no room for the finest kernel. If the model's own spectra at these places "
+        "are far below its usual sidelobes, the error may be more than 1e-6 of them."
+    )
+    for kernel in others:
+        with suppress(BadInputError):
+            return plan(replace(duties, finer_accuracy=kernel))
+    return plan(duties)

@@ -11,6 +11,7 @@ from skyfacet.operations import OPERATIONS, ScatterPlanes
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.planning.faceting import FINE_KERNELS, accuracy_on_offer
 from skyfacet.science.common_beam import common_beam
+from skyfacet.state.pieces import sample_bytes
 from skyfacet.state.records import PIECES
 from skyfacet.store import Ref
 from skyfacet.transform import Layout
@@ -34,7 +35,6 @@ TRIES = 3
 """How often the data are read, if the store keeps losing their pieces."""
 
 _FINER = "finer-"
-_DOUBLES_SHARE = 20 / 12  # of the usual scratch
 _NOT_YET = Beam(1.0, 1.0, 0.0)  # for a forecast
 _SHORTFALLS = {
     "niter": "The iterations ran out above the threshold in {}: raise --niter.",
@@ -87,6 +87,51 @@ class Scattering(Workflow):
         added = self.header_bytes + self.plane_padding * sum(e.stored_bytes for e in forecast)
         return added / max(self.max_bytes(forecast), 1)
 
+    def from_pieces(
+        self,
+        history: StepHistory,
+        making: FromPieces,
+        planes: Dataset,
+        prefix: str = "",
+        kept_share: float = 0.0,
+        doubles: bool = False,
+    ) -> list[StepOutcome]:
+        """Scatter the data and make the planes, and do both again for any whose pieces were lost.
+
+        Likewise for any that need their pieces in double precision, unless they have `doubles` from
+        the start. The first try uses any pieces that `making` has already. `prefix` begins the
+        steps' names, and `kept_share` is that of `scratch_bytes` which earlier steps have left.
+
+        Returns:
+            Each step that has made planes.
+        """
+        scatter, data = replace(self.scatter, doubles=doubles or self.scatter.doubles), self.data
+        tries, losses, share = list[StepOutcome](), 0, 1.0
+        for number in count(1):
+            suffix, earlier = f"-{number}" * (number > 1), tries[-1].result if tries else None
+            if tries or not making.scattered:
+                share = kept_share + sample_bytes(scatter.doubles) / sample_bytes(
+                    self.scatter.doubles
+                )
+                names = (prefix + f"{each}-" * (len(data) > 1) + f"pieces{suffix}" for each in data)
+                steps = [
+                    history.run(k, scatter, v) for k, v in zip(names, data.values(), strict=True)
+                ]
+                for each in steps:  # a repeat only regains the first one's share of the progress
+                    each.chance, each.scratch_share = float(not tries), share
+                making = replace(making, scattered=tuple(each.result for each in steps))
+            making = replace(making, earlier=earlier, is_last_try=losses + 1 == TRIES)
+            tries.append(made := history.run(f"{prefix}planes{suffix}", making, planes))
+            made.is_paid_for, made.scratch_share = number > 1, share
+            if not (made.finished and made.statistics["missing_planes"]):
+                break
+            if rounded := made.statistics.get("rounded_planes", 0):
+                scatter = replace(scatter, doubles=True)
+            if rounded < made.statistics["missing_planes"]:
+                losses += 1
+                history.warnings.append("The store lost some scratch, so the data are read again.")
+        return tries
+
 
 @dataclass(frozen=True, kw_only=True)
 class Cube(Scattering):
@@ -113,7 +158,7 @@ class Cube(Scattering):
             reports_beams=bool(self.smoothing),
             is_draft=bool(self.smoothing or self.fit),
         )
-        tries = from_pieces(history, self.scatter, self.data, planes, self.planes)
+        tries = self.from_pieces(history, planes, self.planes)
         last = tries[-1]
         if self.smoothing:
             beams = [b for each in tries if each.finished and (b := beam_in(each.statistics))]
@@ -143,8 +188,7 @@ class Cube(Scattering):
             again = replace(made, recipe=finer, is_draft=True)
             if kept := tries[-1].statistics.get("of_rounded_pieces", 0.0):
                 again = replace(again, scattered=())
-            exactly = replace(self.scatter, doubles=True)
-            drafts = from_pieces(history, exactly, self.data, again, self.planes, _FINER, kept)
+            drafts = self.from_pieces(history, again, self.planes, _FINER, kept, doubles=True)
             last = self._means(history, drafts[-1], _FINER)
         if last.finished:
             self._warn(history, tries, last)
@@ -197,44 +241,3 @@ class Cube(Scattering):
                 f"The mean of the sub-bands is so faint that it may be wrong by {reached:.0e} of "
                 "its own peak."
             )
-
-
-def from_pieces(
-    history: StepHistory,
-    scatter: ScatterPlanes,
-    data: dict[Stokes, Dataset],
-    making: FromPieces,
-    planes: Dataset,
-    prefix: str = "",
-    kept_share: float = 0.0,
-) -> list[StepOutcome]:
-    """Scatter the data and make the planes, and do both again for any whose pieces were lost.
-
-    Likewise for any that need their pieces in double precision. The first try uses any pieces that
-    `making` has already. `prefix` begins the steps' names, and `kept_share` is that of the usual
-    scratch which earlier steps have left in the store.
-
-    Returns:
-        Each step that has made planes.
-    """
-    tries, losses, share = list[StepOutcome](), 0, 1.0
-    for number in count(1):
-        suffix, earlier = f"-{number}" * (number > 1), tries[-1].result if tries else None
-        if tries or not making.scattered:
-            share = kept_share + (_DOUBLES_SHARE if scatter.doubles else 1.0)
-            names = (prefix + f"{each}-" * (len(data) > 1) + f"pieces{suffix}" for each in data)
-            steps = [history.run(k, scatter, v) for k, v in zip(names, data.values(), strict=True)]
-            for each in steps:  # a repeat only regains the first one's share of the progress
-                each.chance, each.scratch_share = float(not tries), share
-            making = replace(making, scattered=tuple(each.result for each in steps))
-        making = replace(making, earlier=earlier, is_last_try=losses + 1 == TRIES)
-        tries.append(made := history.run(f"{prefix}planes{suffix}", making, planes))
-        made.is_paid_for, made.scratch_share = number > 1, share
-        if not (made.finished and made.statistics["missing_planes"]):
-            break
-        if rounded := made.statistics.get("rounded_planes", 0):
-            scatter = replace(scatter, doubles=True)
-        if rounded < made.statistics["missing_planes"]:
-            losses += 1
-            history.warnings.append("The store lost some scratch, so the data are read again.")
-    return tries

@@ -17,7 +17,7 @@ from skyfacet.state.records import decode, encode
 from skyfacet.state.scratch import SampleSums
 from skyfacet.store import Ref, read
 from skyfacet.workflows.base import StepHistory
-from skyfacet.workflows.cube import Scattering, from_pieces
+from skyfacet.workflows.cube import Scattering
 from skyfacet.workflows.cube.tasks import FromPieces
 
 
@@ -79,7 +79,7 @@ class DynamicSpectra(Scattering):
         return PlaneNames(self.summing.plane_count, 1, ())
 
     def steps(self, history: StepHistory) -> None:
-        from_pieces(history, self.scatter, self.data, self.summing, self.dumps)
+        self.from_pieces(history, self.summing, self.dumps)
 
     def aliases(self, history: StepHistory) -> dict[str, str]:
         return {"image": history.outcomes[-1].name}  # the manifest that is given by default
