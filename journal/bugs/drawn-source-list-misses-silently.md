@@ -22,8 +22,9 @@ Those baselines were made up, so they could not show that all the real ones lie 
 If the list cancels on those, the error of its drawing is measured there, and it is drawn more finely until that is under 3e-7. A list that was already right keeps its terms.
 If an image's edge or a wide band leaves an error of over 1e-6, the list is summed directly if it can be, and is otherwise refused.
 At first a list was measured only if it was fainter than random phases would make it. An independent review showed 5,000 crowded sources whose errors add up, to 2.2e-6 (`crowded-list-is-not-measured`). Any list that is under a third of the sum of its fluxes is now measured, which is most long ones.
+The samples were at first drawn from the whole observation, so a list that cancels only on those of a run went unmeasured. They now come from its selection, and count for what its uv limits and taper leave of them. A cube's planes are still measured together.
 
-**Test.** `tests/coordinator/test_cancelling.py::test_a_list_of_sources_that_cancel` and the three tests after it, and `tests/formats/test_source_lists.py::test_sources_that_cancel_are_drawn_more_finely` and the four after it.
+**Test.** `tests/coordinator/test_cancelling.py::test_a_list_of_sources_that_cancel` and the four tests after it, and `tests/formats/test_source_lists.py::test_sources_that_cancel_are_drawn_more_finely` and the four after it.
 
 **Cost.** A summed list takes a time in proportion to its sources times the visibilities, which for large observations is far more than drawing took. A drawn one that cancels takes more terms, and about twice as long to draw.
 An image that is chosen for a wide Gaussian is up to a sixth wider.

@@ -29,8 +29,9 @@ Judging the spectra as a whole would have made such repeats rarer, but a spectru
 
 **What remains.** A plain invert whose density 61a1122a had already stored goes on with it. If it then cancels below that rounding, it warns.
 
-**Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the two after it, which are of dynamic spectra. `tests/cubes/test_dynspec.py` checks their room, and a cluster that is too small for the finest kernel.
+**Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the two after it, which are of dynamic spectra. `tests/service/test_dynspec_plans.py` checks their room, and a cluster that is too small for the finest kernel.
 [The fuzzer](../checked-predicts.md#the-fuzzer) now has tapers, gains, shifts and dynamic spectra.
 
 **Cost.** A density takes twice the room in the store and in a quota, and each gridder reads twice as much of it. A fine pass that changes its samples needs 40 more bytes for each sample of its largest chunk, and evaluates a chain of gains in NumPy, which is slow.
 A cube that needs doubles reads its data again, shows no progress meanwhile, and needs up to two thirds more scratch. It fails if the store does not get that room.
+Dynamic spectra with gains, a model or `--centre` always need that room. For 1e7 samples on a busy machine, `--centre` took 3.5 core-seconds where it had taken 2.2, and a model of 2,048 pixels took 10.7 where it had taken 6.3.

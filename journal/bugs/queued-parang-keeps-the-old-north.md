@@ -8,10 +8,8 @@ Found by: an independent tester of the record of requests.
 
 **Cause.** Every plain invert of format 4 without gains went on with its stored workflow, although the turning of Q and U has changed since.
 
-**Fix.** Such a run begins again if it has `--parang`. So does one with `--subtract` that has saved nothing, since models are now read otherwise, and their kernel is chosen more safely.
+**Fix.** Such a run begins again if it has `--parang`. So does [one with `--subtract`](begun-residual-keeps-its-old-kernel.md), since models are now read otherwise, and their kernel is chosen more safely.
 For the same reason, [the check of an earlier predict](queued-predict-of-the-last-release-misses-silently.md) also finds its model afresh, and the run begins again if that differs.
-
-**What remains.** A residual that has saved work goes on, as upgrades promise, with the model and kernel that 61a1122a chose. It is as right as that version would have made it.
 
 **Test.** `tests/state/test_beginning_again.py::test_an_invert_of_format_4_begins_again_if_it_has_a_model_or_is_turned`
 

@@ -13,6 +13,7 @@ from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model, SourceList
 from skyfacet.data.directions import direction_at
 from skyfacet.data.listed import ListedSource
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning.plan import Plan
 from skyfacet.science.calibration import Calibration
@@ -224,6 +225,24 @@ def test_a_long_list_of_one_sign_in_whose_nulls_every_baseline_lies(client):
     found = np.concatenate([each.visibilities[:, 0] for each in client.visibilities(run.id)])
     true = 130 * np.exp(2j * np.pi * uvw[:, :2] @ np.transpose(places)).sum(axis=1)
     assert reference.error(found, true) <= 1e-6
+
+
+@pytest.mark.parametrize("by", ["selection", "weighting"])
+def test_a_list_in_whose_nulls_only_the_samples_of_its_run_lie(client, by):
+    turns, places = np.arange(20, 60) + 0.501, [(0.0023, 0.004), (0.0123, 0.004)]
+    uvw, image = np.c_[turns / 0.01, np.linspace(-900, 900, 40), 0 * turns], geometry(1024, 2)
+    used = Samples(image, uvw, BAND)
+    samples, setting = replace(used, frequencies=BAND * [1, 1.1]), Selection(channels=(0, 1))
+    if by == "weighting":
+        samples, setting = replace(used, uvw=np.r_[uvw, uvw / 7]), Weighting(min_uv=1500)
+    push(client, name := f"list-{by}", samples, np.zeros(samples.shape), np.ones(samples.shape))
+    sources = [ListedSource("s", direction_at(*each, CENTRE), (1, 0, 0, 0)) for each in places]
+
+    run = client.wait(client.invert(name, image, subtract=SourceList(sources), **{by: setting}).id)
+
+    model = np.exp(2j * np.pi * uvw[:, :2] @ np.transpose(places)).sum(axis=1, keepdims=True)
+    true = true_of_all(used, -model, np.ones(used.shape))
+    assert reference.error(client.image(run.id), true) <= 1e-6
 
 
 def test_a_wide_gaussian_that_the_baselines_resolve_out(client):

@@ -64,6 +64,15 @@ def test_uneven_channels_and_flagged_nans_are_summed_rightly():
     )
 
 
+def test_channels_that_are_all_but_even_are_summed_at_their_own_frequencies():
+    band, place = 1e9 + np.array([0, 1e6 + 0.1, 2e6]), (RA + 0.01, DEC)
+    uvw = np.array([[0, 0, 0], [0.5 * SPEED_OF_LIGHT / band[1] / cosines(*place)[0], 0, 0]])
+    block = uvw, band, np.outer([1e-5 + 1j, 1j], np.ones(3)), np.ones((2, 3))
+    chunk = Chunk(Sampling(uvw, band, np.arange(2)), *block[2:])
+    found = sums_at_places(chunk, np.c_[cosines(*place)])
+    assert found[0, 1] == pytest.approx(sums(block, place)[1], rel=1e-6, abs=0)
+
+
 def test_the_command_writes_the_spectra_with_their_axes(cluster, client, tmp_path):
     shell = Shell(cluster.home, tmp_path)
     (tmp_path / "stars.txt").write_text("".join(f"{a!r}rad {b!r}rad # star\n" for a, b in PLACES))

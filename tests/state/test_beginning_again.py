@@ -178,4 +178,5 @@ def test_an_invert_of_format_4_begins_again_if_it_has_a_model_or_is_turned(old):
     subtracting = replace(plain.provenance, settings=plain.provenance.settings | {"subtract": "a"})
     turned = replace(plain.observation, turnings={"obs": Turning("obs.U", (0.0, 0.0))})
     assert replace(plain, provenance=subtracting).must_begin_again
+    assert replace(plain, provenance=subtracting, progress=0.5).must_begin_again
     assert replace(plain, observation=turned).must_begin_again

@@ -104,15 +104,15 @@ def test_observations_give_the_same_image(earlier, source):
     assert difference(shell, f"of-{source}.fits", "invert.fits") < 1e-6
 
 
-@pytest.mark.parametrize("run", ["paused-invert", "paused-residual"])
-def test_a_paused_pass_goes_on_from_its_checkpoints(earlier, run):
+@pytest.mark.parametrize(("run", "goes_on"), [("paused-invert", True), ("paused-residual", False)])
+def test_a_paused_pass_goes_on_from_its_checkpoints_unless_it_has_a_model(earlier, run, goes_on):
     client = earlier[1]
     before = client.status(run)
-    assert 0 < before.progress < 1
+    assert 0 < (before.progress if goes_on else before.lost_progress) < 1
     assert client.submit(run, NewInvert(**before.provenance.settings)).paused
     client.resume(run)
     client.submit(f"{run}-afresh", NewInvert(**before.provenance.settings))
-    assert not client.wait(run).warnings
+    assert ["begun again" in each for each in client.wait(run).warnings] == [True] * (not goes_on)
     afresh = client.image(client.wait(f"{run}-afresh").id)
     assert reference.error(client.image(run), afresh) < 1e-6
 

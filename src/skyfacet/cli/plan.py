@@ -149,8 +149,8 @@ def plan(
                 options,
                 None,
                 image,
-                selection.centre,
-                weighting.max_uv,
+                selection,
+                weighting,
                 may_sum=not (selfcal or continue_from),
                 keep=False,
             )

@@ -9,6 +9,7 @@ from dataclasses import replace
 from datetime import UTC, datetime
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any, Self
+from urllib.parse import urlencode
 
 from pydantic import ConfigDict, TypeAdapter
 
@@ -51,6 +52,7 @@ from skyfacet.client.connection import (
 from skyfacet.client.users import Users
 from skyfacet.data.contents import Contents
 from skyfacet.data.merging import SourceFile
+from skyfacet.data.selection import Selection
 from skyfacet.errors import NotFoundError
 from skyfacet.science.suggestion import ImagingLimits
 from skyfacet.store import Bytes
@@ -138,10 +140,12 @@ class Api:
         return TypeAdapter(list[SourceFile]).validate_json(answer.content)
 
     def extent(
-        self, name: str, flagged: bool = False, band: bool = False, probes: bool = False
+        self, name: str, flagged: bool = False, band: bool = False, probed: Selection | None = None
     ) -> ImagingLimits:
-        query = f"?flagged={flagged:d}&band={band:d}" if flagged or band or probes else ""
-        query += "&probes=1" * probes
+        query = f"?flagged={flagged:d}&band={band:d}"
+        if probed is not None:
+            selection = TypeAdapter(Selection).dump_json(probed, exclude_defaults=True)
+            query += "&" + urlencode({"probes": 1, "selection": selection})
         answer = self._request("GET", f"{_observation(name)}/extent{query}", LABORIOUS)
         return TypeAdapter(ImagingLimits).validate_json(answer.content)
 

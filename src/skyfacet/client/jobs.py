@@ -174,8 +174,8 @@ class Jobs(Api):
             options,
             progress,
             image,
-            selection.centre,
-            weighting.max_uv,
+            selection,
+            weighting,
             may_sum=continue_from is None,
             follow=follow,
         ) as stored:
@@ -224,7 +224,7 @@ class Jobs(Api):
         """
         options = options or RunOptions()
         with self.model_uploader(
-            [name], options, progress, None, selection.centre, may_sum=True
+            [name], options, progress, None, selection, may_sum=True
         ) as stored:
             new = NewDynspec(
                 owner=self.owner,
@@ -265,7 +265,7 @@ class Jobs(Api):
         name, *combined = (each.name for each in self.find(names))
         defaults = default_cycles(done=parent.cycle if parent else 0)
         with self.model_uploader(
-            [name, *combined], options, progress, image, selection.centre, follow=follow
+            [name, *combined], options, progress, image, selection, follow=follow
         ) as stored:
             new = NewSelfcal(
                 owner=self.owner,
@@ -322,7 +322,7 @@ class Jobs(Api):
         """
         options = options or RunOptions()
         with self.model_uploader(
-            [name], options, progress, None, centre, flagged=True, may_sum=True
+            [name], options, progress, None, Selection(centre=centre), flagged=True, may_sum=True
         ) as stored:
             new = NewPredict(
                 owner=self.owner,
@@ -361,7 +361,7 @@ class Jobs(Api):
             residual or gains or any(e.directions or e.regions or e.search for e in refinements)
         )
         with self.model_uploader(
-            [name], options, progress, None, selection.centre, may_sum=not needs_pixels
+            [name], options, progress, None, selection, may_sum=not needs_pixels
         ) as stored:
             new = NewSolve(
                 owner=self.owner,
@@ -475,8 +475,8 @@ class Jobs(Api):
         options: RunOptions,
         progress: Progress | None,
         image: ImageGeometry | None,
-        centre: Direction | None,
-        max_uv: float | None = None,
+        selection: Selection,
+        weighting: Weighting = NATURAL,
         flagged: bool = False,
         may_sum: bool = False,
         follow: bool = False,
@@ -485,8 +485,8 @@ class Jobs(Api):
         """Yield a function that uploads a model and returns its id.
 
         The model must have the pixels of `image`, if that is given, and the data's centre, unless
-        the function is told that it may have `any_pixels`. A source list is drawn
-        for the baselines up to `max_uv` wavelengths at least, and for `flagged` samples if asked.
+        the function is told that it may have `any_pixels`. A source list is drawn for the samples
+        that the `selection` and the `weighting` keep at least, and for `flagged` ones if asked.
         If the run `may_sum`, a short list is summed where drawing is dearer or is refused.
 
         What it uploads is deleted again if the run is refused, or if it is not to `keep` that.
@@ -499,10 +499,10 @@ class Jobs(Api):
             from skyfacet.client.models import SourceList  # which loads NumPy
 
             found = self.find(names)
-            pointing = found[0].pointing.at(centre)
+            pointing = found[0].pointing.at(selection.centre)
             if isinstance(model, SourceList) or (model.terms and model.check_pointing):
-                is_list = isinstance(model, SourceList)
-                extents = [self.extent(each.name, flagged, True, is_list) for each in found]
+                probed = selection if isinstance(model, SourceList) else None
+                extents = [self.extent(each.name, flagged, True, probed) for each in found]
                 pointing = _with_whole_band(pointing, extents)
             if not isinstance(model, SourceList):
                 if (
@@ -512,11 +512,11 @@ class Jobs(Api):
                 ):
                     pointing = pointing.at(model.centre)
                 return upload(model, pointing, any_pixels)
-            baselines = _baselines(found, extents, pointing.direction, flagged)
+            baselines = _baselines(found, extents, pointing.direction, flagged).weighted(weighting)
             if not may_sum:
-                return upload(model.drawn(pointing, image, baselines, max_uv), pointing)
+                return upload(model.drawn(pointing, image, baselines, weighting.max_uv), pointing)
             count = sum(each.accepted.visibilities for each in found)
-            *better, last = model.models(pointing, image, baselines, max_uv, count)
+            *better, last = model.models(pointing, image, baselines, weighting.max_uv, count)
             for make in better:
                 with suppress(BadInputError):
                     return upload(make(), pointing)

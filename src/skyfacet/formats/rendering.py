@@ -42,6 +42,8 @@ from skyfacet.data.spectra import (
     frequencies_across,
 )
 from skyfacet.errors import BadInputError
+from skyfacet.science.weighting import Weighting
+from skyfacet.science.weighting.factors import taper_factors
 from skyfacet.transform.direct import add_sources, unit_visibilities
 
 Floats = NDArray[np.float64]
@@ -79,6 +81,16 @@ class Baselines(NamedTuple):
         u, v, w = np.abs(shift.uvw(np.diag([self.reach, self.reach, self.depth]))).sum(axis=0)
         probes = np.c_[shift.uvw(self.probes[:, :3]), self.probes[:, 3:]]
         return Baselines(min(max(u, v), self.longest), min(w, self.longest), self.longest, probes)
+
+    def weighted(self, weighting: Weighting) -> "Baselines":
+        """Have each probe count for what a run's uv limits and taper leave of it."""
+        probes = self.probes.copy()
+        radii = np.hypot(*probes.T[:2])
+        metres = np.linalg.norm(probes[:, :3], axis=1) * SPEED_OF_LIGHT / probes[:, 3]
+        for lengths, (least, most) in (radii, weighting.uv_range), (metres, weighting.uvw_range):
+            probes[:, 4] *= (least <= lengths) & (lengths <= most)
+        probes[:, 4] *= taper_factors(weighting, radii**2) ** 2  # as in the squares of an image
+        return self._replace(probes=probes)
 
     def fastest_fringe(self, radius: float, pixel: float) -> float:
         """Bound the turns for each pixel along l or m, within `radius` of the phase centre."""

@@ -2,12 +2,14 @@
 
 import math
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import cache
 from typing import Any
 
 import numpy as np
 
 from skyfacet.data.chunks import LONGEST_BASELINE, Chunk
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SMALLEST_IMAGE, SPEED_OF_LIGHT, ImageGeometry, Pointing
 from skyfacet.errors import ConflictError
 from skyfacet.science.suggestion import ImagingLimits
@@ -16,6 +18,7 @@ from skyfacet.service.context import Context
 from skyfacet.service.inputs import ImageData
 from skyfacet.state.records import Observation
 from skyfacet.state.sources import WholeSource
+from skyfacet.state.views import View
 
 MAX_READS = 32
 _READERS = 16
@@ -45,9 +48,15 @@ def extent_of(
     return ImagingLimits(reach, wavelength, widest, contents.dish, count, longest, depth, ends)
 
 
-def listed_probes(context: Context, observation: Observation, flagged: bool) -> tuple[Any, ...]:
-    """Return the `probes` of an observation's limits."""
-    data = ImageData(observation, context.source(observation))
+def listed_probes(
+    context: Context, observation: Observation, flagged: bool, selection: Selection
+) -> tuple[Any, ...]:
+    """Return the `probes` of an observation's limits, about its own phase centre."""
+    source = context.source(observation)
+    data = ImageData(observation, source)
+    if selection.has_conditions:
+        view = View.choose([observation], [source], replace(selection, centre=None))
+        data = ImageData(view.observation, view)
     found = probes_of(data, ImageGeometry(SMALLEST_IMAGE, 0.5 / LONGEST_BASELINE), not flagged)
     return tuple(map(tuple, np.c_[found.points, found.frequencies, found.counts].tolist()))
 

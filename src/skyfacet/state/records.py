@@ -464,13 +464,13 @@ class Run:
 
         A predict, a regrouping and the batches of an ingest have one right answer, so they go on.
         So does a plain invert of format 4 or before, whose weights have not changed since, unless
-        it has gains or --parang. But such a residual, or a predict of format 4, is planned again if
-        it has saved nothing, since models and their kernels are now checked better.
+        it has gains, a model or --parang. A predict of format 4 is planned again if it has saved
+        nothing, since models and their kernels are now checked better.
         """
         if self.kind == "invert" and not (self.cleans or self.is_made_in_parts):
             is_in_batches = self.awaits_ingest or self.has_batches
             is_changed = "gains" in self.provenance.inputs or bool(self.observation.turnings)
-            is_changed |= bool(self.provenance.settings.get("subtract") and not self.progress)
+            is_changed |= bool(self.provenance.settings.get("subtract"))
             has_rules = not is_in_batches and (bool(self.rules) or is_changed)
         else:
             has_rules = self.kind not in ("predict", "regroup")

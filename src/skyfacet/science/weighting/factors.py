@@ -52,6 +52,11 @@ def scale_for(weighting: Weighting, mean_weight: float) -> float:
     return 2.0 ** min(round(-math.log2(least)), _MOST_OCTAVES)
 
 
+def taper_factors(weighting: Weighting, squares: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the factors of any taper, at squared uv distances in wavelengths."""
+    return np.exp(squares * (-((np.pi * (weighting.taper or 0)) ** 2) / math.log(16)))
+
+
 class _CellValues:
     """A number in single precision for each uv cell, computed and cached by tile."""
 
@@ -152,7 +157,7 @@ class _TileFactors:
         least, most = weighting.uv_range
         factors = ((least * least <= squares) & (squares <= most * most)).astype(np.float64)
         if weighting.taper:
-            factors *= np.exp(squares * (-((np.pi * weighting.taper) ** 2) / math.log(16)))
+            factors *= taper_factors(weighting, squares)
         if self._density:
             density = self._density.tile(tile).astype(np.float64)
             if weighting.scheme == "briggs":
