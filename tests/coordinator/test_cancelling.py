@@ -229,7 +229,7 @@ def test_a_long_list_of_one_sign_in_whose_nulls_every_baseline_lies(client):
 
 @pytest.mark.parametrize("by", ["selection", "weighting"])
 def test_a_list_in_whose_nulls_only_the_samples_of_its_run_lie(client, by):
-    turns, places = np.arange(20, 60) + 0.501, [(0.0023, 0.004), (0.0123, 0.004)]
+    turns, places = np.arange(20, 60) + 0.5001, [(0.0023, 0.004), (0.0123, 0.004)]
     uvw, image = np.c_[turns / 0.01, np.linspace(-900, 900, 40), 0 * turns], geometry(1024, 2)
     used = Samples(image, uvw, BAND)
     samples, setting = replace(used, frequencies=BAND * [1, 1.1]), Selection(channels=(0, 1))

@@ -23,7 +23,7 @@ def test_spectra_of_changed_samples_are_accepted_with_the_room_for_doubles(servi
     assert shifted.agenda.step_bytes <= shifted.stored_bytes
 
 
-@pytest.mark.parametrize(("mebibytes", "warns"), [(4096, False), (700, True)])
+@pytest.mark.parametrize(("mebibytes", "warns"), [(4096, False), (900, True)])
 def test_no_room_for_the_finest_kernel_refuses_no_spectra(service, mebibytes, warns):
     service.add_node(memory=mebibytes * 2**20, gridder_memory=2**32)
     service.simulate(streamed=True)
