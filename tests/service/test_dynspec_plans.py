@@ -5,7 +5,12 @@ import pytest
 
 from skyfacet.client import Selection
 from skyfacet.client.models import Model
-from skyfacet.data.sky import ImageGeometry
+from skyfacet.planning.faceting import FINE_KERNELS
+from skyfacet.planning.request import TooLittleMemoryError
+from skyfacet.service import admission
+from skyfacet.service.context import Context
+from skyfacet.service.limits import Limits
+from skyfacet.service.stored_requests import request_of
 from skyfacet.state.runs import Runs
 from tests.support.service import SIMULATION
 
@@ -23,11 +28,23 @@ def test_spectra_of_changed_samples_are_accepted_with_the_room_for_doubles(servi
     assert shifted.agenda.step_bytes <= shifted.stored_bytes
 
 
-@pytest.mark.parametrize(("mebibytes", "warns"), [(4096, False), (900, True)])
-def test_no_room_for_the_finest_kernel_refuses_no_spectra(service, mebibytes, warns):
-    service.add_node(memory=mebibytes * 2**20, gridder_memory=2**32)
+@pytest.mark.parametrize("finest", [*FINE_KERNELS, 1e-6])
+def test_no_room_for_the_finest_kernel_refuses_no_spectra(service, monkeypatch, finest):
+    service.add_node()
     service.simulate(streamed=True)
-    image = ImageGeometry(4096, SIMULATION.image.pixel * SIMULATION.image.size / 4096)
-    model = Model.from_array(np.eye(image.size, dtype=np.float32), image.pixel)
-    run = service.client.dynspec("obs", PLACES, subtract=model)
-    assert any("finest kernel" in each for each in run.warnings) == warns
+    model = Model.from_array(np.pad([[1.0]], (30, 33)), SIMULATION.image.pixel)
+    context, plan = Context(service.catalog, service.store, Limits()), admission.plan_with_parts
+    run = context.runs.get(service.client.dynspec("obs", PLACES, subtract=model).id)
+    planned = []
+
+    def plan_if_coarse(image, pages, resources, options, *readers):
+        if options.kernel_accuracy < finest:
+            raise TooLittleMemoryError("No room.")
+        planned.append(options.kernel_accuracy)
+        return plan(image, pages, resources, options, *readers)
+
+    monkeypatch.setattr(admission, "plan_with_parts", plan_if_coarse)
+    warnings = admission.build_submission(context, "again", request_of(run)).run.warnings
+
+    assert planned == [finest]
+    assert any("finest kernel" in each for each in warnings) == (finest > min(FINE_KERNELS))
