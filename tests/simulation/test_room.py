@@ -6,6 +6,7 @@ import time
 from contextlib import ExitStack
 from functools import wraps
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -14,6 +15,7 @@ from skyfacet.operations import MinorCycle
 from skyfacet.operations.base import Result
 from skyfacet.runtime.simulated.backends import Write
 from skyfacet.runtime.simulated.world import this_thread
+from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.service import following_cubes
 from skyfacet.service.context import Context
 from skyfacet.service.following_room import STILL_SECONDS, _free_room
@@ -21,11 +23,13 @@ from skyfacet.service.routes.observations import _upload_check
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.pieces import PieceWriter
 from skyfacet.state.quotas import StorageUsage
-from skyfacet.state.room import granted_bytes, kept_bytes
+from skyfacet.state.room import granted_bytes, kept_bytes, read_account
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import CLUSTER, User
+from skyfacet.store import Health
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
+from skyfacet.workers.resident import FacetSnapshot
 from skyfacet.workflows.cube.tasks import AveragePlanes
 from tests.simulation.crashes import CRASHES_IN_A_RUN, every_kind_runs_in_its_room
 from tests.simulation.data import SHAPE
@@ -318,6 +322,94 @@ def an_orphan_arrives_before_the_psf_is_copied(desk: Desk) -> None:
 
 def test_orphans_are_freed_if_a_step_has_no_room_even_to_prepare() -> None:
     play(an_orphan_arrives_before_the_psf_is_copied, 2)
+
+
+def a_checkpoint_outlasts_its_pass(desk: Desk, loses_leader: bool) -> None:
+    """It stands for many, and arrives after a minute, or else just as the next step begins."""
+    store, latest, late = desk.cluster.store, desk.judge.latest, list[None]()
+    save, put, refused, prepared = FacetSnapshot.save, store.put, list[str](), list[None]()
+
+    def save_slowly(snapshot: FacetSnapshot):
+        if latest["run"].step.name != "dirty" or late:
+            return save(snapshot)
+        late.append(None)
+        desk.wait(lambda: latest["run"].step.name != "dirty")
+        for process in desk.cluster.processes() if loses_leader else ():
+            if "coordinator" in process.name:
+                process.kill()
+                prepared.clear()
+        due = time.monotonic() + 60
+        desk.wait(lambda: prepared or time.monotonic() > due)
+        store.put("runs/run/checkpoints/as-of-many-hosts", bytes(store.health().free_bytes))
+        raise WorkAbandonedError
+
+    def noting_refusals(key: str, *parts: bytes) -> None:
+        refused.append(key)
+        put(key, *parts)
+        refused.remove(key)
+
+    FacetSnapshot.save, store.put = save_slowly, noting_refusals
+    before(Gridder, "grid", lambda *_: time.sleep(1))
+    before(MinorCycle, "prepare", lambda *_: (prepared.append(None), time.sleep(3)))
+    run = desk.submit("clean", "run", checkpoint_seconds=0.2, facets=4)
+    store.leave_room(kept_bytes(latest[run]))
+    desk.completed(run)
+    assert late and not refused, refused
+
+
+@pytest.mark.parametrize("loses_leader", [False, True])
+def test_a_checkpoint_that_outlasts_its_pass_takes_no_room_of_the_next(loses_leader) -> None:
+    play(a_checkpoint_outlasts_its_pass, 2, loses_leader)
+
+
+def a_late_write_is_a_waiting_runs(desk: Desk, is_paused: bool) -> None:
+    store, latest, sealed = desk.cluster.store, desk.judge.latest, desk._observation
+    if is_paused:
+        desk.submit("clean", "run")
+        desk.wait(lambda: latest["run"].steps_done)
+        pause(desk, "run")
+    else:
+        (ingest := Ingest(desk)).send_a_batch(0, 1)
+    time.sleep(30)
+    followed, desk._observation = desk._observation, sealed
+    desk.submit("invert", "other")
+    store.leave_room(room := sum(map(kept_bytes, latest.values())))
+    store.put("runs/run/tiles/late", bytes(room))
+    desk.wait(lambda: latest["other"].state == "complete", 200)
+    desk._observation = followed
+    if is_paused:
+        desk._ask(lambda api: api.runs.amend("run", paused=False))
+        desk._check_image(desk.completed("run"), "clean")
+    else:
+        store.leave_room(None)
+        ingest.send(*range(16))
+        ingest.seal()
+        assert ingest.require_right()[0] == "batch-1"
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_waiting_runs_orphans_are_freed_when_another_lacks_their_room(is_paused) -> None:
+    play(a_late_write_is_a_waiting_runs, 2, is_paused)
+
+
+def a_step_ends_while_the_account_is_read(desk: Desk) -> None:
+    runs, latest = desk.judge.runs, desk.judge.latest
+
+    def health_after_the_step() -> Health:
+        desk.wait(lambda: latest["run"].steps_done)
+        pause(desk, "run")
+        time.sleep(10)
+        return Health(free_bytes=kept_bytes(latest["run"]))
+
+    before(Gridder, "grid", lambda *_: time.sleep(100 if latest["run"].steps_done else 1))
+    desk.submit("clean", "run", checkpoint_seconds=0.2, facets=1)
+    desk.wait(lambda: latest["run"].checkpoints)
+    store = SimpleNamespace(health=health_after_the_step)
+    assert read_account(SimpleNamespace(queued=runs.queued, get=runs.get, store=store)).spare() <= 0
+
+
+def test_the_room_that_checkpoints_give_back_to_their_run_is_never_taken_for_spare() -> None:
+    play(a_step_ends_while_the_account_is_read, 2)
 
 
 def a_unit_always_fails_after_writing(desk: Desk) -> None:

@@ -106,6 +106,17 @@ def test_a_full_store_soon_deletes_the_files_of_killed_writers(tmp_path, monkeyp
     assert sorted(files_in(tmp_path)) == ["object", "recent"]
 
 
+def test_a_put_succeeds_if_only_such_a_file_held_its_room(tmp_path, monkeypatch):
+    store, old, disk = DirectoryStore(tmp_path), tmp_path / ".incoming/old", shutil.disk_usage("/")
+    old.touch()
+    os.utime(old, (0, old.stat().st_mtime - 60))
+    monkeypatch.setattr(
+        shutil, "disk_usage", lambda _: disk._replace(free=2**40 * (not old.exists()))
+    )
+    store.put("new", b"data")
+    assert files_in(tmp_path) == ["new"]
+
+
 def test_an_unmounted_store_is_unavailable_rather_than_empty(tmp_path):
     root = tmp_path / "store"
     store = DirectoryStore(root)

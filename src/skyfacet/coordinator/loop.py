@@ -145,7 +145,8 @@ class Coordinator:
                 self._spawn(loop())
             self._spawn(self._fleet.pacer.run())
             patrol = CheckpointPatrol(self._runs, self._context, self._node)
-            for chore in (self._keep_standing, patrol.run, *cleanup_loops(self._runs)):
+            chores = self._keep_standing, patrol.run, self._steps.orphans.run
+            for chore in (*chores, *cleanup_loops(self._runs)):
                 self._spawn(_run_with_restarts(chore))
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:

@@ -12,6 +12,7 @@ from skyfacet.coordinator.following import await_ingest
 from skyfacet.coordinator.granting import await_room
 from skyfacet.coordinator.housing import FacetHousing
 from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
+from skyfacet.coordinator.orphans import OrphanCollector
 from skyfacet.coordinator.pacing import RUN
 from skyfacet.coordinator.passes import new_pass
 from skyfacet.coordinator.passes.base import (
@@ -78,7 +79,7 @@ class StepRunner:
         self._runs, self._context, self._queue, self._staffing = runs, context, queue, staffing
         self._housing, self._dispatcher, self._watch = housing, dispatcher, watch
         self._fleet, self._clock, self._planner = context.fleet, context.clock, planner
-        self._cleared = set[str]()  # runs that have had no pass since their orphans were freed
+        self.orphans = OrphanCollector(runs, context, queue)
         self._checked = set[str]()  # runs that a restore has not left without their objects
 
     async def run_step(self, id: str, entry: QueuedRun, delay: Delay | None) -> None:
@@ -172,7 +173,7 @@ class StepRunner:
         await self._await_gridder(fenced, gridder_bytes)
         await self._rest(fenced)
         inherited = await self._claim_inherited_job(fenced.run)
-        if not inherited and await self._free_orphans(fenced):
+        if not inherited and await self.orphans.free_before_pass(fenced):
             return
         entry.wants = inherited.occupied_demand(demand) if inherited else demand
         try:
@@ -206,17 +207,6 @@ class StepRunner:
         finally:
             self._queue.passes.remove(active)
             self._housing.admit()
-
-    async def _free_orphans(self, fenced: FencedRun) -> bool:
-        """Free a run's orphans if less is free than is kept. It must then queue again."""
-        run, endings = fenced.run, self._context.endings[fenced.run.id]
-        is_owed, endings.is_owed = endings.is_owed, False
-        if run.id in self._cleared:  # so that an object which cannot be deleted stops nothing
-            self._cleared.remove(run.id)
-        elif is_owed or (run.started and await asyncio.to_thread(self._context.room.is_overdrawn)):
-            has_freed = await retry_until_available(fenced.free_orphans, with_saves=is_owed)
-            self._cleared |= {run.id} if has_freed else set()
-        return run.id in self._cleared
 
     def _may_wait(self, id: str) -> bool:
         """Tell whether a run that lacks room is paused, or another's work may yet free some."""

@@ -52,12 +52,15 @@ class StoreWatch:
         self._examined: dict[str, int] = {}  # with the largest write that each has failed
         self._cleared: dict[str, float] = {}  # when each node last passed its examination
         self._turns = count()
+        self.may_lack_room = asyncio.Event()  # set when a write or a grant has been refused
 
     def suspect_own_node(self, unwritten_bytes: int = 0) -> None:
         self.suspect(self._own_node, unwritten_bytes)
 
     def suspect(self, node: str, unwritten_bytes: int = 0) -> None:
         """Probe the store from this node until that works, and set it aside while only it fails."""
+        if unwritten_bytes:
+            self.may_lack_room.set()
         if node not in self._examined:
             self._spawn(self._examine(node))
         self._examined[node] = max(self._examined.get(node, 0), unwritten_bytes)

@@ -14,7 +14,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 
 from skyfacet.catalog import ABSENT, Change
-from skyfacet.errors import StoreFullError, UnavailableError
+from skyfacet.errors import NotFoundError, StoreFullError, UnavailableError, UnreadableError
 from skyfacet.state.charges import charges
 from skyfacet.state.observations import copy_bytes
 from skyfacet.state.records import PIECES, Run
@@ -105,15 +105,18 @@ def kept_bytes(run: Run) -> int:
 
     Its checkpoints go when their step ends, so the later steps can have their room.
     """
-    lent = min(_later_bytes(run), _checkpoint_bytes(run))
-    return unwritten_bytes(run) - lent + overhead_bytes(run)
+    return unwritten_bytes(run) - _lent_bytes(run) + overhead_bytes(run)
 
 
 def _still_to_store(run: Run, held: float) -> int:
     """Leave out `held` more bytes of the grant, and the overhead of all that has been written."""
     rest = max(unwritten_bytes(run) - held, 0)
     rest += overhead_bytes(run) * rest / max(granted_bytes(run), 1)
-    return round(rest) - min(_later_bytes(run), _checkpoint_bytes(run))
+    return round(rest) - _lent_bytes(run)
+
+
+def _lent_bytes(run: Run) -> int:
+    return min(_later_bytes(run), _checkpoint_bytes(run))
 
 
 def _later_bytes(run: Run) -> int:
@@ -146,12 +149,18 @@ def read_account(runs: Runs) -> Account:
     kept = {run.id: kept_bytes(run) for run in active}
     health = runs.store.health()
     if health.free_bytes is not None:
-        return Account(health.free_bytes, health.used_bytes or 0, kept)
-    if health.capacity_bytes is None:
+        free, used = health.free_bytes, health.used_bytes or 0
+    elif health.capacity_bytes is not None:
+        used = sum(_used_by(each.record, each.size) for each in charges(runs))
+        used += sum(map(_scratch_bytes, active))
+        free = health.capacity_bytes - used
+    else:
         return Account()
-    used = sum(_used_by(each.record, each.size) for each in charges(runs))
-    used += sum(map(_scratch_bytes, active))
-    return Account(health.capacity_bytes - used, used, kept)
+    for run in filter(_lent_bytes, active):  # whose step may have ended, and freed what was lent
+        with suppress(NotFoundError, UnreadableError):
+            if (now := runs.get(run.id)).state in ACTIVE:
+                kept[run.id] = max(kept[run.id], kept_bytes(now))
+    return Account(free, used, kept)
 
 
 def _used_by(record: object, charged: int) -> int:
@@ -209,10 +218,21 @@ class Room:
         """
         return self.left(max(_still_to_store(run, held), least), CLUSTER, run.id)
 
-    def is_overdrawn(self) -> bool:
-        """Tell whether less is free than is kept, as when lost workers have left objects."""
+    def is_tight(self) -> bool:
+        """Tell whether less is spare than is kept, so that the runs' orphans could matter."""
         self.refresh(sum(self._account.kept.values()) / SHARES)
-        return self._account.spare() < 0
+        return self.was_tight
+
+    @property
+    def was_tight(self) -> bool:
+        """The same, by the account as it was last read."""
+        return self._account.spare() < sum(self._account.kept.values())
+
+    def is_overdrawn(self) -> bool:
+        """Tell whether less is free than is kept at this moment, as when runs have orphans."""
+        with self._measuring:
+            self._read()
+            return self._account.spare() < 0
 
     @contextmanager
     def taking(self, size: int, user: User, *own: str) -> Iterator[None]:

@@ -205,7 +205,8 @@ class DirectoryStore:
     def _require_room(self, size: int) -> None:
         if size and size > self._room():  # an empty one may be needed before any can be deleted
             self._delete_temporaries(ABANDONED_IF_FULL_SECONDS)
-            raise UnavailableError("The store is full: free some space on its disk.", 5.0)
+            if size > self._room():
+                raise UnavailableError("The store is full: free some space on its disk.", 5.0)
 
     def _require_mounted(self) -> None:
         """Raise `UnavailableError` if the store is not mounted, so its objects are not taken for

@@ -59,6 +59,9 @@ from skyfacet.workers.tile_cache import TileCache
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
+HUNG_SAVE_SECONDS = 300.0
+"""No later step waits for a checkpoint that has taken longer than this."""
+
 POLL_SECONDS = 0.1
 """How long `collect` waits for a delivery, and so the longest that a new offer waits to be sent."""
 
@@ -130,6 +133,7 @@ class FacetWorker(WorkerActor[_State]):
         super().__init__(store, memory)
         self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
         self._cache = TileCache()
+        self._saves: dict[object, tuple[str, float]] = {}  # the run of each, and when it began
         self._box_threads = WeakValueDictionary[tuple[str, int], ThreadPoolExecutor]()
 
     @served_by_thread_pool("errands")
@@ -257,7 +261,18 @@ class FacetWorker(WorkerActor[_State]):
     def save(
         self, job: str, incarnation: FacetIncarnation
     ) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
-        return _resident(self._state(job).facets, incarnation).snapshot().save()
+        state = self._state(job)
+        self._saves[call := object()] = state.job.run, time.monotonic()
+        try:
+            return _resident(state.facets, incarnation).snapshot().save()
+        finally:
+            del self._saves[call]
+
+    @served_by_thread_pool("control")
+    def is_saving(self, run: str) -> bool:
+        """Tell whether a checkpoint of this run is being written, and is not taken to have hung."""
+        since, saves = time.monotonic() - HUNG_SAVE_SECONDS, self._saves.copy().values()
+        return any(each == run and began > since for each, began in saves)
 
     def save_finished(self, run: str, facet: int, ledger: Ledger, result: Any) -> tuple[Ref, ...]:
         """Write the checkpoint of a facet that has finished, here or on another worker."""
