@@ -68,11 +68,14 @@ class Record:
         (folder / "bodies").mkdir(parents=True)
         self._file = (folder / "record.jsonl").open("w", buffering=1)
         self._lock = threading.Lock()
+        self.readers: list[Callable[[Line], None]] = []  # which are given each new line
 
     def note(self, event: str, **fields: Any) -> Line:
         line = {"event": event, "end": time.monotonic(), **fields}
         with self._lock:
             self._file.write(json.dumps(line) + "\n")
+        for reader in self.readers:
+            reader(line)
         return line
 
     def keep(self, body: bytes) -> str:

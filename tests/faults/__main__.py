@@ -87,7 +87,7 @@ def campaign(
     """Start a cluster on this machine, and apply faults to it."""
     from tests.faults import sandbox
     from tests.faults.campaign import Campaign
-    from tests.faults.claims import claims_of, held_to
+    from tests.faults.claims import claims_of, features_used_by, held_to
     from tests.faults.clusters import Setup
 
     if cluster not in ("plain", "up", "directory", "ceph", "s3"):
@@ -113,6 +113,7 @@ def campaign(
     team = replace(team, polarimetrists=polarimetrists, continuers=continuers)
     everyone = Users(users, shape, team if audit else None)
     plan = Campaign(seed, setup, everyone, faults, only.split(","), overlap, rest, settle, strand)
+    plan = replace(plan, features=features_used_by(everyone.audit) if claims else ())
     folder = new_folder(out)
     owed = claims_of(setup, everyone.audit) if claims else []
     conclude(folder, held_to(owed, plan.run(folder)))

@@ -1,6 +1,7 @@
 """A campaign: a cluster, a load, and faults dealt from a seeded deck."""
 
 import logging
+import math
 import random
 import threading
 import time
@@ -9,8 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from fnmatch import fnmatch
+from itertools import count, cycle
 from pathlib import Path
 
+from tests.faults.aiming import Targets
 from tests.faults.checker import Verdict
 from tests.faults.clusters import Cluster, NetworkCluster, Setup, make_cluster
 from tests.faults.faults import DRAIN, FAULTS, UPGRADE, FaultKind, MissedError, Scene
@@ -19,6 +22,9 @@ from tests.faults.hoarder import Hoarder
 from tests.faults.load import Load, Users, judge
 
 log = logging.getLogger(__name__)
+
+LONGEST_AIMING = 1200.0
+"""The seconds for which a campaign goes on after its deck, while some feature has met no fault."""
 
 
 @dataclass(frozen=True)
@@ -34,6 +40,7 @@ class Campaign:
     rest: float = 8.0  # mean seconds between one fault's end and its successor
     settle: float = 300.0
     strand: str = ""  # "leader" or "worker": cut that node from Ceph for good
+    features: Sequence[str] = ()  # more faults are aimed at runs with these, until each has met one
 
     def deck(self) -> list[str]:
         """No kind comes twice until all have come once."""
@@ -52,11 +59,14 @@ class Campaign:
         with make_cluster(folder / "cluster", self.setup) as cluster:
             access = cluster.locate, cluster.direct_store_url, cluster.catalog_url
             load = Load(folder, self.users, self.seed, *access)
+            targets = Targets(self.features)
+            if load.team and self.features:
+                load.team.record.readers.append(targets.note)
             load.start()
             try:
                 with self._stranding(cluster, load):
                     with self._hoarding(cluster, load):
-                        self._apply_faults(cluster, load)
+                        self._apply_faults(cluster, load, targets)
                         log.info("The faults have stopped")
                         cluster.start_nodes()
                     load.settle(self.settle)
@@ -67,18 +77,19 @@ class Campaign:
                 History(folder).add(Trouble(now, now, "operator", f"Left behind: {survivors}"))
         return judge(folder)
 
-    def _apply_faults(self, cluster: Cluster, load: Load) -> None:
+    def _apply_faults(self, cluster: Cluster, load: Load, targets: Targets) -> None:
         locks = {thing: threading.Lock() for kind in FAULTS.values() for thing in kind.holds}
 
-        def apply(number: int, name: str, kind: FaultKind) -> None:
+        def apply(number: int, name: str, kind: FaultKind, at_once: bool = False) -> None:
             scene = Scene(cluster, load, random.Random(f"{self.seed}/{number}"))
-            time.sleep(scene.random.uniform(0, 2 * self.rest))
+            time.sleep(0 if at_once else scene.random.uniform(0, 2 * self.rest))
             with load.workload.reporting(name), ExitStack() as held:
                 for thing in sorted(kind.holds):
                     held.enter_context(locks[thing])
-                with suppress(MissedError):
-                    scene.find(load.awaited_runs)
-                load.await_saved_work(self.rest)
+                if not at_once:
+                    with suppress(MissedError):
+                        scene.find(load.awaited_runs)
+                    load.await_saved_work(self.rest)
                 start, runs = time.monotonic(), load.awaited_runs()
                 log.info("%d %s begins", number, name)
                 try:
@@ -94,15 +105,28 @@ class Campaign:
             while load.team and not dealt.wait(2 * self.rest):
                 apply(number := number + 1, *routine)
 
+        def aim() -> None:
+            """These come besides the deck's. The loss of the coordinator touches every run."""
+            names = cycle(["kill-coordinator"] if "kill-coordinator" in deck else deck)
+            numbers, deadline = count(-1, -1), math.inf
+            while deck and targets.unmet and time.monotonic() < deadline:
+                if dealt.is_set():
+                    deadline = min(deadline, time.monotonic() + LONGEST_AIMING)
+                if targets.is_one_running():
+                    apply(next(numbers), name := next(names), FAULTS[name], at_once=True)
+                time.sleep(0.05)
+
         routine = ("upgrade-nodes", UPGRADE) if self.setup.upgrades else ("drain-node", DRAIN)
         deck, dealt = self.deck(), threading.Event()
-        with ThreadPoolExecutor(1) as operator, ThreadPoolExecutor(self.overlap) as lanes:
-            drains = operator.submit(drain_nodes)
+        with ThreadPoolExecutor(2) as others, ThreadPoolExecutor(self.overlap) as lanes:
+            drains, aimed = others.submit(drain_nodes), others.submit(aim)
             try:
                 list(lanes.map(apply, range(len(deck)), deck, map(FAULTS.__getitem__, deck)))
+                dealt.set()
+                drains.result(), aimed.result()
             finally:
                 dealt.set()
-            drains.result()
+                targets.unmet = set()
 
     @contextmanager
     def _hoarding(self, cluster: Cluster, load: Load) -> Iterator[None]:

@@ -23,10 +23,13 @@ _FEATURES = {
 }
 
 
+def features_used_by(audit: AuditUsers | None) -> list[str]:
+    return [each for users, made in _FEATURES.items() if getattr(audit, users, 0) for each in made]
+
+
 def claims_of(setup: Setup, audit: AuditUsers | None) -> list[str]:
     """Return the names of the evidence that a campaign with this cluster and these users owes."""
-    hired = (each for users, each in _FEATURES.items() if getattr(audit, users, 0))
-    claims = [outlasted(feature) for features in hired for feature in features]
+    claims = list(map(outlasted, features_used_by(audit)))
     if audit:
         claims += ["sharded steps seen part saved"] * setup.vast
         claims += ["runs seen to wait for a worker's plan"] * setup.vast

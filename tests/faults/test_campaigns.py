@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.faults import sandbox
+from tests.faults.aiming import Targets
 from tests.faults.checker import Verdict
 from tests.faults.claims import claims_of, held_to
 from tests.faults.clusters import Setup
@@ -80,6 +81,22 @@ def test_a_campaign_fails_if_it_never_met_what_it_claims_to_test() -> None:
         lacking = Verdict({}, verdict.evidence | {missed: 0}, {})
         [[problem]] = held_to(claims, lacking).violations.values()
         assert missed in problem
+
+
+@pytest.mark.parametrize("end", ["complete", "cancelled"])
+@pytest.mark.parametrize("is_struck", [False, True])
+def test_faults_are_aimed_at_a_feature_until_a_run_with_it_has_outlasted_one(end, is_struck):
+    targets, http = Targets(["mosaics"]), {"event": "http", "status": 200, "path": "/runs/a"}
+    targets.note({"event": "fault", "start": 0, "end": 1})
+    targets.note(http | {"method": "PUT", "sent": {"kind": "mosaic"}})
+    targets.note(http | {"method": "GET", "end": 2, "answer": {"state": "running"}})
+    if is_struck:
+        targets.note({"event": "fault", "start": 3, "end": 4})
+    assert targets.is_one_running() != is_struck
+    for now, state in (5, "running"), (6, end):
+        targets.note(http | {"method": "GET", "end": now, "answer": {"state": state}})
+    assert not targets.is_one_running()
+    assert (not targets.unmet) == (is_struck and end == "complete")
 
 
 def test_a_site_gains_racks_and_then_loses_one(tmp_path: Path) -> None:
