@@ -9,6 +9,7 @@ import pytest
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.client import Cleaning
 from skyfacet.client.models import Model
+from skyfacet.coordinator.granting import _extend_grant
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.recordings import open_chunked_file
@@ -19,8 +20,8 @@ from skyfacet.service.context import Context
 from skyfacet.service.limits import MIB, Limits
 from skyfacet.state import chunk_table, table_sample
 from skyfacet.state.commits import FencedRun
-from skyfacet.state.records import Run
-from skyfacet.state.room import grant_for_plan
+from skyfacet.state.records import Run, encode
+from skyfacet.state.room import granted_bytes, kept_bytes, overhead_bytes
 from skyfacet.state.table_sample import TableSample
 from tests.support.cancelling import BAND, push
 from tests.support.planning import plan_once
@@ -74,12 +75,33 @@ def test_it_ends_up_with_the_plans_that_the_request_would_have_made(service, con
 
     run, direct = planned(context, "run"), admission.build_submission(context, "run", new)
 
-    left = grant_for_plan(sampled, direct.run)  # a sample may foresee too little overhead
-    assert left <= status.stored_bytes
-    granted = left if left < run.stored_bytes else None
-    assert run == replace(direct.run, submitted=run.submitted, room_bytes=granted)
+    assert run == replace(direct.run, submitted=run.submitted, room_bytes=run.room_bytes)
+    assert kept_bytes(run) <= kept_bytes(sampled)
+    if overhead_bytes(replace(direct.run, room_bytes=status.stored_bytes)) <= overhead_bytes(
+        sampled
+    ):
+        assert granted_bytes(run) == min(status.stored_bytes, run.stored_bytes)
     assert context.runs.tickets()["run"] == replace(direct.ticket, accepted=place)
     assert all(context.store.get(ref.key) == data for ref, data in direct.documents.items())
+
+
+def test_overhead_that_a_sample_missed_is_paid_from_the_grant_until_more_is_found(service, context):
+    service.client.submit("run", INVERT.model_copy(update={"intervals_out": 2}))
+    sampled = context.runs.get("run")
+    direct = admission.build_submission(
+        context, "run", NewInvert(**sampled.provenance.settings)
+    ).run
+    foreseen = {"stored_bytes": direct.stored_bytes, "padding": direct.padding}
+    sampled = replace(sampled, receipts=direct.receipts - 2, **foreseen)
+    context.catalog.commit({}, {"runs/run": encode(sampled)})
+
+    run = planned(context, "run")
+
+    assert granted_bytes(run) == direct.stored_bytes - 2 * 8192  # what is kept for a receipt
+    assert kept_bytes(run) <= kept_bytes(sampled) < kept_bytes(direct)
+    fenced = FencedRun(context.runs, run, context.catalog.get("leader").version)
+    assert not _extend_grant(context.runs, context.room, fenced)
+    assert kept_bytes(fenced.run) == kept_bytes(direct)
 
 
 @pytest.mark.parametrize("kind", ["invert", "predict"])

@@ -55,13 +55,13 @@ class OrphanCollector:
         lacking, tried = self._context.store_watch.may_lack_room, dict[str, set[str]]()
         while True:
             await lacking.wait()
-            await asyncio.sleep(ORPHAN_SECONDS)
-            lacking.clear()
             if self._room.was_tight:  # whoever lacked room has read the account
+                await asyncio.sleep(ORPHAN_SECONDS)
                 tried = {id: tried.get(id, set()) for id in self._queue.entries}
                 for id, keys in tried.items():
                     if (entry := self._queue.entries.get(id)) and not entry.admitted.done():
                         await retry_until_available(self._free_if_new, id, keys)
+            lacking.clear()
 
     def _free_if_new(self, id: str, tried: set[str]) -> None:
         """Free a waiting run's orphans, unless they are only those that could not be deleted."""
