@@ -9,6 +9,7 @@ import importlib
 import os
 import re
 import signal
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterable, Mapping
@@ -132,11 +133,19 @@ def _wrap(backend: type, method: str, control: Path, describe: Callable[..., str
             if "The store is full" in str(error):
                 with (control / OVERFLOWS).open("a") as overflows:
                     print(line, file=overflows)
+                if root := getattr(self, "_root", None):
+                    _list_files(root, control / f"{OVERFLOWS}-listing")
             raise
         _spring(control, "after", steps)
         return outcome
 
     setattr(backend, method, wrapped)
+
+
+def _list_files(store: Path, listing: Path) -> None:
+    """Keep what the store held when it was first full, with each file's size and time."""
+    with suppress(FileExistsError), listing.open("x") as file:
+        subprocess.run(["find", store, "-type", "f", "-printf", "%s %T+ %P\n"], stdout=file)
 
 
 def describe_commit(expect: object, put: Mapping[str, bytes], delete: Iterable[str] = ()) -> str:
