@@ -193,7 +193,14 @@ def test_what_would_lose_data_is_refused(tmp_path):
     path = build(tmp_path / "a.ms")
     originals, stale = cells(path), correction(path, 2)
     write_corrected_column(path, stale)
-    for column in ("DATA", "FLAG", "WEIGHT_SPECTRUM", "SKYFACET_ORIGINAL_FLAG", "a b"):
+    for column in (
+        "DATA",
+        "FLAG",
+        "WEIGHT_SPECTRUM",
+        "SIGMA_SPECTRUM",
+        "SKYFACET_ORIGINAL_FLAG",
+        "a b",
+    ):
         with pytest.raises(BadInputError, match="never written"):
             write_corrected_column(path, correction(path, 3, column=column))
     with pytest.raises(BadInputError, match="would be lost"):

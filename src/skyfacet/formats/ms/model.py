@@ -53,6 +53,11 @@ _SCRATCH_FILES = 64
 _ROW_SAMPLES = 4  # a row's number and uvw take as many bytes
 _PIECE_SAMPLES = 2**17
 _COLUMN = "MODEL_DATA"
+_STANDARD_COLUMNS = (  # which mean something else to other programs, even if a set lacks them
+    "DATA FLOAT_DATA LAG_DATA VIDEO_POINT WEIGHT_SPECTRUM SIGMA_SPECTRUM IMAGING_WEIGHT "
+    "CORRECTED_WEIGHT_SPECTRUM FLAG_CATEGORY ANTENNA3 FEED3 UVW2 BASELINE_REF PHASE_ID PULSAR_BIN "
+    "PULSAR_GATE_ID TIME_EXTRA_PREC"
+)
 _COLUMN_NAME = re.compile(r"(?!SKYFACET_)[A-Za-z]\w{0,63}", re.ASCII)
 _UNPOLARISED = "I", "XX", "YY", "RR", "LL"  # the correlations that such a source has
 _SAME_DIRECTION = 1e-11  # radians
@@ -239,7 +244,7 @@ class TargetMeasurementSet:
 
     def __init__(self, main: Table, column: str | None, origin: Origin) -> None:
         require_restored(main)
-        reserved = {"DATA", "WEIGHT_SPECTRUM", *set(main.colnames()) - set(data_columns(main))}
+        reserved = {*_STANDARD_COLUMNS.split(), *set(main.colnames()) - set(data_columns(main))}
         if column is not None and (column in reserved or not _COLUMN_NAME.fullmatch(column)):
             raise BadInputError(
                 f"Visibilities are never written to {column[:64]!r}: "
