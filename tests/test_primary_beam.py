@@ -102,6 +102,26 @@ def test_a_source_keeps_its_flux_out_to_where_the_image_is_blank(index):
     np.testing.assert_array_equal(stopped, unknown)  # as 61a1122a's fits did
 
 
+@pytest.mark.parametrize("measure", [0, 3, 15, 30])
+def test_a_rotating_source_is_right_or_else_blank_where_the_beam_hides_a_part_of_the_band(measure):
+    hertz, beam, places = np.linspace(0.85e9, 1.55e9, 32), AiryBeam(13.5), np.arange(175)
+    spectrum = np.cos(2 * measure * (SPEED_OF_LIGHT / hertz) ** 2) * (hertz / 1.2e9) ** -0.7
+    apparent = spectrum[:, None] * beam(places * 1e-4, 0, hertz[:, None])
+    seen, middles = apparent.reshape(8, 4, -1).mean(axis=1), hertz.reshape(8, 4).mean(axis=1)
+    found = spectral_indices(seen, middles, np.full(8, 1 / 8), 1.2e9, 1e-5)
+    band = hertz, np.full(32, 1 / 32), 1.2e9, np.arange(32) // 4, 1e-5
+    correction = BeamCorrection(beam, ImageGeometry(400, 1e-4), CENTRE, CENTRE, *band)
+
+    [power], true = correction.of_region(200, 200, found[None], seen.mean(axis=0))
+    [fluxes] = seen.mean(axis=0) / power + correction.departures(200, 200, true, seen[:, None])
+
+    assert np.nanmax(abs(fluxes - spectrum.mean())) < 0.03
+    mean_beam = beam(places * 1e-4, 0, hertz[:, None]).mean(axis=0)
+    assert np.isfinite(fluxes[mean_beam > (0.17 if measure else 0.05)]).all()
+    noise = np.random.default_rng(0).normal(0, 1e-5 * 8**0.5, (8, 300, 300))
+    assert not correction.departures(0, 0, np.full((300, 300), np.nan), noise).any()
+
+
 def test_spectra_that_change_sign_do_not_stop_the_fit():
     spectra = np.random.default_rng(0).normal(0.3, size=(8, 20_000))
     found = spectral_indices(spectra, np.geomspace(1e8, 3e9, 8), np.full(8, 1 / 8), 1e9, 1e-6)

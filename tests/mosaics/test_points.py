@@ -121,14 +121,27 @@ def test_a_negative_source_is_corrected_for_its_own_spectrum(client, tmp_path):
     assert min(client.sources(run, "auto")["flux_pb"].value) == pytest.approx(true, rel=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/pb-of-a-rotating-q.md")
-def test_a_source_with_faraday_rotation_is_corrected_for_the_primary_beam(client, tmp_path):
+@pytest.mark.parametrize(
+    ("stokes", "cleaning"),
+    [("Q", CLEANING), ("U", replace(CLEANING, threshold=1.0))],
+    ids=["cleaned", "left in the residual"],
+)
+def test_a_source_with_faraday_rotation_is_corrected_for_the_primary_beam(
+    client, tmp_path, stokes, cleaning
+):
     def rotating(hertz):
         return np.cos(2 * 40 * (SPEED_OF_LIGHT / hertz) ** 2)
 
-    run = imaged(client, push(client, "rotating.Q", 1, rotating, stokes="Q"), cleaning=CLEANING)
-    [path] = client.export(run, tmp_path / "a.fits", ["pb"])
-    assert fits.getdata(path)[0, 0, 32, 96] == pytest.approx(rotating(BAND).mean(), abs=0.02)
+    names = [push(client, f"rotating{e}.{stokes}", e, rotating, stokes=stokes) for e in (1, -1)]
+    runs = [imaged(client, each, cleaning=cleaning) for each in names]
+    [path] = client.export(runs[0], tmp_path / "a.fits", ["pb"])
+    [cut] = client.export(runs[0], tmp_path / "b.fits", ["pb"], centre=POINT, size=3)
+
+    pixels, true = fits.getdata(path)[0, 0], pytest.approx(rotating(BAND).mean(), abs=0.02)
+    assert pixels[32, 96] == true and joined(client, runs) == true
+    np.testing.assert_allclose(fits.getdata(cut)[0, 0], pixels[31:34, 95:98], atol=1e-6)
+    if cleaning is CLEANING:
+        assert client.sources(runs[0], "auto")["flux_pb"][0].value == true
 
 
 SHALLOW = Cleaning(niter=5000, threshold=0.25)

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
+from numpy.typing import NDArray
 
 from skyfacet.api.beams import beam_for
 from skyfacet.api.schemas import RunObservation
@@ -17,6 +18,7 @@ from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Part, Piece
 from skyfacet.science.deconvolution.minor_cycles import Pixels
 from skyfacet.science.noise_map import noise_in
+from skyfacet.science.pixel_spectra import PixelSpectra, needs_spectra
 from skyfacet.science.primary_beam import (
     BeamCorrection,
     PrimaryBeam,
@@ -54,6 +56,11 @@ def _dish(api: Api, observation: RunObservation) -> float:
         return 0.0
 
 
+def _read_plane(api: Api, run: str, product: str, plane: int, y: slice, x: slice) -> Pixels:
+    image = RemoteImage(api, run, f"{product}:{plane}" if plane else product)
+    return image.read(range(y.start, y.stop), range(x.start, x.stop))
+
+
 class BeamCorrected:
     """The products of one cleaned run with a primary beam divided out, a tile at a time."""
 
@@ -79,6 +86,10 @@ class BeamCorrected:
             by_sub_band=bool(info.sub_bands),
             noise=noise_in(status.steps[-1].statistics),
         )
+        self._spectra = None
+        if info.beam and needs_spectra(info.pointing.stokes, info.sub_bands):
+            readers = (partial(_read_plane, api, run, each) for each in ("residual", "model"))
+            self._spectra = PixelSpectra(info.geometry, info.beam, info.sub_bands, terms, *readers)
 
     def label(self, indices: bool = False) -> ImageMetadata:
         label = self._apparent(indices).label()
@@ -87,7 +98,7 @@ class BeamCorrected:
     def pieces(self, indices: bool = False, part: Part | None = None) -> Iterator[Piece]:
         """Yield each tile of the corrected image in Jy/beam, or of its spectral indices."""
         for y, x, pixels, power, true in self._corrections(part):
-            yield y, x, true if indices else pixels / power
+            yield y, x, true if indices else pixels / power + self._departures(y, x, true)
 
     def beam_pieces(self, part: Part | None = None) -> Iterator[Piece]:
         """Yield each tile of the beam that the image is divided by."""
@@ -101,6 +112,23 @@ class BeamCorrected:
             known = next(indices)[2] if indices else np.full_like(pixels, np.nan)
             yield y, x, pixels, *self._correction.of_region(y, x, known, pixels)
 
+    def _departures(self, y: int, x: int, true: Pixels) -> Pixels:
+        """Return what a tile lacks after its division by the beam, given its true indices."""
+        if not self._spectra:
+            return np.broadcast_to(np.float32(0), true.shape)
+        spectra = self._spectra(slice(y, y + len(true)), slice(x, x + true.shape[1]))
+        return self._correction.departures(y, x, true, spectra)
+
+    def _departures_at(self, places: NDArray[np.floating]) -> Pixels:
+        """Return the same at the nearest pixels to [(y, x), source] places."""
+        found = np.zeros(places.shape[1], np.float32)
+        nearest = np.rint(places).clip(0, self.image.info.geometry.size - 1).astype(int)
+        for y, x, _, _, true in self._corrections(None) if self._spectra else ():
+            own = nearest - [[y], [x]]
+            if (inside := ((own >= 0) & (own < np.c_[list(true.shape)])).all(axis=0)).any():
+                found[inside] = self._departures(y, x, true)[*own[:, inside]]
+        return found
+
     def _apparent(self, indices: bool) -> RemoteImage:
         image = self.indices if indices else self.image
         if image is None:
@@ -111,6 +139,8 @@ class BeamCorrected:
         """Add `beam`, `flux_pb` and `spectral_index_pb` to a run's catalogue."""
         rows, columns = self.image.info.geometry.window
         y, x, *seen = (np.asarray(sources[name]) for name in ("y", "x", "spectral_index", "peak"))
-        power, true = self._correction.of_points(y + rows.start, x + columns.start, *seen)
-        sources["beam"], sources["flux_pb"] = power, sources["flux"] / power
+        y, x = y + rows.start, x + columns.start
+        power, true = self._correction.of_points(y, x, *seen)
+        lacked = self._departures_at(np.array([y, x])) / seen[1]  # as a share of each one's peak
+        sources["beam"], sources["flux_pb"] = power, sources["flux"] * (1 + lacked * power) / power
         sources["spectral_index_pb"] = true

@@ -26,11 +26,14 @@ from skyfacet.science.common_beam import (
     smoothing_width,
     transformed,
 )
+from skyfacet.science.deconvolution.minor_cycles import relative_slices
 from skyfacet.science.noise_map import NoiseMap
+from skyfacet.science.pixel_spectra import PixelSpectra
 from skyfacet.science.primary_beam import BeamCorrection, sky_axes
 
 Floats = NDArray[np.float64]
 Pixels = NDArray[np.floating]
+Mask = NDArray[np.bool_]
 Region = tuple[slice, slice]
 Reader = Callable[[slice, slice], Pixels]
 """A function that gives the region [y, x] of an image's square."""
@@ -110,6 +113,7 @@ class PointingImages:
     """The factors of the smoothed residual that keep the height of a point with the PSF's shape:
     that which the image has already, and that for the mosaic's beam."""
     least_noise: float = 0.0  # at the residual's beam: see `noise_map.least_noise`
+    spectra: PixelSpectra | None = None  # if they may be no power laws
 
 
 class MosaicTile:
@@ -141,10 +145,12 @@ class MosaicTile:
         power = sample(_usual_power(pointing, region), order=1)
         had, wanted = pointing.residual_gains
         noise = wanted * sample(_noise(pointing, region, beam), order=0)
-        covered[covered] = usable = (power > 0) & (noise > 0)
+        pixels, blank = _smoothed_image(pointing, region, beam)
+        usable = (power > 0) & (noise > 0)
+        if blank.any():
+            usable &= sample(blank, order=1) == 0
+        covered[covered] = usable
         power, noise = power[usable], noise[usable]
-        read = partial(_behind_usual_beam, pointing)
-        pixels = _smoothed_region(read, region, geometry, pointing.beam, beam)
         if wanted != had:
             beams = pointing.residual_beam, beam
             pixels += (wanted - had) * _smoothed_region(pointing.residual, region, geometry, *beams)
@@ -163,16 +169,37 @@ def _usual_power(pointing: PointingImages, region: Region) -> Pixels:
     return pointing.correction().of_region(region[0].start, region[1].start, unknown)[0]
 
 
-def _behind_usual_beam(pointing: PointingImages, y: slice, x: slice) -> Pixels:
+def _smoothed_image(pointing: PointingImages, region: Region, beam: Beam) -> tuple[Pixels, Mask]:
+    """Return a region of `_behind_usual_beam` at a restoring beam, and which pixels are blank."""
+    geometry = pointing.grid.geometry
+    kernel = smoothing_kernel(pointing.beam, beam, geometry.pixel)
+    wider = _grown(region, len(kernel) // 2, geometry)
+    pixels, blank = _behind_usual_beam(pointing, *wider)
+    inner = relative_slices(region, wider)
+    return _convolved(pixels, kernel)[inner], blank[inner]
+
+
+def _behind_usual_beam(pointing: PointingImages, y: slice, x: slice) -> tuple[Pixels, Mask]:
     """Read the image, with each source of a known spectrum scaled as if the usual beam had seen it.
 
-    One smooth beam then serves for every pixel, and fluxes are those of the `pb` product.
+    One smooth beam then serves for every pixel, and fluxes are those of the `pb` product. It also
+    returns which pixels that product leaves blank on account of their spectra.
     """
     pixels = pointing.image(y, x)
+    blank = np.zeros(pixels.shape, bool)
     if pointing.indices is None:
-        return pixels
-    own, _ = pointing.correction().of_region(y.start, x.start, pointing.indices(y, x), pixels)
-    return pixels * np.nan_to_num(_usual_power(pointing, (y, x)) / own, nan=1.0)
+        return pixels, blank
+    correction, usual = pointing.correction(), _usual_power(pointing, (y, x))
+    own, true = correction.of_region(y.start, x.start, pointing.indices(y, x), pixels)
+    ratios, (had, wanted) = np.nan_to_num(usual / own, nan=1.0), pointing.residual_gains
+    pixels = pixels * ratios
+    if wanted != had:  # what the mosaic adds of the residual has the same spectra
+        pixels += (wanted - had) * (ratios - 1) * pointing.residual(y, x)
+    if pointing.spectra:
+        gain = wanted / had  # the spectra keep the noise by which they are judged
+        lacked = correction.departures(y.start, x.start, true, pointing.spectra(y, x, 1 / gain))
+        pixels, blank = pixels + np.nan_to_num(gain * usual * lacked), np.isnan(lacked)
+    return pixels, blank
 
 
 def _noise(pointing: PointingImages, region: Region, beam: Beam) -> Pixels:
@@ -192,11 +219,14 @@ def _smoothed_region(
     read: Reader, region: Region, geometry: ImageGeometry, own: Beam, wanted: Beam
 ) -> Pixels:
     kernel = smoothing_kernel(own, wanted, geometry.pixel)
-    wider = _grown(region, reach := len(kernel) // 2, geometry)
-    sides = [fft.next_fast_len(each.stop - each.start + 2 * reach, real=True) for each in wider]
-    whole = fft.irfft2(fft.rfft2(read(*wider), sides) * fft.rfft2(kernel, sides), sides)
-    y, x = (slice(a.start - b.start, a.stop - b.start) for a, b in zip(region, wider, strict=True))
-    return whole[reach:, reach:][y, x]
+    wider = _grown(region, len(kernel) // 2, geometry)
+    return _convolved(read(*wider), kernel)[relative_slices(region, wider)]
+
+
+def _convolved(pixels: Pixels, kernel: Pixels) -> Pixels:
+    reach = len(kernel) // 2
+    sides = [fft.next_fast_len(side + 2 * reach, real=True) for side in pixels.shape]
+    return fft.irfft2(fft.rfft2(pixels, sides) * fft.rfft2(kernel, sides), sides)[reach:, reach:]
 
 
 def _grown(region: Region, margin: int, geometry: ImageGeometry) -> Region:

@@ -5,7 +5,9 @@ it, averaged over the band by the imaging weights. Dividing by
 
     sum of weight A(f) S(f) / sum of weight S(f)
 
-gives the same average of the true sky, with the same restoring beam. See docs/selfcal.md.
+gives the same average of the true sky, with the same restoring beam. S is taken to be a power law.
+Where a polarised source's spectrum clearly departs from that, as by Faraday rotation, the departure
+is divided by the beam in each sub-band, and its mean is added. See docs/beams.md.
 """
 
 import re
@@ -35,6 +37,10 @@ USUAL_INDEX = -0.7
 
 _INDEX_RANGE = -2.5, 1.5
 _INDEX_ROUNDS = 4
+_CLEAR_DEPARTURE = 6.0, 9.0  # sigmas, between which one from a power law comes to count in full
+_FAINTEST_IN_BAND = 0.02  # a sub-band's beam is not known well enough to divide by less
+_MOST_DOUBT = 3.0, 0.05  # sigmas, and of a pixel: it is blank if unseen sub-bands may hold more
+_POINTS_AT_ONCE = 8192
 _GIVEN_UP = 8.0  # the index, of either sign, at which fits stopped short up to 61a1122a
 _GRID = 257  # points across the image at which the beam is evaluated
 _ROTATIONS = 8
@@ -289,16 +295,64 @@ class BeamCorrection:
         pixels: ArrayLike = np.inf,
     ) -> tuple[Floats, Floats]:
         """Return the same as `of_region`, for single places. All arrays are [point]."""
-        powers = np.array([band.ev(y, x) for band in self._bands]).clip(1e-6)
+        powers = self._powers(y, x)
         true = np.full(len(y), np.nan)
         if len(self._in_bands) > 1 and len(y):
             known = np.isfinite(indices) & (np.abs(indices) != _GIVEN_UP)
             faintness = self._noise / np.broadcast_to(pixels, known.shape)[known]
             true[known] = self._true_indices(powers[:, known], indices[known], faintness)
-        assumed = np.nan_to_num(true, nan=USUAL_INDEX).clip(*_INDEX_RANGE)
-        power = (self._band_weights(assumed) * powers).sum(axis=0)
+        power = (self._band_weights(true) * powers).sum(axis=0)
         blank = np.where((self._usual.ev(y, x) < FAINTEST_BEAM) | self._is_unknown(y, x), np.nan, 1)
         return power * blank, true * blank
+
+    def departures(
+        self, y: int, x: int, indices: NDArray[np.floating], spectra: NDArray[np.floating]
+    ) -> NDArray[np.float32]:
+        """Return what a region still lacks in Jy/beam, once it has been divided by `of_region`.
+
+        That is 0 where a power law describes a pixel. It is NaN where none does, and the beam has
+        hidden too much of the band.
+
+        Args:
+            y, x: The region's first pixel.
+            indices: [y, x], the true ones that `of_region` gives.
+            spectra: [sub-band, y, x], its apparent brightness, all with one restoring beam.
+        """
+        shares, out = np.float32(self._in_bands.sum(axis=1)), np.zeros(indices.shape, np.float32)
+        squares = np.einsum("b,byx,byx->yx", shares, spectra, spectra)
+        bright = np.flatnonzero(squares > self._mean_square(_CLEAR_DEPARTURE[0]))
+        for start in range(0, len(bright), _POINTS_AT_ONCE):
+            rows, columns = np.unravel_index(bright[start : start + _POINTS_AT_ONCE], out.shape)
+            own = (each[..., rows, columns].astype(float) for each in (indices, spectra))
+            out[rows, columns] = self._departures(self._powers(y + rows, x + columns), *own)
+        return out
+
+    def _departures(self, powers: Floats, indices: Floats, spectra: Floats) -> Floats:
+        """Do the same behind [frequency, point] powers, for spectra as [sub-band, point]."""
+        shares, hertz = self._in_bands.sum(axis=1), self._frequencies[:, None]
+        means = self._in_bands / shares[:, None]
+        law = (means > 0) @ (self._band_weights(indices) * powers) / shares[:, None]
+        beams, power = means @ powers, shares @ law
+        fluxes = shares @ spectra / power
+        apparent = spectra - fluxes * law
+        true = apparent / beams.clip(_FAINTEST_IN_BAND)
+        seen_at = means @ (powers * hertz) / beams  # the beam favours one end of each sub-band
+        slopes = np.gradient(true, axis=0) / np.gradient(seen_at, axis=0)
+        lacked = shares @ (true + slopes * (means @ hertz - seen_at))
+        squares = shares @ apparent**2
+        clarity = np.interp(squares, [*map(self._mean_square, _CLEAR_DEPARTURE)], [0, 1])
+        unseen = shares @ (1 - beams / _FAINTEST_IN_BAND).clip(0)
+        doubt = clarity * unseen * np.abs(true).max(axis=0)
+        sigmas, share = _MOST_DOUBT
+        allowed = np.maximum(sigmas * self._noise / power, share * np.abs(fluxes + lacked))
+        return np.where(doubt > allowed, np.nan, clarity * lacked)
+
+    def _mean_square(self, sigmas: float) -> float:
+        """Return that of a spectrum which stands so far above the sub-bands' noise."""
+        return (len(self._in_bands) + sigmas**2) * self._noise**2
+
+    def _powers(self, y: NDArray[np.number], x: NDArray[np.number]) -> Floats:
+        return np.array([band.ev(y, x) for band in self._bands]).clip(1e-6)
 
     def _true_indices(
         self, powers: Floats, seen: NDArray[np.floating], faintness: Floats
@@ -325,6 +379,7 @@ class BeamCorrection:
 
     def _band_weights(self, indices: Floats) -> Floats:
         """Return each frequency's share of the flux of sources, as [frequency, source]."""
+        indices = np.nan_to_num(indices, nan=USUAL_INDEX).clip(*_INDEX_RANGE)
         weights = self._shares[:, None] * (self._frequencies[:, None] / self._reference) ** indices
         return weights / weights.sum(axis=0)
 

@@ -27,6 +27,7 @@ from skyfacet.planning.memory import MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.mosaic import SkyGrid, enclosing, middle_of
 from skyfacet.science.noise_map import least_noise_in, noise_in
+from skyfacet.science.pixel_spectra import needs_spectra
 from skyfacet.science.primary_beam import beam_called
 from skyfacet.service.context import Context
 from skyfacet.service.description import describe
@@ -61,6 +62,7 @@ _MOST_TILES, _MOST_ACROSS = 2**19, 128  # in all, and along a side
 _TILE, _VAST_TILE = 1024, 2048  # the latter reads each of the runs' own large tiles less often
 _MARGIN = 600  # pixels about a tile that are read for smoothing and for the cells of noise
 _READ_PIXEL_BYTES, _TILE_PIXEL_BYTES, _BAND_BYTES = 40, 120, 2 * MIB
+_RESTORING_PLANES = 8  # of single precision: the memory for convolving one term of a model
 _RECORD_BYTES = 400  # of memory, to list one plane of one run
 _TASK_SECONDS, _PIXEL_SECONDS = 0.05, 5e-7  # for any unit, and for each pointing at a pixel
 
@@ -376,13 +378,15 @@ def _joined(builder: WorkflowBuilder, found: _Imaged, beam: str, grid: SkyGrid) 
             f"The primary beam of run {run.id} is not known: give one like --primary-beam "
             "airy:13.5m, or none."
         )
-    residual, terms = None, None
+    residual, model, terms = None, None, None
     if run.cleans and (ref := run.result_of(run.resolve_product("residual"))):
-        residual, model = builder.documents.result(ref), runs.manifest(run, "model").image
-        terms = model.terms if model and found.image.sub_bands else None
+        residual, components = builder.documents.result(ref), runs.manifest(run, "model").image
+        terms = components.terms if components and found.image.sub_bands else None
+        if _needs_spectra(found.image) and (ref := run.result_of(run.resolve_product("model"))):
+            model = builder.documents.result(ref)
     ref = run.result_of(run.resolve_product(status.steps[-1].psf or "psf"))
     psf = builder.documents.result(ref) if ref and not run.agenda.planes else None
-    images = [found.image, *(each and each.image(runs.store) for each in (residual, psf))]
+    images = [found.image, *(each and each.image(runs.store) for each in (residual, psf, model))]
     builder.documents.needs |= folders_of(found.result, *refs_in(images))
     builder.fingerprints[f"run {run.id}"] = found.result.checksum
     return JoinedRun(
@@ -396,7 +400,12 @@ def _joined(builder: WorkflowBuilder, found: _Imaged, beam: str, grid: SkyGrid) 
         psf,
         found.made.continuum_order is not None,
         least_noise_in(each.statistics for each in status.steps) if residual else 0.0,
+        model,
     )
+
+
+def _needs_spectra(image: StoredImage) -> bool:
+    return image.has_index and needs_spectra(image.pointing.stokes, image.sub_bands)
 
 
 def _tile(
@@ -408,7 +417,8 @@ def _tile(
     def reading_bytes(image: StoredImage, tile: int) -> float:
         side = math.sqrt(2) * tile * geometry.pixel / image.geometry.pixel + 2 * _MARGIN
         beams = (KEPT_BEAMS + 2) * _BAND_BYTES * len(image.sub_bands or image.band_weights)
-        pixels = _READ_PIXEL_BYTES * min(side, image.geometry.size) ** 2
+        planes = (len(image.sub_bands) + _RESTORING_PLANES) * _needs_spectra(image)
+        pixels = (_READ_PIXEL_BYTES + PIXEL_BYTES * planes) * min(side, image.geometry.size) ** 2
         return pixels + PIXEL_BYTES * image.tile**2 + beams
 
     largest = _VAST_TILE if max(each.tile for each in images) > _VAST_TILE else _TILE

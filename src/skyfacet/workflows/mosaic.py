@@ -28,8 +28,9 @@ from skyfacet.operations.base import (
     RewriteUnit,
 )
 from skyfacet.science.common_beam import common_beam, smoothed_peak, transformed
-from skyfacet.science.mosaic import MosaicTile, PointingImages, SkyGrid
+from skyfacet.science.mosaic import MosaicTile, Pixels, PointingImages, SkyGrid
 from skyfacet.science.noise_map import least_noise_in
+from skyfacet.science.pixel_spectra import PixelSpectra
 from skyfacet.science.primary_beam import BeamCorrection, beam_called
 from skyfacet.state.artifacts import Manifest, Receipt, StoredImage
 from skyfacet.state.images import Region, overlaps, read_region
@@ -62,6 +63,7 @@ class JoinedRun:
     psf: Input | None = None  # of a single image
     is_fitted: bool = False  # its images lack a continuum that any residuals still have
     least_noise: float = 0.0  # Jy/beam, of a single image
+    model: Input | None = None  # of a single image that `needs_spectra`
 
 
 @dataclass(frozen=True)
@@ -80,6 +82,7 @@ class _Field:
     residual: StoredImage
     residual_gains: tuple[float, float] = (1.0, 1.0)  # see `PointingImages`
     least_noise: float = 0.0  # likewise
+    model: StoredImage | None = None  # see `JoinedRun`
 
 
 @dataclass(frozen=True)
@@ -165,7 +168,10 @@ class ChooseBeams(_MosaicTasks):
         psfs = []
         for number, (manifest, residual, psf, least) in enumerate(found):
             if (image := manifest.image) and image.beam:  # which a plane without data lacks
-                fields.append(_Field(number, image, residual or image, least_noise=least))
+                model = given.image(unit.store) if (given := runs[number].model) else None
+                fields.append(
+                    _Field(number, image, residual or image, least_noise=least, model=model)
+                )
                 psfs.append(psf)
                 beams.append(transformed(image.beam, grid_of(image).distortion_in(self.grid)))
                 weight += manifest.counted[0].gridded_weight
@@ -195,8 +201,9 @@ def _images_of(
     least noise that it has.
     """
     if not records:
-        residual, psf = (x.image(store).plane(0) if x else None for x in (run.residual, run.psf))
-        return run.result.read(store), residual, psf, run.least_noise
+        residual, psf = (x.image(store) if x else None for x in (run.residual, run.psf))
+        residual = residual if run.model else residual and residual.plane(0)
+        return run.result.read(store), residual, psf and psf.plane(0), run.least_noise
     images = (record := read_plane(store, records[plane])).images
     residual, psf = (images[x].image if x in images else None for x in ("residual", "psf"))
     residual = replace(residual, beam=psf.beam) if residual and psf else None
@@ -300,6 +307,10 @@ def _opened(
 ) -> PointingImages:
     image, residual = field.image, field.residual
     assert image.beam
+    spectra = None
+    if model := field.model:
+        readers = (partial(_region_of_plane, store, each) for each in (residual, model))
+        spectra = PixelSpectra(image.geometry, image.beam, image.sub_bands, model.terms, *readers)
     return PointingImages(
         grid_of(image),
         partial(read_region, store, image),
@@ -310,7 +321,12 @@ def _opened(
         correction,
         field.residual_gains,
         field.least_noise,
+        spectra,
     )
+
+
+def _region_of_plane(store: Store, image: StoredImage, plane: int, y: slice, x: slice) -> Pixels:
+    return read_region(store, image.plane(plane), y, x)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -95,6 +95,18 @@ def add_far_wings(
                     restored[place] += _convolved_within(kernel, inside)
 
 
+def convolved_region(
+    model: Callable[[slice, slice], Pixels], region: Region, beam: Beam, image: ImageGeometry
+) -> Pixels:
+    """Return a region of a model convolved with the whole of a beam, given the model's reader."""
+    reach = min(math.ceil(_REACH * beam.major / image.pixel), image.size)
+    y, x = (slice(max(0, s.start - reach), min(image.size, s.stop + reach)) for s in region)
+    kernel = _gaussian(beam, *np.mgrid[-reach : reach + 1, -reach : reach + 1] * image.pixel)
+    components = model(y, x)
+    restored = _add_convolved(np.zeros_like(components), components, kernel)
+    return restored[relative_slices(region, (y, x))]
+
+
 def add_point(
     restored: Pixels, region: Region, point: tuple[float, ...], beam: Beam, image: ImageGeometry
 ) -> None:
