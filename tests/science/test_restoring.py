@@ -79,6 +79,20 @@ def test_a_resolved_source_takes_no_flux_from_its_neighbour(sign, gap):
     assert found["x"] == pytest.approx([80, 80 + gap], abs=0.2)
 
 
+@pytest.mark.parametrize(
+    "fluxes", [(20, 20), (40, 12), (-20, -20), (20, -20), (15, 30, 20)], ids=str
+)
+@pytest.mark.parametrize("gap", [9, 10])
+def test_faint_points_with_a_valley_between_them_are_listed_apart(fluxes, gap):
+    model, columns = np.zeros((WIDE, WIDE)), 80 + gap * np.arange(len(fluxes))
+    model[96, 80 : columns[-1] : 3] = 0.1  # noise that was cleaned, and makes one island of them
+    model[96, columns] = fluxes
+    found = np.sort(listed(model), order="x")
+    assert found["x"] == pytest.approx(columns, abs=0.5)
+    assert found["flux"] == pytest.approx(fluxes, abs=3)
+    assert (found["island_sources"] == len(fluxes)).all()
+
+
 def test_two_bright_sources_whose_wings_overlap_are_two_rows():
     found = np.sort(listed(gaussian(96, 80, 8, 20000) + gaussian(96, 104, 8, 1500)), order="x")
     assert found["flux"] == pytest.approx([20000, 1500], rel=0.01)

@@ -23,6 +23,8 @@ _ALONE = 0.02  # of a source's flux: if the rest of its island has less, that is
 _RADII = 1, 1.5, 2, 3, 4  # beams, within which a source may fall to its background
 _LEVELLED = 0.2  # of a source's height: the most that it may fall from its radius to twice that
 _RIDGE = 0.3  # of its height: a peak whose surroundings stay so high is a part of something else
+_VALLEY = 0.55  # of a peak's height: it is apart if every path to a higher one dips so low
+_LEVEL_STEP = 1.2  # the ratio of the levels at which such valleys are sought
 _TAPER = 3  # pixels, over which the ripples of a point between pixels cancel
 _ANGLES = np.linspace(0, math.pi, 16, endpoint=False)
 _CIRCLE = np.array([np.cos(_ANGLES), np.sin(_ANGLES)])[:, None] * [
@@ -185,11 +187,11 @@ class _Island:
         return SourcePixels(np.argwhere(own) + corner, components, heights.astype(np.float32), True)
 
     def share_among_cores(self) -> Iterator[SourcePixels]:
-        """Yield what is left as one source, or as one for each bright core.
+        """Yield what is left as one source, or as one for each bright core or separate peak.
 
         The kernels of bright points between pixels are wide, and may touch.
         """
-        heights = self._restored * self._own
+        heights = np.abs(self._restored) * self._own
         level = max(_CORE_LEVEL * heights.max(), FAINTEST * self._noise)
         # Noise breaks the rim of a smooth core into pieces.
         is_firm = heights > level + FAINTEST_SOURCE * self._noise
@@ -201,7 +203,53 @@ class _Island:
                 nearest = cores[*scipy.ndimage.distance_transform_edt(between, None, False, True)]
                 parts = (self._own & (nearest == core) for core in firm)
         for own in parts:
-            yield SourcePixels(np.argwhere(own), self._model[own], self._restored[own])
+            yield from self._split_at_valleys(own)
+
+    def _split_at_valleys(self, own: NDArray[np.bool_]) -> Iterator[SourcePixels]:
+        """Yield these pixels as one source, or as one for each peak that a valley sets apart."""
+        places = np.argwhere(own)
+        corner = places.min(axis=0)
+        window = tuple(map(slice, corner, places.max(axis=0) + 1))
+        least = FAINTEST_SOURCE * self._noise
+        faintest = max(least, _CORE_LEVEL * np.abs(self._restored[own]).max())
+        peaks = local_peaks(heights := np.abs(self._restored), own, faintest) - corner
+        basins = _basins(heights[window], peaks, least) if least and len(peaks) > 1 else None
+        if basins is None:
+            yield SourcePixels(places, self._model[own], self._restored[own])
+            return
+        for number, box in enumerate(scipy.ndimage.find_objects(basins), 1):
+            y, x = (slice(max(side.start - _TAPER, 0), side.stop + _TAPER) for side in box)
+            is_basin = (basins[y, x] == number).astype(float)
+            shares = scipy.ndimage.gaussian_filter(is_basin, 1, radius=_TAPER) * own[window][y, x]
+            mine = shares > 0
+            model, restored = (
+                (shares * e[window][y, x])[mine] for e in (self._model, self._restored)
+            )
+            source = SourcePixels(np.argwhere(mine), model, restored.astype(np.float32))
+            yield source.moved(corner + np.array([y.start, x.start]))
+
+
+def _basins(heights: Pixels, peaks: NDArray[np.intp], least: float) -> NDArray[np.int32] | None:
+    """Number each pixel by the peak that it belongs to, or give None if no two peaks are apart.
+
+    A level is lowered in steps. A peak is apart if it is still alone when that is far below it, and
+    at least by `least`.
+    """
+    tops, basins, count = heights[*peaks.T], np.zeros(heights.shape, np.int32), 0
+
+    def nearest() -> NDArray[np.int32]:
+        return basins[*scipy.ndimage.distance_transform_edt(basins == 0, None, False, True)]
+
+    valleys = np.minimum(_VALLEY * tops, tops - least).clip(least / 100)
+    steps = np.floor(np.log(valleys / least) / math.log(_LEVEL_STEP))
+    for step in np.unique(steps)[::-1]:
+        hills, _ = scipy.ndimage.label(heights > least * _LEVEL_STEP**step, np.ones((3, 3)))
+        taken = np.unique(hills[basins > 0])
+        if count:
+            basins = np.isin(hills, taken) * (nearest() if count > 1 else np.int32(1))
+        for hill in np.setdiff1d(hills[*peaks[steps >= step].T], taken):
+            basins[hills == hill] = count = count + 1
+    return nearest() if count > 1 else None
 
 
 def _ring(image: NDArray[np.floating], middle: NDArray[np.intp], radius: float) -> Floats:
