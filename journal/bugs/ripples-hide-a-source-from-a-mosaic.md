@@ -1,6 +1,6 @@
 # A bright point hid a faint subtracted source from a mosaic's check
 
-Script: `ripples-hide-a-source-from-a-mosaic`. State: open.
+Script: `ripples-hide-a-source-from-a-mosaic`. State: fixed.
 
 Found by: an independent review of [the fix for such ripples](mosaic-takes-ripples-for-a-source.md).
 
@@ -11,6 +11,8 @@ Found by: an independent review of [the fix for such ripples](mosaic-takes-rippl
 **Tried in vain.** We also counted every peak of the smoothed model that passed 1e-5 of its surroundings. On 149 random pairs of drawn points, that found the ten faint ones that are missed now.
 But it took four lone points' ripples for sources, which would refuse sound mosaics. A limit that is higher beside the bright point still did so for five of 298. Neither passed the test below, and we did not find why.
 
-**Left to try.** A drawn list could store its sources' places, as a summed one does. That would not help with a model from a FITS file.
+**Fix.** [A drawn list states](settings-reuse-a-drawn-list.md) its sources' places, as a summed one does, and the check reads those as well as the pixels. A list of over 256 states the 256 that their neighbours outshine most.
 
-**Test.** `tests/mosaics/test_points.py::test_a_bright_points_ripples_hide_no_faint_source_in_the_overlap` is expected to fail.
+**Test.** `tests/mosaics/test_points.py::test_a_bright_points_ripples_hide_no_faint_source_in_the_overlap`, and `tests/formats/test_source_lists.py::test_a_long_lists_drawing_states_the_sources_that_others_outshine`.
+
+**Not covered.** A FITS file, a run's model and an earlier release's drawing have only pixels. A source there is still missed if it has under 1% of the flux within about three beams.

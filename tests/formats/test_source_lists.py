@@ -264,6 +264,14 @@ def test_a_spectrum_that_peaks_sharply_is_right_at_both_its_faint_ends(terms, lo
     np.testing.assert_allclose(found, source.flux("I", hertz), rtol=1e-6)
 
 
+def test_a_long_lists_drawing_states_the_sources_that_others_outshine():
+    places = np.random.default_rng(0).uniform(60, 200, (300, 2))
+    sources = [source_at(x, y) for x, y in places]
+    sources += [replace(source_at(90.5 + k), fluxes=(1e-4 * k, 0, 0, 0)) for k in (0, 1)]
+    stated = DrawnSources(sources, IMAGE, POINTING, Baselines(1e4, 0, 1e4)).record().places
+    assert [(*each.direction, 0) in stated for each in sources[-2:]] == [False, True]
+
+
 def test_a_spectrum_that_cannot_be_fitted_is_refused():
     with pytest.raises(BadInputError, match="change too much"):
         drawn_on_image(source_at(70, index=-9), 0.5, Pointing(*POINTING.direction, 5e9, 9.99e9))

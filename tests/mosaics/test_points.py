@@ -206,11 +206,6 @@ def test_a_point_between_pixels_counts_where_it_lies_and_not_where_its_drawing_r
             client.mosaic([plain, less(*rows)])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/ripples-hide-a-source-from-a-mosaic.md",
-)
 def test_a_bright_points_ripples_hide_no_faint_source_in_the_overlap(client):
     north, south = (push(client, f"hidden{side}", side, usual) for side in (1, -1))
     centre = POINT[0], POINT[1] + APART

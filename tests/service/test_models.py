@@ -24,11 +24,11 @@ IMAGE, POINTING = SIMULATION.image, SIMULATION.pointing
 HERTZ = np.linspace(1e9, 2e9, 9)
 
 
-def push(service, name, metres=(100.0, 300.0), weights=(1, 1), time=0.0, **changes):
+def push(service, name, metres=(100.0, 300.0), weights=(1, 1), time=0.0, hertz=HERTZ, **changes):
     """Send one chunk as an archive may, without contents."""
     uvw, rows = np.outer(metres, [0.6, 0.8, 0]), np.arange(len(metres))
-    data = np.ones((len(rows), len(HERTZ)), np.complex64)
-    chunk = Chunk(Sampling(uvw + time, HERTZ, rows), data, np.float32(weights)[:, None])
+    data = np.ones((len(rows), len(hertz)), np.complex64)
+    chunk = Chunk(Sampling(uvw + time, hertz, rows), data, np.float32(weights)[:, None])
     update = {"pointing": replace(POINTING, **changes), "fingerprint": name}
     observation = service.client.open(name, NEW.model_copy(update=update))
     service.client.put_chunk(observation, 0, chunk)
@@ -111,6 +111,28 @@ def test_a_list_is_never_used_beyond_the_baselines_that_it_was_drawn_for(service
     ):
         with pytest.raises(BadInputError, match="too coarse for baselines beyond"):
             use()
+
+
+@pytest.mark.parametrize(
+    ("offset", "terms", "refused"),
+    [(0.3, (-0.7,), ["higher", "longer"]), (0.3, (), ["longer"]), (0, (-0.7,), ["higher"])],
+    ids=["usual", "flat", "on a pixel"],
+)
+def test_a_drawn_list_serves_other_data_only_where_it_is_right(service, offset, terms, refused):
+    metres = np.array([0.02, 0.2]) / IMAGE.pixel * SPEED_OF_LIGHT / HERTZ[-1]
+    factors = {"obs": (1, 1), "next": (1.01, 1.0001), "higher": (0.5, 1.5), "longer": (2, 1)}
+    for name, (longer, higher) in factors.items():
+        push(service, name, metres * longer, hertz=HERTZ * higher)
+    place = direction_at(offset * IMAGE.pixel, 0, POINTING.direction)
+    listed = SourceList([ListedSource("s", place, (1.0, 0, 0, 0), 1e9, terms)])
+    id = service.client.invert("obs", IMAGE, subtract=listed).provenance.settings["subtract"]
+
+    for name in factors:
+        if name in refused:
+            with pytest.raises(BadInputError, match="give the list again"):
+                service.client.invert(name, IMAGE, subtract=id)
+        else:
+            assert service.client.invert(name, IMAGE, subtract=id).state == "queued"
 
 
 def test_a_notebook_does_not_write_a_prediction_as_a_residual(service, monkeypatch):

@@ -232,7 +232,8 @@ class Api:
         self._request("POST", path, BULK, body=parts)
 
     def commit_model(self, model: str, new: NewModel) -> ImageInfo:
-        answer = self._request("PUT", f"/models/{escape(model)}", SUBMIT, json=new.model_dump())
+        body = new.model_dump(exclude=None if new.drawing else {"drawing"})  # for older services
+        answer = self._request("PUT", f"/models/{escape(model)}", SUBMIT, json=body)
         return ImageInfo(**answer.json())
 
     def estimate(

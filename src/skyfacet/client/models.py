@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from skyfacet.api.schemas import LARGEST_TILE, NewModel, PixelType
 from skyfacet.client.api import Api, new_id
 from skyfacet.client.parallel import Progress, in_threads, reporting
-from skyfacet.data.listed import MAX_SUMMED, ListedSource
+from skyfacet.data.listed import MAX_SUMMED, ListDrawing, ListedSource
 from skyfacet.data.quantities import Written, angle, frequency
 from skyfacet.data.sky import SMALLEST_IMAGE, Direction, ImageGeometry, Pointing, separation
 from skyfacet.data.spectra import TaylorTerms
@@ -50,6 +50,7 @@ class Model:
     centre: Direction | None = None  # if it may be a fraction of a pixel from the data's
     max_uv: float | None = None  # wavelengths, if it is wrong on longer baselines
     listed: tuple[ListedSource, ...] = ()  # which a direct sum adds to the pixels
+    drawing: ListDrawing | None = None  # if the pixels stand for a list
 
     @classmethod
     def from_array(
@@ -172,7 +173,9 @@ class SourceList:
                 raise
             geometry, shorter = image or geometry_for(*sky), baselines._replace(reach=max_uv)
             return replace(self.drawn(pointing, geometry, shorter), max_uv=max_uv)
-        return Model(drawing.geometry, drawing.read, "float64", terms=drawing.terms)
+        return Model(
+            drawing.geometry, drawing.read, "float64", terms=drawing.terms, drawing=drawing.record()
+        )
 
 
 AnyModel = Model | SourceList | str
@@ -261,6 +264,7 @@ def _send_model(
         terms=model.terms,
         max_uv=model.max_uv,
         sources=model.listed,
+        drawing=model.drawing,
     )
     api.commit_model(id, new)
 

@@ -61,3 +61,21 @@ class ListedSource:
         if self.logarithmic:
             return flux * x ** polynomial.polyval(np.log10(x), self.terms)
         return polynomial.polyval(x - 1, (flux, *self.terms))
+
+
+@dataclass(frozen=True)
+class ListDrawing:
+    """What the pixels on which a list was drawn hold, and for which data they are right."""
+
+    places: tuple[tuple[float, float, float], ...]
+    """The direction and the width in radians of each source, or of those hardest to see in them."""
+    band: tuple[float, float] | None  # Hz, in which the spectra hold, unless all are flat
+    fastest: float | None  # turns a pixel, of the fringes that are kept, unless all are
+    radius: float  # of the drawing about the phase centre, as a sine
+
+    def __post_init__(self) -> None:
+        is_on_sky = all(abs(dec) <= math.pi / 2 and abs(w) < math.pi for _, dec, w in self.places)
+        if not (len(self.places) <= MAX_SUMMED and is_on_sky and 0 <= self.radius <= 1):
+            raise BadInputError(
+                f"Give a drawing a radius and at most {MAX_SUMMED} places on the sky."
+            )

@@ -17,13 +17,14 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.polynomial import polynomial
 from numpy.typing import NDArray
+from scipy.spatial import KDTree
 from scipy.special import ndtr
 
 from skyfacet.data import linear
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.contents import LOWEST_FREQUENCY
 from skyfacet.data.directions import PhaseShift, direction_cosines, rotation_between
-from skyfacet.data.listed import MAX_SUMMED, ListedSource
+from skyfacet.data.listed import MAX_SUMMED, ListDrawing, ListedSource
 from skyfacet.data.sky import (
     DIRECTION_ROUNDING,
     HALF_POWER,
@@ -60,6 +61,8 @@ _DRAWING_ERROR = 5e-7
 _SPECTRAL_ERROR = 1e-7
 _PROBED_ERROR, _REFUSED_ERROR = 3e-7, 1e-6  # that is aimed at, and that is too much
 _MAX_CANCELLATION = 10  # how many times larger than the spectra their terms may be
+_BEYOND_BAND = np.geomspace(1e-6, 10, 113)  # shares of its ends, at which the spectra are tried
+_NEIGHBOURS = 16  # among which one may outshine a source
 _POINTS_AT_ONCE = 2**12
 _PROBES = 6, 8  # the lengths and the angles of the baselines on which a list is tried
 _SHORTEST_PROBE = 1e-4  # of the longest baseline
@@ -245,11 +248,43 @@ class DrawnSources:
         self._reaches = np.ceil(spreads + widths[:, None]) * ~whole[:, None]
         self.terms, self._fluxes, strengths = _fit_spectra(sources, pointing, fineness)
         self.geometry, self._sky = geometry, (sources, pointing, baselines)
+        self._radius, self._strengths = min(float(radius), 1.0), strengths
         self._bounds = self._errors()
         errors = self._bounds * strengths
         if np.linalg.norm(errors) > _DRAWING_ERROR * np.linalg.norm(strengths):
             worst = int(errors.argmax())
             raise self._refusal(sources[worst].name, geometry, baselines)
+
+    def record(self) -> ListDrawing:
+        """Describe the drawing for its later users, who have only its pixels."""
+        lit = np.flatnonzero(self._strengths)
+        if len(lit) > MAX_SUMMED:
+            places, strengths = self._places[lit], self._strengths[lit]
+            brightest = strengths[KDTree(places).query(places, _NEIGHBOURS)[1]].max(axis=1)
+            lit = lit[np.argsort(strengths / brightest)[:MAX_SUMMED]]
+        sources = (self._sky[0][each] for each in lit.tolist())
+        stated = tuple(
+            (float(e.direction[0]), float(e.direction[1]), float(e.major)) for e in sources
+        )
+        fastest = float(self._passed) if self._reaches[self._strengths > 0].any() else None
+        return ListDrawing(stated, self._band_held(), fastest, self._radius)
+
+    def _band_held(self) -> tuple[float, float] | None:
+        """Return the data's band, widened as far as the spectra are right. None is any band."""
+        sources, pointing, _ = self._sky
+        if not any(any(e.terms) and e.terms_of == pointing.stokes for e in sources):
+            return None
+        low, high = _band(pointing)
+        hertz = np.r_[low / (1 + _BEYOND_BAND), high * (1 + _BEYOND_BAND)]
+        powers = self.terms.powers(hertz) if self.terms else np.ones((1, len(hertz)))
+        misses, squares = np.zeros((2, len(hertz)))
+        with np.errstate(all="ignore"):
+            for each, terms in zip(sources, self._fluxes.T, strict=True):
+                squares += (true := each.flux(pointing.stokes, hertz)) ** 2
+                misses += (terms @ powers - true) ** 2
+            holds = (misses - _DRAWING_ERROR**2 * squares <= 0).reshape(2, -1)
+        below, above = (np.cumprod(holds, axis=1) * _BEYOND_BAND).max(axis=1).clip(1e-9).tolist()
+        return low / (1 + below), high * (1 + above)
 
     def error_on_probes(self) -> float:
         """Measure the relative error on the baselines' probes. It is 0 for a usual list."""

@@ -18,6 +18,7 @@ from skyfacet.workflows.mosaic import grid_of, tile_regions
 
 _FAINTEST = 0.01  # of a source's peak, below which it no longer shows
 _REACH = math.sqrt(-math.log(_FAINTEST) / HALF_POWER)  # restoring beams, at which that is so
+_TO_A_TENTH = 0.5**0.5  # of that reach, where a source has a tenth of its peak
 _WIDTHS = 4.0, 64.0  # of the smoothing, in pixels: enough to still any drawing's ripples
 
 
@@ -50,6 +51,10 @@ def shows_in(store: Store, model: StoredImage, places: Sequence[Footprint], beam
     """
     if any(source_shows_in(e.direction, places, math.hypot(e.major, beam)) for e in model.listed):
         return True
+    # Ripples may hide these from the check of the pixels, which is left to judge their far wings.
+    for ra, dec, major in model.drawing.places if model.drawing else ():
+        if source_shows_in((ra, dec), places, _TO_A_TENTH * math.hypot(major, beam)):
+            return True
     pixel = model.geometry.pixel
     own, width = grid_of(model), float(np.clip(beam / pixel, *_WIDTHS))
     margin, halo = 1 + _REACH * max(beam / pixel - width, 0), math.ceil(4 * width)

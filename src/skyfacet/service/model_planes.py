@@ -27,7 +27,7 @@ def suited_to_data(context: Context, whole: Observation, model: StoredImage) -> 
         least = min((step for *_, step in windows), default=1)
         alignment = replace(alignment_of(nights, whole, planes.frame, least), windows=windows)
     (low, high), factors = planes.span, [each.middle for each in nights] or [1.0]
-    ends = (end * factor for end in _selected_ends(context, whole) for factor in factors)
+    ends = (end * factor for end in selected_ends(context, whole) for factor in factors)
     if any(abs(each - (low + high) / 2) > 1.5 * (high - low) for each in ends):
         raise BadInputError(
             f"The model's planes span {low / 1e6:.6g} to {high / 1e6:.6g} MHz, too little of "
@@ -66,7 +66,7 @@ def _nights_to_shift(context: Context, whole: Observation, planes: ModelPlanes) 
     raise BadInputError(f"The model's frequencies are in {frame}, and the data's are not. {why}")
 
 
-def _selected_ends(context: Context, whole: Observation) -> list[float]:
+def selected_ends(context: Context, whole: Observation) -> list[float]:
     """List the lowest and the highest selected frequency of each observation, in Hz."""
     ends = list[float]()
     for each in whole.originals:

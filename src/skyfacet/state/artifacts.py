@@ -14,7 +14,7 @@ from typing import Literal, NamedTuple, Self
 
 from skyfacet.data.amplitudes import PredictedSums
 from skyfacet.data.chunks import Tally
-from skyfacet.data.listed import ListedSource
+from skyfacet.data.listed import ListDrawing, ListedSource
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
@@ -49,6 +49,7 @@ class StoredImage:
     """If it has no sub-bands, how its imaging weights are spread over the pieces of its band."""
     max_uv: float | None = None  # wavelengths, if it is a list that is wrong on longer baselines
     listed: tuple[ListedSource, ...] = ()  # which a direct sum adds to a model's pixels
+    drawing: ListDrawing | None = None  # if an upload's pixels stand for a list
 
     @property
     def planes(self) -> int:

@@ -14,7 +14,7 @@ from typing import Literal
 import numpy as np
 
 from skyfacet.catalog import ABSENT, Catalog, Change, Entry
-from skyfacet.data.listed import ListedSource
+from skyfacet.data.listed import ListDrawing, ListedSource
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnreadableError
@@ -67,6 +67,7 @@ class Models:
         terms: TaylorTerms | None = None,
         max_uv: float | None = None,
         listed: tuple[ListedSource, ...] = (),
+        drawing: ListDrawing | None = None,
     ) -> StoredImage:
         """Finish a model's upload by committing the list of its tiles. None is a tile of zeros.
 
@@ -94,6 +95,7 @@ class Models:
             terms=terms,
             max_uv=max_uv,
             listed=listed,
+            drawing=drawing,
         )
         self._claim(model, by)
         made = self._catalog.commit({key: ABSENT}, {key: encode(image)})

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from pydantic import Field
 
 from skyfacet.api.schemas.bodies import Checksum, RequestBody, ResponseBody
-from skyfacet.data.listed import MAX_SUMMED, ListedSource
+from skyfacet.data.listed import MAX_SUMMED, ListDrawing, ListedSource
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
 
@@ -39,6 +39,9 @@ class NewModel(RequestBody):
         max_length=MAX_SUMMED,
         description="Added by a direct sum, with a Gaussian's w term to second order. "
         "No run that cleans can use them.",
+    )
+    drawing: ListDrawing | None = Field(
+        default=None, description="If the pixels stand for a list, the data for which they do."
     )
 
 

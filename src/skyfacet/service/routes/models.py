@@ -56,9 +56,11 @@ async def commit_model(
     def commit() -> StoredImage:
         with ExitStack() as writing:
             if context.models.find(model) is None:
-                record = record_bytes((*parts, *new.sources))
+                record = record_bytes((*parts, *new.sources, new.drawing))
                 record += _TILE_RECORD_BYTES * sum(map(bool, new.tiles))
                 context.require_room(caller, Usage(catalog=record), writing)
-            return context.models.commit(model, *parts, caller, new.terms, new.max_uv, new.sources)
+            return context.models.commit(
+                model, *parts, caller, new.terms, new.max_uv, new.sources, new.drawing
+            )
 
     return image_info(await context.planning.run(commit))

@@ -1,5 +1,6 @@
 """What the building of every workflow needs: finding inputs, checking them, and planning passes."""
 
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
@@ -47,6 +48,7 @@ from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.science.weighting import NATURAL
 from skyfacet.service.cancelling import kernel_for
 from skyfacet.service.context import Context
+from skyfacet.service.drawn_lists import require_drawn_for
 from skyfacet.service.extents import extent_of
 from skyfacet.service.inputs import ImageData
 from skyfacet.service.model_planes import suited_to_data
@@ -193,6 +195,9 @@ class WorkflowBuilder:
                 f"The model {id} is a list whose pixels are too coarse for baselines beyond "
                 f"{model.max_uv:.6g} wavelengths: give the list again, to a run with finer pixels."
             )
+        max_uv = imaging.weighting.uv_range[1] if imaging else math.inf
+        require_drawn_for(self.context, self.observation, model, id, max_uv)
+        model = replace(model, drawing=None)  # which no worker needs
         if model.unit != "Jy/pixel" and model.geometry.shape:  # it holds the whole square's pixels
             raise BadInputError(
                 f"Run {id} made a dirty image that is not square, which cannot be a model: "
