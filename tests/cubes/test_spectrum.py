@@ -97,6 +97,19 @@ def check_chart(canvas, values):
     np.testing.assert_allclose(heights, (values - values.min()) / np.ptp(values), atol=0.03)
 
 
+def test_the_viewer_names_a_rectangles_pixel_as_its_files_do(cluster, client):
+    image = ImageGeometry.rectangle(64, 48, IMAGE.pixel)
+    run = client.wait(client.invert("sky", image, channels_out=5, cube=True).id).id
+    with browsing(url := cluster.urls[0], height=900) as page:
+        page.goto(f"{url}/#token={cluster.token}")
+        page.goto(f"{url}/#/runs/{run}")
+        page.get_by_role("link", name="View image").click()
+        await_sky(page)
+        page.locator(".sky").click()
+        caption = page.get_by_text("Spectrum of pixel").inner_text()
+        assert caption == f"Spectrum of pixel {page.inner_text('#pixel')}"
+
+
 def test_the_viewer_steps_through_planes_and_draws_a_pixels_spectrum(cluster, cube):
     run, pixels, means = cube
     with browsing(url := cluster.urls[0], height=900) as page:

@@ -64,13 +64,13 @@ class Axis {
     if (this.element) this.chart.draw(this.values, this.unit, this.place);
   }
 
-  async plot(run, query, unit, pixel, signal) {
+  async plot(run, query, unit, signal) {
     if (!this.element || JSON.stringify(query) === this.#asked) return;
     this.#asked = JSON.stringify(query);
     this.#fetching.abort();
     const wanted = AbortSignal.any([signal, (this.#fetching = new AbortController()).signal]);
     Object.assign(this, { unit, values: this.values.map(() => NaN) });
-    this.caption.textContent = `${this.words.curve} of pixel ${pixel.join(", ")}`;
+    this.caption.textContent = `${this.words.curve} of pixel ${query.x}, ${query.y}`;
     this.canvas.ariaBusy = "true";
     this.draw();
     try {
@@ -116,7 +116,7 @@ export class Planes {
   /** The viewer counts pixels in the whole square, and a spectrum in the part that files hold. */
   choose(pixel) {
     const [x, y] = inImage(this.pyramid.geometry, pixel);
-    this.#pixel = { x, y, inSquare: pixel };
+    this.#pixel = { x, y };
     for (const axis of [this.bands, this.times]) axis.forget();
     this.#plot();
   }
@@ -124,10 +124,10 @@ export class Planes {
   #plot() {
     if (!this.#pixel) return;
     const { bands, times, kind, signal, report } = this;
-    const [{ x, y, inSquare }, { channels }] = [this.#pixel, this.names];
+    const [{ x, y }, { channels }] = [this.#pixel, this.names];
     const along = (axis, product, start, step) =>
       axis
-        .plot(this.run, { x, y, product, start, step }, this.pyramid.unit, inSquare, signal)
+        .plot(this.run, { x, y, product, start, step }, this.pyramid.unit, signal)
         .catch(report);
     along(bands, kind, times.place * channels, 1);
     if (bands.place === MEAN) along(times, `MFS-${kind}`, 0, 1);
