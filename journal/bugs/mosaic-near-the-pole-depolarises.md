@@ -14,3 +14,5 @@ The refusal says to give the runs one `--centre`, which gives them one north.
 **Test.** `tests/mosaics/test_points.py::test_q_is_joined_only_where_the_pointings_norths_nearly_agree`
 
 **Cost.** Such runs need images that reach from the common centre.
+
+**Data that CASA has turned.** An independent review found that the refusal advised `--parang`, which is itself refused for such data. It now says that the data must not have been turned, and the guide says how.

@@ -249,7 +249,7 @@ def test_q_is_joined_only_where_the_pointings_norths_nearly_agree(client, declin
         return client.wait(client.mosaic(runs, size=32).id).state
 
     if declination == -89:
-        with pytest.raises(BadInputError, match="different norths"):
+        with pytest.raises(BadInputError, match=r"different norths.*CASA has not turned"):
             join()
         assert join(selection=Selection(centre=middle)) == "complete"
     else:

@@ -38,7 +38,7 @@ def require_alike_norths(pointings: Sequence[PolarisedPointing]) -> None:
             raise BadInputError(
                 f"Run {own.run} and its neighbours measure angles from such different norths that "
                 f"{lost:.1%} of the polarised flux would be lost: image them all with --parang "
-                "and one --centre."
+                "and one --centre, from data that CASA has not turned already."
             )
 
 
