@@ -11,7 +11,7 @@ from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.contents import Contents
-from skyfacet.data.sky import Beam, Pointing
+from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.operations import Residual
 from skyfacet.operations.base import Input
 from skyfacet.planning import Plan, PlanOptions, WorkerResources
@@ -24,6 +24,7 @@ from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.gains import for_other_runs
 from skyfacet.state.records import Provenance, Run, Step
+from skyfacet.store import checksum
 from skyfacet.store.memory import MemoryStore
 from skyfacet.workflows import new_submission
 from skyfacet.workflows.base import RunDocuments, StepHistory, Workflow
@@ -55,6 +56,14 @@ class InlineService(InlineWorkers):
         for count, chunk in enumerate(chunks, 1):
             observations.accept("sky", count - 1, b"".join(encode_chunk(chunk)))
         self._visibilities = observations.seal("sky", count).accepted.visibilities
+
+    def upload(self, image: ImageGeometry, pixels: np.ndarray) -> str:
+        """Store float32 pixels of the image's square as a model, and return its id."""
+        models, tile, data = self._context.models, (image.size, "float32"), pixels.tobytes()
+        models.accept("model", *tile, data)
+        pointing = self._context.observations.get("sky").pointing
+        models.commit("model", image, pointing, *tile, [checksum(data)])
+        return "model"
 
     def clean(self, **request: Any) -> Finished:
         return self._finish(NewInvert(owner="tester", observation="sky", **request))

@@ -7,6 +7,7 @@ from functools import partial
 from itertools import chain
 
 import numpy as np
+from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.data.spectra import weight_shares, weighted_bands
@@ -27,7 +28,13 @@ from skyfacet.science.calibration.outside import on_pixels
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.deconvolution import median_noise
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
-from skyfacet.science.deconvolution.minor_cycles import LARGEST_CORE, BoxImages, Pixels
+from skyfacet.science.deconvolution.minor_cycles import (
+    LARGEST_CORE,
+    BoxImages,
+    Pixels,
+    Region,
+    relative_slices,
+)
 from skyfacet.science.deconvolution.restoring import (
     find_sources,
     index_map,
@@ -97,7 +104,7 @@ class Restore(ResidualOperation):
         flares += [(e.source, -e.means[0]) for e in lacked if e.source.has_host]
 
         def compare(scene: BoxImages) -> tuple[SourceSums, list[ModelPeak]]:
-            place, inner, peaks = own.place_of(scene), scene.box.inner, []
+            place, inner, peaks = own.place_of(scene), _seen_part(scene, facet.job.layout.image), []
             rival = BoxImages(scene.box, residual[place], model[place], None, scene.beam)
             ours, theirs = own.restored(scene), own.restored(rival)
             for flare in flares:
@@ -138,7 +145,8 @@ class Restore(ResidualOperation):
             flat = BoxImages(scene.box, scene.residual, model, None, scene.beam)
             find = partial(find_sources, flat, pixels, noise, indices, materials.beam, pixel, least)
             # It is mostly Python, so threads would take turns.
-            return cores, (in_child(facet, find, math.inf) if side_by_side else find()).tobytes()
+            found = in_child(facet, find, math.inf) if side_by_side else find()
+            return cores, _seen_sources(found, facet.job.layout.image).tobytes()
 
         planes, rows = np.empty((1 + bool(materials.joined), *state.model.shape), np.float32), []
         for place, (cores, found) in state.map_boxes(restore):
@@ -175,6 +183,23 @@ class Restore(ResidualOperation):
         manifest = replace(manifest, sources_have_indices=True, sources_have_islands=True)
         manifest = replace(manifest, sources=sources, sources_have_fits=True)
         return Result(replace(manifest, transients=materials.transients), statistics)
+
+
+def _seen_part(scene: BoxImages, image: ImageGeometry) -> Region:
+    """Return the part of a box's images that is both its own and within the user's rectangle."""
+    y, x = (
+        slice(*np.clip([seen.start, seen.stop], own.start, own.stop).tolist())
+        for seen, own in zip(image.window, scene.box.core, strict=True)
+    )
+    return relative_slices((y, x), scene.box.whole)
+
+
+def _seen_sources(sources: NDArray[np.void], image: ImageGeometry) -> NDArray[np.void]:
+    """Leave out the sources that a given model has beyond the user's rectangle."""
+    for axis, seen in zip("yx", image.window, strict=True):
+        if seen.start:
+            sources = sources[(seen.start - 1 <= sources[axis]) & (sources[axis] <= seen.stop)]
+    return sources
 
 
 def _outside_sources(
