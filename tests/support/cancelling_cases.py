@@ -245,7 +245,8 @@ def outside(dice: Generator, size: int, baselines: Draw) -> tuple[Samples, np.nd
     samples, count = baselines(0, 0.49), int(dice.integers(20, 60))
     count = min(count, math.isqrt(5 * _MOST_SAMPLES // len(samples.frequencies)))
     across, hertz = min(count / size / 4.5, 0.45), samples.frequencies
-    steps = np.linspace(-across, across, count)
+    # Exactly on the edge of a cell, a sample's imaging weight would turn on a double's last digit.
+    steps = np.linspace(-across, across, count) * (1 - 1e-11)
     turns = np.stack([*np.meshgrid(steps, steps), np.zeros((count, count))], -1).reshape(-1, 3)
     metres = reference.SPEED_OF_LIGHT / hertz.max() / samples.image.pixel
     samples = Samples(samples.image, turns * metres, hertz)
