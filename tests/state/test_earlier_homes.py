@@ -199,16 +199,33 @@ def test_every_kind_of_run_under_way_completes_as_a_new_one_would_despite_a_faul
         cluster.holds.release("paused-cube")
         for run in going:
             assert client.wait(run.id).state == "complete" and client.verify(run.id) == []
-            if run.kind in ("invert", "dynspec", "mosaic"):
-                new = TypeAdapter(NewRun).validate_python(run.provenance.settings)
-                afresh = client.wait(client.submit(f"new-{run.id}", new).id)
-                for name in (run.id, afresh.id):
-                    (tmp_path / name).mkdir()
-                    shell.run(f"export {name} -o {name}/x.fits")
-                files = [each.name for each in (tmp_path / afresh.id).glob("*.fits")]
-                assert files
-                for file in files:
-                    assert difference(shell, f"{run.id}/{file}", f"{afresh.id}/{file}") < 2e-6
+            assert_is_as_if_new(shell, client, run)
+
+
+def assert_is_as_if_new(shell: Shell, client: Client, run) -> None:
+    """Compare a run's results with those of the same request, or a copy with its original."""
+    new = TypeAdapter(NewRun).validate_python(run.provenance.settings)
+    if run.kind == "regroup":
+        image = Simulation("demo", 1, **TINY).image
+        both = [client.wait(client.invert(e, image).id).id for e in (new.name, new.observation)]
+        assert reference.error(*map(client.image, both)) < 2e-6
+        return
+    both = [run.id, client.wait(client.submit(f"new-{run.id}", new).id).id]
+    if run.kind == "predict":
+        for ours, theirs in zip(*map(client.visibilities, both), strict=True):
+            assert reference.error(ours.visibilities, theirs.visibilities) < 2e-6
+    elif run.kind == "solve":
+        assert reference.error(*(client.gain_table(e).sampled()[1]["gain"] for e in both)) < 2e-6
+    elif run.kind == "selfcal":  # whose components may turn on the last digit
+        assert reference.error(*map(client.image, both)) < 0.01
+    else:
+        for name in both:
+            (shell.folder / name).mkdir()
+            shell.run(f"export {name} -o {name}/x.fits")
+        files = [each.name for each in (shell.folder / both[1]).glob("*.fits")]
+        assert files
+        for file in files:
+            assert difference(shell, *(f"{name}/{file}" for name in both)) < 2e-6
 
 
 @pytest.mark.parametrize("commit", ["30df955", "111f88ec", "61a1122a"])
