@@ -22,6 +22,7 @@ At first only the warning was added, and the promise was given a new limit. That
 **Dynamic spectra** were summed from rounded pieces too. With gains, a model or `--centre`, noiseless ones that cancel in every dump missed with no warning, by up to 3.5e-5 (`few-channels-miss-in-silence`).
 A run that changes its samples now keeps them in double precision from the start, and is accepted with the room and the memory for that. Any model is predicted with the finest kernel. If the workers have no room for that one, the run takes the next, and warns.
 The sum also took channels as evenly spaced if that cost under 1e-9 radians, which a spectrum of 1e-3 of its input would show. They must now be even to their own rounding.
+Spectra that are all under 1e-5 of their input now warn, as images do. So do those whose model cancels too far for the finest kernel. The fuzzer found that neither did.
 
 We first made a dump again from doubles if it was under a tenth of what random phases give. Independent reviews showed that a light curve of plain noise does that by chance, and the run then outgrew the room that it had been accepted with (`light-curve-of-noise-outgrows-its-room`).
 Allowing for the number of channels was not enough, since one noisy channel or a sidelobe can rule them all (`dynspec-with-a-thin-channel-outgrows-its-room`). So that was undone.
@@ -29,7 +30,7 @@ Judging the spectra as a whole would have made such repeats rarer, but a spectru
 
 **What remains.** A plain invert whose density 61a1122a had already stored goes on with it. If it then cancels below that rounding, it warns.
 
-**Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the two after it, which are of dynamic spectra. `tests/service/test_dynspec_plans.py` checks their room, and a cluster that is too small for the finest kernel.
+**Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the three after it, which are of dynamic spectra. `tests/service/test_dynspec_plans.py` checks their room, and a cluster that is too small for the finest kernel.
 [The fuzzer](../checked-predicts.md#the-fuzzer) now has tapers, gains, shifts and dynamic spectra.
 
 **Cost.** A density takes twice the room in the store and in a quota, and each gridder reads twice as much of it. A fine pass that changes its samples needs 40 more bytes for each sample of its largest chunk, and evaluates a chain of gains in NumPy, which is slow.

@@ -28,7 +28,7 @@ from skyfacet.workflows.base import RunDocuments
 from tests.support.cancelling import BAND, CENTRE, beside_a_source, in_the_nulls, push
 from tests.support.cancelling_cases import Data, Sky
 from tests.support.cancelling_cases import true_image as true_of_all
-from tests.support.cancelling_runs import Case, changes_of, run_case
+from tests.support.cancelling_runs import Case, changes_of, run_case, spectra
 from tests.support.clusters import local_cluster
 from tests.support.samples import Samples, band, geometry, noise
 
@@ -319,6 +319,11 @@ def test_dynamic_spectra_less_a_model_whose_own_spectra_cancel(client):
     case.name, data = "in-a-null", Data(samples, np.zeros((90, 1)), np.ones((90, 1)), "null")
     outcome = case.spectra("null", data, Sky(samples, pixels, "null"))
     assert outcome.error <= 1e-6 and not outcome.warned
+
+
+@pytest.mark.parametrize("seed", [940002, 940016])
+def test_dynamic_spectra_that_are_too_faint_for_double_precision_say_so(client, seed):
+    assert not run_case(client, seed, changes_of(seed), spectra).is_miss
 
 
 def true_image(samples, values, weights):

@@ -142,6 +142,8 @@ def _judged(found: np.ndarray, scales: list[np.ndarray], given: float) -> tuple[
     model's own, which is the second.
     """
     misses, peak = found - scales[0], max(np.abs(each).max() for each in scales)
+    if not peak:
+        return float(misses.any()), 0.0
     in_norm = np.linalg.norm(misses) / max(map(np.linalg.norm, scales))
     return float(max(in_norm, np.abs(misses).max() / peak)), float(peak / given)
 

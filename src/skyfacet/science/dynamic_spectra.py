@@ -7,7 +7,14 @@ from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
 
 _PHASORS_IN_CACHE = 2**14
+_PHASE_ERROR = 1e-11  # radians, in double precision after some thousands of turns
 _EVEN = 1e-15  # of a frequency, by which rounding may move a channel from an even spacing
+
+
+def error_of_sums(chunk: Chunk) -> float:
+    """Bound what rounding its phases adds to a chunk's `sums_at_places`, in all its channels."""
+    sizes = np.where(chunk.weights > 0, np.abs(chunk.visibilities), 0)
+    return _PHASE_ERROR * float(np.multiply(sizes, chunk.weights, dtype=float).sum())
 
 
 def sums_at_places(chunk: Chunk, places: NDArray[np.float64]) -> NDArray[np.float64]:

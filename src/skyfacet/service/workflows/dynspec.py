@@ -13,6 +13,7 @@ from skyfacet.api.schemas import NewDynspec, NewInvert
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
+from skyfacet.operations.base import Precision
 from skyfacet.planning import ExtraPassWork
 from skyfacet.planning.faceting import FINE_KERNELS
 from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES
@@ -55,6 +56,7 @@ def dynspec_workflow(builder: WorkflowBuilder, new: NewDynspec) -> DynamicSpectr
             values=values,
         ),
         dumps=tasks_of(builder, whole, count, 0.02 + _SECONDS_PER_SUM * sums, memory),
+        precision=Precision(new.options.accuracy, min(FINE_KERNELS), None, *builder.model_errors),
         scratch_bytes=pieces,
         header_bytes=scatter.header_bytes(replace(axes, bands=()), pieces),
     )

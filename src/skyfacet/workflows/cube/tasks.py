@@ -111,7 +111,7 @@ class PlaneTasks(Rewrite):
         receipts: list[Receipt] = gathered.materials.receipts()
         pairs = zip(receipts, earlier or [None] * self.count, strict=True)
         records = [receipt.index or before for receipt, before in pairs]
-        reports = list(map(_figures_of, receipts))
+        reports = list(map(figures_of, receipts))
         counts = Counter(name for each in reports for name in each if name in _COUNTED)
         if counts["blank"] == self.count:
             raise BadInputError(NOTHING_TO_IMAGE)
@@ -269,7 +269,7 @@ class ImagePlanes(FromPieces, _ImageTasks):
                 if not any(find_damage(unit.store, self.objects_of(receipt, unit.store))):
                     # By what it writes, the coordinator checks that a gridder has the true store.
                     copy = self._written(unit, read(unit.store, receipt.index))
-                    report = encode(_figures_of(receipt) | {"resumed": 1.0}).decode()
+                    report = encode(figures_of(receipt) | {"resumed": 1.0}).decode()
                     return Receipt(receipt.tally, copy, report)
         record, warnings = self._make(unit, work)
         precision, worst = (
@@ -473,7 +473,7 @@ def _is_rounded(scratches: list[Scratch]) -> bool:
     return any(each.values == "rounded" for each in scratches)
 
 
-def _figures_of(receipt: Receipt) -> dict[str, float]:
+def figures_of(receipt: Receipt) -> dict[str, float]:
     return decode(dict[str, float], receipt.report.encode()) if receipt.report else {}
 
 
