@@ -1,37 +1,58 @@
 """A supervisor tells another program's kill of a worker from a crash, and from its own."""
 
-import os
 import resource
 import signal
 import subprocess
+import sys
+import time
 
+import psutil
 import pytest
 
 from skyfacet.node import outside_kills
 from skyfacet.node.outside_kills import OutsideKills
+from skyfacet.system import exit_status
 
-KERNEL = tuple(map(int, os.uname().release.split(".")[:2]))
+WORKER = """
+import sys
+from skyfacet.system import exit_status
+if sys.argv[1] == "old":
+    exit_status._descriptors_tell = lambda: False
+exit_status.offer_exit_status()
+while True:
+    print(input(), flush=True)
+"""
 
 
+@pytest.mark.parametrize("kernel", ["old", "this"])
 @pytest.mark.parametrize(
-    ("number", "killer", "counts"),
+    ("number", "killer"),
     [
-        (signal.SIGKILL, "another", KERNEL >= (6, 15)),
-        (signal.SIGKILL, "supervisor", False),
-        (signal.SIGKILL, "kernel", False),
-        (signal.SIGABRT, "itself", False),
+        (signal.SIGKILL, "another"),
+        (signal.SIGKILL, "supervisor"),
+        (signal.SIGKILL, "kernel"),
+        (signal.SIGABRT, "itself"),
     ],
 )
-def test_only_another_programs_kill_is_counted(monkeypatch, number, killer, counts):
+def test_only_another_programs_kill_is_counted(monkeypatch, number, killer, kernel):
+    if kernel == "old":
+        monkeypatch.setattr(exit_status, "_descriptors_tell", lambda: False)
     monkeypatch.setattr(outside_kills, "kills_for_memory", lambda: "0")
-    kills = OutsideKills()
-    with subprocess.Popen(["sleep", "1000"]) as worker:
+    kills, command = OutsideKills(), [sys.executable, "-c", WORKER, kernel]
+    with subprocess.Popen(command, 0, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as worker:
         resource.prlimit(worker.pid, resource.RLIMIT_CORE, (0, 0))
-        kills.update([worker.pid], [])
+        for _ in range(3):  # it must go on after a pause, although it is watched
+            worker.stdin.write(b"well\n")
+            assert worker.stdout.readline() == b"well\n"
+            kills.update([worker.pid], [])
+            worker.send_signal(signal.SIGSTOP)
+            while psutil.Process(worker.pid).status() != psutil.STATUS_STOPPED:
+                time.sleep(0.001)
+            worker.send_signal(signal.SIGCONT)
         worker.send_signal(number)
     monkeypatch.setattr(outside_kills, "kills_for_memory", lambda: str(int(killer == "kernel")))
 
-    kills.update([], [worker.pid] * (killer == "supervisor"))
-    kills.update([], [])
+    while kills._watched:
+        kills.update([], [worker.pid] * (killer == "supervisor"))
 
-    assert kills.count == counts
+    assert kills.count == (killer == "another")

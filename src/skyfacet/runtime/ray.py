@@ -39,6 +39,7 @@ from skyfacet.runtime.shared_memory import ReplyBufferPool
 from skyfacet.state.backends import open_store
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.system import allocator
+from skyfacet.system.exit_status import offer_exit_status
 from skyfacet.system.logs import log_to_stderr
 from skyfacet.system.machine import raise_file_limit
 
@@ -156,6 +157,7 @@ def _actor_class(role: Any) -> Any:
 
     def set_up(self: Any, name: str, store_url: str, identity: str, memory: int) -> None:
         name_this_process(name)
+        offer_exit_status()
         log_to_stderr("INFO", role.ROLE)
         allocator.reuse_buffers()
         threadpool_limits(1)
