@@ -1,7 +1,6 @@
 """A campaign: a cluster, a load, and faults dealt from a seeded deck."""
 
 import logging
-import math
 import random
 import threading
 import time
@@ -23,7 +22,7 @@ from tests.faults.load import Load, Users, judge
 
 log = logging.getLogger(__name__)
 
-LONGEST_AIMING = 1200.0
+LONGEST_EXTENSION = 1200.0
 """The seconds for which a campaign goes on after its deck, while some feature has met no fault."""
 
 
@@ -108,25 +107,28 @@ class Campaign:
         def aim() -> None:
             """These come besides the deck's. The loss of the coordinator touches every run."""
             names = cycle(["kill-coordinator"] if "kill-coordinator" in deck else deck)
-            numbers, deadline = count(-1, -1), math.inf
-            while deck and targets.unmet and time.monotonic() < deadline:
-                if dealt.is_set():
-                    deadline = min(deadline, time.monotonic() + LONGEST_AIMING)
+            numbers = count(-1, -1)
+            while targets.unmet and not dealt.wait(0.05):
                 if targets.is_one_running():
                     apply(next(numbers), name := next(names), FAULTS[name], at_once=True)
-                time.sleep(0.05)
+
+        def go_on(deadline: float) -> None:
+            """Deal the deck again. Merely waiting would put off the time by which runs must end."""
+            while deck and targets.unmet and time.monotonic() < deadline:
+                name = deck[(number := next(further)) % len(deck)]
+                apply(number, name, FAULTS[name])
 
         routine = ("upgrade-nodes", UPGRADE) if self.setup.upgrades else ("drain-node", DRAIN)
         deck, dealt = self.deck(), threading.Event()
+        further = count(1000 * len(deck))
         with ThreadPoolExecutor(2) as others, ThreadPoolExecutor(self.overlap) as lanes:
             drains, aimed = others.submit(drain_nodes), others.submit(aim)
             try:
                 list(lanes.map(apply, range(len(deck)), deck, map(FAULTS.__getitem__, deck)))
-                dealt.set()
-                drains.result(), aimed.result()
+                list(lanes.map(go_on, [time.monotonic() + LONGEST_EXTENSION] * self.overlap))
             finally:
                 dealt.set()
-                targets.unmet = set()
+            drains.result(), aimed.result()
 
     @contextmanager
     def _hoarding(self, cluster: Cluster, load: Load) -> Iterator[None]:
