@@ -446,6 +446,8 @@ def test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit(s
     admin.connection.patience = ann.connection.patience = 0
     with pytest.raises(UnavailableError, match="no room"):
         admin.invert("obs", replace(IMAGE, size=2048, pixel=IMAGE.pixel / 16))
+    with pytest.raises(UnavailableError, match="no room"):  # although either image would fit
+        admin.invert("obs", replace(IMAGE, size=768, pixel=IMAGE.pixel / 6), psf=True)
     image = replace(IMAGE, size=512, pixel=IMAGE.pixel / 4)
     deep = NewInvert(
         owner="ann", observation="obs", image=image, cleaning=Cleaning(niter=1000, spectral_terms=1)

@@ -127,13 +127,13 @@ def _with_room(
 ) -> tuple[Submission, Callable[[], Change]]:
     """Return a run with its grant of room, and the check to make before each try to commit it.
 
-    A run's size is an upper estimate, so an admin may try with the room for its largest step.
+    A run's size is an upper estimate, so an admin may try with the least that it can need.
     The coordinator grants it more as it goes.
     """
     run, documents = submission.run, submission.document_bytes
     whole = documents + kept_bytes(run)
     if caller.admin and context.room.left(whole, caller, run.id) < 0:
-        run = replace(run, room_bytes=min(submission.largest_step, run.stored_bytes))
+        run = replace(run, room_bytes=min(submission.least_bytes, run.stored_bytes))
     wanted, sizes = replace(run, stored_bytes=granted_bytes(run)), iter([documents])
 
     def keep_room() -> Change:  # after the first try, the documents have been stored

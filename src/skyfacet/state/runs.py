@@ -148,7 +148,7 @@ class Submission:
     ticket: QueueEntry
     documents: dict[Ref, bytes]
     max_facets: int
-    largest_step: int = 0  # bytes in the store, which it needs however early it ends
+    least_bytes: int = 0  # in the store, which it needs however early it ends
 
     @property
     def document_bytes(self) -> int:

@@ -6,11 +6,13 @@ and joins them to the commit protocol, which knows nothing of them.
 
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import takewhile
 from typing import Any
 
 import msgspec
 
 from skyfacet.errors import ConflictError
+from skyfacet.operations import Density, Invert
 from skyfacet.operations.base import Map, Rewrite
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import HeldResult, QueueEntry, Run, Step, decode, encode
@@ -18,7 +20,7 @@ from skyfacet.state.rules import own_rules
 from skyfacet.state.runs import Submission
 from skyfacet.state.versions import FORMAT_VERSION
 from skyfacet.store import Ref, Store, read
-from skyfacet.workflows.base import RunDocuments, SpareWantedError, Workflow
+from skyfacet.workflows.base import RunDocuments, SpareWantedError, StepOutcome, Workflow
 from skyfacet.workflows.calibrate import Calibrate
 from skyfacet.workflows.clean import Clean
 from skyfacet.workflows.cube import Cube
@@ -61,8 +63,15 @@ def new_submission(
     ticket = QueueEntry(
         run.owner, run.priority, needs=tuple(sorted(documents.needs)), effort=effort
     )
-    largest_step = max(map(workflow.step_bytes, history.forecast), default=0)
-    return Submission(run, ticket, documents.contents, documents.max_facets, largest_step)
+    least = _least_bytes(workflow, history.forecast)
+    return Submission(run, ticket, documents.contents, documents.max_facets, least)
+
+
+def _least_bytes(workflow: Workflow, forecast: list[StepOutcome]) -> int:
+    """Return the room for a run's largest step, or for the images that it begins by making."""
+    first = takewhile(lambda each: isinstance(each.operation, Density | Invert), forecast)
+    images = sum(each.stored_bytes for each in first if isinstance(each.operation, Invert))
+    return max([images, *map(workflow.step_bytes, forecast)])
 
 
 def register_workflow(workflow: Workflow, documents: RunDocuments) -> Ref:
