@@ -1,12 +1,14 @@
 """Which servers a site's file gives each machine."""
 
 import shutil
+from functools import partial
 
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from skyfacet.cli.cluster import node
 from skyfacet.cli.site import TEMPLATES, init, keys, status
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.site import ceph_keys, secrets_file
@@ -53,6 +55,14 @@ def test_making_keys_again_renews_the_certificate_and_replaces_only_what_was_del
     assert tls.key.read_bytes() != key
     old_ca = x509.load_pem_x509_certificate(ca)
     x509.load_pem_x509_certificate(tls.certificate.read_bytes()).verify_directly_issued_by(old_ca)
+
+    whole = path.read_text()
+    path.write_text(whole[:-40])
+    for command in partial(keys, file), partial(node, "catalog", "store", tls_key=tls.key):
+        with pytest.raises(BadInputError, match="secrets is cut short"):
+            command()
+    path.write_text(whole.strip())
+    keys(file)
 
     (tmp_path / "authority.key").unlink()
     with pytest.raises(BadInputError, match="bring it back"):

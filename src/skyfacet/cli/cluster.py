@@ -220,12 +220,16 @@ def node(
     """
     _start_no_blas_threads()
     from skyfacet.client.address import default_home
+    from skyfacet.network.certificates import Keys
     from skyfacet.node.settings import NodeSettings, Ports
     from skyfacet.node.supervisor import run_node
     from skyfacet.node.tls import Tls
+    from skyfacet.site import secrets_file
     from skyfacet.system import machine
     from skyfacet.system.logs import FORMAT
 
+    if tls_key:  # beside which a site keeps the secrets that are now in the environment
+        secrets_file.require_whole(Keys(tls_key.parent))
     os.environ[FORMAT] = log_format
     _set_up_cache(cache_size, cache_folder)
     name = name or socket.gethostname().split(".")[0]

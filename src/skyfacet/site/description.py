@@ -101,6 +101,7 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def make_keys(self, authority: Path, days: int) -> None:
         """Issue a new certificate, and make whichever other keys and secrets are missing."""
+        secrets_file.require_whole(self.tls)
         if self.tls.ca.exists() and not authority.exists():
             raise BadInputError(
                 f"{authority} is missing: bring it back, or remove {self.tls.ca} to make a new "
