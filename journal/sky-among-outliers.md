@@ -71,6 +71,27 @@ So the outliers that would be spared now meet a second test, in `transmitters.py
 
 [The trial of changing skies](changing-skies.md) has the figures.
 
+## Beats
+
+That test [deleted true flares](bugs/flare-is-deleted-as-interference.md) on up to 14 antennas. No threshold could mend it, since a flare with wrong gains is exactly a transmitter if it is taken alone.
+But it is not alone. A flare passes through the same gains as the steady sky, and a transmitter has its own. `beats.py` fits the loudest dump with the steady sky and a Gaussian, first with one set of gains and then with two.
+
+| in the first survey, on 8 to 40 antennas | what the second set removes, over the steady sky's power |
+|---|---|
+| 66 flares, with errors of up to 35 degrees, and about half of them resolved | 0.000 to 0.039 |
+| 24 transmitters with one phase for each antenna | 0.19 to 1.0 |
+
+Over 0.2 of the fainter signal's power makes a transmitter. Under that it is sky, if the Gaussian also explains the dump. Either verdict must be beyond chance, by an F test on the rows.
+If a flare fits and the steady sky is too faint to tell, the burst is kept, and the run says so. A burst that under half of the antennas hear is not judged, since it can be no flare of that kind.
+
+| tried | what happened |
+|---|---|
+| judging by the second set alone | A transmitter with delays fits neither way, and gave as little as 0.05. So the Gaussian must explain the dump |
+| calling it a transmitter whenever the gain is significant | Beside a steady sky of 0.01 Jy the second set fitted the noise, and a true flare was condemned |
+| keeping any dump that is in doubt | One dump in 24 of a steady transmitter was, and sky 109 lost its gains. Only a burst of up to three dumps is judged |
+| taking a resolved flare at its image's peak | On ten antennas that was a sidelobe, and the flare moved 47 pixels. The fit now gives the place, if that halves the misfit |
+| dropping the older test where the beats say "transmitter" | Not done. An ionosphere can give a true flare gains of its own, and on many antennas its fringe still vouches for it |
+
 ## What the data cannot decide
 
 One dump of n baselines has n phases. A burst with random ones fits some place in the image about as well as a flare whose gains are wrong, if n is small.

@@ -5,18 +5,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from skyfacet.data.sky import ImageGeometry
-from skyfacet.operations.refine import coarse_image
 from skyfacet.science.calibration import antenna_sums
-from skyfacet.science.calibration.directions import PointSource
 from skyfacet.science.calibration.gain_table import chain_dtype, take_out_light_curves
-from skyfacet.science.calibration.pursuit import Pursuit
-from skyfacet.science.calibration.samples import SAMPLE
-from skyfacet.science.calibration.transients import _is_transmitter
+from skyfacet.workflows.selfcal.comparison import FLARE_IN_DOUBT
 from skyfacet.workflows.selfcal.surveying import HAS_TRANSIENTS
 from tests.science.test_no_harm import open_bug
-from tests.support.changing_skies import Change, ChangingCase, Transmitter
-from tests.support.random_skies import PIXEL, Source
+from tests.support.changing_skies import Change, ChangingCase, Transmitter, Weather
+from tests.support.random_skies import Source
 
 
 @pytest.mark.parametrize("seed", [6, 7, 14], ids=["one channel", "one dump", "on the ground"])
@@ -50,30 +45,29 @@ def test_a_steady_transmitter_does_not_cost_a_run_its_slight_gains():
     assert case.noise_and_flux(case.selfcal())[0] < 5  # it has 3.5 without the transmitter
 
 
-@open_bug("transmitter-passes-for-sky")
 def test_a_resolved_flare_on_twelve_antennas_stays_in_the_image():
     sky = Source(20, -30, 1.5), Source(-35, 12, 0.6), Source(-20, -30, 0.5, 3.5, dump=10)
     run = ChangingCase(1, sky, antennas=12, dumps=24, degrees=25).selfcal()
     assert run.image[34, 44] > 0.2  # of 0.27 Jy/beam
 
 
-def test_a_flare_in_bad_weather_is_not_taken_for_a_transmitter():
-    pairs, image = np.transpose(np.triu_indices(10, 1)), ImageGeometry(128, PIXEL)
-    samples = np.zeros((2, len(pairs)), SAMPLE)
-    samples["antennas"], samples["time"], samples["weight"] = pairs, [[0], [1]], 1
-    samples["frequency"], samples["uvw"] = 1.4e9, 100
-    phases = np.outer(np.radians([15, 65]), np.linspace(-1, 1, 10))  # 10 and 41 degrees, rms
-    samples["value"] = np.exp(1j * np.diff(phases[:, pairs])[..., 0])
-    steady, flare = (Pursuit(each, image, (1.3e9, 1.5e9), coarse_image) for each in samples)
-    steady.left = steady.left - 1
-    assert not _is_transmitter(steady, "time", steady.weights > 0, flare, PointSource(0, 0, (1,)))
+@pytest.mark.parametrize("antennas", [10, 32])
+def test_a_flare_in_bad_weather_is_not_taken_for_a_transmitter(antennas):
+    sky = Source(20, -30, 2), Source(-35, 12, 0.6), Source(-20, -30, 0.6, dump=10)
+    spell = Weather(range(9, 12), 40)
+    case = ChangingCase(1, sky, antennas=antennas, degrees=10, weather=spell)
+    run = case.selfcal()
+    assert run.has_gains and case.noise_and_flux(run)[0] < 2
+    assert run.image[34, 44] == pytest.approx(0.6, rel=0.07)
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [pytest.param(204, marks=open_bug("transmitter-passes-for-sky")), 13],
-    ids=["a dump of 12 antennas", "steady on 12 antennas"],
-)
+def test_a_burst_that_the_data_cannot_tell_from_a_flare_stays_with_a_warning():
+    sky = Source(20, -30, 0.03), Source(-20, -30, 0.5, 3.5, dump=10)
+    run = ChangingCase(3, sky, antennas=12, dumps=24, degrees=25).selfcal()
+    assert run.image[34, 44] > 0.15 and run.history.warnings.count(FLARE_IN_DOUBT) == 1
+
+
+@pytest.mark.parametrize("seed", [204, 13], ids=["a dump of 12 antennas", "steady on 12 antennas"])
 def test_a_transmitter_is_never_taken_for_a_flare_or_a_line(seed):
     assert HAS_TRANSIENTS not in ChangingCase.of("transmitter", seed).selfcal().history.warnings
 

@@ -51,7 +51,9 @@ class Observed:
 
     def spared(self, *surveyed: Transient) -> np.ndarray:
         sizes = np.abs(self.samples["value"])
+        self.samples["run"]["value"], self.samples["run"]["weight"] = self.samples["value"], 1
         found = find_sky(self.samples[sizes > 0.4], IMAGE, coarse_image, surveyed)
+        self.is_in_doubt = found.is_in_doubt
         return sizes < spared_limits(found.spared, self.samples["time"], self.samples["frequency"])
 
 
@@ -154,11 +156,11 @@ def test_the_evidence_is_the_bound_on_the_chance_of_random_phases():
     assert evidence(10 * means, np.full(30, 10.0)) == pytest.approx(10 * best, rel=0.01, abs=1e-9)
 
 
-@pytest.mark.parametrize(("degrees", "is_found"), [(5, True), (45, False)])
-def test_a_flare_on_few_baselines_needs_good_gains(degrees, is_found):
-    """Six antennas have 15, and a burst's random phases fit some place as well as wrong gains."""
+@pytest.mark.parametrize(("degrees", "is_in_doubt"), [(5, False), (45, True)])
+def test_a_flare_on_few_baselines_is_in_doubt_without_good_gains(degrees, is_in_doubt):
+    """Six antennas have 15, and a transmitter's phases fit some place as well as wrong gains."""
     data, rows = Observed(9), np.s_[7, :15]
     phases, (first, second) = np.radians(degrees) * data.dice.normal(size=6), PAIRS[:15].T
     data.add_sky(rows, 5)
     data.samples["value"][rows] *= np.exp(1j * (phases[first] - phases[second]))[:, None]
-    assert data.spared()[rows].all() == is_found
+    assert data.spared()[rows].all() and data.is_in_doubt == is_in_doubt

@@ -43,6 +43,13 @@ class Transmitter(NamedTuple):
     channels: range
 
 
+class Weather(NamedTuple):
+    """A spell in which every antenna has a further error of phase."""
+
+    dumps: range
+    degrees: float
+
+
 class Change(NamedTuple):
     """What one of a case's sources has beyond its steady flux, as a share of that."""
 
@@ -59,6 +66,7 @@ class ChangingCase(Case):
     change: Change | None = None
     ripple: float = 0.0  # of each antenna's bandpass
     drift: float = 0.0  # the rms log amplitude that all the antennas share in a dump
+    weather: Weather | None = None
     max_reads: float | None = None
 
     @classmethod
@@ -141,6 +149,10 @@ class ChangingCase(Case):
         first, second = sampling.antennas.T
         data = (whole.visibilities - noise) * bandpass[first] * bandpass[second].conj()
         data = data * (shared / shared.mean())[self._dumps, None] + noise
+        if spell := self.weather:
+            phases = np.radians(spell.degrees) * dice.normal(size=(self.dumps, self.antennas))
+            errors = phases[self._dumps, first] - phases[self._dumps, second]
+            data *= np.exp(1j * errors * np.isin(self._dumps, spell.dumps))[:, None]
         for each in self.transmitters:
             is_on = np.outer(*map(np.isin, (self._dumps, range(self.channels)), each[2:]))
             loudness = each.sigmas * NOISE * math.sqrt(data.size)

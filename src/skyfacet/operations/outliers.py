@@ -29,6 +29,7 @@ from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.outliers import spared_limits
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Indices, Samples, draw_sample
 from skyfacet.science.calibration.sky_among_outliers import find_sky, noise_of
+from skyfacet.state.sources import whole_source
 
 _DENSER = 16  # times as densely as a survey samples the data, since few of them are outliers
 _LEAST_LOST = 0.05  # of its residual, for a sample to count as an outlier
@@ -40,6 +41,7 @@ class MeasureOutliers(Residual):
 
     Its statistics are in Jy/beam. `outliers_sky`, if there is any, is the brightness that rejecting
     it would take from the image. `outliers_noise` is the noise that the other outliers add to it.
+    `outliers_in_doubt` is 1 if the data cannot tell some of that sky from a transmitter.
     """
 
     KIND = "outliers"
@@ -59,9 +61,9 @@ class MeasureOutliers(Residual):
     def grid(self, unit: Unit) -> Gridding:
         image, drawn, tally = unit.job.layout.image, [np.empty(0, SAMPLE)], Tally()
         for stored, model in with_whole_model(unit, self.model, self.survey):
-            chunk = self._outliers(unit, stored, model)
+            chunk = self._outliers(unit, stored, model.copy())
             for region in neighbourhoods(chunk.sampling, image):
-                drawn.append(_sample_of(chunk.take(*region), unit.job))
+                drawn.append(_sample_of(chunk.take(*region), model[region], unit.job))
             tally += chunk.tally
         return with_sample(Gridding.empty(tally), drawn, unit.job)
 
@@ -69,10 +71,11 @@ class MeasureOutliers(Residual):
         return FacetSample(facet, sums, self._measure)
 
     def result(self, gathered: PassResults) -> Result:
-        spared, flux, noise = gathered.parts[-1]
+        spared, flux, noise, is_in_doubt = gathered.parts[-1]
         weight = float(gathered.counted[0].gridded_weight or 1)
         sky = {"outliers_sky": flux / weight} if flux else {}
         found = {"outliers_noise": noise / weight, **sky}
+        found |= {"outliers_in_doubt": 1.0} if is_in_doubt else {}
         return Result(self._unscaled(gathered).manifest(spared=spared), found)
 
     def _outliers(self, unit: Unit, stored: Chunk, model: Visibilities) -> Chunk:
@@ -86,23 +89,28 @@ class MeasureOutliers(Residual):
         tally = replace(chunk.tally, gridded_weight=weight)
         return replace(chunk, weights=chunk.weights * outliers, whole=tally)
 
-    def _measure(self, facet: Facet, samples: Samples) -> tuple[tuple[Spared, ...], float, float]:
-        """Return what is to be spared, and the weighted sums that give the two statistics."""
+    def _measure(
+        self, facet: Facet, samples: Samples
+    ) -> tuple[tuple[Spared, ...], float, float, bool]:
+        """Return what is to be spared, the weighted sums of the two figures, and any doubt."""
         known = surveyed_sky(self.survey, facet.store).transients if self.survey else ()
+        image, originals = facet.job.layout.image, facet.job.observation.originals
+        antennas = min(len(whole_source(facet.store, e).contents.antennas) for e in originals)
         with turn_to_fit(facet):
-            spared, fluxes = find_sky(samples, facet.job.layout.image, coarse_image, known)
+            spared, fluxes, is_in_doubt = find_sky(samples, image, coarse_image, known, antennas)
         rate = min(SAMPLES / _count_for(facet.job), 1)  # short baselines have further samples
         even = samples["rank"] < rate
         limits = spared_limits(spared, samples["time"], samples["frequency"])
         rest = samples[even & (np.abs(samples["value"]) >= limits)]
-        return spared, float(samples["weight"][even] @ fluxes[even] / rate), noise_of(rest, rate)
+        flux = float(samples["weight"][even] @ fluxes[even] / rate)
+        return spared, flux, noise_of(rest, rate), is_in_doubt
 
 
-def _sample_of(chunk: Chunk, job: Job) -> Samples:
+def _sample_of(chunk: Chunk, model: Visibilities, job: Job) -> Samples:
     def look_up(*places: Indices) -> tuple[Visibilities, NDArray[np.float32]]:
         return chunk.visibilities[places], chunk.weights[places]
 
-    return draw_sample(chunk.sampling, look_up, job.layout.image, _count_for(job))
+    return draw_sample(chunk.sampling, look_up, job.layout.image, _count_for(job), model)
 
 
 def _count_for(job: Job) -> int:

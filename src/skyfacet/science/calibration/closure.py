@@ -10,22 +10,22 @@ from dataclasses import replace
 import numpy as np
 import scipy
 
-from skyfacet.science.calibration.chain import Visibilities
+from skyfacet.science.calibration.chain import Floats, Visibilities
 from skyfacet.science.calibration.directions import PointSource
 from skyfacet.science.calibration.pursuit import Pursuit
 from skyfacet.science.calibration.samples import Samples
 
 _ITERATIONS = 40
 _PLACES_TRIED = 32
-_PLACES_FITTED = 4
-_CLEARLY_BETTER = 0.5  # of the misfit at the first place
+PLACES_FITTED = 4
+CLEARLY_BETTER = 0.5  # of the misfit at the first place
 _NEARBY_SIGMAS = 4.0
 _FEW_GAINS = 32  # the errors of more average away in an image
 
 
 def has_few_gains(samples: Samples) -> bool:
     """Return whether errors of phase may have moved the peak of these samples' image."""
-    return bool(_gains_of(samples).max() < _FEW_GAINS)
+    return bool(gains_of(samples).max() < _FEW_GAINS)
 
 
 def placed_by_closure(
@@ -41,26 +41,21 @@ def placed_by_closure(
             The steady sky is then known well enough for any significant move nearby.
     """
     steady, flux, pixel = data - part.left, part.flux_of(point), part.image.pixel
-    ends, weights = _gains_of(part.samples), part.samples["weight"]
+    ends, weights = gains_of(part.samples), part.samples["weight"]
 
     def misfit(place: np.ndarray) -> float:
         model = steady + flux * part.wave(*(place * pixel))
-        return float(weights @ np.abs(data - _with_best_gains(data, model, weights, ends)) ** 2)
+        return float(weights @ np.abs(data - best_gains(data, model, weights, ends) * model) ** 2)
 
     def fit(place: np.ndarray) -> scipy.optimize.OptimizeResult:
         options = {"initial_simplex": place + np.eye(3, 2), "xatol": 0.02, "fatol": np.inf}
         return scipy.optimize.minimize(misfit, place, method="Nelder-Mead", options=options)
 
-    # To first order, what the gains leave is the steady sky over the flare.
-    alone = _with_best_gains(data, part.wave(point.l, point.m), weights, ends)
-    beats = part.samples.copy()
-    beats["value"] = ((data - alone) * alone.conj()).conj() * steady
-    peaks = Pursuit(beats, part.image, part.band, part.invert).peaks(1, 0)[:_PLACES_TRIED]
-    places = sorted((np.array([each.l, each.m]) / pixel for each in peaks), key=misfit)
-    best = min(map(fit, places[:_PLACES_FITTED]), key=lambda each: each.fun, default=None)
+    places = sorted(places_of_beats(part, data, part.wave(point.l, point.m)), key=misfit)
+    best = min(map(fit, places[:PLACES_FITTED]), key=lambda each: each.fun, default=None)
     start = np.array([point.l, point.m]) / pixel
     before = misfit(start)
-    if best is None or best.fun >= _CLEARLY_BETTER * before:
+    if best is None or best.fun >= CLEARLY_BETTER * before:
         best = fit(start) if is_corrected else None
     if best is None or 2 * len(data) * (before - best.fun) <= _NEARBY_SIGMAS**2 * best.fun:
         return point
@@ -68,24 +63,34 @@ def placed_by_closure(
     return replace(point, l=l, m=m)
 
 
-def _gains_of(samples: Samples) -> np.ndarray:
+def places_of_beats(part: Pursuit, data: Visibilities, flare: Visibilities) -> list[Floats]:
+    """List the places, in pixels, from which such a `flare` might beat as the `data` do."""
+    # To first order, what the gains leave is the steady sky over the flare.
+    alone = best_gains(data, flare, part.samples["weight"], gains_of(part.samples)) * flare
+    beats = part.samples.copy()
+    beats["value"] = ((data - alone) * alone.conj()).conj() * (data - part.left)
+    peaks = Pursuit(beats, part.image, part.band, part.invert).peaks(1, 0)[:_PLACES_TRIED]
+    return [np.array([each.l, each.m]) / part.image.pixel for each in peaks]
+
+
+def gains_of(samples: Samples) -> np.ndarray:
     """Number the gains of each antenna at each time, and return every sample's two."""
     times, antennas = np.unique(samples["time"], return_inverse=True)[1], samples["antennas"]
     keys = antennas + times[:, None] * (antennas.max() + 1)
     return np.unique(keys, return_inverse=True)[1].reshape(-1, 2)
 
 
-def _with_best_gains(
+def best_gains(
     data: Visibilities, model: Visibilities, weights: np.ndarray, ends: np.ndarray
 ) -> np.ndarray:
-    """Return g_p conj(g_q) times a model, by StEFCal. `ends` numbers each sample's two gains."""
+    """Return each sample's g_p conj(g_q), by StEFCal. `ends` numbers its two gains."""
     own, other = ends.T.ravel(), ends[:, ::-1].T.ravel()
     cross, power = weights * data * model.conj(), np.tile(weights * np.abs(model) ** 2, 2)
     cross, gains = np.r_[cross, cross.conj()], np.ones(ends.max() + 1, complex)
-    gains *= np.sqrt(np.abs(cross).sum() / power.sum())
+    gains *= np.sqrt(np.abs(cross).sum() / (power.sum() or 1))
     for _ in range(_ITERATIONS):
         terms = cross * gains[other]
         tops = np.bincount(own, terms.real) + 1j * np.bincount(own, terms.imag)
         bottoms = np.bincount(own, power * np.abs(gains[other]) ** 2)
         gains = (gains + tops / bottoms.clip(1e-300)) / 2
-    return gains[ends[:, 0]] * gains[ends[:, 1]].conj() * model
+    return gains[ends[:, 0]] * gains[ends[:, 1]].conj()

@@ -4,6 +4,7 @@ In one channel or one dump, sky is a fringe that all baselines share, and interf
 the outliers of each bin of time or frequency are tested by their phases, which no loud one can
 rule. They must be unlike random ones on the baselines, and unlike those of `transmitters`. A bin
 that passes is spared up to the size of its sky, and louder samples in it are still rejected.
+One dump of few antennas has too few phases for that, and is judged by its `beats` as well.
 See journal/sky-among-outliers.md.
 """
 
@@ -15,12 +16,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.science.calibration.beats import Origin, are_usual_in_row, origin_of
 from skyfacet.science.calibration.chain import Floats, Visibilities, towards
 from skyfacet.science.calibration.directions import Axis, Spared, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Imager, Pursuit
-from skyfacet.science.calibration.samples import Indices, Samples, phasors
+from skyfacet.science.calibration.samples import Indices, Samples, averaged, phasors
 from skyfacet.science.calibration.transients import AXES, MAX_BINS, PEAKS_TRIED, edges_of
 from skyfacet.science.calibration.transmitters import (
+    LEAST_SHARE,
     evidence,
     evidence_against_transmitter,
     group_numbers,
@@ -44,18 +47,24 @@ class Findings(NamedTuple):
 
     spared: tuple[Spared, ...]
     fluxes: Floats  # [sample], Jy towards the source that it is of, or 0 if it is no sky
+    is_in_doubt: bool = False  # some of what is spared may be a transmitter's
 
 
 def find_sky(
-    outliers: Samples, image: ImageGeometry, invert: Imager, surveyed: Sequence[Transient] = ()
+    outliers: Samples,
+    image: ImageGeometry,
+    invert: Imager,
+    surveyed: Sequence[Transient] = (),
+    antennas: int = 0,
 ) -> Findings:
     """Find the bins of time and frequency whose outliers are sky.
 
     Args:
-        outliers: A sample of them, with their whole residuals in Jy.
+        outliers: A sample of them, with their whole residuals in Jy, and the model in their runs.
         image: Within which sky is looked for.
         invert: Makes a rough image.
         surveyed: The lines and flares that have been subtracted. What they leave is spared anyway.
+        antennas: How many the array has, or 0 if that is not known.
     """
     known = [
         Spared(each.axis, each.edges, tuple(_SURVEYED_HEADROOM * abs(f) for f in each.fluxes))
@@ -63,11 +72,11 @@ def find_sky(
     ]
     if len(outliers) < FEWEST_SAMPLES:
         return Findings(tuple(known), np.zeros(len(outliers)))
-    search = _Search(outliers, image, invert)
+    search = _Search(outliers, image, invert, antennas)
     for each in surveyed:
         search.spare(search.wave(each.l, each.m))
     search.run()
-    return Findings((*known, *search.spared), search.fluxes)
+    return Findings((*known, *search.spared), search.fluxes, search.is_in_doubt)
 
 
 def noise_of(outliers: Samples, rate: float) -> float:
@@ -111,13 +120,17 @@ class _Bins:
 
 
 class _Search:
-    def __init__(self, outliers: Samples, image: ImageGeometry, invert: Imager) -> None:
+    def __init__(
+        self, outliers: Samples, image: ImageGeometry, invert: Imager, antennas: int
+    ) -> None:
+        self._antennas = antennas
         self.spared: list[Spared] = []
-        self.fluxes = np.zeros(len(outliers))
+        self.fluxes, self.is_in_doubt = np.zeros(len(outliers)), False
         self._outliers, self._image, self._invert = outliers, image, invert
         self._sizes, self._phases = np.abs(outliers["value"]), np.sign(outliers["value"])
         self._axes = [_Bins(outliers, axis) for axis in AXES]
         self._left = np.ones(len(outliers), bool)
+        self._doubtful = np.zeros(len(outliers), bool)  # they show a fringe, as a transmitter may
 
     def run(self) -> None:
         """Image the bins that have the most outliers, and spare whatever sky they show."""
@@ -135,6 +148,8 @@ class _Search:
                     limit = self._limit(bins, own, wave, chances, np.setdiff1d(beside, own))
                     if limit and (sign > 0 or self._is_absorption(own, wave, limit)):
                         self.spare(wave)
+                if bins.axis == "time" and self._left[own].all():
+                    self._spare_by_beats(bins, int(number), np.setdiff1d(beside, own))
                 tries += bool(self._left[own].all())
                 if tries > _FRUITLESS:
                     break
@@ -191,7 +206,36 @@ class _Search:
         own = np.r_[own, beside[self._left[beside] & (self._sizes[beside] > _AS_LOUD * limit)]]
         own = own[self._sizes[own] < limit]
         against = evidence_against_transmitter(self._outliers[own], self._phases[own], wave[own])
+        self._doubtful[own] |= 0 < against <= needed
         return limit if against > needed else 0.0
+
+    def _spare_by_beats(self, bins: _Bins, number: int, beside: Indices) -> None:
+        """Spare a short burst whose beats show a flare, or leave the doubt of its fringe open."""
+        own = bins.members[number]
+        own = own[are_usual_in_row(self._outliers[own], self._sizes[own])]
+        sizes, is_doubtful = self._sizes[own], self._doubtful[own].any()
+        more = np.sum(self._sizes[beside] > _AS_LOUD * np.median(sizes)) / len(own)
+        if len(own) < FEWEST_SAMPLES or round(1 + more) > (_BESIDE if is_doubtful else 1):
+            return
+        counts = np.bincount(self._outliers["antennas"][own].ravel())
+        if counts.sum() ** 2 / (counts @ counts) <= self._antennas / 2:
+            return  # most antennas have only strays, and would have seen a flare
+        part = self._pursuit(averaged(self._outliers[own]))
+        peak = next(((each.l, each.m) for each in part.peaks(1, 0)), (0.0, 0.0))
+        origin, _ = origin_of(part, part.samples["run"]["model"], peak)
+        has_fringe = (np.sign(part.left) * part.wave(*peak).conj()).real.mean() > LEAST_SHARE
+        if not (origin is Origin.SKY or (origin is Origin.EITHER and has_fringe)):
+            own = own[self._doubtful[own]]
+        if origin is Origin.TRANSMITTER or not len(own):
+            return
+        limit = _HEADROOM * float(self._sizes[own].max())
+        self.spared.append(Spared("time", bins.edges[number : number + 2], (limit,)))
+        self.fluxes[own], self._left[own] = self._sizes[own], False
+        self.is_in_doubt |= origin is not Origin.SKY
+
+    def _pursuit(self, part: Samples) -> Pursuit:
+        band = part["frequency"].min(), 2 * part["frequency"].max()  # no spectrum is used
+        return Pursuit(part, self._image, band, self._invert)
 
     def _is_absorption(self, own: Indices, wave: Visibilities, limit: float) -> bool:
         """Return whether a negative fringe is most of some outliers, as wrong gains' is not.
@@ -215,8 +259,7 @@ class _Search:
         for sign in _SIGNS * (len(own) >= FEWEST_SAMPLES):
             part = self._outliers[own]
             part["value"], part["weight"] = sign * self._phases[own], 1
-            band = part["frequency"].min(), 2 * part["frequency"].max()  # no spectrum is used
-            sky = Pursuit(part, self._image, band, self._invert)
+            sky = self._pursuit(part)
             points = (sky.fit(e.l, e.m, e.pixel) for e in sky.peaks(1, 0)[:PEAKS_TRIED])
             if point := max(filter(None, points), key=sky.flux_of, default=None):
                 yield sign, sign * self.wave(point.l, point.m)

@@ -13,7 +13,8 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
-from skyfacet.science.calibration.chain import Floats, Visibilities
+from skyfacet.science.calibration.beats import Origin, origin_of
+from skyfacet.science.calibration.chain import Floats, Visibilities, lie_in_a_line
 from skyfacet.science.calibration.closure import has_few_gains, placed_by_closure
 from skyfacet.science.calibration.directions import Axis, PointSource, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
@@ -33,8 +34,7 @@ _LEAST = {False: 0.8, True: 0.3}
 whether errors of phase are ruled out. A single dump averages few of them away."""
 
 _COHERENT = 0.5  # of the highest peak, at a flare's true place: errors of 30 degrees leave 0.75
-_WORSE_PHASES = 2.5  # times the variance of the steady sky's: true lines and flares had up to 1
-_RANDOM = 0.3  # the coherence of phases with errors of 63 degrees
+_WORSE_PHASES = 2.5  # times the variance of the steady sky's: true lines had up to 1
 _TELLING_SHARE = 0.1  # of its peak: a fainter bin may hold only errors, and cannot tell its place
 STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
 ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
@@ -122,9 +122,22 @@ def _fit(
     others = ~_within(sky, axis, edges)
     data = sky.samples["value"][~others]
     point = min(filter(None, fitted), key=partial(_misfit, part, data), default=None)
-    if not (point and part.is_compact(point)):
+    if not point:
         return None
-    if not is_corrected and _is_transmitter(sky, axis, others, part, point):
+    origin, place = Origin.UNKNOWN, (point.l, point.m)
+    if axis == "time":
+        origin, place = origin_of(part, data - part.left, place)
+    # Only on parallel baselines can steady extended emission make a whole dump loud.
+    if origin is not Origin.SKY or _has_fan_beam(part):
+        point = point if part.is_compact(point) else None
+    elif place != (point.l, point.m):
+        point = part.fit(*place, sky.image.pixel)
+    if not point:
+        return None
+    is_suspect = origin is Origin.TRANSMITTER or (
+        axis == "frequency" and not is_corrected and _has_worse_phases(sky, others, part, point)
+    )
+    if is_suspect and _may_be_by_chance(part, point):
         return None
     share = _LEAST[is_corrected or _shows_in_power(part, data, point)]
     least = share * float(np.median(np.abs(sky.samples["value"])))
@@ -133,9 +146,15 @@ def _fit(
     usual, before = np.median(sky.sizes()[others]) ** 2, np.median(part.sizes()) ** 2
     subtract(part, found)
     is_explained = np.median(part.sizes()) ** 2 - usual < _MAX_UNEXPLAINED * (before - usual)
+    is_explained |= origin is Origin.SKY  # however wrong its gains are
     least = max(least, ABOVE_STEADY * float(np.median(seen[others])))
     if not (is_explained and min(part.flux_of(point), np.median(seen[~others])) > least):
-        return None
+        if origin is not Origin.SKY:
+            return None
+        # A spell of bad phases about a flare is loud too, but has none of its flux.
+        lit = np.flatnonzero(np.abs(found.fluxes) >= _TELLING_SHARE * np.abs(found.fluxes).max())
+        fewer = edges[lit[0] : lit[-1] + 2]
+        return _fit(sky, axis, fewer, is_corrected) if fewer != edges else None
     if len(shares := shares_beside(sky, found)) and np.median(shares) > STEADY_SHARE:
         return None
     has_rival = len(peaks) > 1 and peaks[1].height > AS_HIGH * peaks[0].height
@@ -151,20 +170,25 @@ def _fit(
     return replace(found, is_loud=True, strip=strip_of(sky, part, found, part.flux_of(point)))
 
 
-def _is_transmitter(
-    sky: Pursuit, axis: Axis, others: NDArray[np.bool_], part: Pursuit, point: PointSource
-) -> bool:
-    """Return whether a loud `part` of the data shows a point no better than a transmitter would.
+def _has_fan_beam(part: Pursuit) -> bool:
+    times = part.samples["time"]
+    return bool(lie_in_a_line(part.samples["uvw"][times == times[-1], :2]))
 
-    Large errors of phase make a true one look so too, but they show in the `others` as well.
-    A flare may have worse weather than those, so its phases must also be nearly random.
-    """
-    fringe = part.samples, part.left, part.wave(point.l, point.m)
+
+def _has_worse_phases(
+    sky: Pursuit, others: NDArray[np.bool_], part: Pursuit, point: PointSource
+) -> bool:
+    """Return whether a line's phases scatter more than those of the `others`, with its gains."""
     data = sky.samples["value"][others]
     steady = max(float(np.sign(data * (data - sky.left[others]).conj()).real.mean()), 0)
-    if coherence_of(*fringe) >= min(steady**_WORSE_PHASES, _RANDOM if axis == "time" else 1):
-        return False
-    return evidence_against_transmitter(*fringe) < 2 * math.log(sky.image.size / 2)  # for its peaks
+    own = coherence_of(part.samples, part.left, part.wave(point.l, point.m))
+    return bool(own < steady**_WORSE_PHASES)
+
+
+def _may_be_by_chance(part: Pursuit, point: PointSource) -> bool:
+    """Return whether the best peak of a transmitter could fit some samples as well as a point."""
+    found = evidence_against_transmitter(part.samples, part.left, part.wave(point.l, point.m))
+    return found < 2 * math.log(part.image.size / 2)
 
 
 def _misfit(part: Pursuit, data: Visibilities, point: PointSource) -> float:

@@ -21,7 +21,7 @@ _AS_WELL = 0.9  # of what free phases explain: the data cannot tell such a fring
 _FEWEST_DUMPS, _LASTING_SIGMAS = 4, 3.0  # of their mean, by their own scatter
 _ALIKE = 0.7  # a mean cosine: gains that wander by 25 degrees change even steady phases so much
 _LAGS = 4 ** np.arange(7)
-_LEAST_SHARE = 0.4  # likewise: one arm of a Y, or a grating lobe in passing, gives up to a third
+LEAST_SHARE = 0.4  # likewise: one arm of a Y, or a grating lobe in passing, gives up to a third
 
 
 def evidence(cosines: Floats, counts: Floats) -> Floats:
@@ -55,7 +55,7 @@ def evidence_against_transmitter(
     by_sky = float(turned.real.mean())
     by_antennas = max(_best_cosine(turned, ends), by_sky)
     beyond_chance = math.sqrt(max(by_antennas**2 - free / len(ends), 0))
-    if by_sky <= _LEAST_SHARE * beyond_chance * (not _is_in_all_dumps(samples, turned)):
+    if by_sky <= LEAST_SHARE * beyond_chance * (not _is_in_all_dumps(samples, turned)):
         return 0.0
     if (share := by_sky / by_antennas) > _AS_WELL:
         return math.inf

@@ -28,6 +28,10 @@ SKY_AMONG_OUTLIERS = (
     "Some outliers are sky, as those of a spectral line or a flare are. They stay in the image, "
     "which has that source's mean, with artefacts around it."
 )
+FLARE_IN_DOUBT = (
+    "The data cannot tell whether a short burst is a flare or interference, so it stays in the "
+    "image. If it is interference, flag its times."
+)
 _INTERFERENCE = "Outliers, such as interference makes, are left out of that image."
 _NO_STEP = 1e-6
 _PASSES_WITHOUT_INTERFERENCE = 3  # one measures it, and then a round needs two residuals
@@ -348,7 +352,10 @@ def _sparing_sky(imager: Imager, attempt: Attempt) -> Attempt:
 def _measured(imager: Imager, attempt: Attempt, data: Dataset, series: str) -> Attempt:
     imaging = imager.imaging(replace(attempt, spared=None), data)
     measure = MeasureOutliers(**vars(imaging))
-    return imager.run(attempt, imager.history.unused("outliers"), measure, data, series)
+    attempt = imager.run(attempt, imager.history.unused("outliers"), measure, data, series)
+    is_in_doubt = attempt.last.statistics.get("outliers_in_doubt")
+    is_news = is_in_doubt and FLARE_IN_DOUBT not in attempt.warnings
+    return attempt.warn(FLARE_IN_DOUBT) if is_news else attempt
 
 
 def _sky_may_vary(imager: Imager, attempt: Attempt) -> bool:
