@@ -35,10 +35,27 @@ With 20 antennas or more, a compact source now has gains of its own even if it i
 The tests are `test_a_variable_source_keeps_its_changes_and_the_run_its_gains`, `test_the_mean_of_a_flare_is_not_judged_to_be_lost`, and the last two of `tests/science/test_patches.py`.
 Those directions count towards `--directions`, so a plan needs no more memory, but a fainter source may now find no place left. A true drift of the gains that happens to follow the brightest source's curve is taken for up to a fifth more of that curve.
 
+**The model took a part too.** Sky 301 kept 0.92 of a ramp, and 608 kept 0.93 of a step. We had blamed the common gains, but they held under 1%.
+Two deep rounds clean a variable source's artefacts before any residual has its curve taken out. The model keeps them, the curve settles short by as much, and `--subtract` then takes them from the data.
+So a run that finds a clear curve of over 5% now solves it at least four times, and its final clean begins again from the dirty image. That costs four to ten reads.
+
+| sky | 301 | 313 | 608 | 614 | 327 | 320 |
+|---|---|---|---|---|---|---|
+| it kept | 0.919 | 0.932 | 0.935 | 0.984 | 0.982 | 0.959 |
+| it keeps | 0.951 | 0.977 | 0.990 | 0.996 | 0.999 | 0.957 |
+| its noise was | 1.02 | 1.02 | 1.19 | 1.02 | 1.28 | 1.07 |
+| and is | 1.01 | 1.00 | 0.97 | 1.03 | 1.03 | 1.00 |
+
+The tests are `test_a_ramp_is_given_back_before_the_cycles_end`, and `tests/science/test_variable_cores.py::test_the_cycles_go_on_until_a_light_curve_is_measured`.
+
+**The core of a halo or a jet had no curve.** Its patch did not count as compact. If the other sources were faint, the common gains took nearly all of its changes: four skies kept 0.05, 0.26, 0.29 and 0.65.
+When the sky beyond the directions changes by more than the gains share by chance, the next solve now gives such a core a direction. Those skies keep 0.99, 1.03, 1.01 and 0.96.
+The test is `test_the_core_of_a_halo_keeps_its_changes`.
+
 **Open.**
 
-- An independent review found four of its skies 18 to 43% noisier since more sources have curves, though more had improved. They have a jet or a halo. That was not traced.
-- Sky 301 keeps 0.92 of a ramp. The antennas' common gains took a part of it before there were directions, and give it back so slowly that they still hold 5% when the image stops improving. The expected failure is `test_a_ramp_is_given_back_before_the_cycles_end`.
+- [Some steady jets and halos are noisier](one-stall-ends-the-cycles.md) since more sources have gains of their own, and as many are quieter.
+- The final clean does not begin again after `--model` or `--from`, or where the gains are judged on a sample and need no comparison. The model then keeps its part, which was up to 7%.
 - A source beyond the number of `--directions` still has no curve, nor has an extended one. With under 20 antennas the earlier rules hold.
 - Neighbours still share one curve if the antennas lie in a line. They overlap in each dump, and with curves of their own two of eight east-west skies got a false second flare. Fitting the curves together should cure that, and was not tried.
 
@@ -48,4 +65,6 @@ Those directions count towards `--directions`, so a plan needs no more memory, b
 |---|---|---|
 | With 20 antennas or more, sources share gains only within 16 pixels | Skies 210 and 303 kept 0.96 and 0.98, for 0.82 and 0.95 | A flare on an east-west array came out 23% too bright (901028), where 7% is allowed |
 | A source that comes and goes keeps its curve, though not its gains | Nothing, on five skies | It had no effect |
+| Every core has a direction, whether or not the sky changes | As much as now, with no test for a change | Three steady jets under an ionosphere became 20 to 90% noisier. A curve alone, without gains of its own, did the same |
+| The peak of any extended source has a curve | Nothing: five of 14 or 20 pixels kept 0.52 to 0.98, as before | The patch's curve stands in for the whole source, and overshoots by half. Two runs gave up their gains |
 | Measuring a source where the image has it, in case the gains had shifted the sky | Sky 301 kept 0.923 for 0.919 | The loss is real |

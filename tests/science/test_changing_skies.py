@@ -165,7 +165,6 @@ def test_a_variable_source_keeps_its_changes_and_the_run_its_gains(seed):
     assert case.share_kept(run) == pytest.approx(1, abs=0.07)
 
 
-@open_bug("gains-flatten-a-variable-source")
 def test_a_ramp_is_given_back_before_the_cycles_end():
     case = ChangingCase.of("variable", 301)
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)

@@ -19,9 +19,6 @@ def test_a_sparse_array_comes_near_the_true_gains(seed):
     assert error <= NEAR_IDEAL * WITH_TRUE_GAINS[seed]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/steady-jet-is-taken-to-vary.md"
-)
 def test_a_steady_jet_keeps_its_gains():
     case = jet(2, "east-west", dumps=12, degrees=15)
     run = case.service.selfcal(**case.request)

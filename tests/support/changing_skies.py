@@ -185,10 +185,11 @@ class ChangingCase(Case):
         for each in self.service.residuals(run):
             at = each.sampling
             own = at.rows, slice(at.first_channel, at.first_channel + at.shape[1])
-            seen[own] = ((each.visibilities - self._noise[own]) / wave[own]).real
+            seen[own] = ((each.visibilities - self._noise[own]) * wave[own].conj()).real
             weights[own] = each.weights
-        swing = shares - np.average(np.broadcast_to(shares, wave.shape), weights=weights)
-        return float(np.sum(weights * seen * swing) / np.sum(weights * swing**2))
+        powers = weights * np.abs(wave) ** 2
+        swing = shares - np.average(np.broadcast_to(shares, wave.shape), weights=powers)
+        return float(np.sum(weights * seen * swing) / np.sum(powers * swing**2))
 
     @cached_property
     def _noise(self) -> np.ndarray:

@@ -133,3 +133,13 @@ def test_a_run_that_misses_the_noise_says_why(image, residual, advice):
     image = {"rms": 2, "noise": 2, "peak": 9, "deepest_negative": -9} | image
     assert advice in thermal_warning(image, {"thermal_noise": 1} | residual)
     assert thermal_warning(image, {"thermal_noise": 1.9} | residual) is None
+
+
+@pytest.mark.parametrize(("thermal", "stalls"), [(1, 1), (0.5, 2)])
+def test_the_last_cycle_ends_above_the_noise_only_after_two_stalls(thermal, stalls):
+    state = Stepped(workflow())
+    while state.name != "model-3-2":
+        state = end(state, rms=2 if state.name == "model-3-1" else 4)
+    state = finished(state, rms=1, thermal_noise=thermal)
+    rounds = [each for each in state.history.outcomes if each.name.startswith("model-3-")]
+    assert len(rounds) == 2 + stalls

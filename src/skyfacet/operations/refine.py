@@ -277,6 +277,7 @@ class ChainRefinement:
         settled = (0.0, 0.0) if self.sky_offset else None
         chain = replace(chain, levels=levels, sky_offset=offset or settled)
         chain = replace(chain, has_light_curves=self.solving.calibration.cautious)
+        chain = replace(chain, rest_varies=total.rest_varies(antennas))
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
         tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
         least_shift, possible_shift = total.possible_shifts(antennas)
@@ -292,6 +293,7 @@ class ChainRefinement:
             "change_significance": total.change_chi_squares / good / len(offsets),
             "flag_digest": float(total.flag_digest),
             "varying_sources": total.varying,
+            "variable_sources": total.variable_sources,
             "directions": len(directions),
             "new_directions": len(directions) - chain.solved,
             "outside_sources": sum(not each.inside for each in directions),
@@ -644,7 +646,8 @@ class _FacetSums:
         pixels = self._read_padded(*(range(e.start - MARGIN, e.stop + MARGIN) for e in region))
         corner = rows.start, columns.start
         any_point = refinement.follows_any_point(len(self._table.intervals.antennas))
-        found = fitter.brightest(pixels, corner, refinement.lacking, regions, any_point)
+        cores = refinement.chain.rest_varies
+        found = fitter.brightest(pixels, corner, refinement.lacking, regions, any_point, cores)
         return refitted, offered, found
 
     def _ordinary_form(self) -> TaylorTerms:

@@ -82,6 +82,9 @@ class Chain:
     has_light_curves: bool = False
     """Whether the amplitude that all the antennas share towards a source in the image is that
     source's own. In format 4, and in a plain solve, it may only undo what G took of another."""
+    rest_varies: bool = False
+    """Whether the sky beyond the directions seems to change, so that the next solve looks in it
+    for the core of a larger source. A steady one is better left without gains of its own."""
     leaves_changes: bool = False
     """Whether reading takes those curves out. An image of all the times is better with them."""
     watched: tuple[str, ...] = ()

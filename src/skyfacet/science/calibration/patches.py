@@ -125,6 +125,7 @@ class PatchFitter:
         lacking: int,
         regions: Sequence[SkyCircle] = (),
         any_point: bool = False,
+        cores: bool = False,
     ) -> Candidates:
         """Fit the brightest compact sources of a facet, except those that are taken.
 
@@ -134,6 +135,7 @@ class PatchFitter:
             lacking: How many more directions are wanted in the whole image.
             regions: Those that are getting directions of their own, and so are left out.
             any_point: Whether a point counts as compact even if there is emission around its patch.
+            cores: Whether the core of a halo or a jet then does too.
         """
         top, left = corner[0] - MARGIN, corner[1] - MARGIN
         most_peaks, most_sources = _search_limits(lacking, self._image)
@@ -146,7 +148,8 @@ class PatchFitter:
             return pixels[_around((peak[1] - top, peak[2] - left), 2 * REACH)]
 
         def is_compact(peak: Peak) -> bool:
-            return _is_compact(around(peak)) or (any_point and _is_point(around(peak)))
+            own = around(peak)
+            return _is_compact(own) or (any_point and (_is_point(own) or (cores and _is_core(own))))
 
         def fit(peak: Peak) -> Patch:
             """Leave a brighter neighbour its pixels, since it may be chosen at the same time."""
@@ -354,6 +357,13 @@ def _is_point(pixels: NDArray) -> bool:
     """Return whether the patch in the middle of some [y, x] pixels is nearly all in its core."""
     core, flux = (pixels[_around((2 * REACH, 2 * REACH), reach)].sum() for reach in (2, REACH))
     return bool(abs(flux - core) < _MAX_BEYOND_CORE * core)
+
+
+def _is_core(pixels: NDArray) -> bool:
+    """Return whether the middle of some [y, x] pixels is their peak, and stands out as a point."""
+    middle = 2 * REACH, 2 * REACH
+    core, wider = (pixels[_around(middle, reach)].sum() for reach in (2, 4))
+    return bool(pixels[middle] == pixels.max() and abs(wider - core) < core)
 
 
 def _fit_points(planes: Floats, tolerance: float) -> tuple[Floats, Floats]:

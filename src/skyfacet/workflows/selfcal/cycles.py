@@ -1,5 +1,6 @@
 """One cycle of self-calibration: major cycles that clean and solve in turn, and when they end."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from itertools import takewhile
 
@@ -12,7 +13,7 @@ from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of, is_empty
 from skyfacet.workflows.selfcal import solving
 from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, MajorCycle, Verdict
-from skyfacet.workflows.selfcal.imaging import Imager
+from skyfacet.workflows.selfcal.imaging import DEEP_GAIN, SHALLOW_GAIN, Imager
 from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalStage
 
 NOISIER = 3.0
@@ -22,7 +23,6 @@ at this many times its lowest. Fused cycles that recovered have swung by up to 2
 STALLED = 1.1
 """A cycle ends once three residuals in a row have the same noise to within this factor."""
 
-SHALLOW_GAIN, DEEP_GAIN = 0.8, 0.95  # of the rms: a major cycle that leaves more ends its cycle
 _GIVING_BACK = 4  # solves: three `DAMPED_STEP`s leave under 3%, and the last may not be applied
 _SHALLOW_END = 10.0  # sigmas: a cycle before the last ends once it has cleaned this deep
 
@@ -68,6 +68,7 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
         attempt = _solve_and_subtract(imager, attempt, major_cycle)
         attempt = _with_faint_flares(imager, attempt, major_cycle)
         must_follow = _has_moved_sky(attempt.solves[-1:]) or _gains_hold_a_flare(attempt)
+        must_follow |= _is_giving_back(attempt, lambda found: found.get("variable_sources", 0) > 0)
         if major_cycle.is_last and (imager.settings.max_reads or not must_follow):
             break
         if attempt.last.kind == "survey" and not _has_passes(imager, attempt, stage, 1):
@@ -225,6 +226,8 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
         earlier = rounds[-3:][0].statistics["rms"]
         if before.statistics["rms"] < SHALLOW_GAIN * earlier:
             return False  # one round has overshot, and the gains would be judged as it left them
+    if not is_shallow and imager.was_gaining(attempt, rounds[:-1]):
+        return False
     return len(rounds) > 1 and _has_little_to_gain(attempt, rounds, is_shallow)
 
 
@@ -235,8 +238,13 @@ def _has_moved_sky(solves: list[StepOutcome]) -> bool:
 
 def _gains_hold_a_flare(attempt: Attempt) -> bool:
     """Return whether the last cycle's solves have yet to give back what they took of a flare."""
+    return _is_giving_back(attempt, lambda found: "transients" in found)
+
+
+def _is_giving_back(attempt: Attempt, measures: Callable[[safeguards.Figures], bool]) -> bool:
+    """Return whether the last cycle needs more of the solves that measure a changing sky."""
     solves = (each for each in attempt.solves if each in attempt.steps_since_forgetting)
-    measured = sum("transients" in each.statistics for each in solves)
+    measured = sum(measures(each.statistics) for each in solves)
     return not attempt.stages and 0 < measured < _GIVING_BACK
 
 

@@ -20,6 +20,8 @@ from skyfacet.workflows.selfcal.storage import expire_old_images
 UNREJECTED = "residual-unrejected"
 CORRECTED_DIRTY = f"residual-{FINAL}-0"
 
+SHALLOW_GAIN, DEEP_GAIN = 0.8, 0.95  # of the rms: a major cycle that leaves more has stalled
+
 _SAME_WEIGHT = 1e-9  # relative: the same weights may be summed in another order
 _NEARLY_SAME_WEIGHT = 0.01  # a major cycle corrects what a PSF as near as this gets wrong
 
@@ -105,6 +107,17 @@ class Imager(Cleaner[Attempt]):
             and solve.statistics.get("change_significance", math.inf) <= STILL_CHANGING
         )
 
+    def was_gaining(self, attempt: Attempt, rounds: list[StepOutcome]) -> bool:
+        """Return whether these rounds ended with a residual that was falling, but above the noise.
+
+        New gains can undo what one more round gains, so a cycle that solves then needs two stalls.
+        Thinned cycles do not, since one on all the data follows and must stall too.
+        """
+        if len(rounds) < 2 or attempt.sample:
+            return False
+        before, last = (each.statistics["rms"] for each in rounds[-2:])
+        return AT_THE_NOISE * (self.thermal_noise(attempt) or math.inf) < last < DEEP_GAIN * before
+
     def _is_large_array(self, attempt: Attempt) -> bool:
         antennas = max((each.statistics.get("antennas", 0) for each in attempt.solves), default=0)
         return bool(self.settings.thinned) and antennas > LARGE_ARRAY
@@ -146,6 +159,8 @@ class Imager(Cleaner[Attempt]):
         nearly = sigmas and found["threshold"] <= NEARLY * sigmas * found["noise"]
         deep = bool(found["converged"] or found.get("nothing_to_gain") or nearly)
         was_last = len(candidate.rounds_like(before)) >= earlier.nmiter and found["iterations"]
+        if solves and self.was_gaining(candidate, candidate.rounds_like(before)):
+            deep = False
         if was_last or found.get("out_of_iterations"):
             deep = False  # a limit ended that cycle, and not the noise
         # With few channels, the estimate is too high until the model is complete.

@@ -169,10 +169,10 @@ def refine_fast_terms(
     if any(has_curves) and amplitudes:
         voters = [0, *(1 + first for first, *_ in groups if has_curves[first])]
         votes = [(before + asked[k]).real for k in voters], [precisions[k] for k in voters]
-        curves[0] = agreed_change(*votes, new[0].real)
+        agreed = agreed_change(*votes, new[0].real)
+        new[0] = _shrunk(estimate - shared + agreed, combined, None)
         if has_neighbours:
-            curves[0] += agreed_level(*votes) - weighted_mean(new[0].real, combined, (0, 1))
-        new[0] += curves[0]
+            new[0] += agreed_level(*votes) - weighted_mean(new[0].real, combined, (0, 1))
     if np.any(flaring):
         # A flare's rows are weighted down so as not to rule other intervals, but they measure their
         # own gains best. So those are not shrunk, nor follow directions, which the flare drowns.
@@ -249,6 +249,8 @@ def refine_fast_terms(
     whole_power = float(parts[-1, ..., columns.POWER.start].sum())
     shown = (fitted.real @ basis.mean(axis=1) * good).sum(axis=2) / good.sum(axis=1).clip(1)
     shown *= np.c_[[False, *has_curves]]
+    rest = weighted_mean((before + asked[0]).real, precisions[0], 1)[:, 0] @ basis.mean(axis=1)
+    seen = np.vstack([rest, shown[1:]])
     return solutions, RefinementStatistics(
         solutions=float(((flags != Flag.NO_DATA) & ~drowned).sum()),
         good=float(good.sum()),
@@ -279,6 +281,7 @@ def refine_fast_terms(
         median_levels=median_levels(levels),
         varying=float(sum(varying)),
         light_curves=np.array([shown, np.exp(2 * shown)]) @ good.sum(axis=1),
+        changes_of_sky=np.array([seen, seen**2]) @ good.sum(axis=1),
     )
 
 

@@ -14,6 +14,9 @@ from skyfacet.science.calibration.chain import (
 from skyfacet.science.calibration.refinement.newton import SIGNIFICANT_SIGMAS
 
 _MAX_CHANGE_FOR_BANDPASS = 0.2
+_VARIABLE = 0.05  # rms, of a source's flux
+_STEADY = 0.02  # likewise: the misfit of an early model changes by this much as the Earth turns
+_VARIABLE_SIGMAS = 30.0  # of its changes: the artefacts of fainter ones are too low to be cleaned
 _LEAST_WEIGHT = 1e-12  # of the delays: one channel says nothing of a shift
 
 
@@ -49,6 +52,7 @@ class RefinementStatistics(NamedTuple):
     median_levels: Floats  # of this block's residuals, which do not add: see `loudness`
     varying: float  # parts of the image whose brightness varies as that of a line or a flare does
     light_curves: Floats  # [2, 1 + direction], of their shared log amplitudes a, and of exp(2 a)
+    changes_of_sky: Floats  # likewise, of a and a^2, with that which the rest of the sky asks for
     flag_digest: float = 0.0  # equal in two tables only if they take the same samples away
 
     @classmethod
@@ -63,6 +67,23 @@ class RefinementStatistics(NamedTuple):
             logarithms, powers = self.light_curves / self.good
             offsets[:, 0] += np.log(powers) / 2 - logarithms
         return offsets
+
+    @property
+    def variable_sources(self) -> int:
+        """The number of directions whose light curves are both large and clear."""
+        return int(np.sum(self._clear_variances[1:] > _VARIABLE**2))
+
+    def rest_varies(self, antennas: float) -> bool:
+        """Return whether the rest of the sky changes by more than so many gains share by chance."""
+        chance = 4 * self.summary().amplitude_rms ** 2 / antennas
+        return bool(self._clear_variances[0] > _STEADY**2 + SIGNIFICANT_SIGMAS * chance)
+
+    @property
+    def _clear_variances(self) -> Floats:
+        """The variance in time of each part's log flux, or 0 if that is not clear."""
+        means, squares = self.changes_of_sky / (self.good or 1)
+        variances = 4 * (squares - means**2)
+        return np.asarray(variances * (variances * self.precisions > _VARIABLE_SIGMAS**2))
 
     @property
     def scale(self) -> float:
