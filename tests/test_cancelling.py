@@ -113,7 +113,7 @@ def brightest(values: np.ndarray, weights: np.ndarray, rows: int) -> float:
     sampling = Sampling(samples.uvw, samples.frequencies, np.arange(len(values)))
     whole = Chunk(sampling, values.astype("c8"), weights.astype("f4"))
     chunks = (whole.take(slice(first, first + rows)) for first in range(0, len(values), rows))
-    found = (amplitudes_of(each, IMAGE.pixel, values.size) for each in chunks)
+    found = (amplitudes_of(each, IMAGE, values.size) for each in chunks)
     return sum(filter(None, found), Amplitudes()).brightest
 
 

@@ -30,7 +30,7 @@ Judging the spectra as a whole would have made such repeats rarer, but a spectru
 
 **What remains.** A plain invert whose density 61a1122a had already stored goes on with it. If it then cancels below that rounding, it warns.
 
-**Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the three after it, which are of dynamic spectra. `tests/service/test_dynspec_plans.py` checks their room, and a cluster that is too small for the finest kernel.
+**Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the three of dynamic spectra. `tests/service/test_dynspec_plans.py` checks their room, and a cluster that is too small for the finest kernel.
 [The fuzzer](../checked-predicts.md#the-fuzzer) now has tapers, gains, shifts and dynamic spectra.
 
 **Cost.** A density takes twice the room in the store and in a quota, and each gridder reads twice as much of it. A fine pass that changes its samples needs 40 more bytes for each sample of its largest chunk, and evaluates a chain of gains in NumPy, which is slow.

@@ -72,9 +72,7 @@ def invert(
     out, weight = _invert(data, whole, pieces, plan)
     if not bounded:
         return out
-    found = (
-        amplitudes_of(each.chunk(data), image.pixel, data.visibilities.size) for each in pieces
-    )
+    found = (amplitudes_of(each.chunk(data), image, data.visibilities.size) for each in pieces)
     amplitudes = sum(filter(None, found), Amplitudes())
 
     def error_of(pixels: NDArray[np.floating], plan: Plan, kernel: float) -> float:

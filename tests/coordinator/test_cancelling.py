@@ -301,6 +301,15 @@ def test_samples_that_are_changed_before_they_cancel(client, planes, change):
     assert outcome.error <= 1e-6 and not outcome.warned
 
 
+def test_planes_of_rows_that_are_the_same_in_every_channel_and_so_are_rounded_alike(client):
+    samples, values = twins()
+    samples, case = replace(samples, frequencies=band(600, 1e-4)), Case(client, 0, ("gains",))
+    values = np.r_[values[:45, :1], -1.015 * values[:45, :1]] * np.ones(600)
+    case.name, data = "flat-rows", Data(samples, values, np.ones(samples.shape), "twins")
+    outcome = case.image("twins", data, None, 2, cube=True)
+    assert outcome.error <= 1e-6 and not outcome.warned
+
+
 @pytest.mark.parametrize("change", ["gains", "chain", "shift"])
 def test_dynamic_spectra_of_samples_that_are_changed_before_they_cancel(client, change):
     samples, values = twins()

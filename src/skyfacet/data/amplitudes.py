@@ -108,6 +108,7 @@ class Amplitudes:
         default_factory=Evidence
     )  # or of neighbouring rows, if they are short
     pairs: Evidence = field(default_factory=Evidence)
+    repeated: float = 0.0  # what `power` gains if each run of equal values counts as one sample
 
     def __add__(self, other: Self) -> "Amplitudes":
         return Amplitudes(
@@ -117,6 +118,7 @@ class Amplitudes:
             self.rest + other.rest,
             self.fringes + other.fringes,
             self.pairs + other.pairs,
+            self.repeated + other.repeated,
         )
 
     @property
@@ -130,6 +132,11 @@ class Amplitudes:
         """A bound on that peak, in Jy/beam, for a source that the samples' noise hides."""
         share = max(self.fringes.largest_share, self.pairs.largest_share)
         return self.rest * share / (self.weight or 1)
+
+    @property
+    def run_length(self) -> float:
+        """About how many neighbouring channels have one value, and so are rounded alike."""
+        return 1 + self.repeated / (self.power or 1)
 
     def scatter(self, gridded_weight: float) -> float:
         """Return the rms, in Jy/beam, of the image of the same samples with random phases."""

@@ -182,9 +182,7 @@ class Invert(Reduce):
                 tally = replace(tally, transient_sums=tuple(sums.ravel().tolist()))
             if self.precision:
                 total = job.observation.accepted.visibilities
-                tally = replace(
-                    tally, amplitudes=amplitudes_of(chunk, job.layout.image.pixel, total)
-                )
+                tally = replace(tally, amplitudes=amplitudes_of(chunk, job.layout.image, total))
             return chunk.counted_as(tally)
 
         return weigh

@@ -29,18 +29,19 @@ _ALIASED = 0.07  # of a source, as a share of the kernel's accuracy: twice the m
 _ALIAS_IN_NORM = 5  # times a kernel's error: an alias is whole, where the source is cut by the edge
 _LEAST_ERROR = 1e-11  # of a source, since a facet's window magnifies the rounding of doubles
 _ROUNDED = 3e-8  # the rms error of a product in single precision
+_EQUAL = 2e-7  # the share by which making up for rounded weights may part equal values
 _HIGHEST_NOISE = 4  # times its rms
 _ROUNDED_RAYS = 0.1  # the same of rays and lattices, as a share of an accuracy of 1e-6 or finer
 _FINE_KERNELS = 1e-7  # an accuracy beyond which there are no rays
 _OWN_PEAK = 0.25  # an image's error from what lies inside it, as a share of the kernel's accuracy
 
 
-def amplitudes_of(chunk: Chunk, pixel: float, visibilities: int) -> Amplitudes | None:
+def amplitudes_of(chunk: Chunk, image: ImageGeometry, visibilities: int) -> Amplitudes | None:
     """Measure a sample of a chunk, or return None if other chunks stand for it.
 
     Args:
         chunk: The samples that are gridded, with their imaging weights.
-        pixel: The image's scale in radians, which says what is on the grid.
+        image: Its scale says what is on the grid.
         visibilities: Of the whole pass.
     """
     size = chunk.visibilities.size
@@ -50,10 +51,13 @@ def amplitudes_of(chunk: Chunk, pixel: float, visibilities: int) -> Amplitudes |
     wanted = int(min(_SAMPLES * max(chance, 1), _MOST_SAMPLES))
     dice = np.random.default_rng(chunk.sampling.seed)
     rows, channels, length = _choose(chunk.sampling, wanted, dice)
-    values, weights = _as_gridded(chunk, rows, pixel)
+    values, weights = _as_gridded(chunk, rows, image.pixel)
     # Every channel counts towards these, since those that are scored may be the faint ones.
     stands_for, sizes = size / values.size / min(chance, 1), weights * np.abs(values)
     sums = stands_for * float(weights.sum()), stands_for * float(np.sum(sizes**2))
+    rates = np.hypot(*chunk.sampling.uvw[rows].T[:2]) * (image.size * image.pixel / SPEED_OF_LIGHT)
+    cells = np.floor(np.outer(rates, chunk.sampling.frequencies))
+    repeated = stands_for * _repeated_power(values, sizes, cells)
     total, stands_for = stands_for * float(sizes.sum()), stands_for * len(values.T) / len(channels)
     values = values[:, channels].reshape(-1, length)
     weights = stands_for * weights[:, channels].reshape(-1, length)
@@ -64,8 +68,8 @@ def amplitudes_of(chunk: Chunk, pixel: float, visibilities: int) -> Amplitudes |
         fringes = _pairs(values.T.ravel(), weights.T.ravel())
     pairs = _pairs(values.ravel(), weights.ravel())
     if share := max(fringes.share, pairs.share):
-        return Amplitudes(*sums, source=share * total)
-    return Amplitudes(*sums, rest=total, fringes=fringes, pairs=pairs)
+        return Amplitudes(*sums, source=share * total, repeated=repeated)
+    return Amplitudes(*sums, rest=total, fringes=fringes, pairs=pairs, repeated=repeated)
 
 
 def sums_of_prediction(values: NDArray[np.complex64]) -> PredictedSums:
@@ -111,7 +115,8 @@ def image_error(
     of_hidden = max(kernel.worst_relative_error, _LEAST_ERROR)
     steady = max(of_source * amplitudes.brightest, of_hidden * amplitudes.hidden)
     of_rays = _ROUNDED_RAYS * min(kernel_accuracy, 1e-6) * (kernel_accuracy > _FINE_KERNELS)
-    rms = (aliased + math.hypot(roundings * _ROUNDED, of_rays)) * amplitudes.scatter(weight)
+    rounded = roundings * _ROUNDED * math.sqrt(amplitudes.run_length)
+    rms = (aliased + math.hypot(rounded, of_rays)) * amplitudes.scatter(weight)
     return ImageError(steady, _HIGHEST_NOISE * rms, rms)
 
 
@@ -169,6 +174,22 @@ def _as_gridded(
     if chunk.factors is not None:
         values *= np.where(weights.any(axis=1), chunk.factors[rows], 0)[:, None]
     return values, weights
+
+
+def _repeated_power(
+    values: NDArray[np.complex128], sizes: NDArray[np.float64], cells: NDArray[np.float64]
+) -> float:
+    """Return what joining each run of equal [row, channel] values adds to their sizes' squares.
+
+    A run ends with its uv cell, since errors that lie further apart do not add up in an image.
+    """
+    begins = np.ones(values.shape, bool)
+    begins[:, 1:] = _powers(np.diff(values)) >= _EQUAL**2 * _powers(values[:, 1:])
+    begins[:, 1:] |= np.diff(cells) != 0
+    if begins.all():
+        return 0.0
+    runs = np.add.reduceat(sizes.ravel(), np.flatnonzero(begins))
+    return float(np.sum(runs**2) - np.sum(sizes**2))
 
 
 def _ranks(values: NDArray[np.float64]) -> NDArray[np.intp]:
