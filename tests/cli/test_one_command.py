@@ -5,10 +5,15 @@ import re
 from pathlib import Path
 
 import numpy as np
+import pytest
 from astropy.io import fits
 from casacore.tables import makecoldesc
 
 from skyfacet import reference
+from skyfacet.cli.files import observation_names
+from skyfacet.client import Client
+from skyfacet.client.ingest import open_files
+from skyfacet.errors import ConflictError
 from skyfacet.formats.ms import write_simulation
 from tests.cli.test_main_job import IMAGE, SIMULATION, expected_image
 from tests.support.clusters import local_cluster
@@ -55,6 +60,24 @@ def test_a_file_is_ingested_once_and_again_only_when_its_data_change(tmp_path):
         twice = fits.getdata(tmp_path / "twice.fits")[0, 0]
         assert reference.error(twice, 2 * np.asarray(expected_image())) <= 1e-6
         assert observations() == 2
+
+
+def test_a_file_is_ingested_again_once_its_feeds_or_antennas_have_been_corrected(
+    tmp_path, monkeypatch
+):
+    write_simulation(SIMULATION, path := tmp_path / "obs.ms")
+    monkeypatch.setenv("SKYFACET_HOME", str(home := tmp_path / "home"))
+    with local_cluster(home, nodes=1, cores_per_node=1), Client(home=home) as client:
+        client.ingest(open_files([path]), "named")
+        names = [*observation_names([str(path)], None, None)]
+        for name, column, change in ("FEED", "RECEPTOR_ANGLE", 1.5), ("ANTENNA", "POSITION", 50):
+            with edit(path, name) as table:
+                table.putcol(column, table.getcol(column) + change)
+            names += observation_names([str(path)], None, None)
+            with pytest.raises(ConflictError, match="feeds have changed"):
+                client.ingest(open_files([path]), "named")
+        assert len(set(names)) == 3 and client.contents(names[1]).feed_angle == 1.5
+        assert observation_names([str(path)], None, None) == names[2:]
 
 
 def test_a_job_on_a_file_sends_again_what_the_store_has_lost(tmp_path):

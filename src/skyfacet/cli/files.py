@@ -199,6 +199,18 @@ def _has_the_same_weights(
     return all(file.from_sigma == from_sigma for each in read for file in each.files)
 
 
+def _has_the_array(
+    client: Client, observation: ObservationInfo, files: Sequence[ChunkedFile]
+) -> bool:
+    """Return whether the files' site and feeds are those ingested, as far as that is known yet."""
+    from skyfacet.data.contents import has_array_of
+
+    with suppress(DamagedError, NotFoundError):  # it is then mended, or ingested again
+        if observation.state == "sealed":
+            return has_array_of(client.contents(observation.name), [e.contents for e in files])
+    return True
+
+
 def _reuse(client: Client, name: str, files: Sequence[ChunkedFile]) -> str:
     _remark(f"Using the observation {name}, which was ingested earlier.")
     siblings = (_observation(client, stokes_name(name, each)) for each in files[0].stokes)
@@ -273,6 +285,8 @@ def _ingest_once(files: Sequence[ChunkedFile], preferred: Sequence[str]) -> str:
             name = f"{stem}-{digest[:10]}"
             found = {each: _observation(client, each) for each in stokes_sibling_names(name)}
             is_taken = any(one and not is_ours(one, name) for one in found.values())
+            first = next(filter(None, found.values()), None)
+            is_taken = is_taken or bool(first and not _has_the_array(client, first, files))
             if is_taken or name in _REUSED.beyond_mending:
                 digest = checksum(digest.encode())
                 continue

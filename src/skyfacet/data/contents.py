@@ -17,6 +17,7 @@ MAX_DUMPS = 2**17
 LOWEST_FREQUENCY, HIGHEST_FREQUENCY = 1e-3, 1e18
 """The limits of a channel's frequency, in Hz. Far beyond them, powers of their ratios overflow."""
 
+_SAME_SITE = 1.0  # metres
 _SAME_FEED_ANGLE = math.radians(0.1)
 
 
@@ -95,6 +96,14 @@ class Contents:
 
     def window(self, number: int) -> Window | None:
         return next((window for window in self.windows if window.number == number), None)
+
+
+def has_array_of(whole: Contents, parts: Sequence[Contents]) -> bool:
+    """Return whether an observation has its files' site and feeds, which no fingerprint holds."""
+    site = next((each.site for each in parts if each.site), None)
+    angle = shared_feed_angle([each.feed_angle for each in parts])
+    metres = math.dist(whole.site or (0, 0, 0), site or (0, 0, 0))
+    return metres < _SAME_SITE and whole.feed_angle == angle
 
 
 def is_on_earth(site: Iterable[float]) -> bool:
