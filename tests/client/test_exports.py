@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from casacore.tables import makecoldesc
 
+from skyfacet.cli import app
 from skyfacet.client import Client
 from skyfacet.client.corrected import destinations
 from skyfacet.client.ingest import open_files
@@ -250,6 +251,20 @@ def test_a_set_that_was_ingested_with_an_h5parm_is_exported_with_it(client, path
     h5parm.unlink()
     with pytest.raises(BadInputError, match=r"H5parm .*g\.h5.*put it back"):
         client.export_corrected(run, path, residual=True)
+
+
+def test_no_command_replaces_the_h5parm_that_its_export_has_yet_to_read(
+    cluster, client, path, monkeypatch
+):
+    monkeypatch.chdir(path.parent)
+    monkeypatch.setenv("SKYFACET_HOME", str(cluster.home))
+    first = done(client, client.solve(ingested(client, path), sky(), Calibration()))
+    app(f"export {first} --gains sky-gains.h5".split(), standalone_mode=False)
+    name = ingested(client, path, gains="sky-gains.h5")
+    second = done(client, client.solve(name, sky(), Calibration()))
+    for line in f"selfcal {name} -o sky.fits", f"export {second} --gains sky-gains.h5":
+        with pytest.raises(BadInputError, match="which this command reads"):
+            app(f"{line} --to-ms obs.ms".split(), standalone_mode=False)
 
 
 def test_a_residual_lacks_only_the_continuum_of_a_run_that_has_one(cluster, client, path):

@@ -195,6 +195,9 @@ def export(
             from skyfacet.client.corrected import check_kind
 
             check_kind(status, residual, write_flags or bool(copy_to))
+            inputs += side_files.h5parms_of(client, (each.name for each in status.observations))
+            beside = side_files.found_beside(output, gains=bool(status.chief_gains))
+            protect(inputs, [table, plot, *beside])
         # With -o, a product that is no table of gains names the image, and not the gains.
         applied = product if product in status.gain_tables or not output else None
         if table:

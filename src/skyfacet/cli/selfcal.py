@@ -107,6 +107,8 @@ def selfcal(
         cleaning.check_beam(client, client.find(names), primary_beam, aim)
         if to_ms:
             outputs.check_corrected_output(client, names, to_ms, to_column, write_flags, copy_to)
+            inputs += side_files.h5parms_of(client, names)
+            protect(inputs, side_files.found_beside(output))
         done = parent.cycle if parent else 0
         chosen = cycles_asked(context, count, cycle, final, solving, done)
         if parent:
