@@ -132,8 +132,10 @@ class MinorCycle(ResidualOperation):
         before = math.inf if self.noise_before is None else self.noise_before
         surveys, sidelobe = box_statistics(reports), materials.sidelobe
         left = self.cleaning.iteration_limit(job.layout.image.size**2) - self.iterations_done
+        # A given model may leave no empty sky, by which to tell that noise has been fitted.
+        thermal = (self.thermal_noise or 0.0) * self.goes_on
         orders = choose_minor_cycle_limits(
-            self.cleaning, surveys, sidelobe, left, before, bool(materials.joined)
+            self.cleaning, surveys, sidelobe, left, before, bool(materials.joined), thermal
         )
         orders = replace(orders, even_if_sparse=self.even_if_sparse)
         return replace(orders, iterations=0) if self._nothing_to_gain(job, reports) else orders

@@ -74,8 +74,6 @@ class Restore(ResidualOperation):
     given_model: Input | None = None
     """The user's model, with whose peaks both images are compared."""
     rounds: tuple[CleaningDepth, ...] = ()  # that have made the model
-    thermal_noise: float | None = None  # Jy/beam, of the residual
-    goes_on: bool = False  # from a model that the run was given
 
     @property
     def planes(self) -> int:

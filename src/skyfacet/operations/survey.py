@@ -54,6 +54,7 @@ class CleaningInputs:
     outside: tuple[tuple[float, ...], ...] = ()
     """What the gains subtracted: l, m, and Jy in each of the `joined` and the whole band."""
     transients: tuple[SubtractedTransient, ...] = ()  # that the residual lacks
+    goes_on: bool = False  # see `ResidualOperation`
 
 
 class FacetStatistics(NamedTuple):
@@ -103,9 +104,15 @@ class FacetBoxes:
             allowed = None if mask is None else mask[place]
             flat = box, residual[place], model[place], allowed, self.beam
             self._scenes.append(
-                JoinedBoxImages(*flat, residuals[:, *place], terms[:, *place], spectra)
+                JoinedBoxImages(
+                    *flat,
+                    residuals[:, *place],
+                    terms[:, *place],
+                    spectra,
+                    goes_on=materials.goes_on,
+                )
                 if spectra and materials.joined
-                else BoxImages(*flat)
+                else BoxImages(*flat, goes_on=materials.goes_on)
             )
 
     @property
@@ -218,6 +225,8 @@ class ResidualOperation(PerFacet):
     model: Input | None = None
     mask: Input | None = None  # an image that is 0 where nothing may be cleaned
     band_edges: tuple[float, ...] = ()  # of the residual's sub-bands, in Hz
+    goes_on: bool = False  # from a model that the run was given
+    thermal_noise: float | None = None  # Jy/beam, of the residual
 
     def effort(self, data: Dataset) -> float:
         return 1e-6 * data.pixels
@@ -235,11 +244,15 @@ class ResidualOperation(PerFacet):
         wanted = self.cleaning.terms_for(self.band_edges)
         count = max(wanted, model.terms.ordinary_count if model and model.terms else 1)
         if count == 1 and not weighted:
-            return CleaningInputs(residual, model and model.term(0), mask, beam)
+            return CleaningInputs(
+                residual, model and model.term(0), mask, beam, goes_on=self.goes_on
+            )
         pointing = residual.pointing
         bands = [*weighted.values()] or weighted_bands(residual.band_weights, pointing)
         spectra = BandModel(TaylorTerms(pointing.frequency, count), bands, wanted)
-        return CleaningInputs(residual, model, mask, beam, spectra, tuple(weighted))
+        return CleaningInputs(
+            residual, model, mask, beam, spectra, tuple(weighted), goes_on=self.goes_on
+        )
 
     def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
         def measure(scene: BoxImages) -> ResidualStatistics:

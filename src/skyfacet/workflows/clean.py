@@ -158,9 +158,7 @@ class Cleaner(Generic[C]):
         restore = Restore(**self._images(candidate), cleaning=cleaning, gains=gains, **rival)
         found = [each.statistics for each in candidate.rounds if each.statistics["iterations"]]
         rounds = (CleaningDepth(e["noise"], e.get("threshold", 0.0)) for e in found)
-        thermal = candidate.residual.statistics.get("thermal_noise")
-        goes_on = bool(self.settings.model)
-        restore = replace(restore, rounds=tuple(rounds), thermal_noise=thermal, goes_on=goes_on)
+        restore = replace(restore, rounds=tuple(rounds))
         candidate = self.run(candidate, name, restore, self._cleaning_dataset(candidate))
         last = next(each for each in reversed(self.history.outcomes) if each.kind == "model")
         if last in candidate.rounds and not last.data.thin and self.has_diverged(candidate, last):
@@ -338,6 +336,8 @@ class Cleaner(Generic[C]):
             "model": candidate.model,
             "mask": self.settings.mask,
             "band_edges": self.settings.band_edges,
+            "goes_on": bool(self.settings.model),
+            "thermal_noise": candidate.residual.statistics.get("thermal_noise"),
         }
 
     def _cleaning_dataset(self, candidate: C) -> Dataset:

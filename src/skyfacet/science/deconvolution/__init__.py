@@ -236,6 +236,7 @@ def choose_minor_cycle_limits(
     iterations_left: int,
     noise_before: float,
     joined: bool = False,
+    thermal: float = 0.0,
 ) -> MinorCycleLimits:
     """Choose the threshold and limits of the next round of minor cycles.
 
@@ -246,6 +247,7 @@ def choose_minor_cycle_limits(
         iterations_left: The minor iterations that earlier rounds have not spent.
         noise_before: The previous major cycle's noise, in Jy/beam.
         joined: Whether sub-bands are joined. Gaussians are then sought in every box.
+        thermal: The thermal noise in Jy/beam, if no automatic threshold need follow a lower one.
     """
     noise = median_noise(surveys)
     mask_level = (cleaning.auto_mask or 0) * noise
@@ -257,6 +259,7 @@ def choose_minor_cycle_limits(
     # Early on, the noise is mostly sidelobes, and an automatic threshold will fall with it.
     settled = noise > _SETTLED * noise_before or has_fitted_noise(surveys)
     last = threshold == cleaning.threshold or (threshold == automatic and settled)
+    last |= noise < _FITTED * thermal and threshold <= (cleaning.auto_threshold or 0) * thermal
     left, boxes = max(iterations_left, 0), sum(each > threshold for each in peaks)
     if every_box := joined and bool(cleaning.multiscale) and left >= 3 * len(peaks):
         boxes = len(peaks)

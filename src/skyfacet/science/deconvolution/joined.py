@@ -121,7 +121,9 @@ class JoinedBoxImages(BoxImages):
         if isinstance(scene, JoinedBoxImages):
             return scene
         flat = scene.box, scene.residual, scene.model, scene.mask, scene.beam
-        return cls(*flat, scene.residual[None], scene.model[None], BandModel.flat())
+        return cls(
+            *flat, scene.residual[None], scene.model[None], BandModel.flat(), goes_on=scene.goes_on
+        )
 
     @property
     def components(self) -> Pixels:
@@ -208,7 +210,7 @@ class JoinedBoxImages(BoxImages):
 
     def _masks(self, cleaning: Cleaning) -> BoxMasks:
         if not cleaning.multiscale:
-            return BoxMasks(self.mask, dilate(self.model_above_noise_mask), None)
+            return BoxMasks(self.mask, dilate(self.source_mask), None)
         smooth = np.where(self._sharp, 0, self.model)
-        compact = dilate(self.model_above_noise_mask & self._sharp)
+        compact = dilate(self.source_mask & self._sharp)
         return BoxMasks(self.mask, compact, smooth if smooth.any() else None)

@@ -7,7 +7,7 @@ seam is thus found from both sides, and each of its pixels is kept once.
 
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property, reduce
 from itertools import pairwise, product
 from operator import or_
@@ -18,7 +18,7 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
-from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.sky import HALF_POWER, ImageGeometry
 from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits, ResidualStatistics
 from skyfacet.science.deconvolution.subpixel import SubBands, refit_bright_points
 
@@ -125,6 +125,7 @@ class BoxImages:
     model: Pixels
     mask: NDArray[np.bool_] | None  # the user's
     beam: float  # its width, in pixels
+    goes_on: bool = field(default=False, kw_only=True)  # from a model that the run was given
 
     @property
     def components(self) -> Pixels:
@@ -144,10 +145,23 @@ class BoxImages:
         """
         return np.abs(self.model) * self.beam**2 > self.noise
 
+    @cached_property
+    def source_mask(self) -> NDArray[np.bool_]:
+        """That part of `model_above_noise_mask` which is more than a given model's ripples.
+
+        A listed point between pixels is drawn with wide ripples, which the beam smooths away.
+        """
+        if not self.goes_on:
+            return self.model_above_noise_mask
+        sigma = self.beam / math.sqrt(2 * HALF_POWER)
+        smoothed = scipy.ndimage.gaussian_filter(self.model, sigma)
+        shows = np.abs(smoothed, out=smoothed) > self.noise / (math.tau * sigma**2)
+        return self.model_above_noise_mask & shows
+
     def survey(self, negative: bool) -> ResidualStatistics:
         inner = self.box.inner
         heights = self._masked_heights(negative)[inner]
-        modelled = dilate(self.model_above_noise_mask)[inner]
+        modelled = dilate(self.source_mask)[inner]
         is_crowded = _FEWEST_PIXELS < np.count_nonzero(modelled) < modelled.size - _FEWEST_PIXELS
         return ResidualStatistics(
             noise=self.noise,
@@ -202,7 +216,7 @@ class BoxImages:
         inner, heights = self.box.inner, self._masked_heights(cleaning.negative)
         allowed = self.mask
         if orders.mask_level:
-            allowed = dilate(self.model_above_noise_mask | (heights >= orders.mask_level))
+            allowed = dilate(self.source_mask | (heights >= orders.mask_level))
             allowed &= True if self.mask is None else self.mask
             heights = heights * allowed
         if not orders.iterations or heights[inner].max() <= orders.threshold:
