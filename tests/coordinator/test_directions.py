@@ -3,9 +3,12 @@
 import math
 import shutil
 from collections.abc import Iterator
+from contextlib import nullcontext
 from copy import copy
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -22,7 +25,12 @@ from skyfacet.formats.ms import write_simulation
 from skyfacet.science.calibration import Calibration, SkyCircle
 from skyfacet.science.calibration.chain import towards
 from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.mosaic import SkyGrid
+from skyfacet.service.workflows import subtracted_sources
 from skyfacet.simulate import Simulation
+from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.images import write_tile
+from skyfacet.store.memory import MemoryStore
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
 from tests.support.measurement_sets import edit
@@ -257,6 +265,23 @@ def test_nor_is_one_at_a_models_edge_or_a_part_of_one(client, chain, margin, sha
     pixels[74 + margin, margin - 16] = share * FLUX
     with pytest.raises(BadInputError, match="which the gains subtract too"):
         client.invert("sky", IMAGE, gains=chain, subtract=model_of(pixels, image))
+
+
+@pytest.mark.parametrize("share", [0, 1, 10], ids=["nothing", "the source", "a bright neighbour"])
+def test_nor_is_one_on_the_last_pixels_of_the_image_that_was_solved_on(share, monkeypatch) -> None:
+    l, m, pointing = 63.5 * PIXEL, 0.0, SKY.pointing
+    source = SimpleNamespace(name="A", l=l, m=m)
+    gains = mock.Mock(**{"chain.outside_for.return_value": [source]})
+    gains.solving.intervals.bands = [(1e9, 2e9)]
+    monkeypatch.setattr(subtracted_sources, "flux_of", lambda *_: np.ones(1))
+    store, pixels = MemoryStore(), np.zeros((128, 128), np.float32)
+    pixels[64, :2] = share / 2
+    tiles = (write_tile(store, "models/m", pixels, 128, "float32"),)
+    given = StoredImage(IMAGE, pointing, 128, "float32", tiles), SkyGrid(IMAGE, pointing.direction)
+    with pytest.raises(BadInputError, match="subtract too") if share == 1 else nullcontext():
+        subtracted_sources._require_model_lacks(
+            mock.Mock(**{"context.store": store}), gains, *given
+        )
 
 
 @pytest.fixture(scope="module")

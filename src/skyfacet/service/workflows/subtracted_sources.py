@@ -114,7 +114,7 @@ def _require_model_lacks(
     """Raise if a model holds one of the sources too.
 
     Within the image that was `solved` on, it may rightly have a neighbour of the source. So there
-    it is allowed more flux, and any at all at its own edge.
+    it is allowed more flux, and at its own edge any but that of a source on its last pixels.
     """
     assert gains.chain
     band = gains.solving.intervals.bands[0]
@@ -126,7 +126,8 @@ def _require_model_lacks(
             l, m, _ = direction_cosines(*place, solved.centre).tolist()
             held += flux / whole
             beyond += flux / whole * is_outside(solved.geometry, l, m, rim=0.5)
-        if beyond > _HELD_BEYOND or (held > _HELD and not is_at_edge):
+        is_same = abs(held - 1) < _HELD and not is_outside(model.geometry, each.l, each.m, rim=1)
+        if beyond > _HELD_BEYOND or is_same or (held > _HELD and not is_at_edge):
             raise BadInputError(
                 f"The model has the source {each.name}, which the gains subtract too: take it out "
                 "of the model, or subtract a run that was cleaned with these gains."
