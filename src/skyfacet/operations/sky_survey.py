@@ -5,6 +5,7 @@ Gridders draw the sample, and the last facet searches it. See `calibration.sky_s
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -31,9 +32,10 @@ from skyfacet.operations.solve import Solver
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
 from skyfacet.science.calibration import GainSummary, transients
 from skyfacet.science.calibration.chain import FAST_TERMS, BandpassBins, Floats
-from skyfacet.science.calibration.directions import Chain, SurveyedSky
+from skyfacet.science.calibration.directions import Chain, PointSource, SurveyedSky
 from skyfacet.science.calibration.faint_flares import find_flares
 from skyfacet.science.calibration.gain_table import SOLUTION, chain_dtype
+from skyfacet.science.calibration.outside import MAX_ARTEFACT, pixels_about
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples, averaged
 from skyfacet.science.calibration.sky_survey import survey, without_made_flares
@@ -42,6 +44,7 @@ from skyfacet.science.calibration.subtraction import Block, Subtraction
 from skyfacet.science.calibration.sweep import Swept
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.gains import TILE_BYTES
+from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store
 from skyfacet.transform import Subgrid
 
@@ -61,6 +64,7 @@ class SkySurvey(Reduce):
     gains: Input | None = None  # by which the data are corrected
     uncorrected: Input | None = None  # the survey of the same data without those gains
     judges_edge: bool = False  # it decides which points at the image's edge count as outside
+    given_model: Input | None = None  # the user's, which may have such a point already
     survey: Input | None = None
 
     def result_bytes(self, data: Dataset) -> int:
@@ -94,7 +98,8 @@ class SkySurvey(Reduce):
             sky = Pursuit(samples, job.layout.image, band, coarse_image)
             if not (self.model or self.survey):
                 first = surveyed_sky(self.uncorrected, store) if self.uncorrected else known
-                seen = survey(sky, bool(self.gains), None if self.judges_edge else first.outside)
+                earlier = None if self.judges_edge else first.outside
+                seen = survey(sky, bool(self.gains), earlier, partial(self._is_given, store, sky))
                 return without_made_flares(with_sparse_flares(sky, seen), first, sky.image.pixel)
             found = [transients.refit(sky, e) if e.is_loud else e for e in known.transients]
             if self.model:
@@ -103,6 +108,14 @@ class SkySurvey(Reduce):
                 found += find_flares(sky, found)
         return replace(known, transients=tuple(found))
 
+    def _is_given(self, store: Store, sky: Pursuit, point: PointSource) -> bool:
+        """Return whether the user's model may have some of a point."""
+        if not self.given_model:
+            return False
+        model = self.given_model.image(store)
+        pixels = read_region(store, model, *pixels_about(model.geometry, point.l, point.m))
+        return bool(model.listed or abs(pixels.sum()) > MAX_ARTEFACT * abs(sky.flux_of(point)))
+
 
 @dataclass(frozen=True, kw_only=True)
 class InvertAndSurvey(Invert):
@@ -110,6 +123,7 @@ class InvertAndSurvey(Invert):
 
     solver: Solver  # as for `SkySurvey`
     judges_edge: bool = False  # likewise
+    given_model: Input | None = None
 
     def grid(self, unit: Unit) -> Gridding:
         sample, prepare = _UnitSample(self._survey, unit), unit.cached(self.chunk_preparer)
@@ -129,7 +143,9 @@ class InvertAndSurvey(Invert):
 
     @property
     def _survey(self) -> SkySurvey:
-        return SkySurvey(solver=self.solver, judges_edge=self.judges_edge)
+        return SkySurvey(
+            solver=self.solver, judges_edge=self.judges_edge, given_model=self.given_model
+        )
 
 
 class _UnitSample:

@@ -40,10 +40,19 @@ _LEAST_OFFSET = 0.01  # pixels, to about which a fit converges
 _UNRESOLVED = 0.98  # of its flux, on the longest baselines: pixels hold a wider source better
 _MAX_OTHERS = 16
 
+OWN_PIXELS = 4
+"""How far from a source a model's pixels are taken to be its own."""
+
 
 def is_outside(image: ImageGeometry, l: float, m: float, rim: float = _RIM) -> bool:
     """Return whether a place is over `rim` pixels beyond the middles of the outermost ones."""
     return bool(_beyond(image, l, m).max() > rim)
+
+
+def pixels_about(image: ImageGeometry, l: float, m: float) -> list[slice]:
+    """Return the rows and the columns within `OWN_PIXELS` of a place."""
+    middles = (round(image.size / 2 + each / image.pixel) for each in (m, -l))
+    return [slice(max(e - OWN_PIXELS, 0), max(e + OWN_PIXELS + 1, 0)) for e in middles]
 
 
 def is_off_the_last_pixels(sky: Pursuit, point: PointSource) -> bool:

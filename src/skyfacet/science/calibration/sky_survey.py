@@ -4,7 +4,7 @@ That is bright sources outside the image, lines and flares. See docs/selfcal.md.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -32,17 +32,21 @@ sky that they lack. On sparse east-west arrays false ones had 2, and true ones o
 
 
 def survey(
-    sky: Pursuit, is_corrected: bool, earlier: Sequence[Direction] | None = ()
+    sky: Pursuit,
+    is_corrected: bool,
+    earlier: Sequence[Direction] | None = (),
+    is_modelled: Callable[[PointSource], bool] = lambda _: False,
 ) -> SurveyedSky:
     """Survey a sample of the data. The points inside are listed only beside other findings.
 
     Gains hide how uncertain a place is. So given the sources of an `earlier` survey, a point at the
-    edge counts as outside only if it is one of them. With None, this sample decides.
+    edge counts as outside only if it is one of them. With None, this sample decides, for any
+    that the user's model lacks.
     """
 
     def at_edge(point: PointSource) -> bool:
         if earlier is None:
-            return is_off_the_last_pixels(sky, point)
+            return is_off_the_last_pixels(sky, point) and not is_modelled(point)
         places = ((e.l, e.m) for e in earlier if not is_outside(sky.image, e.l, e.m))
         return any(math.dist(each, (point.l, point.m)) < sky.image.pixel for each in places)
 

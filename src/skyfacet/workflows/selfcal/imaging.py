@@ -40,8 +40,9 @@ class Imager(Cleaner[Attempt]):
             dirty = replace(self.imaging(candidate, data), precision=precision)
             if self.settings.surveys and name == self.settings.first_image:
                 solver = self.settings.stages[0].solver
-                is_free = not self.settings.model  # which may hold a point at the edge already
-                dirty = InvertAndSurvey(**vars(dirty), solver=solver, judges_edge=is_free)
+                dirty = InvertAndSurvey(
+                    **vars(dirty), solver=solver, judges_edge=True, given_model=self.settings.model
+                )
             candidate = self.run(candidate, name, dirty, data)
         return candidate
 
