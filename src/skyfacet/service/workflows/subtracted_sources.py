@@ -16,7 +16,7 @@ from skyfacet.data.sky import Direction, separation
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Plan
 from skyfacet.science.calibration.chain import flux_of
-from skyfacet.science.calibration.outside import is_outside, on_pixels
+from skyfacet.science.calibration.outside import OWN_PIXELS, is_outside, on_pixels, pixels_about
 from skyfacet.science.mosaic import Floats, SkyGrid
 from skyfacet.service.description import describe
 from skyfacet.service.extents import extent_of
@@ -27,7 +27,6 @@ from skyfacet.state.images import read_region
 from skyfacet.store import read
 
 _BEAMS = 2.0  # within which a place or a listed source is that of a subtracted one
-_PIXELS = 4  # likewise, for a model's pixels
 _HELD = 0.5  # of a source's flux: a model with more has that source
 _HELD_BEYOND = 0.05  # likewise, beyond the image of the solve
 
@@ -121,7 +120,9 @@ def _require_model_lacks(
     frequencies = np.linspace(*band)
     for each in gains.chain.outside_for(model.pointing):
         whole, held, beyond = float(flux_of(each, band, frequencies).mean()) or math.inf, 0.0, 0.0
-        is_at_edge = not model.listed and is_outside(model.geometry, each.l, each.m, rim=-_PIXELS)
+        is_at_edge = not model.listed and is_outside(
+            model.geometry, each.l, each.m, rim=-OWN_PIXELS
+        )
         for place, flux in _components_near(builder, model, each.l, each.m, frequencies):
             l, m, _ = direction_cosines(*place, solved.centre).tolist()
             held += flux / whole
@@ -143,8 +144,7 @@ def _components_near(
         near = _are_at(builder, direction_at(l, m, data.direction), places)
         for source in compress(model.listed, near):
             yield source.direction, float(source.flux(data.stokes, frequencies).mean())
-    middles = (round(image.size / 2 + each / image.pixel) for each in (m, -l))
-    rows, columns = (slice(max(e - _PIXELS, 0), max(e + _PIXELS + 1, 0)) for e in middles)
+    rows, columns = pixels_about(image, l, m)
     pixels = read_region(builder.context.store, model, rows, columns)
     for y, x in np.argwhere(pixels).tolist():
         north, west = image.pixel * (np.add([y, x], [rows.start, columns.start]) - image.size / 2)
