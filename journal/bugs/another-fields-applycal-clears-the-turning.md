@@ -16,7 +16,11 @@ It also found that `applymode='flagonly'` cleared a turning, although it writes 
 All of those are mended, and are cases of the test.
 
 **Not covered.** `partition` renumbers fields and writes nothing in HISTORY. That shows only if a task names a number that the set no longer has. Otherwise it can exchange a turned field with one that is not.
-Its HISTORY then equals a sound set's. Distrusting the numbers in every joined set would cover most such cases, but would refuse sound ones, and has not been tried. The expected failure is `test_a_field_stays_turned_after_a_renumbering_that_left_no_record`.
+
+**A set cannot decide that.** With CASA 6.7.0, we turned field 1 of three and then took fields 1 and 2 by `partition(createmms=False)`. We also did the same in the other order, which turns the other field.
+After a `split` of each, every column of every table was the same in the two, apart from the visibilities and the times in HISTORY. So any rule is wrong for one of them, or refuses sound fields.
+Before the `split`, they also differed in the name of the corrected column's storage manager. That says which task made the column, and not which wrote it last, so we did not use it. A joined set's HISTORY also names one of its parts if `applycal` came later, which could decide some of those sets, and was not tried.
+Selecting fields by name avoids the doubt. The expected failure is `test_a_field_stays_turned_after_a_renumbering_that_left_no_record`.
 
 **Test.** `tests/polarisation/test_odd_tables.py::test_a_task_of_casa_turns_and_clears_only_the_fields_that_it_selected`
 
