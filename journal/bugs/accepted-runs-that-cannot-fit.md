@@ -9,7 +9,7 @@ Found by: a large self-calibration that [filled its store](../what-a-run-keeps.m
 **Cause.** The room was looked at before a submission's commit, with nothing to tie the two together, and never again.
 
 **Fix.** [A run has a grant](../one-account.md), and of two large grants at once, one loses its commit. An admin's run is refused unless its largest step fits. A step that would outgrow the grant waits for spare room, and the run fails if none comes.
-A later tester showed that an admin's `invert --psf` was still accepted with room for only one of its two images, and failed half way. The images that a run begins with must now fit together.
+A later tester showed that an admin's `invert --psf` was still accepted with room for only one of its two images, and failed half way. All the images that a run makes before it cleans or solves must now fit together.
 
 **Test.** In `tests/service/test_users.py`, `test_of_two_runs_that_are_submitted_at_once_only_one_gets_the_last_room` and `test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit`.
 The latter replaces a test which demanded that an image of 16 MiB be accepted for a store of 4 MiB. Also `tests/simulation/test_room.py::test_a_run_that_outgrows_its_room_goes_on_if_some_is_freed_or_else_ends`.

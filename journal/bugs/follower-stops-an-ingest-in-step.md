@@ -10,8 +10,11 @@ A cube had the opposite fault. Its owner's unrelated ingest took the room of its
 **Cause.** Both rules guessed from names whether the seal waits for an upload. Batches were given up only for the data's Stokes parameters, and scratch for any ingest of the same owner.
 
 **Fix.** `service/following_room.py` has one rule: a follower gives its room to an upload that its seal waits for, if that room is enough.
-That is known at once of its own ingest and Stokes parameters. For any other upload by someone who may send to that ingest, it is observed: the followed ingest takes nothing for 20 s from a refusal.
-The refusal is noted in the run's record, since each try may go to another node. A cube's share of a quota goes by the same rule.
+That is known at once of its own ingest and Stokes parameters. For another ingest of the same owner it is observed: the followed ingest takes nothing for 20 s from a refusal. For an admin's upload to another owner's, that is 30 minutes.
+The refusal is noted in the run's record, since each try may go to another node. So is the outcome, so that no later chunk waits. A cube's share of a quota goes by the same rule.
+
+A review of the first version found two faults. It allowed any admin the 20 s, so an archive took the room of a run whose sender was restarting.
+And a follower freed all its room at once, which went to whoever was retrying. It now drops its batches, or else gives just what the upload lacks.
 
 | also weighed | why not |
 |---|---|
@@ -19,8 +22,8 @@ The refusal is noted in the run's record, since each try may go to another node.
 | Keep a follower only one image's room, as 61a1122a did | [Anybody can then take what it needs](grants-that-miss-the-need.md). |
 | Have senders declare what goes in step | Those that were written for 61a1122a do not. |
 
-**Test.** In `tests/service/test_users.py`: `test_nor_is_an_ingest_that_is_sent_in_step_with_it` and `test_an_unrelated_ingest_leaves_a_follower_its_room`.
+**Test.** In `tests/service/test_users.py`: `test_nor_is_an_ingest_that_is_sent_in_step_with_it`, `test_a_follower_gives_its_ingest_no_more_than_that_lacks` and `test_an_unrelated_ingest_leaves_a_follower_its_room`.
 Also the cases "for another" of `tests/simulation/test_room.py::test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it`. Both of the review's scripts pass on a real cluster.
 
-**Cost.** A sender in step gets 503 for 20 to 45 s, once, before the room is given. The client waits through that. An ingest that rests for 20 s looks the same, so its sender's other uploads can then still take the room.
+**Cost.** A sender in step gets 503 for 20 to 45 s, once, before the room is given. The client waits through that. An ingest that rests for 20 s looks the same, so its owner's other ingests can then still take the room, as anybody's could in 61a1122a. Each chunk that takes a follower's room rewrites that run's record.
 An upload that passes its quota only by a cube's scratch gets 503 while the followed ingest goes on.

@@ -8,7 +8,7 @@ Found by: an independent tester of the operator's tools, at commit 234499e2.
 
 **Cause.** Only a committed model could be deleted, and the client left its upload behind.
 
-**Fix.** Deleting an id gives up its unfinished upload too, and the client does so when the service or its own checks refuse a model. A tile that arrives afterwards is deleted by the request that brings it.
+**Fix.** Deleting an id gives up its unfinished upload too, and the client does so whenever an upload fails or is interrupted, waiting 10 s at most. A tile that arrives afterwards is deleted by the request that brings it.
 
 **Test.** `tests/service/test_users.py::test_a_model_that_is_refused_half_way_holds_no_quota`
 

@@ -4,6 +4,7 @@ import time
 from contextlib import ExitStack, nullcontext
 from dataclasses import replace
 from functools import partial
+from itertools import product
 from types import SimpleNamespace
 
 import numpy as np
@@ -331,13 +332,13 @@ def test_nor_is_an_ingest_that_is_sent_in_step_with_it(service, free_bytes, cloc
     assert runs.get("run").drops_batches and 4 * 256**2 < free_bytes() < 3 * 4 * 256**2
 
 
-@pytest.mark.parametrize("sender", ["its own", "another user"])
+@pytest.mark.parametrize("sender", ["its own", "another user", "an admin"])
 def test_an_unrelated_ingest_leaves_a_follower_its_room(service, free_bytes, clock, sender):
     service.add_node()
     client, runs = service.client, Runs(service.catalog, service.store)
     followed, chunk = client.open("obs", NEW), SIMULATION.chunk(0)
-    hog = client if sender == "its own" else service.user("hog")
-    other = hog.open("other", NEW)
+    hog = client if sender == "its own" else service.user("hog", admin=sender == "an admin")
+    other = hog.open("other", NEW if hog is client else NEW.model_copy(update={"owner": "hog"}))
     assert not following(service, 256).warnings
     for index in range(3):
         fill(hog, other)
@@ -348,6 +349,37 @@ def test_an_unrelated_ingest_leaves_a_follower_its_room(service, free_bytes, clo
                 "obs", [index], body, followed.id
             )
         clock.now += following_room.STILL_SECONDS
+    clock.now += following_room.STILL_SECONDS_IF_ANOTHERS
+    fill(hog, other)
+    assert runs.get("run").drops_batches == (sender == "an admin")
+
+
+def test_an_ingest_that_is_sent_in_step_waits_only_once(service, free_bytes, clock):
+    service.add_node()
+    client, image = service.client, replace(IMAGE, size=512, pixel=IMAGE.pixel / 4)
+    both = client.open("band2", NEW), client.open("obs", NEW)
+    client.submit(
+        "run", NewInvert(owner="x", observation="obs", image=image, psf=True, follow=True)
+    )
+    first = fill(client, both[0])
+    clock.now += following_room.STILL_SECONDS
+    for index, each in product(range(first, first + 4), both):
+        client.put_chunk(each, index, SIMULATION.chunk(0))
+    assert len(client.received("obs")) == 4
+
+
+def test_a_follower_gives_its_ingest_no_more_than_that_lacks(service, free_bytes, clock):
+    service.add_node()
+    ann, runs = service.user("ann"), Runs(service.catalog, service.store)
+    followed, archive = ann.open("obs", NEW), service.client.open("archive", NEW)
+    image = replace(IMAGE, size=512, pixel=IMAGE.pixel / 4)
+    ann.submit("run", NewInvert(owner="ann", observation="obs", image=image, psf=True, follow=True))
+    before, ann.connection.patience = fill(service.client, archive), 0
+    for index in range(3):
+        ann.put_chunk(followed, index, SIMULATION.chunk(0))
+        assert fill(service.client, archive) <= before + 1
+    sent = 3 * len(b"".join(encode_chunk(SIMULATION.chunk(0))))
+    assert 0 < 8 * 512**2 - runs.get("run").room_bytes <= 1.2 * sent
 
 
 def test_a_run_makes_no_batches_that_would_take_the_room_of_its_ingest(service, free_bytes):
@@ -389,7 +421,7 @@ def test_uploads_at_once_do_not_pass_their_owners_quota(service, first_fails):
         authorise(640_000, ExitStack())
 
 
-@pytest.mark.parametrize("error", [ForbiddenError, BadInputError])
+@pytest.mark.parametrize("error", [ForbiddenError, BadInputError, KeyboardInterrupt])
 def test_a_model_that_is_refused_half_way_holds_no_quota(service, monkeypatch, error):
     monkeypatch.setattr("skyfacet.client.models.LARGEST_TILE", 128)
     monkeypatch.setattr("skyfacet.client.models._TILES_AT_ONCE", 1)
@@ -397,8 +429,13 @@ def test_a_model_that_is_refused_half_way_holds_no_quota(service, monkeypatch, e
     pixels[::128, ::128] = [[2, 3], [4, np.nan]]
     ann = service.user("ann", max_bytes=150_000 if error is ForbiddenError else None)
     model = Model(replace(IMAGE, size=256), lambda y, x: pixels[y, x])
+
+    def progress(*_: object) -> None:
+        if error is KeyboardInterrupt and context.models.claims():
+            raise error
+
     with pytest.raises(error):
-        upload_model(ann, model, SIMULATION.pointing, None)
+        upload_model(ann, model, SIMULATION.pointing, progress)
     [id] = context.models.claims()
     assert context.deletion.list_deleted_folders() == [f"models/{id}/"]
     ann.add_tile(id, 8, "float32", [bytes(256)])  # as one that was on its way would
@@ -448,6 +485,8 @@ def test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit(s
         admin.invert("obs", replace(IMAGE, size=2048, pixel=IMAGE.pixel / 16))
     with pytest.raises(UnavailableError, match="no room"):  # although either image would fit
         admin.invert("obs", replace(IMAGE, size=768, pixel=IMAGE.pixel / 6), psf=True)
+    with pytest.raises(UnavailableError, match="no room"):  # for the mean of its sub-bands
+        admin.invert("obs", replace(IMAGE, size=640, pixel=IMAGE.pixel / 5), channels_out=2)
     image = replace(IMAGE, size=512, pixel=IMAGE.pixel / 4)
     deep = NewInvert(
         owner="ann", observation="obs", image=image, cleaning=Cleaning(niter=1000, spectral_terms=1)

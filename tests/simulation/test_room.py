@@ -191,9 +191,11 @@ def a_cube_follows_an_ingest(desk: Desk, lacking: str) -> None:
             ingest.send(index)
             store.leave_room(None if "quota" in lacking else kept_bytes(latest["run"]))
             time.sleep(STILL_SECONDS)
+        granted = granted_bytes(latest["run"])
         desk.cluster.request(upload)
         time.sleep(10)
-        assert latest["run"].stored_bytes == granted_bytes(latest["run"]) == images
+        left = (images, images) if "quota" in lacking else (granted, granted - RESULT)
+        assert (latest["run"].stored_bytes, granted_bytes(latest["run"])) == left
         store.leave_room(None)
         ingest.send(15)
     ingest.seal()

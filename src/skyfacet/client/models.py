@@ -16,12 +16,12 @@ from numpy.typing import NDArray
 
 from skyfacet.api.schemas import LARGEST_TILE, NewModel, PixelType
 from skyfacet.client.api import Api, new_id
-from skyfacet.client.parallel import Progress, in_threads, reporting
+from skyfacet.client.parallel import Progress, in_daemon_thread, in_threads, reporting
 from skyfacet.data.listed import MAX_SUMMED, ListDrawing, ListedSource
 from skyfacet.data.quantities import Written, angle, frequency
 from skyfacet.data.sky import SMALLEST_IMAGE, Direction, ImageGeometry, Pointing, separation
 from skyfacet.data.spectra import TaylorTerms
-from skyfacet.errors import BadInputError, ForbiddenError, SkyfacetError
+from skyfacet.errors import BadInputError
 from skyfacet.formats.output import read_padded
 from skyfacet.store import checksum
 from skyfacet.transform.direct import can_be_summed
@@ -30,6 +30,7 @@ if TYPE_CHECKING:
     from skyfacet.formats.fits import FitsModel, Role
     from skyfacet.formats.rendering import Baselines
 
+_GIVING_UP_SECONDS = 10.0
 _TILES_AT_ONCE = 4
 _FRINGES_PER_PIXEL = 10  # terms of a direct sum that cost about as much as one pixel of a model
 
@@ -228,9 +229,9 @@ def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress 
     id = new_id()
     try:
         _send_model(api, id, model, pointing, progress)
-    except (BadInputError, ForbiddenError):
-        with suppress(SkyfacetError):  # its tiles would hold the user's quota for an hour
-            api.delete_model(id)
+    except BaseException:
+        with suppress(Exception):  # its tiles would hold quota and room for an hour
+            in_daemon_thread(api.delete_model, id).result(_GIVING_UP_SECONDS)
         raise
     return id
 

@@ -8,9 +8,10 @@ the other is refused. See journal/bugs/follower-stops-an-ingest-in-step.md.
 
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import replace
+from functools import partial
 
 from skyfacet.data.sky import stokes_sibling_names
 from skyfacet.errors import ConflictError, ForbiddenError, NotFoundError, StoreFullError
@@ -20,12 +21,16 @@ from skyfacet.state.quotas import Usage
 from skyfacet.state.records import Run
 from skyfacet.state.room import RETRY_SECONDS, granted_bytes
 from skyfacet.state.runs import is_following
-from skyfacet.state.users import User
+from skyfacet.state.users import CLUSTER, User
 from skyfacet.workflows.following import JOINED_AT_ONCE
 
 STILL_SECONDS = 20.0
 """An ingest that takes nothing for so long, while another is refused, is held up by that one.
 It is longer than the loss of a node delays a sender."""
+
+STILL_SECONDS_IF_ANOTHERS = 1800.0
+"""The same if their owners differ, since even an admin seldom sends those in step. It is within the
+hour for which the client repeats an upload."""
 
 _QUOTA_IS_KEPT = (
     "The rest of your quota is kept for the scratch of a cube that follows another ingest: "
@@ -38,41 +43,47 @@ def take_room_for_upload(
 ) -> None:
     """Hold room for an upload that has been refused, by taking it from runs that it holds up.
 
-    Each gives up a cube's scratch first. It asks for all that it needs again at the seal.
+    They ask for all that they need again at the seal.
 
     Raises:
         ForbiddenError: The upload passes the user's quota in any case.
         StoreFullError: It has no room, or none yet.
     """
-    try:
-        context.require_room(user, Usage(size), writing, afresh=False)
-    except ForbiddenError:
-        followers = [run for run in _followers(context) if run.owner == user.name]
-        if not _frees_quota(context, size, user, followers):
-            raise
-        held_up = list(_held_up(context, followers, name, user))
-        if not _shrink(context, held_up, _without_scratch):
-            raise StoreFullError(_QUOTA_IS_KEPT, RETRY_SECONDS) from None
-    except StoreFullError:
-        if not _free_room(context, name, size, user):
-            raise
-    else:
-        return
-    take_room_for_upload(context, name, size, user, writing)
+    taker = user
+    while True:
+        try:
+            return context.require_room(taker, Usage(size), writing, afresh=False)
+        except ForbiddenError:
+            followers = [run for run in _followers(context) if run.owner == user.name]
+            if not _frees_quota(context, size, user, followers):
+                raise
+            if not _shrink(context, _held_up(context, followers, name, user), _without_scratch):
+                raise StoreFullError(_QUOTA_IS_KEPT, RETRY_SECONDS) from None
+        except StoreFullError:
+            if not _free_room(context, name, size, user):
+                raise
+            taker = replace(user, admin=True)  # who need leave none spare, having taken none
 
 
 def _free_room(context: Context, name: str, size: int, user: User) -> bool:
-    """Take no room that would not be enough, as when something else has filled the disk."""
+    """Free the room of batches, which a run can do without, or else just what the upload lacks.
+
+    Anybody could take any more. None is freed unless it is enough, as on a disk that others filled.
+    """
 
     def is_enough(runs: list[Run]) -> bool:
-        return bool(runs) and context.room.left(size, user, *(run.id for run in runs)) >= 0
+        return bool(runs) and context.room.left(size, CLUSTER, *(run.id for run in runs)) >= 0
 
-    if not is_enough(followers := _followers(context)):
+    followers = [e for e in _followers(context) if _with_room(0, _without_batches(e)) != e]
+    if not is_enough(followers):
         return False
-    held_up = list(_held_up(context, followers, name, user))
-    return is_enough(held_up) and (
-        _shrink(context, held_up, _without_scratch) or _shrink(context, held_up, _with_one_image)
-    )
+    if not is_enough(held_up := list(_held_up(context, followers, name, user))):
+        return False
+    if not _shrink(context, held_up, _without_batches):
+        lacking = math.ceil(max(size, -context.room.left(size)))
+        largest = max(held_up, key=granted_bytes)
+        _shrink(context, [largest], partial(_with_room, granted_bytes(largest) - lacking))
+    return True
 
 
 def _frees_quota(context: Context, size: int, user: User, runs: list[Run]) -> bool:
@@ -84,40 +95,45 @@ def _frees_quota(context: Context, size: int, user: User, runs: list[Run]) -> bo
 
 
 def _followers(context: Context) -> list[Run]:
-    """List the following runs that have room to give."""
-    following = filter(is_following, context.runs.queued())
-    return [run for run in following if _with_one_image(_without_scratch(run)) != run]
+    return list(filter(is_following, context.runs.queued()))
 
 
 def _held_up(context: Context, followers: list[Run], name: str, user: User) -> Iterator[Run]:
     """Yield the runs whose seal waits for this user's refused upload to the ingest `name`."""
     observations, siblings = context.observations, stokes_sibling_names(name)
+    owner = observations.get(name).owner
     for run in followers:
         with suppress(NotFoundError, ConflictError):  # it is about to fail
             found = [observations.get(each.name, each.id) for each in run.observation.originals]
-            awaited = [each for each in found if each.state == "open"]
-            if any(each.name in siblings for each in awaited) or (
-                any(user.admin or each.owner == user.name for each in awaited)
-                and _stands_still(context, run, sum(map(observations.accepted_bytes, found)))
-            ):
+            awaited = {each.name: each.owner for each in found if each.state == "open"}
+            is_own = owner in awaited.values()
+            if awaited.keys() & siblings or (awaited and owner in run.in_step_with):
                 yield run
+            elif is_own or (awaited and user.admin):
+                still = _seconds_still(context, run, sum(map(observations.accepted_bytes, found)))
+                if still >= (STILL_SECONDS if is_own else STILL_SECONDS_IF_ANOTHERS):
+                    context.runs.change_follower(run.id, partial(_in_step_with, owner))
+                    yield run
 
 
-def _stands_still(context: Context, run: Run, ingested: int) -> bool:
-    """Tell whether a run's ingests have not grown since a refusal of `STILL_SECONDS` ago.
+def _in_step_with(owner: str, run: Run) -> Run:
+    return replace(run, in_step_with=tuple(sorted({owner, *run.in_step_with})))
+
+
+def _seconds_still(context: Context, run: Run, ingested: int) -> float:
+    """Return for how long since a refusal a run's ingests are known not to have grown.
 
     That is noted in its record, since each try of an upload may go to another process.
     """
     now, (before, then) = time.time(), run.ingested_at_refusal or (None, -math.inf)
-    if abs(now - then) < STILL_SECONDS:  # another node's clock may be far ahead
-        return False
-    if ingested != before:
+    age = abs(now - then)  # another node's clock may be far ahead
+    if ingested != before and age >= STILL_SECONDS:
         note = ingested, now
         context.runs.change_follower(run.id, lambda run: replace(run, ingested_at_refusal=note))
-    return ingested == before
+    return age if ingested == before else 0.0
 
 
-def _shrink(context: Context, runs: list[Run], change: Callable[[Run], Run]) -> bool:
+def _shrink(context: Context, runs: Iterable[Run], change: Callable[[Run], Run]) -> bool:
     """Commit a change to these runs, and return whether it altered any."""
     ids = [run.id for run in runs if change(run) != run]
     for id in ids:
@@ -135,12 +151,19 @@ def _without_scratch(run: Run) -> Run:
     return replace(run, foreseen_scratch=None, stored_bytes=least, room_bytes=room)
 
 
-def _with_one_image(run: Run) -> Run:
-    """Have a run drop any batches, and keep the room for one image."""
-    if run.drops_batches:
+def _is_in_batches(run: Run) -> bool:
+    return bool(run.has_batches or run.agenda.awaited_bytes)
+
+
+def _without_batches(run: Run) -> Run:
+    if run.drops_batches or not _is_in_batches(run):
         return run
-    if not (run.has_batches or run.agenda.awaited_bytes):
-        image = PIXEL_BYTES * run.provenance.settings["image"]["size"] ** 2
-        return replace(run, room_bytes=image) if image < granted_bytes(run) else run
     room = run.agenda.held_bytes + run.stored_bytes // (1 + JOINED_AT_ONCE)
     return replace(run, drops_batches=True, room_bytes=room)
+
+
+def _with_room(size: int, run: Run) -> Run:
+    """Reduce the grant of a run that waits for the seal, to no less than one image."""
+    size = max(size, PIXEL_BYTES * run.provenance.settings["image"]["size"] ** 2)
+    is_less = size < granted_bytes(run) and not _is_in_batches(run)
+    return replace(run, room_bytes=size) if is_less else run

@@ -408,6 +408,7 @@ class Run:
     case, and for each byte that is ingested. It is granted those as the chunks arrive."""
     ingested_at_refusal: tuple[int, float] | None = None
     """If another ingest has lacked its room: the bytes that its own had then, and the time."""
+    in_step_with: tuple[str, ...] = ()  # owners whose other ingests have been seen to hold it up
 
     @property
     def steps(self) -> tuple[Step, ...]:

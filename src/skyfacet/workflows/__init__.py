@@ -6,13 +6,12 @@ and joins them to the commit protocol, which knows nothing of them.
 
 from collections.abc import Sequence
 from dataclasses import replace
-from itertools import takewhile
 from typing import Any
 
 import msgspec
 
 from skyfacet.errors import ConflictError
-from skyfacet.operations import Density, Invert
+from skyfacet.operations import MinorCycle
 from skyfacet.operations.base import Map, Rewrite
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import HeldResult, QueueEntry, Run, Step, decode, encode
@@ -68,9 +67,13 @@ def new_submission(
 
 
 def _least_bytes(workflow: Workflow, forecast: list[StepOutcome]) -> int:
-    """Return the room for a run's largest step, or for the images that it begins by making."""
-    first = takewhile(lambda each: isinstance(each.operation, Density | Invert), forecast)
-    images = sum(each.stored_bytes for each in first if isinstance(each.operation, Invert))
+    """Return the room for a run's largest step, or for all its images until it cleans or solves."""
+    images = 0
+    for step in forecast:
+        if isinstance(step.operation, MinorCycle) or "gains" in step.operation.makes:
+            break
+        if step.chance and step.kind not in ("density", "model"):  # which may be mostly empty
+            images += step.stored_bytes
     return max([images, *map(workflow.step_bytes, forecast)])
 
 
