@@ -8,11 +8,11 @@ Found by: the measurements of [an earlier fix](fit-order-eats-the-wing-of-a-line
 
 **Cause.** [Bins go back into a loose fit](fit-order-makes-lines-out-of-noise.md) unless they stand clear of its noise. A bin on the line's flank often went first. The fit then overshot the last plane, which passed for a second line of the opposite sign.
 
-**Fix.** In choosing the bin, a miss at the band's end that is opposite to a line counts five times. Each cell has the mean share of the flux that was kept in 144 pixels, the rms error of that share, and the highest error in sigmas.
+**Fix.** In choosing the bin, a miss at the band's end that is opposite to a line in that half of the band counts five times. At first any line counted, and a review found that opposite lines at the two ends were then lost. Each cell has the mean share of the flux that was kept in 144 pixels, the rms error of that share, and the highest error in sigmas.
 
 | planes, order | height in sigmas | 61a1122a | before | now |
 |---|---|---|---|---|
-| 16, 2 | 10 | 98%, 39%, 7 | 85%, 21%, 4 | 87%, 18%, 4 |
+| 16, 2 | 10 | 98%, 39%, 7 | 85%, 21%, 4 | 87%, 19%, 4 |
 | 24, 2 | 10 | 95%, 20%, 5 | 87%, 23%, 7 | 91%, 16%, 4 |
 | 16, 3 | 100 | 102%, 13%, 27 | 91%, 12%, 26 | 91%, 12%, 26 |
 | 32, 5 | 100 | 99%, 35%, 108 | 62%, 41%, 145 | 93%, 7%, 10 |
@@ -32,4 +32,4 @@ Such a spectrum is as close to a polynomial as noise is in some pixels of any im
 
 **Test.** In `tests/cubes/test_fitting.py`, `test_a_fit_of_high_order_does_not_climb_a_line_that_touches_the_bands_end`. `test_a_line_that_touches_the_bands_end_keeps_its_flux` asks for 4%, and is still expected to fail.
 
-**Cost.** At order 5 in 32 planes, a line of 100 sigmas that peaks in the last plane is badly wrong in 24% of its pixels instead of 11%. It was 27% at 61a1122a.
+**Cost.** At order 5 in 32 planes, a line of 100 sigmas that peaks in the last plane is badly wrong in 33% of 1,600 pixels instead of 12%. It was 24% at 61a1122a.

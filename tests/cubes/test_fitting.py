@@ -95,6 +95,13 @@ def test_a_fit_of_high_order_does_not_climb_a_line_that_touches_the_bands_end(co
     assert abs(left - line[:, None, None]).max() < 15
 
 
+def test_a_line_at_one_end_is_no_overshoot_of_an_opposite_one_at_the_other():
+    lines, basis = np.r_[-30, -15, -2, np.zeros(10), 2, 15, 30], polynomials(np.arange(16.0), 2)
+    spectra = lines[:, None, None] + np.random.default_rng(3).normal(size=(16, 12, 12))
+    errors = abs(np.tensordot(basis, fit_continuum(spectra, basis, np.ones(16)), 1)).max(axis=0)
+    assert (errors > 15).mean() < 0.15
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

@@ -114,13 +114,15 @@ def _cost_of_lines(misses: Floats, sigmas: Floats, left_out: NDArray[np.bool_]) 
     """Return how unlikely [pixel, bin] misses are, as a logarithm, with Cauchy's long tails.
 
     A fit that has climbed a line overshoots the band's end. So a miss there that is opposite to a
-    line is less likely than any other.
+    line in that half of the band is less likely than any other.
     """
     floor = 2 * sigmas[:, None] ** 2 + _TINY
     costs = np.log(floor + misses**2) - np.log(floor)
     total = costs.sum(axis=1)
-    for end in 0, -1:
-        opposite = costs.max(axis=1, where=left_out & (misses * misses[:, [end]] < 0), initial=0)
+    is_lower = np.arange(misses.shape[1]) < misses.shape[1] / 2
+    for end, half in (0, is_lower), (-1, is_lower[::-1]):
+        is_opposite = left_out & half & (misses * misses[:, [end]] < 0)
+        opposite = costs.max(axis=1, where=is_opposite, initial=0)
         total += _OVERSHOOT * np.minimum(costs[:, end], opposite)
     return total
 
