@@ -33,6 +33,9 @@ def path(tmp_path_factory):
             sky = sky + flux * (BAND / BAND[-1]) ** index * fringe
         noise = np.random.default_rng(1).normal(size=(*sky.shape, 4, 2)) @ [0.02, 0.02j]
         main.putcol("DATA", sky[..., None] * [1, 0, 0, 1] + noise)
+        flags = main.getcol("FLAG")
+        flags[:, :2] = flags[:, 14:16] = True  # so the weights are not even across the channels
+        main.putcol("FLAG", flags)
     return path
 
 
@@ -56,6 +59,7 @@ def test_power_laws_are_taken_from_the_lines_and_the_residual_stays_the_runs(
     lines = Selection(line_channels="0:16~19")
     run = client.wait(getattr(client, job)("far", SKY.image, selection=lines, **how).id)
     assert "extended" in run.products and client.verify(run.id) == []
+    assert [each.name for each in run.cycles].count("dirty") == 1
     client.export_corrected(run.id, path, "LEFT", residual=True)
     client.ingest(open_files([path], "LEFT"), job)
 
@@ -68,4 +72,7 @@ def test_power_laws_are_taken_from_the_lines_and_the_residual_stays_the_runs(
     for (x, y), (flux, _) in SOURCES.items():
         assert abs(left[64 + round(y), 64 + round(x)]) < 0.02 * flux
     np.testing.assert_allclose(image(job, window), left, atol=5e-6)
-    np.testing.assert_allclose(image(job, lines), client.image(run.id, "residual"), atol=5e-6)
+    residual = client.image(run.id, "residual")
+    np.testing.assert_allclose(image(job, lines), residual, atol=5e-6)
+    fitted = image("far", lines, subtract=run.id, gains=run.description.gains)
+    assert abs(fitted - residual).max() < 3 * residual.std()

@@ -6,7 +6,7 @@ from itertools import chain, product
 import numpy as np
 
 from skyfacet.operations.base import Facet, Input, PassResults, PerFacet, Result
-from skyfacet.science.power_laws import MARGIN, Extension, extended_count
+from skyfacet.science.power_laws import MARGIN, extended, extended_count
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref
 
@@ -24,7 +24,8 @@ class Extend(PerFacet):
 
     model: Input
     terms: int  # of that model
-    extension: Extension
+    fitted_to: Input  # an image with its sub-bands
+    span: tuple[float, float]  # Hz, across which it is to hold
 
     @property
     def planes(self) -> int:
@@ -33,6 +34,7 @@ class Extend(PerFacet):
     def finish(self, facet: Facet, state: None, orders: None) -> list[Ref | None]:
         model, region = self.model.image(facet.store), facet.job.layout.facet_region(facet.index)
         assert model.terms
+        bands = self.fitted_to.image(facet.store).sub_bands
         whole = read_region(facet.store, model, *region)
         wider = [slice(max(e.start - MARGIN, 0), e.stop + MARGIN) for e in region]
         size = model.geometry.size
@@ -45,8 +47,8 @@ class Extend(PerFacet):
         side, inner = _BLOCK + 2 * MARGIN, slice(MARGIN, -MARGIN)
         for y, x in product(*(range(0, each, _BLOCK) for each in whole.shape)):
             block = np.array([each[y : y + side, x : x + side] for each in terms])
-            extended = self.extension.of(block, model.terms)
-            out[:, y : y + _BLOCK, x : x + _BLOCK] = extended[:, inner, inner]
+            longer = extended(block, model.terms, bands, self.span)
+            out[:, y : y + _BLOCK, x : x + _BLOCK] = longer[:, inner, inner]
         planes = enumerate([whole, *out])
         return [facet.write_tile(each, plane) if each.any() else None for plane, each in planes]
 

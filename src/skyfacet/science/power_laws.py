@@ -5,15 +5,21 @@ So each component is given what such a fit leaves out of its power law. That cha
 the fit has measured. See journal/bugs/model-swings-in-a-window-of-lines.md.
 """
 
-from collections.abc import Collection
-from dataclasses import dataclass
-from typing import Self
+from collections.abc import Collection, Sequence
+from dataclasses import replace
 
 import numpy as np
 import scipy
 from numpy.typing import NDArray
 
-from skyfacet.data.spectra import MAX_TERMS, TaylorTerms, fit_terms, frequencies_across
+from skyfacet.data.spectra import (
+    MAX_TERMS,
+    ImagedBand,
+    TaylorTerms,
+    fit_terms,
+    frequencies_across,
+    weight_shares,
+)
 
 _SMOOTHING = 2.0  # pixels: the sigma of about a beam, within which components share an index
 MARGIN = round(4 * _SMOOTHING)
@@ -23,47 +29,56 @@ _MORE_TERMS = 3
 _INDICES = -3.0, 2.0  # beyond which a slope is likelier to be noise
 _RIPPLES = 1e-3  # the say of unsmoothed pixels, which decide where a drawn point's ripples cancel
 _BEYOND = 0.02  # of the frequency: the gap to a line from which the missing terms matter
-_SAMPLES = 64
 
 
-@dataclass(frozen=True)
-class Extension:
-    """The frequencies in Hz at which a model is fitted, and the wider span where it must hold."""
+def span_with_lines(
+    channels: Collection[float], lines: Collection[float]
+) -> tuple[float, float] | None:
+    """Return the Hz where a model must hold, or None if no line lies well beyond its channels."""
+    if not channels:
+        return None
+    low, high = min([*channels, *lines]), max([*channels, *lines])
+    return (low, high) if max(min(channels) / low, high / max(channels)) >= 1 + _BEYOND else None
 
-    fitted: tuple[float, ...]  # an even sample of those channels
-    span: tuple[float, float]
 
-    @classmethod
-    def to_lines(cls, channels: Collection[float], lines: Collection[float]) -> Self | None:
-        """Return the extension from some channels, or None if no line lies well beyond them."""
-        low, high = min([*channels, *lines]), max([*channels, *lines])
-        if not channels or max(min(channels) / low, high / max(channels)) < 1 + _BEYOND:
-            return None
-        count = min(len(channels), _SAMPLES)
-        places = (2 * np.arange(count) + 1) * len(channels) // (2 * count)
-        return cls(tuple(np.sort(list(channels))[places].tolist()), (low, high))
+def extended(
+    terms: NDArray[np.floating],
+    form: TaylorTerms,
+    bands: Sequence[ImagedBand],
+    span: tuple[float, float],
+) -> NDArray[np.float32]:
+    """Return a [term, y, x] model with `extended_count` terms, about the same reference.
 
-    def of(self, terms: NDArray[np.floating], form: TaylorTerms) -> NDArray[np.float32]:
-        """Return a [term, y, x] model with `extended_count` terms, about the same reference."""
-        wider = TaylorTerms(form.reference, extended_count(form.count))
-        out = np.zeros((wider.count, *terms.shape[1:]), np.float32)
-        out[: form.count] = terms
-        if not (held := np.asarray(terms.any(axis=0))).any():
-            return out
-        fitted, across = np.array(self.fitted), frequencies_across(*self.span)
-        middle = float(fitted.mean())
-        to_line = fit_terms(form.powers(fitted).T, fitted, TaylorTerms(middle, 2))
-        mean, slope = np.tensordot(to_line, terms, 1)
-
-        indices = np.linspace(*_INDICES, 101)
-        laws, further = (np.power.outer(each / middle, indices) for each in (fitted, across))
-        lacking = fit_terms(further, across, wider)
-        lacking[: form.count] -= fit_terms(laws, fitted, form)
-        means, slopes = fit_terms(laws, fitted, TaylorTerms(middle, 2))
-        ratios = _shared_ratio(slope, mean, held)
-        for plane, shares in zip(out, lacking / means, strict=True):
-            plane[held] += mean[held] * np.interp(ratios, slopes / means, shares)
+    It was fitted to the `bands`, and is to hold across the `span`.
+    """
+    wider = TaylorTerms(form.reference, extended_count(form.count))
+    out = np.zeros((wider.count, *terms.shape[1:]), np.float32)
+    out[: form.count] = terms
+    held, bands = np.asarray(terms.any(axis=0)), [each for each in bands if each.weight]
+    if len(bands) < 2 or not held.any():
         return out
+    middle = float(weight_shares(bands) @ [each.frequency for each in bands])
+    line, fitted = TaylorTerms(middle, 2), replace(form, count=min(form.count, len(bands)))
+    mean, slope = np.tensordot(_fit(form.mean_powers(bands), bands, line), terms, 1)
+
+    indices, across = np.linspace(*_INDICES, 101), frequencies_across(*span)
+    nodes = (each.quadrature() for each in bands)
+    laws = np.array([shares @ np.power.outer(own / middle, indices) for own, shares in nodes])
+    lacking = fit_terms(np.power.outer(across / middle, indices), across, wider)
+    lacking[: fitted.count] -= _fit(laws, bands, fitted)
+    means, slopes = _fit(laws, bands, line)
+    ratios = _shared_ratio(slope, mean, held)
+    for plane, shares in zip(out, lacking / means, strict=True):
+        plane[held] += mean[held] * np.interp(ratios, slopes / means, shares)
+    return out
+
+
+def _fit(
+    means: NDArray[np.float64], bands: Sequence[ImagedBand], form: TaylorTerms
+) -> NDArray[np.float64]:
+    """Fit [band, spectrum] values by the bands' weights, as cleaning does: [term, spectrum]."""
+    roots = np.sqrt(weight_shares(bands))[:, None]
+    return np.linalg.pinv(roots * form.mean_powers(bands)) @ (roots * means)
 
 
 def extended_count(terms: int) -> int:

@@ -3,6 +3,7 @@
 from itertools import groupby, takewhile
 
 from skyfacet.api.schemas import CycleInfo
+from skyfacet.operations.extend import EXTENDED
 from skyfacet.state.records import Forecast, Run, Step
 from skyfacet.workflows.base import COARSE
 
@@ -12,7 +13,9 @@ def cycle_infos(run: Run) -> list[CycleInfo]:
 
     The dirty image, with all that it needs, comes first.
     """
-    steps = (step for step in run.all_steps if run.cleans and step.kind != "restored")
+    steps = (
+        step for step in run.all_steps if run.cleans and step.kind not in ("restored", EXTENDED)
+    )
     series = groupby(steps, lambda step: step.series)
     return [_cycle_info(run, name or "dirty", list(own)) for name, own in series]
 

@@ -10,7 +10,6 @@ from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.science.deconvolution import MAX_ITERATIONS, Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor, chance_peak
 from skyfacet.science.noise_map import CleaningDepth
-from skyfacet.science.power_laws import Extension
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.store import Ref
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow, finer_of
@@ -54,7 +53,7 @@ class Clean(Workflow):
     gains: Input | None = None
     band_edges: tuple[float, ...] = ()  # Hz, of the sub-bands that minor cycles join
     inherits_finer: bool = False  # its dirty image is a copy of one that needed a finer kernel
-    extension: Extension | None = None  # to line channels that lie beyond all the others
+    span_with_lines: tuple[float, float] | None = None  # Hz, if they lie beyond the other channels
 
     def needs_finer(self, history: StepHistory) -> bool:
         """Return whether the dirty image needed a finer kernel, as every later image then does."""
@@ -68,7 +67,7 @@ class Clean(Workflow):
             candidate = stop.candidate
             ahead = Forecaster(history, self.band_edges, candidate.gains)
             self.forecast(ahead, candidate)
-            if extend := self.extending(ahead.under_way.result):
+            if extend := self.extending(ahead.under_way, ahead.under_way):
                 ahead.expect(EXTENDED, extend, self.data)
                 ahead.image(self.cleaning, self.data, _BEFORE_EXTENDING)
         history.warnings += candidate.warnings
@@ -90,12 +89,14 @@ class Clean(Workflow):
             ahead.major_cycles(CLEANING, self.cleaning, self.data)
         ahead.image(self.cleaning, self.data)
 
-    def extending(self, model: Input) -> Extend | None:
+    def extending(self, round: StepOutcome, residual: StepOutcome) -> Extend | None:
         """Return the operation that carries a model to the lines. A flat one has no slope."""
         terms = self.cleaning.terms_for(self.band_edges)
-        if not (self.extension and terms > 1):
+        if not (self.span_with_lines and terms > 1):
             return None
-        return Extend(model=model, terms=terms, extension=self.extension)
+        return Extend(
+            model=round.result, terms=terms, fitted_to=residual.result, span=self.span_with_lines
+        )
 
     def share_done(self, history: StepHistory) -> float:
         done = sum(each.effort for each in history.outcomes if each.finished and not each.is_coarse)
@@ -192,7 +193,7 @@ class Cleaner(Generic[C]):
     def with_extended_model(self, restored: C) -> C:
         """Add the model that `--subtract` takes, if there are lines beyond the fitted channels."""
         image, model = restored.last, (restored.beside or restored.rounds)[-1]
-        if not (extend := self.settings.extending(model.result)):
+        if not (extend := self.settings.extending(model, restored.residual)):
             return restored
         self.history.rename(image, _BEFORE_EXTENDING)  # a run ends with its image
         beside = *restored.beside, self.run(restored, EXTENDED, extend, image.data).last

@@ -13,7 +13,7 @@ from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.planning import ExtraPassWork, Plan
 from skyfacet.planning.sub_bands import between_blocks, is_vast
 from skyfacet.science.deconvolution import Cleaning, choose_band_edges
-from skyfacet.science.power_laws import Extension
+from skyfacet.science.power_laws import span_with_lines
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
 from skyfacet.state.artifacts import StoredImage
@@ -59,7 +59,7 @@ def clean_workflow(
         planes, largest = (work.sub_bands, terms), max(tiles, default=0)
         return work, plan, for_cleaning(plan, resources, multiscale, largest, planes)
 
-    edges, extension = _spectral_plan(builder, cleanings, vast)
+    edges, span = _spectral_plan(builder, cleanings, vast)
     try:
         duties, plan, on_facets = plans_for(edges)
     except BadInputError:
@@ -77,17 +77,17 @@ def clean_workflow(
         model=builder.refer_to(model),
         gains=gains,
         band_edges=edges,
-        extension=extension,
+        span_with_lines=span,
     )
     return workflow, plan, duties
 
 
 def _spectral_plan(
     builder: WorkflowBuilder, cleanings: list[Cleaning], vast: bool
-) -> tuple[tuple[float, ...], Extension | None]:
+) -> tuple[tuple[float, ...], tuple[float, float] | None]:
     """Choose the sub-bands that minor cycles join: none, unless the channels are listed.
 
-    With them comes any extension to lines beyond them. Only Stokes I follows power laws.
+    With them comes the span with any lines beyond them. Only Stokes I follows power laws.
     """
     selection, contents = builder.observation.selection, list(filter(None, builder.contents()))
     channels = [middle for each in contents for middle, _ in selection.channels_of(each)]
@@ -99,5 +99,5 @@ def _spectral_plan(
     lines = set(channels) - fitted
     edges = choose_band_edges(cleanings, fitted, lines)
     extends = edges and builder.observation.pointing.stokes == "I"
-    extension = Extension.to_lines(fitted, lines) if extends else None
-    return between_blocks(edges, windows, channels) if edges and vast else edges, extension
+    span = span_with_lines(fitted, lines) if extends else None
+    return between_blocks(edges, windows, channels) if edges and vast else edges, span
