@@ -211,10 +211,11 @@ def test_a_monitors_key_that_is_cut_short_is_not_taken_for_an_earlier_key(tmp_pa
 def test_a_sites_keyring_that_is_cut_short_is_not_taken_for_a_new_key(tmp_path, file, read):
     ceph_keys.complete(keys := Keys(tmp_path))
     whole = file(keys).read_text()
-    for length in range(len(whole.rstrip())):
+    for length in range(len(whole)):
         file(keys).write_text(whole[:length])
-        with pytest.raises(BadInputError, match="keyring is cut short"):
-            read(keys)
+        for use in read, ceph_keys.complete:
+            with pytest.raises(BadInputError, match="keyring is cut short"):
+                use(keys)
 
 
 def test_a_disk_lacks_room_unless_a_second_copy_would_fit(tmp_path):

@@ -44,13 +44,15 @@ def node_keyring(keys: Keys) -> Path:
 
 
 def complete(keys: Keys) -> None:
-    """Make whichever keyring is missing."""
+    """Make whichever keyring is missing, and refuse one that is not whole."""
     if not admin_keyring(keys).exists():
         sections = (section(name, new_secret(), **caps) for name, caps in _ADMINISTRATORS.items())
         write_private(admin_keyring(keys), "".join(sections).encode())
     if not node_keyring(keys).exists():
         secret = new_secret(AES256K if has_sound_kind() else AES)
         write_private(node_keyring(keys), section(f"client.{USER}", secret).encode())
+    client_keyring(keys)
+    node_user(keys)
 
 
 def has_sound_kind() -> bool:
@@ -105,7 +107,8 @@ def _whole_sections(file: Path, grants: dict[str, dict[str, str]]) -> dict[str, 
     for name, text in sections.items():
         lines = capabilities(**grants[name]).splitlines()
         found = re.search(r"key = (\S+)", text)
-        if not (found and is_whole(found[1]) and all(each.strip() in text for each in lines)):
+        has_lines = all(each.strip() in text for each in lines) and text.endswith("\n")
+        if not (found and is_whole(found[1]) and has_lines):  # Ceph needs the last newline too
             raise BadInputError(f"{file} is cut short or damaged: copy the whole file there again.")
     return sections
 
