@@ -36,6 +36,17 @@ None lost data or gave a wrong answer. Both seeds that had missed the deadline w
 | 7301 | 5 | all 2,972 commits and 1,758 objects | **failed**: two branches of self-calibrations were at 98.8% and 99.9% after the 300 s. One parent could therefore not be judged |
 | 7303 | 3 | all 2,914 commits and 2,129 objects | no breach |
 
+At 234499e2 we ran the parts of `make chaos` that had not been run this round, and seed 7301 again. They had four cores of a machine whose load was 70 to 250, and the last shared them with another campaign for its second half.
+
+| campaign | kept | outcome |
+|---|---|---|
+| `corners` and `commands`, seed 9201 | | passed |
+| `mixtures`, seed 7301 | all 2,749 commits and 1,300 objects | **failed**: three self-calibrations had not ended after the 300 s, and two runs' products had not all been read |
+| `racks --another`, seed 9201 | all 2,727 commits and 1,776 objects | **failed**: five self-calibrations had not ended. The longest made a step every 20 s |
+| `racks --racks 7 --redundancy 4+2`, seed 9201 | all 5,604 commits and 2,277 objects | **failed**: four self-calibrations had not ended. Three other runs were verified at the deadline while they still ran, and ended within 150 s more |
+
+Two of those three had shown no progress for about 100 s, with no fault. We suspect that their workers got no core, but did not show it.
+
 ## What we found
 
 **The deadline depends on the cores.** They are all busy until the last runs end, and workers get under a third of them. The users make 60 to 80 requests a second, mostly for statuses and unfinished products.
