@@ -48,6 +48,8 @@ class MeasureOutliers(Residual):
     MAKES = ()
     CACHED_AS = None
 
+    by_beats: bool = True  # False if the model may hold the outliers, and so would vouch for them
+
     @property
     def sub_band_count(self) -> int:
         return 0
@@ -95,7 +97,8 @@ class MeasureOutliers(Residual):
         """Return what is to be spared, the weighted sums of the two figures, and any doubt."""
         known = surveyed_sky(self.survey, facet.store).transients if self.survey else ()
         image, originals = facet.job.layout.image, facet.job.observation.originals
-        antennas = min(len(whole_source(facet.store, e).contents.antennas) for e in originals)
+        counts = (len(whole_source(facet.store, each).contents.antennas) for each in originals)
+        antennas = min(counts) if self.by_beats else None
         with turn_to_fit(facet):
             spared, fluxes, is_in_doubt = find_sky(samples, image, coarse_image, known, antennas)
         rate = min(SAMPLES / _count_for(facet.job), 1)  # short baselines have further samples

@@ -55,7 +55,7 @@ def find_sky(
     image: ImageGeometry,
     invert: Imager,
     surveyed: Sequence[Transient] = (),
-    antennas: int = 0,
+    antennas: int | None = 0,
 ) -> Findings:
     """Find the bins of time and frequency whose outliers are sky.
 
@@ -64,7 +64,7 @@ def find_sky(
         image: Within which sky is looked for.
         invert: Makes a rough image.
         surveyed: The lines and flares that have been subtracted. What they leave is spared anyway.
-        antennas: How many the array has, or 0 if that is not known.
+        antennas: How many the array has, or 0 if that is not known. With None, no beats count.
     """
     known = [
         Spared(each.axis, each.edges, tuple(_SURVEYED_HEADROOM * abs(f) for f in each.fluxes))
@@ -121,7 +121,7 @@ class _Bins:
 
 class _Search:
     def __init__(
-        self, outliers: Samples, image: ImageGeometry, invert: Imager, antennas: int
+        self, outliers: Samples, image: ImageGeometry, invert: Imager, antennas: int | None
     ) -> None:
         self._antennas = antennas
         self.spared: list[Spared] = []
@@ -218,7 +218,7 @@ class _Search:
         if len(own) < FEWEST_SAMPLES or round(1 + more) > (_BESIDE if is_doubtful else 1):
             return
         counts = np.bincount(self._outliers["antennas"][own].ravel())
-        if counts.sum() ** 2 / (counts @ counts) <= self._antennas / 2:
+        if self._antennas is None or counts.sum() ** 2 / (counts @ counts) <= self._antennas / 2:
             return  # most antennas have only strays, and would have seen a flare
         part = self._pursuit(averaged(self._outliers[own]))
         peak = next(((each.l, each.m) for each in part.peaks(1, 0)), (0.0, 0.0))

@@ -35,6 +35,7 @@ whether errors of phase are ruled out. A single dump averages few of them away."
 
 _COHERENT = 0.5  # of the highest peak, at a flare's true place: errors of 30 degrees leave 0.75
 _WORSE_PHASES = 2.5  # times the variance of the steady sky's: true lines had up to 1
+_RANDOM = 0.3  # the coherence of phases with errors of 63 degrees
 _TELLING_SHARE = 0.1  # of its peak: a fainter bin may hold only errors, and cannot tell its place
 STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
 ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
@@ -134,8 +135,9 @@ def _fit(
         point = part.fit(*place, sky.image.pixel)
     if not point:
         return None
+    is_open = origin is not Origin.SKY and not is_corrected
     is_suspect = origin is Origin.TRANSMITTER or (
-        axis == "frequency" and not is_corrected and _has_worse_phases(sky, others, part, point)
+        is_open and _has_worse_phases(sky, axis, others, part, point)
     )
     if is_suspect and _may_be_by_chance(part, point):
         return None
@@ -176,13 +178,16 @@ def _has_fan_beam(part: Pursuit) -> bool:
 
 
 def _has_worse_phases(
-    sky: Pursuit, others: NDArray[np.bool_], part: Pursuit, point: PointSource
+    sky: Pursuit, axis: Axis, others: NDArray[np.bool_], part: Pursuit, point: PointSource
 ) -> bool:
-    """Return whether a line's phases scatter more than those of the `others`, with its gains."""
+    """Return whether a point's phases scatter more than those of the `others`.
+
+    A flare may have worse weather than those, so its phases must also be nearly random.
+    """
     data = sky.samples["value"][others]
     steady = max(float(np.sign(data * (data - sky.left[others]).conj()).real.mean()), 0)
     own = coherence_of(part.samples, part.left, part.wave(point.l, point.m))
-    return bool(own < steady**_WORSE_PHASES)
+    return bool(own < min(steady**_WORSE_PHASES, _RANDOM if axis == "time" else 1))
 
 
 def _may_be_by_chance(part: Pursuit, point: PointSource) -> bool:
