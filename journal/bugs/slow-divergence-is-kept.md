@@ -1,6 +1,6 @@
 # A clean that diverged slowly gave its worst image
 
-State: partly fixed.
+State: fixed.
 
 Found by: the trials of [Gaussians in wide fields](wide-field-gaussians.md).
 
@@ -16,6 +16,18 @@ Self-calibration, which deletes its older images, keeps its own rules.
 
 **Cost.** Such a run restores twice.
 
-**What is open.** If the horizon crosses the field of a snapshot, the array is a line there, and even points diverge slowly. Four such skies end at 1.1 to 7.8 times the noise, with the warning.
-Scaling each major cycle by its best step was not tried. One step for the whole image would be set by the horizon, and would hold back all the rest. A PSF for each part of the image is the likely remedy.
-The expected failure is `test_points_do_not_diverge_in_a_snapshot_whose_field_holds_the_horizon`.
+## The horizon
+
+If the horizon crosses the field of a snapshot, the array is a line there. Its baselines crowd the uv plane, so a group of points is several times as bright as the central PSF says, and even points diverged.
+
+Once a major cycle with fixed gains has raised the peak well above the noise, each later one in a wide field takes a shorter step wherever the baselines have shrunk: `Foreshortening.steps`.
+
+| error in sigmas, in fields of 40 degrees with two dumps | seed 1 | 2 | 3 | 4 | 29, multiscale |
+|---|---|---|---|---|---|
+| before | 1.35 | 2.83 | 1.22 | 1.29 | 2.95 |
+| a spike on the PSF of three times the height | 1.12 | 1.08 | 1.06 | 1.12 | not run |
+| shorter steps from the start | 1.09 | 1.06 | 1.01 | 1.11 | 1.07 |
+| **shorter steps after the peak has risen** | 1.10 | 1.05 | 1.16 | 1.11 | 1.07 |
+
+The spike slowed the whole image, so that no major cycle gained over a fifth. Shorter steps from the start made two of nine sound cleans run out of major cycles, and cost five more reads on another. All nine are now unchanged.
+Seed 3 no longer diverges, but runs out of major cycles and says so. The test is `test_points_do_not_diverge_in_a_snapshot_whose_field_holds_the_horizon`. A round's record has one more field.

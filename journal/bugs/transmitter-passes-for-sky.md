@@ -50,13 +50,21 @@ About 220 true lines and flares of `benchmarks.no_harm`, on five antennas or mor
 The tests are `test_a_transmitter_in_one_dump_of_a_y_stays_out_of_the_image` and `test_a_transmitter_is_never_taken_for_a_flare_or_a_line`.
 
 An independent review found that this deleted true flares in silence on 8 to 12 antennas, if their own dumps had 25 degrees more error than the rest.
-So a flare's phases must now also be as bad as errors of 63 degrees would make them. `test_a_flare_in_bad_weather_is_not_taken_for_a_transmitter` guards that.
+So a flare's phases must also be as bad as errors of 63 degrees would make them. It is first [judged by its beats with the steady sky](flare-is-deleted-as-interference.md), which brings sky 204 from 14 times the noise to 3.1.
 
-**Open.**
+**One that few antennas hear is still open.** Six of 24 antennas heard one over the whole band, for over half of the time. Where a track crossed a whole neighbourhood within that time, the burst had no edge by which to find it.
+It raised only five of each antenna's 23 baselines, so no antenna's mean level reached the threshold either.
+We tried rejecting a raised row of 2.5 times the model if both its antennas are as loud as a fifth of their baselines at the threshold would make them. Six such skies went from 20, 1.5, 7.1, 35, 2.7 and 3.9 times the noise to 1.1 or less.
+But a bright jet that the model lacks also raises just the baselines among a few antennas, those that lie in a line across it. `test_a_ridge_of_sky_makes_no_antenna_loud` lost 8% of all its rows, where 0.5% is allowed, though four whole runs on jets did not change.
+That would lose sky in silence, while these runs warn of their noise, so it was not kept. A remedy needs each baseline's levels across the neighbourhoods, which no pass keeps.
+The expected failure is `test_a_lasting_transmitter_that_six_antennas_hear_stays_out`.
 
-- Sky 204 therefore still passes for a flare, and ends at 14 times the noise, with a warning. Without that last condition it had 3.4. On 12 antennas its one dump looks like a flare with errors of 40 degrees. It is an expected failure of the test above for flares and lines.
-- The same review found that the older test of the outliers deletes a true flare of one dump in silence on 12 to 14 antennas, if it is resolved or its phases are bad. 61a1122a kept about a fifth of it, and warned. That came too late for a fix. The expected failure is `test_a_resolved_flare_on_twelve_antennas_stays_in_the_image`.
-- Sky 319 ends at 15 times the noise, and at 3.5 without its transmitter. That is rightly rejected, but only after cleaning alone has put it into the model from which the cycles start. A false source then seems to vary, and the judge gives up the slight gains, with a warning. We traced that, and tried no fix. Its expected failure is `test_a_steady_transmitter_does_not_cost_a_run_its_slight_gains`.
-- One that only six of 24 antennas hear, over the whole band and for over half of the time, is rejected only in part. The review had 31 times the noise, with a warning, and 71 at 61a1122a. Its expected failure is `test_a_lasting_transmitter_that_six_antennas_hear_stays_out`.
+**A steady one beside slight gains is still open.** Sky 319 ends at 15 times the noise, with a warning. Cleaning alone puts its transmitter into the model from which the cycles start, so a false source seems to vary, and the judge gives up the gains.
+The cycles make their own model only if outliers rule the dirty image, where a bright sky's sidelobes hide them. We tried holding them against the noise at which cleaning alone ended, and the sky reached 1.2, in 58 reads for 49.
+But lines and flares are outliers too. `test_rejected_interference_does_not_vouch_for_gains_that_absorb_a_line` then kept its gains, and a flare on six antennas (903520) moved the sky. So it was not kept.
+The expected failure is `test_a_steady_transmitter_does_not_cost_a_run_its_slight_gains`.
+
+**Open.** Of 24 transmitters in one dump of 8 to 16 antennas, two are still taken for flares, where five were. They are about as loud as the sky, and end at 5.3 and 5.4 times the noise, with a warning.
+The beats call at least one of them a transmitter, but its fringe is as good as that of a flare under an ionosphere, and so it is kept.
 
 **Tried in vain.** Judging a sample by its row's lower quartile would keep the clean half of the band for the solves. Three skies went from 9.0, 4.8 and 4.8 times the noise to 4.3, 1.9 and 4.4, but one of them gave up its gains, and a fourth went from 2.2 to 3.4.

@@ -29,5 +29,8 @@ Directions still take any change that is not 8 times their own scatter, or that 
 Beside a known line or flare, it misses one that shows only in the last cycle.
 
 **Tried in vain.** Denying a direction any single large value unless its others have a spread changed neither loss by as much as 0.1%.
+We also fitted each dump alone with its gains, the survey's points and one more source, as [the test of beats](../sky-among-outliers.md#beats) does, which needs no joint fit of the whole sky.
+On eight antennas beside sources with errors of their own (seed 902451), that source left 0.82 of the misfit in the flare's dump, and 0.48 to 0.87 in the others. On seed 902453 it left 0.67, and 0.57 to 0.89.
+A false source gains as much from those errors and the noise as the flare does, so one dump cannot show it.
 
 **It can be far worse.** The figures above are for empty sky. In later trials a flare on a steady source lost up to 97% of its flux, and one on an east-west array lost 74 to 90%.

@@ -67,6 +67,15 @@ def test_the_sidelobes_of_a_jet_on_ten_antennas_are_not_cleaned_as_sources():
     assert run.model.sum() > 13.3 and case.errors(run).image < 3  # or 12.0 of 14 Jy, and 8.3
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/auto-mask-never-opens.md"
+)
+def test_a_jets_own_sidelobes_do_not_keep_the_automatic_mask_shut():
+    case = jet(130, "east-west", dumps=12)
+    run = case.service.clean(**case.request, cleaning=replace(DEEP, spectral_terms=1))
+    assert run.model.sum() > 13  # of 14 Jy
+
+
 @pytest.fixture(scope="module")
 def error_with_grating_lobes():
     case = with_edge_point(904374, OFFSETS, degrees=0)
@@ -102,9 +111,7 @@ def test_gaussians_do_not_diverge_in_a_field_that_reaches_towards_the_horizon(se
     assert error < most  # or 7.4 and 18; points alone give 1.0 and 1.4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/slow-divergence-is-kept.md"
-)
 def test_points_do_not_diverge_in_a_snapshot_whose_field_holds_the_horizon():
-    run, _ = cleaned_towards_the_horizon(2, DEEP, field=40, dumps=2)
+    run, error = cleaned_towards_the_horizon(2, DEEP, field=40, dumps=2)
     assert not any("diverged" in each for each in run.history.warnings)
+    assert error < 1.3  # or 2.8

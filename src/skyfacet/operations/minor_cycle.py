@@ -102,6 +102,7 @@ class MinorCycle(ResidualOperation):
     floor: NoiseFloor | None = None  # if the residual has reached it, nothing is cleaned
     forgets: bool = False  # it only takes what is below the cleaning's threshold out of the model
     even_if_sparse: bool = False  # it fits bright points between pixels under high sidelobes too
+    damped: bool = False  # in a wide field, it takes shorter steps where the baselines shrink
 
     @property
     def planes(self) -> int:
@@ -122,7 +123,8 @@ class MinorCycle(ResidualOperation):
             _store_psf_centre.cache_clear()
         psf, far, highest = stored()
         far = max(far, psf_spike_height(layout.image))
-        if self.cleaning.multiscale and layout.image.size * layout.image.pixel > WIDE_FIELD:
+        is_wide = layout.image.size * layout.image.pixel > WIDE_FIELD
+        if is_wide and (self.cleaning.multiscale or self.damped):
             materials = replace(materials, baselines=_some_baselines(store, job.observation))
         return replace(materials, psf=psf, sidelobe=far, highest_sidelobe=highest)
 
@@ -155,6 +157,8 @@ class MinorCycle(ResidualOperation):
         needs_clark = bool(joined) or _needs_continued_psf(psf, state.model_peak, orders)
         uvw, region = state.materials.baselines, layout.facet_region(facet.index)
         array = Foreshortening(np.array(uvw), layout.image, region) if uvw else None
+        damping = array if self.damped else None
+        array = array if self.cleaning.multiscale else None
         if self.forgets:
             clean = partial(BoxImages.forget_below, least=self.cleaning.threshold)
         elif needs_clark or array:
@@ -166,6 +170,8 @@ class MinorCycle(ResidualOperation):
             if needs_clark or (array and prepared.most_brightening(array) > TOO_MUCH_FOR_RADLER):
                 clean = partial(self._clean_joined_box, facet, psf, prepared, array, orders)
             del prepared  # whose memory radler may need
+        if damping:
+            clean = partial(_damped, clean, damping)
         results = state.map_boxes(lambda scene: facet.saved(_name_of(scene), partial(clean, scene)))
         for place, (components, iterations, ending) in results:
             (terms if joined else terms[:1])[..., *place] += components
@@ -262,6 +268,15 @@ def _needs_continued_psf(psf: Pixels, model_peak: float, orders: MinorCycleLimit
     """
     has_kernels = orders.refits and orders.even_if_sparse and model_peak > FAINTEST * orders.noise
     return has_pedestal(psf) or (has_kernels and is_sparse(psf))
+
+
+def _damped(
+    clean: Callable[[BoxImages], tuple[Pixels, int, Ending]],
+    array: Foreshortening,
+    scene: BoxImages,
+) -> tuple[Pixels, int, Ending]:
+    components, iterations, ending = clean(scene)
+    return components * replace(array, region=scene.box.core).steps(), iterations, ending
 
 
 def _some_baselines(store: Store, observation: Observation) -> tuple[tuple[float, ...], ...]:

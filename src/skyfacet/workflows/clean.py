@@ -1,6 +1,7 @@
 """The workflow of CLEAN: major cycles of a minor cycle and a residual pass, and then restoring."""
 
 from dataclasses import dataclass, replace
+from itertools import pairwise
 from typing import Any, Generic, TypeVar
 
 from skyfacet.operations import Density, Invert, MinorCycle, Psf, Residual, Restore
@@ -307,12 +308,14 @@ class Cleaner(Generic[C]):
         has_begun = any(
             isinstance(e.operation, MinorCycle) and e.operation.even_if_sparse for e in alike
         )
+        fixed = [each for each in alike if each.series == series and not lag]
         operation = MinorCycle(
             **self._images(candidate),
             cleaning=cleaning,
             iterations_done=int(sum(each.statistics["iterations"] for each in own)),
             noise_before=before.statistics["noise"] if before else None,
             even_if_sparse=is_far or has_begun,
+            damped=any(_has_overshot(*pair, candidate.residual) for pair in pairwise(fixed)),
             floor=self.noise_floor(candidate, cleaning, series, solves=bool(lag)),
         )
         data = self._cleaning_dataset(candidate)
@@ -355,6 +358,13 @@ def _began_far_above_noise(round: StepOutcome, residual: StepOutcome) -> bool:
     """Return whether a round found far more than the thermal noise of this residual, if known."""
     thermal = residual.statistics.get("thermal_noise")
     return bool(thermal and round.statistics["noise"] > NEARLY * thermal)
+
+
+def _has_overshot(round: StepOutcome, after: StepOutcome, residual: StepOutcome) -> bool:
+    """Return whether the round `after` this one found a higher peak, which is no noise."""
+    noise = residual.statistics.get("thermal_noise") or after.statistics["noise"]
+    least = NEARLY * chance_peak(noise, after.data.pixels)
+    return after.statistics["peak"] > max(round.statistics["peak"], least)
 
 
 def _went_deep(round: StepOutcome) -> bool:

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER, ImageGeometry
@@ -29,6 +30,7 @@ TOO_MUCH_FOR_RADLER = 4.0
 
 _PLACES = 25  # along each side of a region, at which the baselines' lengths are worked out
 _WIDTHS = np.append(0, np.geomspace(0.5, MARGIN, 40))  # pixels, of the Gaussians in a table
+_SHORTEST, _LEAST_STEP = 0.1, 0.2  # shares of a baseline's length, and of a component
 _LEAST_N = 0.01  # which stands for any place beyond the horizon
 
 
@@ -72,6 +74,17 @@ class Foreshortening:
             for each, side in zip(pixels, self.region, strict=True)
         )
         return (self.brightening(width, responses) < SAFE)[np.ix_(*nearest)]
+
+    def steps(self) -> Pixels:
+        """Return the share of a round's components that the model takes, at the region's pixels.
+
+        Baselines that have shrunk crowd the uv plane, so they see a group of components as
+        brighter than the PSF says. With whole steps, major cycles would overshoot ever further.
+        """
+        crowding = np.mean(self._lengths.clip(_SHORTEST) ** -2, axis=-1)
+        steps = (SAFE / crowding).clip(_LEAST_STEP, 1).astype(np.float32)
+        sides = [(side.stop - side.start) / _PLACES for side in self.region]
+        return np.asarray(scipy.ndimage.zoom(steps, sides, order=1, mode="nearest"))
 
     @cached_property
     def _lengths(self) -> Floats:
