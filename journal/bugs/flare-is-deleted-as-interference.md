@@ -12,7 +12,7 @@ The survey wanted a compact point to explain its loud times before any gains, an
 If the steady sky is too faint to tell, the burst stays in the image, and the run says so.
 
 **Review.** An independent review found two regressions of that fix. Cleaning alone's model holds a transmitter, which so shared its gains and left 130 times the noise. That model may now only confirm sky that the cycles' outliers have shown.
-And the survey took an undecided burst of 1,000 Jy with nearly random phases for a flare, since that limit had been deleted.
+And the survey took an undecided burst of 1,000 Jy with nearly random phases for a flare, since that limit had been deleted. With it, that run on eight antennas has 22 times the noise of one that rejects the burst, and says that it cannot tell.
 
 **Test.** `tests/science/test_beats.py`, and in `tests/science/test_changing_skies.py` the tests of a resolved flare, of bad weather, and of a burst that the data cannot tell from a flare.
 

@@ -62,11 +62,10 @@ def test_a_flare_in_bad_weather_is_not_taken_for_a_transmitter(antennas):
 
 
 def test_a_transmitter_in_the_model_of_cleaning_alone_does_not_vouch_for_itself():
-    burst = Transmitter("wandering", 150, range(5, 6), range(8))
-    sky = Source(20, -30, 0.06), Source(-35, 12, 0.02)
-    run = ChangingCase(4, sky, "Y", 27, degrees=15, transmitters=(burst,)).selfcal()
-    found = [each.statistics for each in run.history.outcomes if each.kind == "outliers"]
-    assert len(found) == 2 and not any("outliers_sky" in each for each in found) and run.has_gains
+    burst = Transmitter("wandering", 400, range(5, 6), range(8))
+    sky = Source(20, -30, 3), Source(-35, 12, 0.5)
+    case = ChangingCase(7, sky, "Y", 10, degrees=4, transmitters=(burst,))
+    assert case.noise_and_flux(case.selfcal())[0] < 1.2  # or 160
 
 
 def test_a_burst_that_the_data_cannot_tell_from_a_flare_stays_with_a_warning():

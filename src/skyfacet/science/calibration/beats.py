@@ -69,9 +69,7 @@ def origin_of(
         return Origin.TRANSMITTER, peak
     if misfit >= _UNEXPLAINED * without:
         return Origin.UNKNOWN, peak
-    if by_chance < limit:
-        return Origin.SKY, place
-    return Origin.EITHER if gained / 2 <= by_chance else Origin.UNKNOWN, peak
+    return (Origin.SKY, place) if by_chance < limit else (Origin.EITHER, peak)
 
 
 def are_usual_in_row(samples: Samples, sizes: Floats) -> NDArray[np.bool_]:
