@@ -1,8 +1,11 @@
 """Self-calibration of sources that change amid other emission, and of steady ones like them."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from tests.science.test_no_harm import open_bug
 from tests.support.changing_skies import Change, ChangingCase
 from tests.support.random_skies import Source
 
@@ -18,6 +21,20 @@ def test_the_core_of_a_halo_keeps_its_changes():
     case = core_in_a_halo(0.3)
     run = case.selfcal()
     assert run.has_gains and case.share_kept(run) == pytest.approx(1, abs=0.04)
+
+
+def test_a_source_that_trebles_keeps_its_light_curve():
+    case = ChangingCase.of("variable", 716)
+    run = case.selfcal()
+    assert case.share_kept(run) > 0.97 and case.noise_and_flux(run)[0] < 1.1
+
+
+@open_bug("gains-flatten-a-variable-source")
+def test_a_source_of_several_beams_keeps_its_changes():
+    case = ChangingCase.of("variable", 2)
+    first, second, *others = case.sources
+    case = replace(case, sources=(first, second._replace(width=14), *others))
+    assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
 
 
 def test_the_cycles_go_on_until_a_light_curve_is_measured():

@@ -49,6 +49,7 @@ from skyfacet.science.calibration.refinement.statistics import RefinementStatist
 from skyfacet.science.calibration.refinement.variable_sky import (
     drowned_by_outliers,
     following_a_flare,
+    never_fades,
     only_decorrelates,
     sky_varies,
 )
@@ -94,7 +95,7 @@ def refine_fast_terms(
         holds_sky: Whether the sky is to stay where the uncalibrated data put it, unless the delays
             or the phases' turning show that to be wrong. The block must hold all the intervals.
         cautious: Whether the sky may have a line or a flare. A part of the image that does then has
-            no gains of its own, and no say in the common ones. See also `shared_amplitudes`.
+            at most a light curve, and no say in the common gains. See also `shared_amplitudes`.
         centred: Whether an earlier solve has moved the sky, which then is not pulled back.
         sky_offset: As in `Chain`. It is taken out, and the delays then have no say.
         flaring: [interval], the share of surveyed flares' power that exceeds the steady sky's.
@@ -197,7 +198,9 @@ def refine_fast_terms(
         for part, own in zip(steady, together, strict=True):
             new[part] = curves[part] + own
     for part, was in enumerate(logarithms[1:], 1):
-        new[part] = was + no_more_than_asked(new[part] * (not varying[part]) - was)
+        if varying[part]:  # the logarithm of a source that goes out would fall without end
+            new[part] = curves[part] * never_fades(steps[part], precisions[part])
+        new[part] = was + no_more_than_asked(new[part] - was)
     hidden = np.zeros(estimate.shape)
     turning = np.zeros(estimate.shape)
     if sky_offset:

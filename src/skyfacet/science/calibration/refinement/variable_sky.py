@@ -24,6 +24,7 @@ _FLARING = 1.2  # times the brightness of most intervals
 _SCRAMBLED = 0.25  # of the model's power: a sky that random phases scatter leaves about all of it
 _LOUD = 2.5  # times the level, and the misfit, of most intervals
 _VARYING = 0.5  # rms, of a source's mean brightness: a turning beam gives a few tenths of this
+_FADED = 0.25  # of that brightness
 _ONLY_PHASES = 1 / 3  # the most of a change that may show in amplitudes, if phases are its cause
 
 
@@ -89,6 +90,11 @@ def only_decorrelates(sums: Floats, good: NDArray[np.bool_]) -> bool:
     brightness = 1 + totals[:, columns.REAL.start] / totals[:, columns.POWER.start]
     powers = totals[:, columns.SCATTER] / totals[:, columns.POWER_SQUARES] + 2 * brightness - 1
     return bool(powers.std() < _ONLY_PHASES * (brightness**2).std())
+
+
+def never_fades(step: Step, precisions: Floats) -> bool:
+    """Return whether a part of the sky keeps a good share of its brightness in every interval."""
+    return bool((1 + weighted_mean(step.linear.real, precisions, 1)[..., 0] > _FADED).all())
 
 
 def sky_varies(step: Step, precisions: Floats, decorrelates: bool) -> bool:
