@@ -88,6 +88,16 @@ The fuzzer now also draws Briggs weights, tapers, plain gains, chains of gains a
 Of those, 1,045 had a shift, 741 drawn weights, 421 plain gains and 399 a chain.
 
 - Seeds 911073, 911617, 911693 and 912027 missed by up to 2.2 times, with no warning. All have a chain, [whose rounding errs alike along a baseline](bugs/rounded-gains-err-alike-along-a-row.md). We measured that for the first and the last.
-  Seeds 912131 and 912183 are planes with a chain too, and missed by four times. They were not traced.
+  Seeds 912131 and 912183 are planes with a chain too, and missed by four times. All six are now fixed.
 - Seed 911631 differed by 0.9% from the reference. It has 450 samples exactly on the edges of cells of the weights, and the two round about 200 of those to different sides. That is no error of either.
 - An earlier 200 seeds from 900000 found [an estimate that read only some channels](bugs/unscored-channels-hide-an-images-error.md), which is fixed.
+
+### With gains in double precision
+
+Of 500 seeds from 920000, seeds 920061 and 920105 differed from the reference as 911631 had. In each, some 40 samples of a lattice lay within 4e-15 cells of an edge of the weights' grid.
+With the reference multiplying in the product's order, all three were within 1.6e-7. The judge and the reference are unchanged, but the fuzzer's lattices are now smaller by 1e-11, which takes them off the edges.
+
+The 2,300 seeds from 930000 then had no miss. That run was stopped because a trial outside the fuzzer found [rows that are the same in every channel](bugs/rounded-gains-err-alike-along-a-row.md), and their fix changed the code.
+The fuzzer's planes have at most 20 channels, which is too few to show that.
+
+`--spectra` makes every case a dynamic spectrum. Of 300 seeds from 940000, 219 were over 1e-5 of their input, and the worst of those erred by 9.7e-8. Of the others, 35 missed or were exactly 0, and none warned. Such runs now warn.
