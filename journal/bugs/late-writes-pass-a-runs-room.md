@@ -1,20 +1,27 @@
 # A worker that was given up can still store more than was kept for its run
 
-Scripts: none. State: open. No fix is possible while a store takes any put.
+Scripts: none. State: open.
 
 Found by: `tests.simulation.room`.
 
 **How it shows.** A gridder is paused just before a put. Its unit is done again, and the run fills its room. The first put then arrives, so the run stores more than was kept for it, and another run may have to wait.
 
-**Cause.** No store can refuse a put for being late, and the coordinator cannot tell a late put from one that will never come.
+**Cause.** Our stores do not refuse a put for being late, and the coordinator cannot tell a late put from one that will never come.
 
-**What was tried.** A slack of a half, and then of a quarter, was passed in the simulation too. Room for any fixed number of late puts is passed by one more, and waiting for them would let one dead worker stop a run.
-[Looking at the room before each repeat](orphans-take-a-runs-room.md) covers whatever has arrived by then, and so every crash.
+**What was tried.**
 
-**What holds.** Each such attempt stores one result at most. It is freed when its run next lacks room, or ends. So every accepted run still ends, which the campaign checks in a store that never grows for orphans.
+| attempt | outcome |
+|---|---|
+| A slack of a half, and then of a quarter | Late writes in the simulation outgrew both. Room for any fixed number of late puts is passed by one more. |
+| [Looking at the room before each repeat](orphans-take-a-runs-room.md) | It was kept. It covers whatever has arrived by then, and so every crash. |
+| Keeping the first attempt's room for 120 s before a repeat, if none is spare | The expected failure passed with its pause of 100 s, and failed as before with one of 200 s. No wait is long enough, since a dead machine never says that its attempt has ended. Each loss would also stop a run for longer than a late write does. |
+| A fence in a folder: each worker has its own place for temporary files, which is removed when it is given up | It was tried on bare files. The late object never got its key, but a writer that had its file open still took all 10 MB until it closed that. So this would shorten the excess, and not prevent it. |
 
-**On the real system.** In the tight campaign of seed 9103, a clean's copy of its PSF found the store full once, 90 ms after the pass before it had ended, and four seconds after a change of leader. Every run ended.
-The logs do not show what held the room. The run saved checkpoints every 0.2 s, which may use its later steps' room, so the likeliest is one that was still being written when its pass ended.
-Tracing this showed that such a copy would have waited for ever, since no pass had begun that could look for orphans. Its step now begins again after 15 s, as `test_orphans_are_freed_if_a_step_has_no_room_even_to_prepare` checks.
+Ceph can shut a client out, which should be a true fence, but we have not tried it. S3 has no such thing for a put.
+
+**What holds.** Each such attempt stores one result at most. It is freed when its run next begins a step in a store that is short of room, or lacks room, or ends.
+If that run is paused or waiting, it is [freed when any other lacks room](waiting-runs-orphans-stop-another.md). So every accepted run still ends, which the campaign checks in a store that never grows for orphans.
+
+**On the real system** it has not been shown. The one put that found the store full in seed 9103 [has other possible causes](checkpoints-outlast-their-pass.md).
 
 **Test.** `tests/simulation/test_room.py::test_a_late_write_stays_within_its_runs_room` is expected to fail.
