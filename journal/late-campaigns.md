@@ -75,8 +75,18 @@ A mosaic's user must first make two images, and on so few cores that outlasted t
 | 9101 | `--cluster s3` | 54157aa3 | **failed**: [two tiles outlasted the sweep](bugs/late-tiles-outlast-the-sweep.md), and no continued clean met a fault |
 | 9101 | the same | 11f5f303, with that fix | no breach, and every claim was met |
 | 9102 | `--upgrades` | 54157aa3 | no breach, and every claim was met |
-| 9103 | `--tight` | 11f5f303 | **failed**: one put of a manifest found the store full, and no dynamic spectrum met a fault. Every run ended |
+| 9103 | `--tight` | 11f5f303 | **failed**: [one put of a PSF found the store full](bugs/checkpoints-outlast-their-pass.md), and no dynamic spectrum met a fault. Every run ended |
 
-So whether a campaign meets every feature is still partly luck.
+So whether a campaign met every feature was partly luck. It now also kills the coordinator under each kind of run that has met no fault, and deals its deck again until one of each has completed.
+Seed 9103 was then run twice more, with the same load and limits.
+
+| commit | cores | faults | outcome |
+|---|---|---|---|
+| 6744422f | 4, shared with tests | 62 | **failed**: a predict was at 89% when the users' 300 s ran out. This version waited in calm for its claims, which put off the deadline, so it was changed |
+| 2cf81a22 | 8, shared at first | 117 | **failed**: a branch of a self-calibration was accepted 2 s after the last fault, and took 339 s where 300 are allowed |
+
+Both met every claim, no put found the store full, every run ended, and no answer was wrong. The branch never waited for room or for the store. It made 41 steps, while the other users' load went on, as it does only in a tight campaign.
+Dealing again makes that case likely, since the faults now stop just as the branch's parent completes. So **seed 9103 has yet to pass**. The claims of `--vast` and `--upgrades` are still not aimed at.
+
 `--upgrades` changes neither the stored format nor the methods, since the audit cannot yet judge a run that begins again. It would also complain of a following run that drops its batches for want of room.
 `--tight` checks the store as a whole, and not each run against its own grant.

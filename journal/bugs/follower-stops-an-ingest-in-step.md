@@ -1,6 +1,6 @@
 # A following run stopped an ingest that was sent in step, or lost its room to an unrelated one
 
-Scripts: none. State: fixed.
+Scripts: none. State: fixed, but for an ingest that rests.
 
 Found by: an independent review of commit 39f09263. 61a1122a, which kept a follower only one image's room, completes the first case.
 
@@ -22,8 +22,11 @@ And a follower freed all its room at once, which went to whoever was retrying. I
 | Keep a follower only one image's room, as 61a1122a did | [Anybody can then take what it needs](grants-that-miss-the-need.md). |
 | Have senders declare what goes in step | Those that were written for 61a1122a do not. |
 
+**What remains.** An ingest that rests for 20 s, while another of its owner's is refused, sends the very requests that one in step does. From then on that owner's ingests can take the run's room, as anybody's could in 61a1122a.
+The run may then fail after the seal. A longer wait would only move that line, and would stop live data for longer. `test_an_ingest_that_merely_rests_leaves_its_follower_its_room` is expected to fail.
+
 **Test.** In `tests/service/test_users.py`: `test_nor_is_an_ingest_that_is_sent_in_step_with_it`, `test_a_follower_gives_its_ingest_no_more_than_that_lacks` and `test_an_unrelated_ingest_leaves_a_follower_its_room`.
 Also the cases "for another" of `tests/simulation/test_room.py::test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it`. Both of the review's scripts pass on a real cluster.
 
-**Cost.** A sender in step gets 503 for 20 to 45 s, once, before the room is given. The client waits through that. An ingest that rests for 20 s looks the same, so its owner's other ingests can then still take the room, as anybody's could in 61a1122a. Each chunk that takes a follower's room rewrites that run's record.
+**Cost.** A sender in step gets 503 for 20 to 45 s, once, before the room is given. The client waits through that. Each chunk that takes a follower's room rewrites that run's record.
 An upload that passes its quota only by a cube's scratch gets 503 while the followed ingest goes on.

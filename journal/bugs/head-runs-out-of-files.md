@@ -24,4 +24,5 @@ So that was not the cause.
 
 That pass was also the only one to read 128 MiB ahead. Eight threads generate chunks at once, and only their results were counted, although each needs up to 4 MiB more while it works. With that pass's chunks, reading ahead took 142 to 145 MiB by `tracemalloc`.
 Those arrays are now counted, as `tests/planning/test_gridder_memory.py::test_reading_ahead_counts_what_it_takes_to_generate_a_chunk` shows. Stored chunks have none.
-This explains about a third of the 50 MiB. The rest may be TLS, which only that pass had, or gaps in the heap. We have not repeated the pass.
+This explains about a third of the 50 MiB. We then ran that pass's simulation for 150 s with the same cap, on one gridder and one facet worker, and the gridder peaked at 447 MiB.
+So the work itself does not explain the rest. It may be TLS or the state that Ray keeps of thousands of peers, which we have not measured. A gridder that passes its cap is replaced, and its work is repeated.

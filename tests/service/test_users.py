@@ -368,6 +368,21 @@ def test_an_ingest_that_is_sent_in_step_waits_only_once(service, free_bytes, clo
     assert len(client.received("obs")) == 4
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/follower-stops-an-ingest-in-step.md"
+)
+def test_an_ingest_that_merely_rests_leaves_its_follower_its_room(service, free_bytes, clock):
+    service.add_node()
+    client, image = service.client, replace(IMAGE, size=512, pixel=IMAGE.pixel / 4)
+    archive, _ = client.open("archive", NEW), client.open("obs", NEW)
+    new = NewInvert(owner="x", observation="obs", image=image, psf=True, follow=True)
+    client.submit("run", new)
+    for _ in range(2):
+        fill(client, archive)
+        clock.now += 60
+    assert free_bytes() > 8 * 512**2
+
+
 def test_a_follower_gives_its_ingest_no_more_than_that_lacks(service, free_bytes, clock):
     service.add_node()
     ann, runs = service.user("ann"), Runs(service.catalog, service.store)

@@ -2,6 +2,7 @@
 
 import shutil
 from functools import partial
+from itertools import product
 
 import pytest
 from cryptography import x509
@@ -57,8 +58,9 @@ def test_making_keys_again_renews_the_certificate_and_replaces_only_what_was_del
     x509.load_pem_x509_certificate(tls.certificate.read_bytes()).verify_directly_issued_by(old_ca)
 
     whole = path.read_text()
-    path.write_text(whole[:-40])
-    for command in partial(keys, file), partial(node, "catalog", "store", tls_key=tls.key):
+    commands = partial(keys, file), partial(node, "catalog", "store", tls_key=tls.key)
+    for command, lost in product(commands, (40, 49)):
+        path.write_text(whole[:-lost])
         with pytest.raises(BadInputError, match="secrets is cut short"):
             command()
     path.write_text(whole.strip())

@@ -24,7 +24,7 @@ def read(keys: Keys) -> dict[str, str]:
 def require_whole(keys: Keys) -> None:
     """Raise if the file ends within one of our secrets, whose stump would be easy to guess."""
     with suppress(OSError):
-        if re.search(rb"=[0-9a-f]{1,31}\Z", path_of(keys).read_bytes()):
+        if re.search(rb"=[0-9a-f]{0,31}\Z", path_of(keys).read_bytes()):
             raise BadInputError(
                 f"{path_of(keys)} is cut short: copy it from another machine, or if its last "
                 "secret is whole, end that line."
