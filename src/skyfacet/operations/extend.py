@@ -23,7 +23,8 @@ class Extend(PerFacet):
     KIND = EXTENDED
 
     model: Input
-    terms: int  # of that model
+    terms: int  # that cleaning has fitted
+    noise: float  # Jy/beam
     fitted_to: Input  # an image with its sub-bands
     span: tuple[float, float]  # Hz, across which it is to hold
 
@@ -47,7 +48,7 @@ class Extend(PerFacet):
         side, inner = _BLOCK + 2 * MARGIN, slice(MARGIN, -MARGIN)
         for y, x in product(*(range(0, each, _BLOCK) for each in whole.shape)):
             block = np.array([each[y : y + side, x : x + side] for each in terms])
-            longer = extended(block, model.terms, bands, self.span)
+            longer = extended(block, model.terms, bands, self.span, self.terms, self.noise)
             out[:, y : y + _BLOCK, x : x + _BLOCK] = longer[:, inner, inner]
         planes = enumerate([whole, *out])
         return [facet.write_tile(each, plane) if each.any() else None for plane, each in planes]

@@ -5,6 +5,7 @@ So each component is given what such a fit leaves out of its power law. That cha
 the fit has measured. See journal/bugs/model-swings-in-a-window-of-lines.md.
 """
 
+import math
 from collections.abc import Collection, Sequence
 from dataclasses import replace
 
@@ -20,6 +21,7 @@ from skyfacet.data.spectra import (
     frequencies_across,
     weight_shares,
 )
+from skyfacet.science.primary_beam import USUAL_INDEX
 
 _SMOOTHING = 2.0  # pixels: the sigma of about a beam, within which components share an index
 MARGIN = round(4 * _SMOOTHING)
@@ -27,6 +29,7 @@ MARGIN = round(4 * _SMOOTHING)
 
 _MORE_TERMS = 3
 _INDICES = -3.0, 2.0  # beyond which a slope is likelier to be noise
+_SPREAD = 0.5  # of sources' indices, about the usual one
 _RIPPLES = 1e-3  # the say of unsmoothed pixels, which decide where a drawn point's ripples cancel
 _BEYOND = 0.02  # of the frequency: the gap to a line from which the missing terms matter
 
@@ -46,19 +49,23 @@ def extended(
     form: TaylorTerms,
     bands: Sequence[ImagedBand],
     span: tuple[float, float],
+    count: int,
+    noise: float,
 ) -> NDArray[np.float32]:
     """Return a [term, y, x] model with `extended_count` terms, about the same reference.
 
-    It was fitted to the `bands`, and is to hold across the `span`.
+    Cleaning has fitted `count` terms to the `bands`, whose mean has this `noise` in Jy/beam. The
+    result is to hold across the `span`. A pixel with more terms was given them, and stays as it is.
     """
     wider = TaylorTerms(form.reference, extended_count(form.count))
     out = np.zeros((wider.count, *terms.shape[1:]), np.float32)
     out[: form.count] = terms
-    held, bands = np.asarray(terms.any(axis=0)), [each for each in bands if each.weight]
+    held = np.asarray(terms.any(axis=0) & ~terms[count:].any(axis=0))
+    bands = [each for each in bands if each.weight]
     if len(bands) < 2 or not held.any():
         return out
     middle = float(weight_shares(bands) @ [each.frequency for each in bands])
-    line, fitted = TaylorTerms(middle, 2), replace(form, count=min(form.count, len(bands)))
+    line, fitted = TaylorTerms(middle, 2), replace(form, count=min(count, len(bands)))
     mean, slope = np.tensordot(_fit(form.mean_powers(bands), bands, line), terms, 1)
 
     indices, across = np.linspace(*_INDICES, 101), frequencies_across(*span)
@@ -67,7 +74,8 @@ def extended(
     lacking = fit_terms(np.power.outer(across / middle, indices), across, wider)
     lacking[: fitted.count] -= _fit(laws, bands, fitted)
     means, slopes = _fit(laws, bands, line)
-    ratios = _shared_ratio(slope, mean, held)
+    reach = math.sqrt(weight_shares(bands) @ line.mean_powers(bands)[:, 1] ** 2)
+    ratios = _shared_ratio(slope, mean, held, noise / reach)
     for plane, shares in zip(out, lacking / means, strict=True):
         plane[held] += mean[held] * np.interp(ratios, slopes / means, shares)
     return out
@@ -86,13 +94,17 @@ def extended_count(terms: int) -> int:
 
 
 def _shared_ratio(
-    slope: NDArray[np.float64], mean: NDArray[np.float64], held: NDArray[np.bool_]
+    slope: NDArray[np.float64], mean: NDArray[np.float64], held: NDArray[np.bool_], noise: float
 ) -> NDArray[np.float64]:
-    """Return the slope over the mean about the `held` pixels. One pixel's own is mostly noise."""
+    """Return the slope over the mean about the `held` pixels. One pixel's own is mostly noise.
+
+    It tends to the usual index for a source that is faint beside the slope's `noise`, in Jy/beam.
+    """
 
     def smooth(pixels: NDArray[np.float64]) -> NDArray[np.float64]:
         return np.asarray(scipy.ndimage.gaussian_filter(pixels, _SMOOTHING, mode="constant")[held])
 
     level = smooth(mean)
-    power = level**2 + _RIPPLES * smooth(mean**2) + np.finfo(float).tiny
-    return (level * smooth(slope) + _RIPPLES * smooth(mean * slope)) / power
+    doubt = (noise / (2 * math.pi * _SMOOTHING**2) / _SPREAD) ** 2 + np.finfo(float).tiny
+    power = level**2 + _RIPPLES * smooth(mean**2) + doubt
+    return (level * smooth(slope) + _RIPPLES * smooth(mean * slope) + doubt * USUAL_INDEX) / power

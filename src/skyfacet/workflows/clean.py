@@ -68,7 +68,7 @@ class Clean(Workflow):
             candidate = stop.candidate
             ahead = Forecaster(history, self.band_edges, candidate.gains)
             self.forecast(ahead, candidate)
-            if extend := self.extending(ahead.under_way, ahead.under_way):
+            if extend := self.extending(ahead.under_way, ahead.under_way, 0.0):
                 ahead.expect(EXTENDED, extend, self.data)
                 ahead.image(self.cleaning, self.data, _BEFORE_EXTENDING)
         history.warnings += candidate.warnings
@@ -90,13 +90,17 @@ class Clean(Workflow):
             ahead.major_cycles(CLEANING, self.cleaning, self.data)
         ahead.image(self.cleaning, self.data)
 
-    def extending(self, round: StepOutcome, residual: StepOutcome) -> Extend | None:
+    def extending(self, round: StepOutcome, residual: StepOutcome, noise: float) -> Extend | None:
         """Return the operation that carries a model to the lines. A flat one has no slope."""
         terms = self.cleaning.terms_for(self.band_edges)
         if not (self.span_with_lines and terms > 1):
             return None
         return Extend(
-            model=round.result, terms=terms, fitted_to=residual.result, span=self.span_with_lines
+            model=round.result,
+            terms=terms,
+            noise=noise,
+            fitted_to=residual.result,
+            span=self.span_with_lines,
         )
 
     def share_done(self, history: StepHistory) -> float:
@@ -194,7 +198,8 @@ class Cleaner(Generic[C]):
     def with_extended_model(self, restored: C) -> C:
         """Add the model that `--subtract` takes, if there are lines beyond the fitted channels."""
         image, model = restored.last, (restored.beside or restored.rounds)[-1]
-        if not (extend := self.settings.extending(model, restored.residual)):
+        extend = self.settings.extending(model, restored.residual, image.statistics["noise"])
+        if not extend:
             return restored
         self.history.rename(image, _BEFORE_EXTENDING)  # a run ends with its image
         beside = *restored.beside, self.run(restored, EXTENDED, extend, image.data).last
