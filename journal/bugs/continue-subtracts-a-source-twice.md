@@ -8,8 +8,10 @@ Found by: an independent review of commit 234499e2. 61a1122a has it too.
 
 **Cause.** Only the model of `--subtract` was checked for such sources.
 
-**Fix.** That of `--continue` is checked too, wherever cleaning may be kept from taking the source out again. A free clean does take it out, and is still accepted.
+**Fix.** That of `--continue` is checked too.
 
-**Test.** `tests/coordinator/test_directions.py::test_nor_by_a_model_to_go_on_from_unless_cleaning_can_take_it_out`
+**Review.** The first fix still accepted a clean with none of those options, which can take the source out again. An independent review showed that a shallow one does not.
 
-**Cost.** Such a model is refused with any mask, even one that is open at the source.
+**Test.** `tests/coordinator/test_directions.py::test_nor_by_a_model_to_go_on_from`
+
+**Cost.** A deep clean that would have taken the source out again is refused too. Take it out of the model, or go on from a run that had these gains.

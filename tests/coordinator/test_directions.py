@@ -245,7 +245,7 @@ def test_no_source_is_subtracted_by_both_the_gains_and_a_model(client, chain) ->
         client.invert("sky", IMAGE, gains=chain, subtract=model_of(pixels, WIDE))
 
 
-def test_nor_by_a_model_to_go_on_from_unless_cleaning_can_take_it_out(client, chain) -> None:
+def test_nor_by_a_model_to_go_on_from(client, chain) -> None:
     pixels = np.pad(PIXELS, 32)
     pixels[106, 16] = FLUX
     how = {"image": WIDE, "gains": chain, "cleaning": DEEP, "continue_from": model_of(pixels, WIDE)}
@@ -253,10 +253,12 @@ def test_nor_by_a_model_to_go_on_from_unless_cleaning_can_take_it_out(client, ch
         {"image": replace(WIDE, shape=(WIDE.size, 96))},
         {"mask": model_of(np.pad(PIXELS, 32), WIDE)},
         {"cleaning": replace(DEEP, negative=False)},
+        {"cleaning": replace(DEEP, niter=1)},
     ):
         with pytest.raises(BadInputError, match="which the gains subtract too"):
             client.invert("sky", **how | limit)
-    client.cancel(client.invert("sky", **how).id)
+    lacking = model_of(np.pad(PIXELS, 32), WIDE)
+    client.cancel(client.invert("sky", **how | {"continue_from": lacking}).id)
 
 
 @pytest.mark.parametrize(("margin", "share"), [(18, 1), (32, 0.2)])

@@ -41,11 +41,7 @@ def heed_subtracted_sources(
     data = builder.observation.pointing
     if not (new.gains and gains and gains.chain and (sources := gains.chain.outside_for(data))):
         return
-    # Cleaning takes the second copy out of its model again, unless it is kept from doing so.
-    square = replace(new.image, shape=None)
-    is_free = all(on_pixels(new.image, e.l, e.m) for e in sources if on_pixels(square, e.l, e.m))
-    is_free &= bool(new.cleaning and new.cleaning.negative and not new.mask)
-    if id := new.subtract or (None if is_free else new.continue_from):
+    if id := new.subtract or new.continue_from:
         model, context = builder.stored_image(id), builder.context
         is_run = not context.models.find(id)
         if not (is_run and describe(context.runs.get(id)).gains == new.gains):
