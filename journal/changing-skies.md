@@ -84,4 +84,4 @@ Seeds from 600 were run once, before a review narrowed that test.
 
 Eight skies whose gains truly share a drift did not change. Transmitter 601, in half of the band, leaves 1.9 times the noise in both.
 Some skies are worse. Variable sky 608 keeps 0.934 at 1.21 times the noise, for 0.995 at 0.99. Its step is no longer taken for a flare, so nothing makes the cycles wait for it to settle.
-Letting them go on while a curve still changes is the next thing to try. Variable sky 614 keeps 0.984 for 0.998, the noise of variable sky 11 went from 1.13 to 1.22, and the error of `no_harm` 5056 from 2.54 to 2.61.
+[They now do](bugs/gains-flatten-a-variable-source.md), and it keeps 0.99. Variable sky 614 keeps 0.984 for 0.998, the noise of variable sky 11 went from 1.13 to 1.22, and the error of `no_harm` 5056 from 2.54 to 2.61.

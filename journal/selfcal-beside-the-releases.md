@@ -42,3 +42,35 @@ Each case was run again after a79b4ca8, as it is and with three changes of its v
 | 930007 | 1.39 to 1.88, with a mean of 1.52 | 1.54 at 111f88ec | chance |
 | 930008 | 1.577 in all | 1.539 at 111f88ec | It is not rounding. But five draws of the noise give 1.55 to 1.68, against 1.54 to 1.60, and each version wins some |
 | `hd142b9` | the same to five digits | 1% lower at 111f88ec | It is not rounding. The cause came before 61a1122a, and was not traced |
+
+## After the light curves
+
+The random skies and the real sets were run again in all three versions. The guide's skies were run only in the last, and are held against the releases' figures above. `faint` was run one commit earlier.
+
+| case | 111f88ec | 61a1122a | 581b5c04 |
+|---|---|---|---|
+| geometric mean of seeds 5000 to 5059 of the trial of harm | 2.92 | 1.57 | 1.56 |
+| their mean reads | 15.1 | 14.3 | 14.6 |
+| `stations`, seed 401 | 1.027 | 1.026 | 1.026 |
+| `galaxy`, seed 402 | 1.038 | 1.043 | 1.039 |
+| `faint`, seed 403 | 0.999 | 0.999 | 0.999 |
+| `dishes`, seed 404 | 1.015 | 1.013 | 1.013 |
+| `m87`, its residual in mJy/beam | 0.920 | 0.914 | 0.918 |
+| `hd142b9` | 5.457 | 5.512 | 5.512 |
+| `uvceti` | 316.7 | 314.1 | 310.4 |
+| `lwa`, over that of 61a1122a | 1.000 | 1.000 | 1.000 |
+
+These are all the cases that are over 0.2% worse than at either release.
+
+| case | 111f88ec | 61a1122a | 581b5c04 | verdict |
+|---|---|---|---|---|
+| 5017 | 7.58 | 2.85 | 3.34 | Chance. Four other draws of the noise give 2.63 to 2.92, against 2.63 to 2.96 at 61a1122a |
+| 5047 | 1.127 | 1.121 | 1.217 | Cleaning alone now comes within 10% of the noise, so the run does not go on for errors of 1 degree. Four other draws give 1.10 to 1.22, against 1.16 to 1.28 |
+| 5038 | 0.985 | 1.034 | 1.022 | It keeps no gains, as at 61a1122a. Not traced |
+| 5023 | 1.337 | 1.403 | 1.374 | It is better than at 61a1122a. Not traced |
+| 5000, 5015, 5029 and 5050 | | | | Under 1% worse. Not traced |
+| `m87` | 0.920 | 0.914 | 0.918 | Within the 0.909 to 0.918 that rounding gave above |
+| `hd142b9` | 5.457 | 5.512 | 5.512 | As above |
+
+Outside that range of seeds, 871081 went from 4.60 to 7.91 sigmas with these last fixes, where 61a1122a has 4.91. Two other draws give 8.3 both before and after them, and 10.6 and 8.4 at 61a1122a.
+The guide's two other skies, 405 and 408, were again not compared.

@@ -31,3 +31,16 @@ Its last cycle still diverges, as its amplitudes swing. The data can decide bett
 **Tests.** The expected failures are `test_four_baselines_get_gains` and one case of `test_antennas_with_two_or_three_baselines_keep_their_gains`.
 
 [Fitting points between pixels in every round](bright-point-near-the-edge.md) did not help either. Seed 870022 stayed at 75.5, and 907248 went from 8.96 to 9.33.
+
+## Believing the errors
+
+If the cause is a noise that is judged too high, a lower one should help. Where antennas have under four baselines, we limited the noise to a share of the residuals' variance.
+
+| that share | 870022 | 907248 | 901942 | 903688 |
+|---|---|---|---|---|
+| as it is | 75.5, no gains | 12.2 | no gains | 3.72, no gains |
+| a tenth | 65.6 | no gains | no gains | 2.03 |
+| a hundredth | 75.5, no gains | no gains | no gains | 2.34 |
+
+With a hundredth, the solves of 870022 do find the errors, but never settle: their phases swing between 20 and 74 degrees. Each antenna's step holds the others still, which is far from true with one or two baselines.
+A chain would need a joint solve of each interval, from sums for each baseline that it does not keep. The limit was not kept, since it costs 907248 its gains.

@@ -52,11 +52,21 @@ The tests are `test_a_ramp_is_given_back_before_the_cycles_end`, and `tests/scie
 When the sky beyond the directions changes by more than the gains share by chance, the next solve now gives such a core a direction. Those skies keep 0.99, 1.03, 1.01 and 0.96.
 The test is `test_the_core_of_a_halo_keeps_its_changes`.
 
+**A source that changed by over half had no curve.** It counted as one that comes and goes, which has no gains of its own. It now keeps its curve unless it fades below a quarter in some interval.
+Sky 716 went from 0.93 at 1.85 times the noise to 1.00 at 1.01 (`test_a_source_that_trebles_keeps_its_light_curve`).
+
+The other 17 skies from seed 700 kept 0.97 to 1.01. Seeds 720 to 737 were then run once, on the final code. Seventeen keep 0.98 to 1.02, and one is below.
+
 **Open.**
+
+- Sky 733 keeps 0.905 of a ramp at 1.7 times the noise, where it kept 0.795 at 3.7. Its model gives the ramp back by only 4% in each solve. The expected failure is `test_a_bright_ramp_is_given_back_by_the_model`.
+- A core's curve scales its whole patch, which may hold a part of a steady jet. By a measure that includes the noise, three of ten such cores kept 1.08 to 1.14 of their changes, where they had 0.93 to 1.09. That was not traced.
 
 - [Some steady jets and halos are noisier](one-stall-ends-the-cycles.md) since more sources have gains of their own, and as many are quieter.
 - The final clean does not begin again after `--model` or `--from`, or where the gains are judged on a sample and need no comparison. The model then keeps its part, which was up to 7%.
 - A source beyond the number of `--directions` still has no curve, nor has an extended one. With under 20 antennas the earlier rules hold.
+  Three ninth sources kept 0.83, 0.75 and 0.78. Cleaning with the true gains keeps 0.85, 0.84 and 0.92 of them, and `--directions 13` keeps 0.99 to 1.03.
+  Five sources of 14 or 20 pixels kept 0.55 to 0.87, where the true gains keep 0.96 or more. The expected failure is `test_a_source_of_several_beams_keeps_its_changes`.
 - Neighbours still share one curve if the antennas lie in a line. They overlap in each dump, and with curves of their own two of eight east-west skies got a false second flare. Fitting the curves together should cure that, and was not tried.
 
 **Tried in vain.**
@@ -64,7 +74,7 @@ The test is `test_the_core_of_a_halo_keeps_its_changes`.
 | change | what it gained | why it was not kept |
 |---|---|---|
 | With 20 antennas or more, sources share gains only within 16 pixels | Skies 210 and 303 kept 0.96 and 0.98, for 0.82 and 0.95 | A flare on an east-west array came out 23% too bright (901028), where 7% is allowed |
-| A source that comes and goes keeps its curve, though not its gains | Nothing, on five skies | It had no effect |
+| After a curve's third solve, the model forgets its faint components | Skies 301, 313 and 320 kept 0.02 more | Sky 733 stayed at 0.90, and the core of a halo went from 0.99 to 0.63 |
 | Every core has a direction, whether or not the sky changes | As much as now, with no test for a change | Three steady jets under an ionosphere became 20 to 90% noisier. A curve alone, without gains of its own, did the same |
-| The peak of any extended source has a curve | Nothing: five of 14 or 20 pixels kept 0.52 to 0.98, as before | The patch's curve stands in for the whole source, and overshoots by half. Two runs gave up their gains |
+| The peak of any extended source has a curve | Nothing: five of 14 or 20 pixels kept 0.52 to 0.98 | The patch's curve stands in for the whole source, and overshoots by half. Two runs gave up their gains |
 | Measuring a source where the image has it, in case the gains had shifted the sky | Sky 301 kept 0.923 for 0.919 | The loss is real |

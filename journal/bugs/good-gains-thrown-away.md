@@ -75,3 +75,19 @@ Three remedies were tried, and none was kept. The first [fits points between pix
 In all but 909196, most of the error is thus a shift of 0.01 to 0.04 beams, which the phases absorb and the residual cannot show. Only [a better measure of the sky's place](../steady-errors.md) would mend that.
 In 909196, cleaning alone absorbs the errors of six antennas first, and the solves then find under half of their phases.
 The five seeds other than 820145 have their expected failures in `tests/science/test_sparse_misses.py`.
+
+### How much of that shift the data can decide
+
+We fitted the shift by generalised least squares to every visibility's phase, given the true sky, the true variances of the errors, and no wraps. No run can do better on average. The figures are the error that this shift alone gives the image, in sigmas.
+
+| seed | band | expected of that fit | with this seed's gains and noise | the run's whole error | with a lower bar for delays |
+|---|---|---|---|---|---|
+| 820145 | 1% | 3.53 | 6.82 | 9.96 | 9.96 |
+| 33033 | 1% | 3.82 | 1.86 | 2.25 | 2.25 |
+| 909226 | 7% | 1.29 | 1.19 | 3.63 | 3.63 |
+| 909241 | 15% | 0.73 | 0.37 | 4.52 | 2.24 |
+| 909196 | 15% | 0.24 | 0.17 | 3.17 | 3.17 |
+| 871081 | 40% | 0.21 | 0.19 | 7.91 | 7.91 |
+
+So the data cannot bring 820145 or 33033 to their tests' limits of 2.1 and 1.7. They could place the other four if the sky's spectra were known, but a run must fit those too.
+In the last column, delays moved the sky at a chi squared of 6 for 25, and if a shift explained a tenth of them for a half. One seed gained, none met its limit, and real clocks would more easily move the sky. It was not kept.

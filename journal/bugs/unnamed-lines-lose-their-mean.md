@@ -13,3 +13,15 @@ But these lines stand over 30 sigmas high in their planes, so a run could find t
 
 **Open.** The search sees only a sample, and in an image of over 256 pixels only its shorter baselines. A limit on reads may leave none for that model.
 Nor does it serve a field whose lines fill over two thirds of the band between them, as `--fit-order` does, pixel by pixel.
+
+**Tried.** Two searches used the bandpass's sums, which hold all the data, in place of the sample. The figures are what the galaxy lost, where 4% is allowed.
+
+| search | seeds 11, 12 and 13 on 20 antennas | seed 11 on 40 | why it was not kept |
+|---|---|---|---|
+| bins whose residuals correlate with the model | 10.5, 0.5 and 0% | 12.1% | A line away from the bright sources hardly shows in it |
+| bins whose residuals have more power | 0.5, 0.4 and 0.7% | 1.3% | It cannot tell a line from noise. In a sky with no line, three channels that were 3% noisier cost the continuum 7 of its 24 channels, and the run reported lines |
+
+The second would pass the expected failure, and found the line on 64 antennas with 128 dumps too. But real weights seldom follow the noise that well, and more data only make it see smaller errors.
+Imaging the bins that it names, in one more read, would tell the two apart. That was not built.
+
+**Test.** The expected failure is the second case of `tests/cubes/test_line_science.py::test_a_line_that_is_neither_named_nor_fitted_keeps_its_flux`.

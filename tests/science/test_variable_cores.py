@@ -37,6 +37,12 @@ def test_a_source_of_several_beams_keeps_its_changes():
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
 
 
+@open_bug("gains-flatten-a-variable-source")
+def test_a_bright_ramp_is_given_back_by_the_model():
+    case = ChangingCase.of("variable", 733)
+    assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
+
+
 def test_the_cycles_go_on_until_a_light_curve_is_measured():
     case = ChangingCase.of("variable", 608)
     run = case.selfcal()
