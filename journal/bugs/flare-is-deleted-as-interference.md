@@ -11,8 +11,20 @@ The survey wanted a compact point to explain its loud times before any gains, an
 **Fix.** Both now ask whether the burst [shares the steady sky's gains](../sky-among-outliers.md#beats), which no error of those changes. The survey's limit on how bad a flare's weather may be now holds only where that cannot decide.
 If the steady sky is too faint to tell, the burst stays in the image, and the run says so.
 
-**Review.** An independent review found two regressions of that fix. Cleaning alone's model holds a transmitter, which so shared its gains and left 130 times the noise. That model may now only confirm sky that the cycles' outliers have shown.
+**Review.** An independent review found four faults in that fix. Cleaning alone's model holds a transmitter, which so shared its gains and left 130 times the noise. That model may now only confirm sky that the cycles' outliers have shown.
 And the survey took an undecided burst of 1,000 Jy with nearly random phases for a flare, since that limit had been deleted. With it, that run on eight antennas has 22 times the noise of one that rejects the burst, and says that it cannot tell.
+Antennas with no data counted among those that must see a flare, so a subarray still lost it. Only those with gains count now.
+A resolved flare that was taken for a point cost one run on 27 antennas its gains, though it lowered the noise of five skies in eight. From 20 antennas on it is left among the outliers, as before.
+
+**Unseen seeds.** These were run once, before the last two mends.
+
+| | before | after |
+|---|---|---|
+| of 24 flares, those deleted | 3 | 0 |
+| those that kept under two thirds of their peak | 5 | 0 |
+| of 16 transmitters in one dump of 8 to 16 antennas, those that left over 10 times the noise | 4 | 1 |
+
+That one went from 3.8 times the noise to 21, and says that it cannot tell. Two flares' images became noisier by 50% and 20%, and another kept 0.67 for 0.79.
 
 **Test.** `tests/science/test_beats.py`, and in `tests/science/test_changing_skies.py` the tests of a resolved flare, of bad weather, and of a burst that the data cannot tell from a flare.
 

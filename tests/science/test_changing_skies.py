@@ -68,9 +68,18 @@ def test_a_transmitter_in_the_model_of_cleaning_alone_does_not_vouch_for_itself(
     assert case.noise_and_flux(case.selfcal())[0] < 1.2  # or 160
 
 
-def test_a_burst_that_the_data_cannot_tell_from_a_flare_stays_with_a_warning():
+def test_a_resolved_flare_on_many_antennas_is_not_taken_for_a_point():
+    sky = Source(20, -30, 3), Source(-35, 12, 0.5), Source(-20, -30, 1.1, 5, dump=10)
+    case = ChangingCase(2, sky, antennas=27, degrees=25)
+    run = case.selfcal()
+    assert run.has_gains and HAS_TRANSIENTS not in run.history.warnings
+    assert case.noise_and_flux(run)[1] < 0.07
+
+
+@pytest.mark.parametrize("idle", [0, 12])
+def test_a_burst_that_the_data_cannot_tell_from_a_flare_stays_with_a_warning(idle):
     sky = Source(20, -30, 0.03), Source(-20, -30, 0.5, 3.5, dump=10)
-    run = ChangingCase(3, sky, antennas=12, dumps=24, degrees=25).selfcal()
+    run = ChangingCase(3, sky, antennas=12, dumps=24, degrees=25, idle=idle).selfcal()
     assert run.image[34, 44] > 0.15 and run.history.warnings.count(FLARE_IN_DOUBT) == 1
 
 

@@ -67,6 +67,7 @@ class ChangingCase(Case):
     ripple: float = 0.0  # of each antenna's bandpass
     drift: float = 0.0  # the rms log amplitude that all the antennas share in a dump
     weather: Weather | None = None
+    idle: int = 0  # antennas that are listed, and have no data
     max_reads: float | None = None
 
     @classmethod
@@ -157,6 +158,8 @@ class ChangingCase(Case):
             is_on = np.outer(*map(np.isin, (self._dumps, range(self.channels)), each[2:]))
             loudness = each.sigmas * NOISE * math.sqrt(data.size)
             data += loudness * is_on * self._heard(each.signal, sampling, dice)
+        names = *contents.antennas, *(f"idle-{each}" for each in range(self.idle))
+        contents = replace(contents, antennas=names)
         return pointing, contents, replace(whole, visibilities=data.astype(np.complex64))
 
     def noise_and_flux(self, run: Finished) -> tuple[float, float]:

@@ -29,7 +29,7 @@ from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.outliers import spared_limits
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Indices, Samples, draw_sample
 from skyfacet.science.calibration.sky_among_outliers import find_sky, noise_of
-from skyfacet.state.sources import whole_source
+from skyfacet.store import Store
 
 _DENSER = 16  # times as densely as a survey samples the data, since few of them are outliers
 _LEAST_LOST = 0.05  # of its residual, for a sample to count as an outlier
@@ -96,9 +96,8 @@ class MeasureOutliers(Residual):
     ) -> tuple[tuple[Spared, ...], float, float, bool]:
         """Return what is to be spared, the weighted sums of the two figures, and any doubt."""
         known = surveyed_sky(self.survey, facet.store).transients if self.survey else ()
-        image, originals = facet.job.layout.image, facet.job.observation.originals
-        counts = (len(whole_source(facet.store, each).contents.antennas) for each in originals)
-        antennas = min(counts) if self.by_beats else None
+        image = facet.job.layout.image
+        antennas = self._working_antennas(facet.store) if self.by_beats else None
         with turn_to_fit(facet):
             spared, fluxes, is_in_doubt = find_sky(samples, image, coarse_image, known, antennas)
         rate = min(SAMPLES / _count_for(facet.job), 1)  # short baselines have further samples
@@ -107,6 +106,13 @@ class MeasureOutliers(Residual):
         rest = samples[even & (np.abs(samples["value"]) >= limits)]
         flux = float(samples["weight"][even] @ fluxes[even] / rate)
         return spared, flux, noise_of(rest, rate), is_in_doubt
+
+    def _working_antennas(self, store: Store) -> int:
+        """Return how many have good gains in an interval, on average, or 0 without gains."""
+        if not (gains := self.gains.read(store).gains if self.gains else None):
+            return 0
+        good, intervals = gains.summary.solutions - gains.summary.flagged, gains.solving.intervals
+        return len(intervals.antennas) * good // intervals.solutions
 
 
 def _sample_of(chunk: Chunk, model: Visibilities, job: Job) -> Samples:

@@ -64,7 +64,7 @@ def find_sky(
         image: Within which sky is looked for.
         invert: Makes a rough image.
         surveyed: The lines and flares that have been subtracted. What they leave is spared anyway.
-        antennas: How many the array has, or 0 if that is not known. With None, no beats count.
+        antennas: How many have data, or 0 if that is not known. With None, no beats count.
     """
     known = [
         Spared(each.axis, each.edges, tuple(_SURVEYED_HEADROOM * abs(f) for f in each.fluxes))

@@ -36,6 +36,7 @@ whether errors of phase are ruled out. A single dump averages few of them away."
 _COHERENT = 0.5  # of the highest peak, at a flare's true place: errors of 30 degrees leave 0.75
 _WORSE_PHASES = 2.5  # times the variance of the steady sky's: true lines had up to 1
 _RANDOM = 0.3  # the coherence of phases with errors of 63 degrees
+_MANY_ANTENNAS = 20  # whose phases alone show that a flare is no transmitter
 _TELLING_SHARE = 0.1  # of its peak: a fainter bin may hold only errors, and cannot tell its place
 STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
 ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
@@ -133,7 +134,9 @@ def _fit(
         point = point if part.is_compact(point) else None
     elif place != (point.l, point.m):
         point = part.fit(*place, sky.image.pixel)
-    if not point:
+    # A point is a poor model of a resolved flare, which many antennas keep among their outliers.
+    are_many = len(np.unique(part.samples["antennas"])) >= _MANY_ANTENNAS
+    if not point or (are_many and not part.is_compact(point)):
         return None
     is_open = origin is not Origin.SKY and not is_corrected
     is_suspect = origin is Origin.TRANSMITTER or (
