@@ -11,7 +11,7 @@ The survey wanted a compact point to explain its loud times before any gains, an
 **Fix.** Both now ask whether the burst [shares the steady sky's gains](../sky-among-outliers.md#beats), which no error of those changes. The survey's limit on how bad a flare's weather may be now holds only where that cannot decide.
 If the steady sky is too faint to tell, the burst stays in the image, and the run says so.
 
-**Review.** An independent review found four faults in that fix. Cleaning alone's model holds a transmitter, which so shared its gains and left 130 times the noise. That model may now only confirm sky that the cycles' outliers have shown.
+**Review.** An independent review found four faults in that fix. Cleaning alone's model holds a transmitter, which so shared its gains and left 130 times the noise. That model may now only confirm a flare at times that the cycles' outliers have spared. A first mend asked only for some sky among those, so any true line brought the fault back.
 And the survey took an undecided burst of 1,000 Jy with nearly random phases for a flare, since that limit had been deleted. With it, that run on eight antennas has 22 times the noise of one that rejects the burst, and says that it cannot tell.
 Antennas with no data counted among those that must see a flare, so a subarray still lost it. Only those with gains count now.
 A resolved flare that was taken for a point cost one run on 27 antennas its gains, though it lowered the noise of five skies in eight. From 20 antennas on it is left among the outliers, as before.

@@ -61,11 +61,12 @@ def test_a_flare_in_bad_weather_is_not_taken_for_a_transmitter(antennas):
     assert run.image[34, 44] == pytest.approx(0.6, rel=0.07)
 
 
-def test_a_transmitter_in_the_model_of_cleaning_alone_does_not_vouch_for_itself():
-    burst = Transmitter("wandering", 400, range(5, 6), range(8))
-    sky = Source(20, -30, 3), Source(-35, 12, 0.5)
-    case = ChangingCase(7, sky, "Y", 10, degrees=4, transmitters=(burst,))
-    assert case.noise_and_flux(case.selfcal())[0] < 1.2  # or 160
+@pytest.mark.parametrize("lines", [0, 1])
+def test_a_transmitter_in_the_model_of_cleaning_alone_does_not_vouch_for_itself(lines):
+    burst = Transmitter("wandering", 400 * (1 + lines), range(5, 6), range(8))
+    sky = Source(20, -30, 3), Source(-35, 12, 0.5), *[Source(-20, -30, 0.5, 3, channel=3)] * lines
+    case = ChangingCase(8, sky, "Y", 10, degrees=4, transmitters=(burst,))
+    assert case.noise_and_flux(case.selfcal())[0] < (2 if lines else 1.2)  # or over 150
 
 
 def test_a_resolved_flare_on_many_antennas_is_not_taken_for_a_point():

@@ -13,6 +13,7 @@ from skyfacet.operations.base import (
     Dataset,
     Facet,
     Gridding,
+    Input,
     Job,
     PassResults,
     Result,
@@ -49,6 +50,7 @@ class MeasureOutliers(Residual):
     CACHED_AS = None
 
     by_beats: bool = True  # False if the model may hold the outliers, and so would vouch for them
+    confirms: Input | None = None  # beats then count only at times that this earlier pass spared
 
     @property
     def sub_band_count(self) -> int:
@@ -96,10 +98,12 @@ class MeasureOutliers(Residual):
     ) -> tuple[tuple[Spared, ...], float, float, bool]:
         """Return what is to be spared, the weighted sums of the two figures, and any doubt."""
         known = surveyed_sky(self.survey, facet.store).transients if self.survey else ()
-        image = facet.job.layout.image
-        antennas = self._working_antennas(facet.store) if self.by_beats else None
+        image, antennas = facet.job.layout.image, self._working_antennas(facet.store)
+        earlier = (self.confirms.read(facet.store).spared or ()) if self.confirms else ()
         with turn_to_fit(facet):
-            spared, fluxes, is_in_doubt = find_sky(samples, image, coarse_image, known, antennas)
+            spared, fluxes, is_in_doubt = find_sky(
+                samples, image, coarse_image, known, antennas, None if self.by_beats else earlier
+            )
         rate = min(SAMPLES / _count_for(facet.job), 1)  # short baselines have further samples
         even = samples["rank"] < rate
         limits = spared_limits(spared, samples["time"], samples["frequency"])

@@ -19,6 +19,7 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration.beats import Origin, are_usual_in_row, origin_of
 from skyfacet.science.calibration.chain import Floats, Visibilities, towards
 from skyfacet.science.calibration.directions import Axis, Spared, Transient
+from skyfacet.science.calibration.outliers import spared_limits
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Imager, Pursuit
 from skyfacet.science.calibration.samples import Indices, Samples, averaged, phasors
 from skyfacet.science.calibration.transients import AXES, MAX_BINS, PEAKS_TRIED, edges_of
@@ -55,7 +56,8 @@ def find_sky(
     image: ImageGeometry,
     invert: Imager,
     surveyed: Sequence[Transient] = (),
-    antennas: int | None = 0,
+    antennas: int = 0,
+    confirms: Sequence[Spared] | None = None,
 ) -> Findings:
     """Find the bins of time and frequency whose outliers are sky.
 
@@ -64,7 +66,8 @@ def find_sky(
         image: Within which sky is looked for.
         invert: Makes a rough image.
         surveyed: The lines and flares that have been subtracted. What they leave is spared anyway.
-        antennas: How many have data, or 0 if that is not known. With None, no beats count.
+        antennas: How many have data, or 0 if that is not known.
+        confirms: If given, beats count only at the times that these spare.
     """
     known = [
         Spared(each.axis, each.edges, tuple(_SURVEYED_HEADROOM * abs(f) for f in each.fluxes))
@@ -73,6 +76,9 @@ def find_sky(
     if len(outliers) < FEWEST_SAMPLES:
         return Findings(tuple(known), np.zeros(len(outliers)))
     search = _Search(outliers, image, invert, antennas)
+    if confirms is not None:
+        flares = [each for each in confirms if each.axis == "time"]
+        search.beats_count = spared_limits(flares, outliers["time"], outliers["frequency"]) > 0
     for each in surveyed:
         search.spare(search.wave(each.l, each.m))
     search.run()
@@ -121,9 +127,9 @@ class _Bins:
 
 class _Search:
     def __init__(
-        self, outliers: Samples, image: ImageGeometry, invert: Imager, antennas: int | None
+        self, outliers: Samples, image: ImageGeometry, invert: Imager, antennas: int
     ) -> None:
-        self._antennas = antennas
+        self._antennas, self.beats_count = antennas, np.ones(len(outliers), bool)
         self.spared: list[Spared] = []
         self.fluxes, self.is_in_doubt = np.zeros(len(outliers)), False
         self._outliers, self._image, self._invert = outliers, image, invert
@@ -148,7 +154,7 @@ class _Search:
                     limit = self._limit(bins, own, wave, chances, np.setdiff1d(beside, own))
                     if limit and (sign > 0 or self._is_absorption(own, wave, limit)):
                         self.spare(wave)
-                if bins.axis == "time" and self._left[own].all():
+                if bins.axis == "time" and (self._left & self.beats_count)[own].all():
                     self._spare_by_beats(bins, int(number), np.setdiff1d(beside, own))
                 tries += bool(self._left[own].all())
                 if tries > _FRUITLESS:
@@ -218,7 +224,7 @@ class _Search:
         if len(own) < FEWEST_SAMPLES or round(1 + more) > (_BESIDE if is_doubtful else 1):
             return
         counts = np.bincount(self._outliers["antennas"][own].ravel())
-        if self._antennas is None or counts.sum() ** 2 / (counts @ counts) <= self._antennas / 2:
+        if counts.sum() ** 2 / (counts @ counts) <= self._antennas / 2:
             return  # most antennas have only strays, and would have seen a flare
         part = self._pursuit(averaged(self._outliers[own]))
         peak = next(((each.l, each.m) for each in part.peaks(1, 0)), (0.0, 0.0))

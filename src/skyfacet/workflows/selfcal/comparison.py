@@ -352,8 +352,10 @@ def _sparing_sky(imager: Imager, attempt: Attempt) -> Attempt:
 def _measured(imager: Imager, attempt: Attempt, data: Dataset, series: str) -> Attempt:
     imaging = imager.imaging(replace(attempt, spared=None), data)
     # Cleaning alone's model holds the outliers, so it may only confirm what a better one has shown.
-    has_sky = any("outliers_sky" in each.statistics for each in imager.history.outcomes)
-    measure = MeasureOutliers(**vars(imaging), by_beats=series != FLAGGED or has_sky)
+    measure = MeasureOutliers(**vars(imaging))
+    if series == FLAGGED:
+        earlier = (e.result for e in imager.history.outcomes if "outliers_sky" in e.statistics)
+        measure = replace(measure, by_beats=False, confirms=next(earlier, None))
     attempt = imager.run(attempt, imager.history.unused("outliers"), measure, data, series)
     is_in_doubt = attempt.last.statistics.get("outliers_in_doubt")
     is_news = is_in_doubt and FLARE_IN_DOUBT not in attempt.warnings
