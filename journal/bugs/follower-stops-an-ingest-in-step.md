@@ -1,6 +1,6 @@
 # A following run stopped an ingest that was sent in step, or lost its room to an unrelated one
 
-Scripts: none. State: fixed, but for an ingest that rests.
+Scripts: none. State: fixed, but for an ingest that rests, and the room of dropped batches.
 
 Found by: an independent review of commit 39f09263. 61a1122a, which kept a follower only one image's room, completes the first case.
 
@@ -24,6 +24,8 @@ And a follower freed all its room at once, which went to whoever was retrying. I
 
 **What remains.** An ingest that rests for 20 s, while another of its owner's is refused, sends the very requests that one in step does. From then on that owner's ingests can take the run's room, as anybody's could in 61a1122a.
 The run may then fail after the seal. A longer wait would only move that line, and would stop live data for longer. `test_an_ingest_that_merely_rests_leaves_its_follower_its_room` is expected to fail.
+The room of dropped batches is freed all at once, so another upload that keeps trying can take it, and the followed ingest then finds the store full. A review showed that too late for a fix, and none was tried.
+The run could keep that grant, and give it out as a clean does. `test_the_room_of_dropped_batches_goes_only_to_their_ingest` is expected to fail.
 
 **Test.** In `tests/service/test_users.py`: `test_nor_is_an_ingest_that_is_sent_in_step_with_it`, `test_a_follower_gives_its_ingest_no_more_than_that_lacks` and `test_an_unrelated_ingest_leaves_a_follower_its_room`.
 Also the cases "for another" of `tests/simulation/test_room.py::test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it`. Both of the review's scripts pass on a real cluster.

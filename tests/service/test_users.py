@@ -383,6 +383,19 @@ def test_an_ingest_that_merely_rests_leaves_its_follower_its_room(service, free_
     assert free_bytes() > 8 * 512**2
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/follower-stops-an-ingest-in-step.md"
+)
+def test_the_room_of_dropped_batches_goes_only_to_their_ingest(service, free_bytes, clock):
+    service.add_node()
+    client = service.client
+    followed, archive = client.open("obs", NEW), client.open("archive", NEW)
+    following(service, 256)
+    before = fill(client, archive)
+    client.put_chunk(followed, 0, SIMULATION.chunk(0))
+    assert fill(client, archive) <= before + 1
+
+
 def test_a_follower_gives_its_ingest_no_more_than_that_lacks(service, free_bytes, clock):
     service.add_node()
     ann, runs = service.user("ann"), Runs(service.catalog, service.store)
@@ -510,6 +523,19 @@ def test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit(s
         ann.submit("anns", deep)
     assert admin.submit("run", deep).stored_bytes > free_bytes()
     assert read_account(Runs(service.catalog, service.store)).spare() >= 0
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/accepted-runs-that-cannot-fit.md",
+)
+def test_nor_may_an_admin_try_a_clean_that_would_not_fit_if_it_ended_at_once(service, free_bytes):
+    service.add_node()
+    service.simulate(streamed=True)
+    image, service.client.connection.patience = replace(IMAGE, size=576, pixel=IMAGE.pixel / 5), 0
+    with pytest.raises(UnavailableError, match="no room"):
+        service.client.invert("obs", image, cleaning=Cleaning(niter=1000, spectral_terms=1))
 
 
 def test_such_a_run_leaves_others_the_room_that_it_does_not_need_yet(service, free_bytes):
