@@ -8,8 +8,8 @@ Found by: reading the code for the harm that [late writes](late-writes-pass-a-ru
 
 **Cause.** A run freed only its own orphans, and only as it began a pass or lacked room itself.
 
-**Fix.** When a write or a grant is refused in a nearly full store, `coordinator/orphans.py` frees the orphans of every run that has no pass, by [the same commit](orphans-take-a-runs-room.md) as before.
+**Fix.** When a grant is refused, or a write in a nearly full store, `coordinator/orphans.py` frees the orphans of every run that has no pass, by [the same commit](orphans-take-a-runs-room.md) as before.
 
-**Test.** `tests/simulation/test_room.py::test_a_waiting_runs_orphans_are_freed_when_another_lacks_their_room`
+**Test.** `tests/simulation/test_room.py::test_a_waiting_runs_orphans_are_freed_when_another_lacks_their_room` and the test after it, whose case a review found in the first version.
 
 **Cost.** While something lacks room, the waiting runs' folders are listed every 15 s or so.

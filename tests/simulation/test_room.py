@@ -23,7 +23,7 @@ from skyfacet.service.routes.observations import _upload_check
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.pieces import PieceWriter
 from skyfacet.state.quotas import StorageUsage
-from skyfacet.state.room import granted_bytes, kept_bytes, read_account
+from skyfacet.state.room import Room, granted_bytes, kept_bytes, read_account
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Health
@@ -392,6 +392,24 @@ def a_late_write_is_a_waiting_runs(desk: Desk, is_paused: bool) -> None:
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_a_waiting_runs_orphans_are_freed_when_another_lacks_their_room(is_paused) -> None:
     play(a_late_write_is_a_waiting_runs, 2, is_paused)
+
+
+def an_orphan_holds_the_room_for_a_grant(desk: Desk) -> None:
+    store, latest = desk.cluster.store, desk.judge.latest
+    desk.submit("clean", "paused")
+    desk.wait(lambda: latest["paused"].steps_done)
+    pause(desk, "paused")
+    time.sleep(60)
+    assert not latest["paused"].finished
+    store.put("runs/paused/tiles/late", bytes(20 * RESULT))
+    store.leave_room(kept_bytes(latest["paused"]) + 9 * RESULT)
+    Room.was_tight = False  # as it is when one step is large beside all that is kept
+    desk.completed(desk.submit("clean", "run"))
+    assert latest["paused"].clearings
+
+
+def test_so_are_they_when_another_is_refused_a_grant() -> None:
+    play(an_orphan_holds_the_room_for_a_grant, 1)
 
 
 def a_step_ends_while_the_account_is_read(desk: Desk) -> None:

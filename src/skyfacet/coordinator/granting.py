@@ -31,6 +31,7 @@ async def await_room(
     """
     began = context.clock.now()
     while refusal := await retry_until_available(_extend_grant, runs, context.room, fenced):
+        context.store_watch.lacks_grant = True
         context.store_watch.may_lack_room.set()
         await retry_until_available(fenced.require_batches_kept)
         if may_wait():

@@ -52,16 +52,17 @@ class OrphanCollector:
 
         Those may be paused, or wait for something else, for any length of time.
         """
-        lacking, tried = self._context.store_watch.may_lack_room, dict[str, set[str]]()
+        watch, tried = self._context.store_watch, dict[str, set[str]]()
         while True:
-            await lacking.wait()
-            if self._room.was_tight:  # whoever lacked room has read the account
+            await watch.may_lack_room.wait()
+            if watch.lacks_grant or self._room.was_tight:  # a refused writer has read the account
                 await asyncio.sleep(ORPHAN_SECONDS)
                 tried = {id: tried.get(id, set()) for id in self._queue.entries}
                 for id, keys in tried.items():
                     if (entry := self._queue.entries.get(id)) and not entry.admitted.done():
                         await retry_until_available(self._free_if_new, id, keys)
-            lacking.clear()
+            watch.lacks_grant = False
+            watch.may_lack_room.clear()
 
     def _free_if_new(self, id: str, tried: set[str]) -> None:
         """Free a waiting run's orphans, unless they are only those that could not be deleted."""

@@ -53,6 +53,7 @@ class StoreWatch:
         self._cleared: dict[str, float] = {}  # when each node last passed its examination
         self._turns = count()
         self.may_lack_room = asyncio.Event()  # set when a write or a grant has been refused
+        self.lacks_grant = False  # which was not kept, so no account shows that it is lacking
 
     def suspect_own_node(self, unwritten_bytes: int = 0) -> None:
         self.suspect(self._own_node, unwritten_bytes)
