@@ -1,6 +1,6 @@
 # The beam's correction is wrong for Q and U that rotate within the band
 
-Script: `pb-of-a-rotating-q`. State: fixed.
+Script: `pb-of-a-rotating-q`. State: partly fixed.
 
 Found by: an independent review of commit 54157aa3. 61a1122a has it too.
 
@@ -20,3 +20,4 @@ No sub-band is divided by less than 2%. A pixel is blank if such sub-bands could
 **Cost.** A corrected image, catalogue or mosaic of Q, U or V reads every term and sub-band, and holds a tile of each sub-band at once. Stokes I is as it was.
 
 **Not covered.** An image without sub-bands has no record of a rotation, nor has a sub-band of any within it. A mosaic that 61a1122a began is finished as it was begun.
+The expected failure is `test_so_is_one_in_an_image_without_sub_bands`, in `tests/mosaics/test_points.py`.

@@ -1,6 +1,6 @@
 # A bright point hid a faint subtracted source from a mosaic's check
 
-Script: `ripples-hide-a-source-from-a-mosaic`. State: fixed.
+Script: `ripples-hide-a-source-from-a-mosaic`. State: partly fixed.
 
 Found by: an independent review of [the fix for such ripples](mosaic-takes-ripples-for-a-source.md).
 
@@ -16,3 +16,4 @@ But it took four lone points' ripples for sources, which would refuse sound mosa
 **Test.** `tests/mosaics/test_points.py::test_a_bright_points_ripples_hide_no_faint_source_in_the_overlap`, and `tests/formats/test_source_lists.py::test_a_long_lists_drawing_states_the_sources_that_others_outshine`.
 
 **Not covered.** A FITS file, a run's model and an earlier release's drawing have only pixels. A source there is still missed if it has under 1% of the flux within about three beams.
+The expected failure is `test_nor_do_they_in_a_model_that_has_only_pixels`, in `tests/mosaics/test_points.py`.

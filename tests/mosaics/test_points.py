@@ -144,6 +144,15 @@ def test_a_source_with_faraday_rotation_is_corrected_for_the_primary_beam(
         assert client.sources(runs[0], "auto")["flux_pb"][0].value == true
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/pb-of-a-rotating-q.md")
+def test_so_is_one_in_an_image_without_sub_bands(client):
+    def rotating(hertz):
+        return np.cos(2 * 40 * (SPEED_OF_LIGHT / hertz) ** 2)
+
+    run = imaged(client, push(client, "dirty.Q", 1, rotating, stokes="Q"), psf=True)
+    assert joined(client, [run]) == pytest.approx(rotating(BAND).mean(), abs=0.02)
+
+
 SHALLOW = Cleaning(niter=5000, threshold=0.25)
 
 
@@ -212,6 +221,21 @@ def test_a_bright_points_ripples_hide_no_faint_source_in_the_overlap(client):
     places = (direction_at(0.5 * IMAGE.pixel, (y - 96) * IMAGE.pixel, centre) for y in (86.5, 63))
     points = [ListedSource("", at, (1e-4**k, 0, 0, 0)) for k, at in enumerate(places)]
     less = imaged(client, north, psf=True, subtract=SourceList(points))
+    with pytest.raises(BadInputError, match="different skies"):
+        client.mosaic([imaged(client, south, psf=True), less])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/ripples-hide-a-source-from-a-mosaic.md",
+)
+def test_nor_do_they_in_a_model_that_has_only_pixels(client):
+    north, south = (push(client, f"pixels{side}", side, usual) for side in (1, -1))
+    offsets = np.arange(192) - np.array([[86.5], [95.5]])
+    pixels = np.outer(*(np.sinc(offsets) * np.exp(-((offsets / 18) ** 4))))
+    pixels[63, 96] += 1e-4
+    less = imaged(client, north, psf=True, subtract=Model.from_array(pixels, IMAGE.pixel))
     with pytest.raises(BadInputError, match="different skies"):
         client.mosaic([imaged(client, south, psf=True), less])
 
