@@ -32,3 +32,5 @@ A single round that lowered the residual by under 5% ended that cycle, however f
 |---|---|---|
 | Such a point has only a light curve, and shares the common gains | 0.98, 0.90, 0.91 | Lone points with artefacts around them count as such too. `jetdde` 1 went from 0.95 to 1.36 by that alone, and the skies that had gained lost it again |
 | New patches that overlap give each point to the nearest at once, and not a solve later | 1.04, 1.03, 1.07 | It gained nothing |
+
+What is left has no expected failure, since the tests' own simulator did not show it. On ten of its jets under an ionosphere, those gains made nine quieter, by up to 22%, and one 4% noisier.
