@@ -100,4 +100,15 @@ With the reference multiplying in the product's order, all three were within 1.6
 The 2,300 seeds from 930000 then had no miss. That run was stopped because a trial outside the fuzzer found [rows that are the same in every channel](bugs/rounded-gains-err-alike-along-a-row.md), and their fix changed the code.
 The fuzzer's planes have at most 20 channels, which is too few to show that.
 
+At de8ae264, `python -m benchmarks.fuzz_cancelling --first 950000` ran all 3,000 of its cases, and **found no miss**. Of those, 1,508 had a shift, 1,120 drawn weights, 588 plain gains and 574 a chain.
+
+| kind | cases | repeated | warned | over 1e-5 of their input | the worst error of those |
+|---|---|---|---|---|---|
+| predicts | 750 | 5 | 44 | 699 | 2.6e-7 |
+| inverts | 750 | 540 | 48 | 699 | 4.6e-7 |
+| residuals | 750 | 1 | 128 | 650 | 2.9e-7 |
+| planes | 416 | 221 | 24 | 400 | 5.9e-7 |
+| planes of residuals | 334 | 48 | 56 | 298 | 3.7e-7 |
+
 `--spectra` makes every case a dynamic spectrum. Of 300 seeds from 940000, 219 were over 1e-5 of their input, and the worst of those erred by 9.7e-8. Of the others, 35 missed or were exactly 0, and none warned. Such runs now warn.
+At de8ae264, 200 seeds from 960000 had no miss. The worst of the 134 that were over 1e-5 erred by 1.2e-7.
