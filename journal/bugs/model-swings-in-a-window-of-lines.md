@@ -33,9 +33,9 @@ This is the share of each source's flux that is left in the window of lines. One
 The last takes each component's index from the slope and the mean of the model, both smoothed by two pixels. It meets the aim of 4% except in the narrowest band, whose slope is mostly noise.
 
 **The second fix.** If lines lie over 2% beyond the other channels, a clean of Stokes I ends with a step that stores the product `extended`. It has up to three more terms, which give each component what a fit of few terms leaves out of that power law. Indices are held between -3 and 2. That fit has the sub-bands' own weights: with even ones, a review found 45 sigmas left in a continuum whose ends were flagged.
-The same review found that noisy slopes made faint sources worse, and that a listed source got its law twice. So a faint source's index tends to -0.7, and a pixel that was given more terms than cleaning fits stays as it is. A new source within a listed one's ripples so keeps its polynomial.
+The same review found that noisy slopes made faint sources worse, and that a listed source got its law twice. So a faint source's index tends to -0.7, and only what cleaning has added to a given spectrum is extended. Telling given pixels by their number of terms failed a second review.
 `--subtract` takes that product, and so does an exported residual in the lines' channels. `model` stays what was fitted, so that the run's image, its exported model and a plain predict agree with each other.
 
-**Test.** In `tests/cubes/test_subtracting.py`, `test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others` and `test_a_model_follows_a_power_law_into_line_channels_far_beyond_the_others`. `tests/client/test_far_lines.py` checks a clean and a self-calibration from a Measurement Set, to 2%. `tests/science/test_power_laws.py` has the review's cases.
+**Test.** In `tests/cubes/test_subtracting.py`, `test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others` and `test_a_model_follows_a_power_law_into_line_channels_far_beyond_the_others`. `tests/client/test_far_lines.py` checks a clean and a self-calibration from a Measurement Set, to 2%. `tests/science/test_power_laws.py` and `test_only_what_cleaning_adds_to_a_given_spectrum_gets_a_power_law` have the reviews' cases.
 
 **Cost.** With fewer terms a bright source is fitted less closely in the continuum. Such a run stores one more model, and restores its image twice. It reads no more data.

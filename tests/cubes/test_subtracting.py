@@ -8,7 +8,7 @@ from astropy.io import fits
 
 from skyfacet import reference
 from skyfacet.api.schemas import NewInvert
-from skyfacet.client.models import Model
+from skyfacet.client.models import Model, SourceList
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
@@ -134,3 +134,28 @@ def test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others(client):
 
 def test_a_model_follows_a_power_law_into_line_channels_far_beyond_the_others(client):
     assert miss_in_a_far_window(client, -1.5, 0, ways=[True]) < 0.04
+
+
+def test_only_what_cleaning_adds_to_a_given_spectrum_gets_a_power_law(client, tmp_path):
+    band = np.r_[1e9 + 10e6 * np.arange(16), 1.42e9 + 1e5 * np.arange(4)]
+    spectrum = 1 - 1.5 * (band / 1.1e9 - 1) + 0.5 * (band / 1.1e9) ** -1.5
+    blocks = [(uvw, band, 0 * values + spectrum, w) for uvw, _, values, w in blocks_of()]
+    push(client, "half-listed", JULY, blocks)
+    ra, dec = client.observation("half-listed").pointing.direction
+    (listed := tmp_path / "list.txt").write_text(
+        "Format = Name, Type, Ra, Dec, I, SpectralIndex, LogarithmicSI, ReferenceFrequency\n"
+        f"a, POINT, {ra!r}rad, {dec!r}rad, 1, [-1.5], false, 1.1e9\n"
+    )
+    lines, cleaning = Selection(line_channels="0:16~19"), replace(DEEP, auto_threshold=3)
+    run = client.invert(
+        "half-listed",
+        IMAGE,
+        selection=lines,
+        cleaning=cleaning,
+        continue_from=SourceList.from_text(listed),
+    )
+
+    predict = client.predict("half-listed", client.wait(run.id).id, as_subtracted=True)
+
+    found = client.predicted_chunk(client.wait(predict.id).id, 1).visibilities
+    assert abs(found - spectrum[-1]).max() < 0.01

@@ -4,9 +4,12 @@ from dataclasses import dataclass, replace
 from itertools import chain, product
 
 import numpy as np
+from numpy.typing import NDArray
 
+from skyfacet.data.spectra import weighted_bands
 from skyfacet.operations.base import Facet, Input, PassResults, PerFacet, Result
 from skyfacet.science.power_laws import MARGIN, extended, extended_count
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref
 
@@ -23,6 +26,7 @@ class Extend(PerFacet):
     KIND = EXTENDED
 
     model: Input
+    given: Input | None = None  # the model that the run began with, whose spectra stay as they are
     terms: int  # that cleaning has fitted
     noise: float  # Jy/beam
     fitted_to: Input  # an image with its sub-bands
@@ -40,15 +44,25 @@ class Extend(PerFacet):
         wider = [slice(max(e.start - MARGIN, 0), e.stop + MARGIN) for e in region]
         size = model.geometry.size
         lacking = [(max(MARGIN - e.start, 0), max(e.stop + MARGIN - size, 0)) for e in region]
-        terms = [
-            np.pad(read_region(facet.store, model.plane(each), *wider), lacking)
-            for each in model.term_planes
-        ]
+
+        def terms_of(image: StoredImage) -> list[NDArray[np.floating]]:
+            planes = map(image.plane, image.term_planes)
+            return [np.pad(read_region(facet.store, each, *wider), lacking) for each in planes]
+
+        terms, given = terms_of(model), self.given and self.given.image(facet.store)
+        known, conversion = terms[:1], np.zeros((len(terms), 1))
+        if given and given.terms and given.terms.count > 1:
+            used = weighted_bands(bands, model.pointing)
+            conversion = given.terms.conversion_to(model.terms, (used[0].low, used[-1].high))
+            known = terms_of(given)
         out = np.zeros((extended_count(len(terms)), *whole.shape), np.float32)
         side, inner = _BLOCK + 2 * MARGIN, slice(MARGIN, -MARGIN)
         for y, x in product(*(range(0, each, _BLOCK) for each in whole.shape)):
-            block = np.array([each[y : y + side, x : x + side] for each in terms])
+            box = slice(y, y + side), slice(x, x + side)
+            kept = np.tensordot(conversion, [each[box] for each in known], 1)
+            block = np.array([each[box] for each in terms]) - kept
             longer = extended(block, model.terms, bands, self.span, self.terms, self.noise)
+            longer[: len(kept)] += kept
             out[:, y : y + _BLOCK, x : x + _BLOCK] = longer[:, inner, inner]
         planes = enumerate([whole, *out])
         return [facet.write_tile(each, plane) if each.any() else None for plane, each in planes]

@@ -55,12 +55,12 @@ def extended(
     """Return a [term, y, x] model with `extended_count` terms, about the same reference.
 
     Cleaning has fitted `count` terms to the `bands`, whose mean has this `noise` in Jy/beam. The
-    result is to hold across the `span`. A pixel with more terms was given them, and stays as it is.
+    result is to hold across the `span`.
     """
     wider = TaylorTerms(form.reference, extended_count(form.count))
     out = np.zeros((wider.count, *terms.shape[1:]), np.float32)
     out[: form.count] = terms
-    held = np.asarray(terms.any(axis=0) & ~terms[count:].any(axis=0))
+    held = np.asarray(terms.any(axis=0))
     bands = [each for each in bands if each.weight]
     if len(bands) < 2 or not held.any():
         return out

@@ -56,6 +56,11 @@ class Clean(Workflow):
     inherits_finer: bool = False  # its dirty image is a copy of one that needed a finer kernel
     span_with_lines: tuple[float, float] | None = None  # Hz, if they lie beyond the other channels
 
+    @property
+    def first_model(self) -> Input | None:
+        """The user's model, with which the work began."""
+        return self.model
+
     def needs_finer(self, history: StepHistory) -> bool:
         """Return whether the dirty image needed a finer kernel, as every later image then does."""
         return self.inherits_finer or any(each.is_coarse for each in history.outcomes)
@@ -97,6 +102,7 @@ class Clean(Workflow):
             return None
         return Extend(
             model=round.result,
+            given=self.first_model,
             terms=terms,
             noise=noise,
             fitted_to=residual.result,

@@ -236,7 +236,7 @@ def _rival(imager: Imager, attempt: Attempt) -> dict[str, Any]:
     """Choose the image without gains whose sources `Restore` compares: see its fields."""
     settings, alone, first = imager.settings, attempt.alone, imager.first_model
     measured = _figures_of_alone(imager, attempt)
-    rival: dict[str, Any] = {"given_model": settings.model or settings.given_model}
+    rival: dict[str, Any] = {"given_model": settings.first_model}
     if alone and measured:
         rival |= {"rival_model": alone.model, "rival_residual": alone.residual.result}
         rival["rival_rms"] = measured["rms"]

@@ -70,6 +70,10 @@ class SelfcalSettings(Clean):
     given_model_id: str | None = None  # by which a branch of this branch finds it
 
     @property
+    def first_model(self) -> Input | None:
+        return self.model or self.given_model
+
+    @property
     def compares(self) -> bool:
         """Whether the gains must prove themselves better than cleaning alone."""
         return bool(self.comparison) or self.unjudged
