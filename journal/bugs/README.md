@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 542 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a stated limit, 14 are only partly fixed, and 9 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 564 bugs, 520 are fixed, 11 went with their feature, 2 were none, 13 leave a stated limit, 15 are only partly fixed, and 3 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -430,26 +430,35 @@ Of 542 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [An alias beside a source at the edge missed 1e-6](alias-beside-a-source-at-the-edge.md) | fixed |
 | [`--parang` turned a field twice if CASA had since calibrated another](another-fields-applycal-clears-the-turning.md) | partly fixed |
 | [An array given as a model lost its mask and failed on its unit](array-model-ignores-its-mask.md) | fixed |
+| [A jet's own sidelobes keep the automatic mask shut](auto-mask-never-opens.md) | open |
 | [A backup from a stopped disk spoke to the running members in that member's name](backup-of-a-disk-dials-live-members.md) | fixed |
 | [A backup could lack what a restored run needed](backup-omits-what-a-restored-run-needs.md) | fixed |
 | [A backup that was made while the catalog was full could not be restored](backup-under-nospace-cannot-be-restored.md) | fixed |
 | [The bandpass fills an absorption line](bandpass-fills-an-absorption-line.md) | partly fixed |
 | [A beam cube of any scale was accepted](beam-cube-of-half-the-power-is-accepted.md) | fixed |
 | [A picture of the beam was moved without being turned](beam-picture-is-turned.md) | fixed |
+| [A residual that 61a1122a had begun kept its old kernel](begun-residual-keeps-its-old-kernel.md) | fixed |
 | [A branch forgot its parent's lines and flares](branch-forgets-lines-and-flares.md) | fixed |
 | [A branch ignored --no-outside and --directions](branch-ignores-no-outside.md) | fixed |
 | [What some cancelled runs kept was charged to nobody](cancelled-runs-escape-the-quota.md) | fixed |
+| [The catalogue merged separate faint points into one row in empty sky](catalogue-merges-faint-pairs.md) | fixed |
 | [An export applied an H5parm whose cross-hand phase had changed](changed-cross-hand-phase-of-an-h5parm-is-exported.md) | fixed |
+| [A step found the store full, although room had been kept for it](checkpoints-outlast-their-pass.md) | fixed |
 | [One run's checkpoint took the room that was kept for another, and a run that could not save stopped the cluster](checkpoints-take-anothers-room.md) | fixed |
 | [Cleaning stopped after two rounds, at 500 times the noise](cleaning-stops-after-a-shallow-round.md) | fixed |
+| [Listings and deletions waited ten seconds at a silent node](client-waits-ten-seconds.md) | fixed |
 | [A common beam dimmed points that were not cleaned](common-beam-dims-points-in-a-dirty-cube.md) | fixed |
+| [`--continue` subtracted a source that the gains subtract too](continue-subtracts-a-source-twice.md) | fixed |
 | [A notebook could not copy a set that it had open to write](copy-is-refused-while-the-caller-has-the-set.md) | fixed |
-| [A self-calibration's corrected data do not give its image](corrected-data-do-not-give-the-runs-image.md) | open |
+| [A self-calibration's corrected data do not give its image](corrected-data-do-not-give-the-runs-image.md) | fixed |
+| [A job on a file ignored corrections to its feeds and antennas](corrected-feed-angle-is-ignored.md) | fixed |
 | [Ctrl-C left unfinished cubes in hidden folders](ctrl-c-leaves-hidden-cubes.md) | fixed |
 | [Options of exports were accepted and ignored](cube-ignores-the-primary-beam.md) | fixed |
 | [A job that writes planes did not outlast a long restart](cube-job-dies-in-a-restart.md) | fixed |
+| [One start with a cut keyring stopped every monitor for good](cut-admin-keyring-stops-the-monitors.md) | fixed |
 | [A monitor's keyring that was cut short passed for an old key](cut-keyring-passes-for-an-old-key.md) | fixed |
 | [A cut-out of a cube was of its first plane alone](cut-out-of-a-cube-is-its-first-plane.md) | fixed |
+| [A cut file of secrets gave a node an admin's token of two characters](cut-secrets-give-a-short-token.md) | fixed |
 | [Decoding a plan could fail if another thread was decoding one](decoding-a-plan-can-fail.md) | fixed |
 | [Deleting an observation changed the H5parm of its run](deleting-an-observation-changes-its-h5parm.md) | fixed |
 | [A dirty cube stood for its first plane](dirty-cube-as-a-model-is-its-first-plane.md) | fixed |
@@ -458,19 +467,21 @@ Of 542 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [Dynamic spectra were judged as a continuum image](dynspec-takes-its-inputs-for-a-continuum.md) | fixed |
 | [An earlier version's gains of a set in TAI were applied 37 s out of step](earlier-gains-of-a-set-in-tai-are-37-s-off.md) | fixed |
 | [Near an edge, the restored image was not the model convolved with the beam](edge-point-is-redrawn.md) | fixed |
+| [A point on an image's last pixels was subtracted twice](edge-point-is-subtracted-twice.md) | fixed |
 | [A monitor with an empty keyring kept its old secrets through a rotation](empty-keyring-skips-the-rotation.md) | fixed |
 | [A set that was ingested with an H5parm could not be exported to](export-after-an-h5parm-is-refused-for-ever.md) | fixed |
 | [An export kept interference if the solve's model had another scale](export-keeps-interference-if-the-model-has-another-scale.md) | fixed |
 | [Data that CASA had turned were turned again once Skyfacet had exported them](exported-copy-is-turned-twice.md) | fixed |
 | [An image under 1e-5 of its input missed without a warning](faintest-image-misses-without-a-warning.md) | fixed |
-| [A polynomial dims a line that touches the band's end](fit-order-dims-a-line-at-the-bands-end.md) | open |
+| [A polynomial dims a line that touches the band's end](fit-order-dims-a-line-at-the-bands-end.md) | partly fixed |
 | [A polynomial bent through a broad line](fit-order-eats-a-broad-line-in-mid-band.md) | fixed |
 | [A polynomial took the wing of a line near the band's end](fit-order-eats-the-wing-of-a-line-near-the-end.md) | fixed |
 | [A polynomial made lines out of noise](fit-order-makes-lines-out-of-noise.md) | fixed |
 | [A few users could hold every place for planning, or all the memory for transfers](five-users-hold-every-place.md) | fixed |
 | [A flagged NaN in a new set spread through CASA](flagged-nan-leaks-through-casa.md) | fixed |
+| [A flare of one dump was deleted as interference, or cost the run its gains](flare-is-deleted-as-interference.md) | fixed |
 | [A run that waited for the seal was promised the room of one image](follower-is-promised-one-image.md) | fixed |
-| [A following run can stop an ingest that is sent in step with its own](follower-stops-an-ingest-in-step.md) | open |
+| [A following run stopped an ingest that was sent in step, or lost its room to an unrelated one](follower-stops-an-ingest-in-step.md) | fixed |
 | [A run that followed an ingest kept the room that the ingest needed](follower-stops-its-own-ingest.md) | fixed |
 | [A following clean with --subtract was written as another kind of run](following-clean-with-subtract-exits-1.md) | fixed |
 | [A following cube's estimate of its scratch stopped the cube, or another ingest](following-cubes-estimate-stops-work.md) | fixed |
@@ -480,12 +491,13 @@ Of 542 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A source's own gains take its changes](gains-flatten-a-variable-source.md) | partly fixed |
 | [A clean with another run's gains drew a source that is not in the sky](gains-restore-a-phantom-source.md) | fixed |
 | [A UVFITS file in galactic coordinates was taken for J2000](galactic-uvfits-is-called-j2000.md) | fixed |
+| [A self-calibration from a model lost its gains beside a point at the edge](given-model-hides-an-edge-point.md) | fixed |
 | [Some runs were granted too much room, or too little](grants-that-miss-the-need.md) | fixed |
 | [Skyfacet's own H5parm was refused on a track of 13 hours](h5parm-is-refused-on-a-long-track.md) | fixed |
 | [An H5parm was applied to another night of the same set](h5parm-reaches-a-night-a-week-away.md) | fixed |
 | [Skyfacet's own H5parm of one night corrected the next](h5parm-reaches-the-next-night.md) | fixed |
 | [Ray's head ran out of files, and stopped answering](head-runs-out-of-files.md) | fixed |
-| [An image that cancels below the rounding of its imaging weights](image-below-the-rounding-of-its-weights.md) | partly fixed |
+| [An image that cancels below the rounding of its imaging weights](image-below-the-rounding-of-its-weights.md) | fixed |
 | [An ingest took its follower's room, and the follower then took another user's](ingest-and-follower-take-anothers-room.md) | fixed |
 | [A plain clean of a jet on few antennas lost flux](jet-on-few-antennas-loses-flux.md) | fixed |
 | [A regrouped copy of several files barred a joint run's export to another set](joint-run-with-a-mixed-copy-is-not-exported.md) | fixed |
@@ -493,15 +505,17 @@ Of 542 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A voter or an OSD that was 10 s late was given up](late-disk-is-given-up.md) | fixed |
 | [Tiles that a woken node stored after the sweep stayed for ever](late-tiles-outlast-the-sweep.md) | fixed |
 | [A worker that was given up can still store more than was kept for its run](late-writes-pass-a-runs-room.md) | open |
-| [Three leads that were not borne out](leads-that-were-not-borne-out.md) | no bug |
+| [Leads that were not borne out](leads-that-were-not-borne-out.md) | no bug |
 | [Light curves were left in the wrong jobs and exports](light-curves-go-to-the-wrong-uses.md) | fixed |
 | [A limit on reads costs right answers](limit-on-reads-costs-answers.md) | fixed |
 | [A source outside was badly subtracted from line channels at the end of a band](line-at-the-band-end-keeps-a-source-outside.md) | fixed |
 | [A model lost its slope beside a window of lines](line-window-beside-the-band-loses-the-slope.md) | fixed |
+| [A clean that began from a source list went far below the noise](list-opens-the-auto-mask.md) | fixed |
 | [A cube that had lost its scratch reported 99.9%, and then filled its store](lost-scratch-counts-as-progress.md) | fixed |
+| [A model's source beyond a rectangle cost a self-calibration its gains](model-beyond-a-rectangle.md) | fixed |
 | [A model's frame of frequencies was ignored](model-cube-in-lsrk-is-read-as-topocentric.md) | fixed |
 | [A cube with AIPS's name for its frequencies was refused](model-cube-with-an-aips-frequency-axis-is-refused.md) | fixed |
-| [A model swung wildly in a window that was all named as lines](model-swings-in-a-window-of-lines.md) | partly fixed |
+| [A model swung wildly in a window that was all named as lines](model-swings-in-a-window-of-lines.md) | fixed |
 | [A mosaic dimmed a source that one run's gains subtract](mosaic-dims-a-source-that-gains-subtract.md) | fixed |
 | [A mosaic joined runs that do not show one sky](mosaic-joins-unlike-runs.md) | fixed |
 | [A mosaic of Q or U near a pole lost polarised flux](mosaic-near-the-pole-depolarises.md) | fixed |
@@ -519,6 +533,7 @@ Of 542 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A node that was left running could commit once to a restored catalog](old-node-commits-to-a-restored-catalog.md) | fixed |
 | [`delete --older-than` deleted the run or the model that a remaining run went on from](older-than-takes-an-input.md) | fixed |
 | [One node let a user pass --max-runs](one-node-passes-max-runs.md) | fixed |
+| [One stalled round ended the cycles far above the noise](one-stall-ends-the-cycles.md) | partly fixed |
 | [One user's survey held up every other user's solves](one-survey-holds-up-every-solve.md) | fixed |
 | [Jobs accepted options that they then ignored](options-accepted-and-ignored.md) | fixed |
 | [After a crash, a run's own orphans took its room](orphans-take-a-runs-room.md) | fixed |
@@ -532,7 +547,7 @@ Of 542 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A source at a model's edge, or a part of one, was still subtracted twice](part-of-a-source-is-subtracted-twice.md) | fixed |
 | [A pause could not save a finished facet of a cube's scatter](pause-cannot-save-a-finished-scatter.md) | fixed |
 | [A pause that had found no room was not tried again when room was freed](pause-is-not-retried-when-room-is-freed.md) | fixed |
-| [The beam's correction is wrong for Q and U that rotate within the band](pb-of-a-rotating-q.md) | open |
+| [The beam's correction is wrong for Q and U that rotate within the band](pb-of-a-rotating-q.md) | partly fixed |
 | [A branch with plain solves dropped its parent's sources outside, and diverged](plain-branch-drops-sources-outside.md) | fixed |
 | [The plan of a cube needed a fence](plan-of-a-cube-needs-a-fence.md) | fixed |
 | [`--parang` kept the north of the pointing, and turned data twice](polarisation-keeps-the-old-north.md) | fixed |
@@ -546,6 +561,7 @@ Of 542 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A raylet could kill another program that had taken a dead worker's id](raylet-kills-a-reused-id.md) | fixed |
 | [A source just outside a rectangle was neither cleaned nor subtracted](rectangle-keeps-a-source-outside.md) | fixed |
 | [Refinements ignored --reference and --min-baselines](refinements-ignore-reference-and-min-baselines.md) | fixed |
+| [A model that was refused half way kept its owner's quota](refused-model-holds-the-quota.md) | fixed |
 | [A region that crosses the image's edge fails the run](region-across-the-edge.md) | fixed |
 | [A regrouped copy forgot how its original was ingested](regrouped-copy-forgets-its-ingest.md) | fixed |
 | [A self-calibration that gave its gains up still wrote their image](rejected-image-keeps-its-name.md) | fixed |
@@ -557,23 +573,25 @@ Of 542 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A restore failed if etcd had a disk of its own](restore-fails-if-etcd-has-its-own-disk.md) | fixed |
 | [A restored run that followed an ingest failed, if the ingest was open in the backup](restored-follower-fails-before-the-seal.md) | fixed |
 | [Two ways of restoring revived revoked tokens](restores-revive-tokens.md) | fixed |
-| [A bright point hid a faint subtracted source from a mosaic's check](ripples-hide-a-source-from-a-mosaic.md) | open |
+| [A bright point hid a faint subtracted source from a mosaic's check](ripples-hide-a-source-from-a-mosaic.md) | partly fixed |
 | [In a rolling upgrade, a node dropped an option, and the run completed with a wrong image](rolling-upgrade-drops-fields.md) | fixed |
-| [Rounded gains err alike in all of a baseline's samples](rounded-gains-err-alike-along-a-row.md) | open |
+| [Rounded gains err alike in all of a baseline's samples](rounded-gains-err-alike-along-a-row.md) | fixed |
 | [A scrub or a backup upgraded the catalog, which its own release then refused](scrub-and-copy-upgrade.md) | fixed |
 | [A self-calibration against a useless model failed in its last step](selfcal-divides-by-zero.md) | fixed |
+| [A command replaced the H5parm that its own export needed](selfcal-overwrites-the-h5parm-that-it-needs.md) | fixed |
 | [The printed settings of a dynamic spectrum or a regrouping could not be used](settings-do-not-repeat-a-dynspec.md) | fixed |
+| [A settings file carried a list's drawing to data that it did not suit](settings-reuse-a-drawn-list.md) | fixed |
 | [Printed settings turned a self-calibration's thresholds back on](settings-turn-thresholds-back-on.md) | fixed |
 | [Four silent nodes at the head of the list stopped a client, although others answered](silent-nodes-stop-a-client.md) | fixed |
 | [A slack of a quarter refused runs that fit](slack-refuses-runs-that-fit.md) | fixed |
-| [A clean that diverged slowly gave its worst image](slow-divergence-is-kept.md) | partly fixed |
+| [A clean that diverged slowly gave its worst image](slow-divergence-is-kept.md) | fixed |
 | [With four copies or more, small objects were acknowledged on three](small-objects-on-three-copies.md) | fixed |
 | [A deeply cleaned cube held every gridder, and another user's tiny run did not start](small-run-waits-for-planes.md) | fixed |
 | [Cleaned snapshots drew a variable source at a constant flux](snapshots-restore-a-constant-outside-source.md) | fixed |
 | [A solve judged its model by channels that were not selected](solve-judges-a-model-by-unselected-channels.md) | fixed |
 | [A sparse H5parm reached 12 days past its last solution](sparse-h5parm-reaches-beyond-its-end.md) | fixed |
 | [Aligning uneven channels smeared a line](spectral-frame-smears-uneven-channels.md) | fixed |
-| [A steady jet on a line of antennas is taken to vary, and good gains are given up](steady-jet-is-taken-to-vary.md) | open |
+| [A steady jet on a line of antennas was taken to vary, and good gains were given up](steady-jet-is-taken-to-vary.md) | fixed |
 | [Thinning dropped whole dumps of a large array](thinning-drops-whole-dumps.md) | fixed |
 | [Times in TAI were labelled UTC](times-in-tai-are-labelled-utc.md) | fixed |
 | [With an erasure code, one unfinished write kept a site from healing](torn-coded-write-leaves-site-unhealthy.md) | fixed |
@@ -582,7 +600,11 @@ Of 542 bugs, 493 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A monitor with a damaged database crashed for ever](unreadable-monitor-is-never-refilled.md) | fixed |
 | [An image's error was estimated from only a third of its channels](unscored-channels-hide-an-images-error.md) | fixed |
 | [Another window changed how a model was aligned](unselected-window-changes-an-aligned-model.md) | fixed |
+| [Uploads that were sent at once passed their owner's quota](uploads-at-once-pass-the-quota.md) | fixed |
 | [The viewer misnumbered a rectangle's pixels, and rounded fine positions](viewer-misplaces-pixels.md) | fixed |
+| [The viewer's chart named the wrong pixel of a rectangle](viewer-names-the-squares-pixel.md) | fixed |
+| [Visibilities could be written under a reserved name](visibilities-under-a-reserved-name.md) | fixed |
+| [A waiting run's orphans stopped another run for as long as it waited](waiting-runs-orphans-stop-another.md) | fixed |
 | [A job with `--weights-from SIGMA` reused an ingest by `WEIGHT`](weights-from-sigma-reuses-the-other-ingest.md) | fixed |
 | [Multiscale cleaning diverged in fields of 30 degrees](wide-field-gaussians.md) | fixed |
 | [A wider clean with another run's gains did not list its brightest source](wider-clean-lacks-its-brightest-source.md) | fixed |
