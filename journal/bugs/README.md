@@ -426,7 +426,7 @@ Of 564 bugs, 520 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | bug | state |
 |---|---|
 | [A learner that went away kept every other member from rejoining](absent-learner-blocks-every-rejoin.md) | fixed |
-| [Runs were accepted that the store could not hold, and then waited for ever](accepted-runs-that-cannot-fit.md) | fixed |
+| [Runs were accepted that the store could not hold, and then waited for ever](accepted-runs-that-cannot-fit.md) | partly fixed |
 | [An alias beside a source at the edge missed 1e-6](alias-beside-a-source-at-the-edge.md) | fixed |
 | [`--parang` turned a field twice if CASA had since calibrated another](another-fields-applycal-clears-the-turning.md) | partly fixed |
 | [An array given as a model lost its mask and failed on its unit](array-model-ignores-its-mask.md) | fixed |

@@ -1,6 +1,6 @@
 # A flare of one dump was deleted as interference, or cost the run its gains
 
-State: fixed. Found by: an independent review of [the test for transmitters](transmitter-passes-for-sky.md).
+State: partly fixed. Found by: an independent review of [the test for transmitters](transmitter-passes-for-sky.md).
 
 **How it showed.** On 12 and 14 antennas, a flare that was resolved or had errors of 35 degrees kept none of its flux, with no warning. 61a1122a kept a fifth to three quarters of its peak, and warned.
 In a spell of bad phases on 32 to 40 antennas, the survey of 61a1122a missed six flares of eight. Those runs ended at 25 to 150 times the noise, and four gave up their gains.

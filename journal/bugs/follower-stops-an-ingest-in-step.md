@@ -1,6 +1,6 @@
 # A following run stopped an ingest that was sent in step, or lost its room to an unrelated one
 
-Scripts: none. State: fixed, but for an ingest that rests, and the room of dropped batches.
+Scripts: none. State: partly fixed. An ingest that rests, and the room of dropped batches, are left.
 
 Found by: an independent review of commit 39f09263. 61a1122a, which kept a follower only one image's room, completes the first case.
 
