@@ -181,13 +181,8 @@ def kill_as_steps_begin(
         holds.let_through(run, jobs)
         return False
 
-    def has_left(step: str, name: str) -> bool:
-        return is_waiting(name) or step_under_way() != step
-
     with holds.gated(run):
         for name, role in roles.items():
-            while (step := step_under_way()) != name:  # so a hang is that of one step
-                wait_for(partial(has_left, step, name), f"the end of {step}")
             wait_for(partial(is_waiting, name), name)
             cluster.process(cluster.leader().node, role).send_signal(signal.SIGKILL)
             assert step_under_way() == name
