@@ -31,3 +31,4 @@ That one went from 3.8 times the noise to 21, and says that it cannot tell. Two 
 **Cost.** About half a second of one core for each loud dump that is judged. A transmitter in one dump of a faint field on few antennas can now stay in the image, with that warning.
 On up to about 14 antennas, a flare can still be rejected if an ionosphere gives it phases that differ from the steady sky's by over about 20 degrees.
 So can one that the survey cannot decide, if the run gives up its gains before it has judged its outliers.
+A later review met that in one of 22 new skies. On 14 antennas an undecided transmitter cost the gains, and a true flare in another dump kept 16% of its flux, where 234499e2 kept 93%. The run wrongly said that the burst had stayed. 61a1122a was far noisier there. No test shows this yet.

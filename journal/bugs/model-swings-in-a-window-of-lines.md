@@ -1,6 +1,6 @@
 # A model swung wildly in a window that was all named as lines
 
-State: fixed for `--subtract` and exported residuals.
+State: partly fixed.
 
 Found by: an independent review of commit 61a1122a.
 
@@ -35,6 +35,8 @@ The last takes each component's index from the slope and the mean of the model, 
 **The second fix.** If lines lie over 2% beyond the other channels, a clean of Stokes I ends with a step that stores the product `extended`. It has up to three more terms, which give each component what a fit of few terms leaves out of that power law. Indices are held between -3 and 2. That fit has the sub-bands' own weights: with even ones, a review found 45 sigmas left in a continuum whose ends were flagged.
 The same review found that noisy slopes made faint sources worse, and that a listed source got its law twice. So a faint source's index tends to -0.7, and only what cleaning has added to a given spectrum is extended. Telling given pixels by their number of terms failed a second review.
 `--subtract` takes that product, and so does an exported residual in the lines' channels. `model` stays what was fitted, so that the run's image, its exported model and a plain predict agree with each other.
+
+**What is left.** A run that goes on from another run takes that one's polynomial for a given spectrum, and so left 10 and 28% of two sources in the lines. It should keep only the spectra that a user gave. `test_a_clean_that_goes_on_from_another_still_follows_its_power_laws` is expected to fail.
 
 **Test.** In `tests/cubes/test_subtracting.py`, `test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others` and `test_a_model_follows_a_power_law_into_line_channels_far_beyond_the_others`. `tests/client/test_far_lines.py` checks a clean and a self-calibration from a Measurement Set, to 2%. `tests/science/test_power_laws.py` and `test_only_what_cleaning_adds_to_a_given_spectrum_gets_a_power_law` have the reviews' cases.
 

@@ -31,3 +31,5 @@ Once a major cycle with fixed gains has raised the peak well above the noise, ea
 
 The spike slowed the whole image, so that no major cycle gained over a fifth. Shorter steps from the start made two of nine sound cleans run out of major cycles, and cost five more reads on another. All nine are now unchanged.
 Seed 3 no longer diverges, but runs out of major cycles and says so. The test is `test_points_do_not_diverge_in_a_snapshot_whose_field_holds_the_horizon`. A round's record has one more field.
+
+**A later review** found that a last round which overshoots still counts as converged. One snapshot of 40 degrees ended at three times its `--threshold`, with no warning, as it did before. No test shows this yet.

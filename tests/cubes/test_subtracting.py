@@ -105,7 +105,9 @@ def test_an_earlier_clean_that_subtracted_is_read_as_one_that_continues(
     assert {name for name in ("subtract", "continue_from") if getattr(new, name)} == {meant}
 
 
-def miss_in_a_far_window(client, index, noise, seed=0, first=1e9, step=7e6, ways=(False, True)):
+def miss_in_a_far_window(
+    client, index, noise, seed=0, first=1e9, step=7e6, ways=(False, True), again=False
+):
     """Clean a point in 16 channels, and return its model's error at 1.42 GHz, where it has 1 Jy.
 
     That is the worst among predicts with these `ways` for `as_subtracted`.
@@ -119,6 +121,11 @@ def miss_in_a_far_window(client, index, noise, seed=0, first=1e9, step=7e6, ways
     push(client, name := f"beyond{noise}-{seed}-{first:.0f}", JULY, blocks)
     lines, cleaning = Selection(line_channels="0:16~19"), replace(DEEP, auto_threshold=3)
     model = client.wait(client.invert(name, IMAGE, selection=lines, cleaning=cleaning).id).id
+    if again:
+        further = client.invert(
+            name, IMAGE, selection=lines, cleaning=cleaning, continue_from=model
+        )
+        model = client.wait(further.id).id
     runs = [client.wait(client.predict(name, model, as_subtracted=each).id).id for each in ways]
     return max(abs(client.predicted_chunk(run, 1).visibilities - 1).max() for run in runs)
 
@@ -159,3 +166,8 @@ def test_only_what_cleaning_adds_to_a_given_spectrum_gets_a_power_law(client, tm
 
     found = client.predicted_chunk(client.wait(predict.id).id, 1).visibilities
     assert abs(found - spectrum[-1]).max() < 0.01
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_a_clean_that_goes_on_from_another_still_follows_its_power_laws(client):
+    assert miss_in_a_far_window(client, -1.5, 0, seed=1, ways=[True], again=True) < 0.04
