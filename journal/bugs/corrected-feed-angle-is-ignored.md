@@ -15,4 +15,5 @@ Putting them in the file's version would have been simpler, but would have made 
 
 **Cost.** One more request when an ingest is used again. A file that 111f88ec ingested has no stored site, and so is ingested once more.
 
-**Not covered.** An edit of `INTERVAL` alone is still not noticed.
+**Not covered.** An edit of `INTERVAL` alone is still not noticed if that column has a storage file of its own.
+`tests/cli/test_one_command.py::test_a_file_is_ingested_again_once_its_intervals_have_been_corrected` shows it, as an expected failure.

@@ -13,3 +13,4 @@ Found by: an independent review of commit 234499e2. 61a1122a has it too.
 **Test.** `tests/coordinator/test_directions.py::test_nor_is_one_on_the_last_pixels_of_the_image_that_was_solved_on`
 
 **Not covered.** A model that has both the source and a bright neighbour within four pixels is still accepted.
+`tests/coordinator/test_directions.py::test_nor_is_one_on_the_last_pixels_beside_a_bright_neighbour` shows it, as an expected failure.

@@ -18,3 +18,4 @@ The two jobs now leave about 0.85 of the noise, and err by about 2.4 and 3.0 sig
 **Cost.** One smoothing of each box in each round of such a run. If the thermal noise is overestimated, as beside a bright line in few channels, the run can stop at a higher threshold.
 
 **Not covered.** The ripples still join the sources in one island, so the catalogue marks them all as `blended`.
+`tests/science/test_given_ripples.py::test_the_ripples_do_not_blend_the_catalogues_sources` shows it, as an expected failure.

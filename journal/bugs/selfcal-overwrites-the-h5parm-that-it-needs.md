@@ -13,3 +13,4 @@ Found by: an independent review of commit 234499e2. 61a1122a refused such an exp
 **Test.** `tests/client/test_exports.py::test_no_command_replaces_the_h5parm_that_its_export_has_yet_to_read`
 
 **Not covered.** A command without `--to-ms` does not read that file, and replaces it if it is told to, as it always has.
+`tests/client/test_exports.py::test_nor_does_a_command_without_to_ms` shows it, as an expected failure.

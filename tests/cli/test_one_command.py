@@ -80,6 +80,26 @@ def test_a_file_is_ingested_again_once_its_feeds_or_antennas_have_been_corrected
         assert observation_names([str(path)], None, None) == names[2:]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/corrected-feed-angle-is-ignored.md"
+)
+def test_a_file_is_ingested_again_once_its_intervals_have_been_corrected(tmp_path, monkeypatch):
+    write_simulation(SIMULATION, path := tmp_path / "obs.ms")
+    monkeypatch.setenv("SKYFACET_HOME", str(home := tmp_path / "home"))
+    with edit(path) as main:  # since a write to a file that INTERVAL shares with TIME is noticed
+        description = main.getcoldesc("INTERVAL")
+        main.removecols("INTERVAL")
+        main.addcols(makecoldesc("INTERVAL", description), OWN_FILE)
+    found = []
+    with local_cluster(home, nodes=1, cores_per_node=1), Client(home=home) as client:
+        for seconds in 2.0, 8.0:
+            with edit(path) as main:
+                main.putcol("INTERVAL", np.full(main.nrows(), seconds))
+            [name] = observation_names([str(path)], None, None)
+            found.append(client.contents(name).interval)
+    assert found == [2, 8]
+
+
 def test_a_job_on_a_file_sends_again_what_the_store_has_lost(tmp_path):
     write_simulation(SIMULATION, tmp_path / "obs.ms")
     shell, stored = Shell(tmp_path / "home", tmp_path), tmp_path / "home/store/observations"

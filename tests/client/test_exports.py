@@ -1,5 +1,6 @@
 """An export means what its run and its ingest meant. Each is compared with the set's own values."""
 
+from contextlib import suppress
 from dataclasses import replace
 from itertools import count
 from unittest import mock
@@ -265,6 +266,23 @@ def test_no_command_replaces_the_h5parm_that_its_export_has_yet_to_read(
     for line in f"selfcal {name} -o sky.fits", f"export {second} --gains sky-gains.h5":
         with pytest.raises(BadInputError, match="which this command reads"):
             app(f"{line} --to-ms obs.ms".split(), standalone_mode=False)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/selfcal-overwrites-the-h5parm-that-it-needs.md",
+)
+def test_nor_does_a_command_without_to_ms(cluster, client, path, monkeypatch):
+    monkeypatch.setenv("SKYFACET_HOME", str(cluster.home))
+    first = done(client, client.solve(ingested(client, path), sky(), Calibration()))
+    client.export_gains(first, h5parm := path.with_name("g.h5"))
+    original = h5parm.read_bytes()
+    second = done(client, client.solve(ingested(client, path, gains=h5parm), sky(), Calibration()))
+    with suppress(BadInputError):
+        app(["export", second, "--gains", str(h5parm)], standalone_mode=False)
+    is_kept = h5parm.read_bytes() == original
+    assert is_kept
 
 
 def test_a_residual_lacks_only_the_continuum_of_a_run_that_has_one(cluster, client, path):

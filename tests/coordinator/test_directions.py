@@ -269,21 +269,34 @@ def test_nor_is_one_at_a_models_edge_or_a_part_of_one(client, chain, margin, sha
         client.invert("sky", IMAGE, gains=chain, subtract=model_of(pixels, image))
 
 
-@pytest.mark.parametrize("share", [0, 1, 10], ids=["nothing", "the source", "a bright neighbour"])
-def test_nor_is_one_on_the_last_pixels_of_the_image_that_was_solved_on(share, monkeypatch) -> None:
+def check_edge_model(share: float, monkeypatch, neighbour: float = 0) -> None:
+    """The gains subtract 1 Jy at that place, and the model has `share` of it."""
     l, m, pointing = 63.5 * PIXEL, 0.0, SKY.pointing
     source = SimpleNamespace(name="A", l=l, m=m)
     gains = mock.Mock(**{"chain.outside_for.return_value": [source]})
     gains.solving.intervals.bands = [(1e9, 2e9)]
     monkeypatch.setattr(subtracted_sources, "flux_of", lambda *_: np.ones(1))
     store, pixels = MemoryStore(), np.zeros((128, 128), np.float32)
-    pixels[64, :2] = share / 2
+    pixels[64, :2], pixels[64, 3] = share / 2, neighbour
     tiles = (write_tile(store, "models/m", pixels, 128, "float32"),)
     given = StoredImage(IMAGE, pointing, 128, "float32", tiles), SkyGrid(IMAGE, pointing.direction)
+    subtracted_sources._require_model_lacks(mock.Mock(**{"context.store": store}), gains, *given)
+
+
+@pytest.mark.parametrize("share", [0, 1, 10], ids=["nothing", "the source", "a bright neighbour"])
+def test_nor_is_one_on_the_last_pixels_of_the_image_that_was_solved_on(share, monkeypatch) -> None:
     with pytest.raises(BadInputError, match="subtract too") if share == 1 else nullcontext():
-        subtracted_sources._require_model_lacks(
-            mock.Mock(**{"context.store": store}), gains, *given
-        )
+        check_edge_model(share, monkeypatch)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/edge-point-is-subtracted-twice.md",
+)
+def test_nor_is_one_on_the_last_pixels_beside_a_bright_neighbour(monkeypatch) -> None:
+    with pytest.raises(BadInputError, match="subtract too"):
+        check_edge_model(1, monkeypatch, neighbour=10)
 
 
 @pytest.fixture(scope="module")
