@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 564 bugs, 520 are fixed, 11 went with their feature, 2 were none, 13 leave a stated limit, 15 are only partly fixed, and 3 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a stated limit, 23 are only partly fixed, and 3 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -426,7 +426,7 @@ Of 564 bugs, 520 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | bug | state |
 |---|---|
 | [A learner that went away kept every other member from rejoining](absent-learner-blocks-every-rejoin.md) | fixed |
-| [Runs were accepted that the store could not hold, and then waited for ever](accepted-runs-that-cannot-fit.md) | partly fixed |
+| [Runs were accepted that the store could not hold, and then waited for ever](accepted-runs-that-cannot-fit.md) | fixed |
 | [An alias beside a source at the edge missed 1e-6](alias-beside-a-source-at-the-edge.md) | fixed |
 | [`--parang` turned a field twice if CASA had since calibrated another](another-fields-applycal-clears-the-turning.md) | partly fixed |
 | [An array given as a model lost its mask and failed on its unit](array-model-ignores-its-mask.md) | fixed |
@@ -451,7 +451,7 @@ Of 564 bugs, 520 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [`--continue` subtracted a source that the gains subtract too](continue-subtracts-a-source-twice.md) | fixed |
 | [A notebook could not copy a set that it had open to write](copy-is-refused-while-the-caller-has-the-set.md) | fixed |
 | [A self-calibration's corrected data do not give its image](corrected-data-do-not-give-the-runs-image.md) | fixed |
-| [A job on a file ignored corrections to its feeds and antennas](corrected-feed-angle-is-ignored.md) | fixed |
+| [A job on a file ignored corrections to its feeds and antennas](corrected-feed-angle-is-ignored.md) | partly fixed |
 | [Ctrl-C left unfinished cubes in hidden folders](ctrl-c-leaves-hidden-cubes.md) | fixed |
 | [Options of exports were accepted and ignored](cube-ignores-the-primary-beam.md) | fixed |
 | [A job that writes planes did not outlast a long restart](cube-job-dies-in-a-restart.md) | fixed |
@@ -467,7 +467,7 @@ Of 564 bugs, 520 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [Dynamic spectra were judged as a continuum image](dynspec-takes-its-inputs-for-a-continuum.md) | fixed |
 | [An earlier version's gains of a set in TAI were applied 37 s out of step](earlier-gains-of-a-set-in-tai-are-37-s-off.md) | fixed |
 | [Near an edge, the restored image was not the model convolved with the beam](edge-point-is-redrawn.md) | fixed |
-| [A point on an image's last pixels was subtracted twice](edge-point-is-subtracted-twice.md) | fixed |
+| [A point on an image's last pixels was subtracted twice](edge-point-is-subtracted-twice.md) | partly fixed |
 | [A monitor with an empty keyring kept its old secrets through a rotation](empty-keyring-skips-the-rotation.md) | fixed |
 | [A set that was ingested with an H5parm could not be exported to](export-after-an-h5parm-is-refused-for-ever.md) | fixed |
 | [An export kept interference if the solve's model had another scale](export-keeps-interference-if-the-model-has-another-scale.md) | fixed |
@@ -479,9 +479,9 @@ Of 564 bugs, 520 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A polynomial made lines out of noise](fit-order-makes-lines-out-of-noise.md) | fixed |
 | [A few users could hold every place for planning, or all the memory for transfers](five-users-hold-every-place.md) | fixed |
 | [A flagged NaN in a new set spread through CASA](flagged-nan-leaks-through-casa.md) | fixed |
-| [A flare of one dump was deleted as interference, or cost the run its gains](flare-is-deleted-as-interference.md) | fixed |
+| [A flare of one dump was deleted as interference, or cost the run its gains](flare-is-deleted-as-interference.md) | partly fixed |
 | [A run that waited for the seal was promised the room of one image](follower-is-promised-one-image.md) | fixed |
-| [A following run stopped an ingest that was sent in step, or lost its room to an unrelated one](follower-stops-an-ingest-in-step.md) | fixed |
+| [A following run stopped an ingest that was sent in step, or lost its room to an unrelated one](follower-stops-an-ingest-in-step.md) | partly fixed |
 | [A run that followed an ingest kept the room that the ingest needed](follower-stops-its-own-ingest.md) | fixed |
 | [A following clean with --subtract was written as another kind of run](following-clean-with-subtract-exits-1.md) | fixed |
 | [A following cube's estimate of its scratch stopped the cube, or another ingest](following-cubes-estimate-stops-work.md) | fixed |
@@ -510,12 +510,12 @@ Of 564 bugs, 520 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A limit on reads costs right answers](limit-on-reads-costs-answers.md) | fixed |
 | [A source outside was badly subtracted from line channels at the end of a band](line-at-the-band-end-keeps-a-source-outside.md) | fixed |
 | [A model lost its slope beside a window of lines](line-window-beside-the-band-loses-the-slope.md) | fixed |
-| [A clean that began from a source list went far below the noise](list-opens-the-auto-mask.md) | fixed |
+| [A clean that began from a source list went far below the noise](list-opens-the-auto-mask.md) | partly fixed |
 | [A cube that had lost its scratch reported 99.9%, and then filled its store](lost-scratch-counts-as-progress.md) | fixed |
 | [A model's source beyond a rectangle cost a self-calibration its gains](model-beyond-a-rectangle.md) | fixed |
 | [A model's frame of frequencies was ignored](model-cube-in-lsrk-is-read-as-topocentric.md) | fixed |
 | [A cube with AIPS's name for its frequencies was refused](model-cube-with-an-aips-frequency-axis-is-refused.md) | fixed |
-| [A model swung wildly in a window that was all named as lines](model-swings-in-a-window-of-lines.md) | fixed |
+| [A model swung wildly in a window that was all named as lines](model-swings-in-a-window-of-lines.md) | partly fixed |
 | [A mosaic dimmed a source that one run's gains subtract](mosaic-dims-a-source-that-gains-subtract.md) | fixed |
 | [A mosaic joined runs that do not show one sky](mosaic-joins-unlike-runs.md) | fixed |
 | [A mosaic of Q or U near a pole lost polarised flux](mosaic-near-the-pole-depolarises.md) | fixed |
@@ -578,13 +578,13 @@ Of 564 bugs, 520 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [Rounded gains err alike in all of a baseline's samples](rounded-gains-err-alike-along-a-row.md) | fixed |
 | [A scrub or a backup upgraded the catalog, which its own release then refused](scrub-and-copy-upgrade.md) | fixed |
 | [A self-calibration against a useless model failed in its last step](selfcal-divides-by-zero.md) | fixed |
-| [A command replaced the H5parm that its own export needed](selfcal-overwrites-the-h5parm-that-it-needs.md) | fixed |
+| [A command replaced the H5parm that its own export needed](selfcal-overwrites-the-h5parm-that-it-needs.md) | partly fixed |
 | [The printed settings of a dynamic spectrum or a regrouping could not be used](settings-do-not-repeat-a-dynspec.md) | fixed |
 | [A settings file carried a list's drawing to data that it did not suit](settings-reuse-a-drawn-list.md) | fixed |
 | [Printed settings turned a self-calibration's thresholds back on](settings-turn-thresholds-back-on.md) | fixed |
 | [Four silent nodes at the head of the list stopped a client, although others answered](silent-nodes-stop-a-client.md) | fixed |
 | [A slack of a quarter refused runs that fit](slack-refuses-runs-that-fit.md) | fixed |
-| [A clean that diverged slowly gave its worst image](slow-divergence-is-kept.md) | fixed |
+| [A clean that diverged slowly gave its worst image](slow-divergence-is-kept.md) | partly fixed |
 | [With four copies or more, small objects were acknowledged on three](small-objects-on-three-copies.md) | fixed |
 | [A deeply cleaned cube held every gridder, and another user's tiny run did not start](small-run-waits-for-planes.md) | fixed |
 | [Cleaned snapshots drew a variable source at a constant flux](snapshots-restore-a-constant-outside-source.md) | fixed |

@@ -1,6 +1,6 @@
 # A job on a file ignored corrections to its feeds and antennas
 
-Script: `corrected-feed-angle-is-ignored`. State: fixed.
+Script: `corrected-feed-angle-is-ignored`. State: partly fixed.
 
 Found by: an independent review of commit 234499e2. 61a1122a has it too.
 

@@ -1,6 +1,6 @@
 # A point on an image's last pixels was subtracted twice
 
-Script: `edge-point-is-subtracted-twice`. State: fixed.
+Script: `edge-point-is-subtracted-twice`. State: partly fixed.
 
 Found by: an independent review of commit 234499e2. 61a1122a has it too.
 

@@ -1,6 +1,6 @@
 # A clean that began from a source list went far below the noise
 
-Script: `list-opens-the-auto-mask`. State: fixed.
+Script: `list-opens-the-auto-mask`. State: partly fixed.
 
 Found by: an independent review of commit 234499e2. 61a1122a has it too.
 

@@ -1,6 +1,6 @@
 # A command replaced the H5parm that its own export needed
 
-Script: `selfcal-overwrites-the-h5parm-that-it-needs`. State: fixed.
+Script: `selfcal-overwrites-the-h5parm-that-it-needs`. State: partly fixed.
 
 Found by: an independent review of commit 234499e2. 61a1122a refused such an export before the run.
 

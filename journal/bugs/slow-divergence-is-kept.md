@@ -1,6 +1,6 @@
 # A clean that diverged slowly gave its worst image
 
-State: fixed.
+State: partly fixed.
 
 Found by: the trials of [Gaussians in wide fields](wide-field-gaussians.md).
 
