@@ -84,7 +84,7 @@ def test_a_seed_replays_exactly_on_any_number_of_cores() -> None:
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_planted_bug_is_caught(bug: str) -> None:
     """Once in each thousand faults, or on average over more if many episodes miss it."""
-    thousands = 4 if bug == "no-fence" else 1
+    thousands = 12 if bug == "no-fence" else 1
     size = "--faults", 1000 * thousands, "--jobs", thousands
     outcome = simulate(*size, "--bug", bug, "--keep-going")
     assert outcome.stdout.count(f"Promise {PROMISE_BROKEN_BY[bug]} is broken") >= thousands
