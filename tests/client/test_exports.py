@@ -1,6 +1,5 @@
 """An export means what its run and its ingest meant. Each is compared with the set's own values."""
 
-from contextlib import suppress
 from dataclasses import replace
 from itertools import count
 from unittest import mock
@@ -264,25 +263,51 @@ def test_no_command_replaces_the_h5parm_that_its_export_has_yet_to_read(
     name = ingested(client, path, gains="sky-gains.h5")
     second = done(client, client.solve(name, sky(), Calibration()))
     for line in f"selfcal {name} -o sky.fits", f"export {second} --gains sky-gains.h5":
-        with pytest.raises(BadInputError, match="which this command reads"):
+        with pytest.raises(BadInputError, match="with which these data were ingested"):
             app(f"{line} --to-ms obs.ms".split(), standalone_mode=False)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/selfcal-overwrites-the-h5parm-that-it-needs.md",
-)
 def test_nor_does_a_command_without_to_ms(cluster, client, path, monkeypatch):
+    monkeypatch.chdir(path.parent)
     monkeypatch.setenv("SKYFACET_HOME", str(cluster.home))
     first = done(client, client.solve(ingested(client, path), sky(), Calibration()))
-    client.export_gains(first, h5parm := path.with_name("g.h5"))
-    original = h5parm.read_bytes()
-    second = done(client, client.solve(ingested(client, path, gains=h5parm), sky(), Calibration()))
-    with suppress(BadInputError):
-        app(["export", second, "--gains", str(h5parm)], standalone_mode=False)
-    is_kept = h5parm.read_bytes() == original
-    assert is_kept
+    client.export_gains(first, h5parm := path.with_name("sky-gains.h5"))
+    original, name = h5parm.read_bytes(), ingested(client, path, gains=f"{h5parm}:sol000")
+    second = done(client, client.solve(name, sky(), Calibration(), residual=True))
+    path.with_name("link.h5").symlink_to(h5parm)
+    count = len(client.runs())
+    for line in (
+        f"export {second} --gains sky-gains.h5",
+        f"export {second} --gains link.h5",
+        f"selfcal {name} -o sky.fits",
+        f"solve {name} --model {second} -o sky-gains.h5",
+    ):
+        with pytest.raises(BadInputError, match="with which these data were ingested"):
+            app(line.split(), standalone_mode=False)
+    with pytest.raises(BadInputError, match="with which these data were ingested"):
+        client.export_gains(second, h5parm)
+    app(f"export {second} -o sky.fits".split(), standalone_mode=False)  # which has no gains beside
+    assert h5parm.read_bytes() == original and len(client.runs()) == count
+    client.export_gains(first, h5parm)  # as a script does that is run again from its start
+
+
+def test_nor_is_that_h5parm_moved_away_as_a_file_of_an_earlier_run(
+    cluster, client, path, monkeypatch
+):
+    monkeypatch.chdir(path.parent)
+    monkeypatch.setenv("SKYFACET_HOME", str(cluster.home))
+    first = done(client, client.solve(ingested(client, path), sky(), Calibration(), residual=True))
+    app(f"export {first} --gains sky-gains.h5".split(), standalone_mode=False)
+    name = ingested(client, path, gains="sky-gains.h5")
+    second = done(client, client.invert(name, IMAGE, psf=True))
+    for line in (
+        f"invert {name} --size 32 --scale {IMAGE.pixel}rad",
+        f"export {second}",
+        f"mosaic {second} --primary-beam none",
+    ):
+        for each in f"export {first}", line:
+            app(f"{each} -o sky.fits".split(), standalone_mode=False)
+        assert path.with_name("sky-gains.h5").exists(), line
 
 
 def test_a_residual_lacks_only_the_continuum_of_a_run_that_has_one(cluster, client, path):

@@ -24,7 +24,7 @@ from skyfacet.cli import (
 )
 from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import Client, RunStatus, display
-from skyfacet.client.inputs import protect
+from skyfacet.client.inputs import h5parms_of, h5parms_of_run, protect, protect_h5parms
 from skyfacet.client.options import (
     AnyCleaning,
     Centred,
@@ -176,6 +176,8 @@ def invert(
         if detach:
             leave(run)
             return
+        if side_files.found_beside(output):
+            inputs += h5parms_of_run(client, status)
         if follow and (has_planes or subtract) and not status.planes:  # planned after the seal
             status = runs.watch_to_the_end(client, run, ensure_workers)
         if status.planes and output:
@@ -288,6 +290,8 @@ def solve(
     )
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
+        if table and table.exists():
+            protect_h5parms(h5parms_of(client, [name]), [table])
         circles = gains.regions_in(regions, client, name, selection)
         refinements = [Refinement(directions=directions, regions=circles, search=search)] * passes
         ensure_workers()

@@ -8,7 +8,7 @@ from skyfacet.cli import jobs, outputs, settings, side_files, sizing
 from skyfacet.cli.runs import follow
 from skyfacet.cli.service import connect_with_workers
 from skyfacet.client import wording
-from skyfacet.client.inputs import protect
+from skyfacet.client.inputs import h5parms_of_run, protect
 from skyfacet.client.options import Running
 from skyfacet.data import quantities
 
@@ -62,6 +62,8 @@ def mosaic(
     sizing.check(size, scale)
     with connect_with_workers() as (client, ensure_workers):
         client.status(runs[0])
+        if side_files.found_beside(output):
+            inputs += [path for id in runs for path in h5parms_of_run(client, client.status(id))]
         ensure_workers()
         run = client.mosaic(
             runs,

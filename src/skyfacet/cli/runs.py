@@ -9,7 +9,7 @@ import typer
 from skyfacet.cli import cleaning, files, gains, outputs, side_files
 from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
 from skyfacet.client import Client, RunStatus, display, wording
-from skyfacet.client.inputs import protect
+from skyfacet.client.inputs import h5parms_of_run, protect, protect_h5parms
 from skyfacet.client.options import Pointed
 from skyfacet.errors import BadInputError, DamagedError, UnavailableError
 
@@ -195,9 +195,11 @@ def export(
             from skyfacet.client.corrected import check_kind
 
             check_kind(status, residual, write_flags or bool(copy_to))
-            inputs += side_files.h5parms_of(client, (each.name for each in status.observations))
-            beside = side_files.found_beside(output, gains=bool(status.chief_gains))
-            protect(inputs, [table, plot, *beside])
+        is_whole_clean = output and not (product or status.planes) and status.cycles
+        if (table and table.exists()) or side_files.found_beside(output):
+            inputs += (h5parms := h5parms_of_run(client, status))
+            has_gains = bool(is_whole_clean and status.chief_gains and not is_chosen)
+            protect_h5parms(h5parms, [table, *side_files.found_beside(output, gains=has_gains)])
         # With -o, a product that is no table of gains names the image, and not the gains.
         applied = product if product in status.gain_tables or not output else None
         if table:
@@ -213,7 +215,6 @@ def export(
                 f"Run {run} has one file of dynamic spectra: leave out --product, --products, "
                 "--cube, --centre and --size."
             )
-        is_whole_clean = output and not (product or status.planes) and status.cycles
         if is_chosen and cleaning.CORRECTED.isdisjoint(names):
             cleaning.require_no_beam(primary_beam, cleaning.ONLY_CORRECTED, aim)
         elif not (is_chosen or (is_whole_clean and status.state == "complete")):

@@ -19,7 +19,7 @@ from skyfacet.cli import (
 )
 from skyfacet.cli.service import connect, connect_with_workers
 from skyfacet.client import cycles, wording
-from skyfacet.client.inputs import protect
+from skyfacet.client.inputs import h5parms_of, protect, protect_h5parms
 from skyfacet.client.options import (
     FinalCleaning,
     Pointed,
@@ -107,8 +107,8 @@ def selfcal(
         cleaning.check_beam(client, client.find(names), primary_beam, aim)
         if to_ms:
             outputs.check_corrected_output(client, names, to_ms, to_column, write_flags, copy_to)
-            inputs += side_files.h5parms_of(client, names)
-            protect(inputs, side_files.found_beside(output))
+        h5parms = h5parms_of(client, names) if output else []
+        protect_h5parms(h5parms, side_files.found_beside(output))
         done = parent.cycle if parent else 0
         chosen = cycles_asked(context, count, cycle, final, solving, done)
         if parent:
@@ -138,7 +138,7 @@ def selfcal(
         runs.follow(client, run, ensure_workers)
         gains.say_which_regions_lack_gains(client, run)
         if output:
-            with side_files.replacing_earlier(output, run, inputs):
+            with side_files.replacing_earlier(output, run, inputs + h5parms):
                 cleaning.write_outputs(client, run, output, primary_beam)
         else:
             jobs.say_how_to_export(run, "its images", "-o IMAGE.fits")

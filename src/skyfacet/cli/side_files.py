@@ -9,10 +9,8 @@ from itertools import count
 from pathlib import Path
 
 from skyfacet.cli.outputs import expand_patterns
-from skyfacet.client.api import Api
-from skyfacet.client.inputs import input_holding
+from skyfacet.client.inputs import file_named, input_holding
 from skyfacet.client.wording import split_name
-from skyfacet.errors import ConflictError, NotFoundError
 
 _PLANE = r"(?:t\d{4,5}-)?(?:t?\d{4,5}|MFS|cube)-"
 
@@ -62,19 +60,8 @@ def files_read(*options: str | Path | None, sets: Iterable[str | Path] | None = 
     paths = expand_patterns(list(map(Path, sets or ())))
     for text in map(str, filter(None, options)):
         with suppress(OSError, re.error):  # circles may be given in place of a file of regions
-            named = [text, text.rpartition(":")[0]]
-            own = next((each for each in named if each and Path(each).exists()), None)
-            paths += map(Path, [own] if own else sub_band_files(text))
+            paths += [own] if (own := file_named(text)) else map(Path, sub_band_files(text))
     return [each for each in paths if each.exists()]
-
-
-def h5parms_of(api: Api, names: Iterable[str]) -> list[Path]:
-    """List the H5parms with which these observations were ingested, which an export reads again."""
-    given = set[str | None]()
-    for name in names:
-        with suppress(ConflictError, NotFoundError):  # it has no files to export to
-            given |= {file.gains for file in api.source_files(name)}
-    return files_read(*given)
 
 
 @contextmanager

@@ -1,9 +1,12 @@
 """Keeping outputs off the files that they are made from."""
 
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
-from skyfacet.errors import BadInputError
+from skyfacet.api.schemas import RunStatus
+from skyfacet.client.api import Api
+from skyfacet.errors import BadInputError, ConflictError, DamagedError, NotFoundError
 
 
 def protect(inputs: Sequence[Path], written: Iterable[Path | None]) -> None:
@@ -14,6 +17,43 @@ def protect(inputs: Sequence[Path], written: Iterable[Path | None]) -> None:
                 f"Writing {path} would destroy {found}, which this command reads: "
                 "give the output another name."
             )
+
+
+def protect_h5parms(h5parms: Sequence[Path], written: Iterable[Path | None]) -> None:
+    """Refuse to write over an H5parm with which a run's data were ingested."""
+    for path in filter(None, written):
+        if found := input_holding(path, h5parms):
+            raise BadInputError(
+                f"Writing {path} would destroy {found}, with which these data were ingested, and "
+                "which an export of them reads again: give the output another name."
+            )
+
+
+def h5parms_of(api: Api, names: Iterable[str]) -> list[Path]:
+    """List the H5parms with which these observations were ingested, if they are still in place."""
+    given = set[str | None]()
+    for name in names:
+        with suppress(ConflictError, DamagedError, NotFoundError):  # it cannot be exported
+            found = api.observation(name)
+            if found.state == "open":
+                senders = api.ingest_progress(found).deliveries
+                given |= {file.gains for each in senders for file in each.files}
+            else:
+                given |= {file.gains for file in api.source_files(name)}
+    return [path for text in given if text and (path := file_named(text))]
+
+
+def h5parms_of_run(api: Api, run: RunStatus) -> list[Path]:
+    return h5parms_of(api.pinned(run.observations), (each.name for each in run.observations))
+
+
+def file_named(text: str) -> Path | None:
+    """Return the file that an option names, perhaps with choices after a colon, if it exists."""
+    for each in filter(None, (text, text.rpartition(":")[0])):
+        with suppress(OSError):
+            if Path(each).exists():
+                return Path(each)
+    return None
 
 
 def input_holding(path: Path, inputs: Sequence[Path]) -> Path | None:

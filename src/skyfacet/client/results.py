@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from skyfacet.api.schemas import GainsInfo, RunStatus
 from skyfacet.client.api import Api
+from skyfacet.client.inputs import h5parms_of_run, protect_h5parms
 from skyfacet.client.parallel import in_threads
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.merging import SourceFile
@@ -228,6 +229,8 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
     from skyfacet.formats.regions import regions_beside, write_regions
 
     info, status = api.gains_info(run, product), api.status(run)
+    if path.exists():
+        protect_h5parms(h5parms_of_run(api, status), [path])
     table, channels = fetch_gain_table(api, run, info), list(map(np.array, info.solving.channels))
     dumps = list(info.solving.unsolved_dumps)
     if not channels:
