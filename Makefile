@@ -84,7 +84,7 @@ pins: build-tools
 	scripts/pin.sh
 
 clean:
-	rm -rf .venv build dist demo-output src/*.egg-info src/skyfacet/transform/*.so
+	rm -rf .venv build dist demo-output src/*.egg-info $(shell find src -name '*.so')
 
 build-tools test-tools:
 	@scripts/system-packages.sh $@
