@@ -36,7 +36,10 @@ from tests.simulation.judge import Judge
 LONGEST_FAULT = 45.0
 """Seconds. This outlasts every timeout by which the cluster replaces a leader or a worker."""
 
-BY_KIND = "requests", "replies", "writes", "room", "nothing"
+HEAD_START = 5.0
+"""Seconds by which a deposed coordinator wakes before the rest of its node."""
+
+BY_KIND = "requests", "replies", "writes", "room", "leaders", "nothing"
 """What may go wrong by its kind, besides the faults that are counted."""
 
 RARE_REQUEST_ODDS = 3.0
@@ -55,7 +58,8 @@ class Faults:
 
     They also slow the runs, so that few reach their later steps. `by_kind` therefore chooses
     whether these requests fail, or workers' replies are late while nodes are drained, or the store
-    spoils objects as they are written, or it is nearly full for long spells, or none of these.
+    spoils objects as they are written, or it is nearly full for long spells, or coordinators are
+    deposed just before they commit, or none of these.
     """
 
     def __init__(
@@ -249,7 +253,25 @@ class Faults:
                 write.fate = self._any_fate(write)
         if self._by_kind == "writes" and write.verb == "put":
             write.spoil = partial(self._spoil_by_kind, write.key)
+        if self._by_kind == "leaders" and write.sender in self._cluster.fences:
+            self._depose_by_kind(write)
         self._spring("before", write)
+
+    def _depose_by_kind(self, write: Write) -> None:
+        """Freeze a coordinator's node before a run's commit leaves it, until another leads.
+
+        The coordinator wakes first, since its supervisor would usually end it before it could act.
+        """
+        if not (self._may_strike and any(key.startswith("runs/") for key in write.put)):
+            return
+        kind = "deposed", *sorted(set(map(self._kind_of_key, write.keys)))
+        self._requests[kind] += 1
+        if self._random.random() >= RARE_REQUEST_ODDS / (self._requests[kind] + 8):
+            return
+        node = self._cluster.nodes[write.sender.machine.name]
+        self._count("deposal before a commit", node.machine.name)
+        for process in node.supervisor.with_descendants():
+            process.pause(LONGEST_FAULT - HEAD_START * (process is write.sender))
 
     def _spoil_by_kind(self, key: str, data: bytes) -> bytes | None:
         """Change, cut or drop the first object of each kind, and some later ones, in silence."""

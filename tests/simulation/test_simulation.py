@@ -34,7 +34,7 @@ def simulate(*options: object) -> subprocess.CompletedProcess[str]:
     ("by_kind", "seed"),
     [
         *product(["requests"], range(10)),
-        *product(["nothing", "replies"], range(4)),
+        *product(["nothing", "replies", "leaders"], range(4)),
         *product(["writes", "room"], [0]),
     ],
 )
@@ -83,11 +83,11 @@ def test_a_seed_replays_exactly_on_any_number_of_cores() -> None:
 
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_planted_bug_is_caught(bug: str) -> None:
-    """Once in each thousand faults, or on average over more if many episodes miss it."""
-    thousands = 12 if bug == "no-fence" else 1
+    """Only a deposed coordinator meets its fence, and other faults seldom let one commit."""
+    by_kind, thousands, times = ("leaders", 4, 8) if bug == "no-fence" else ("requests", 1, 1)
     size = "--faults", 1000 * thousands, "--jobs", thousands
-    outcome = simulate(*size, "--bug", bug, "--keep-going")
-    assert outcome.stdout.count(f"Promise {PROMISE_BROKEN_BY[bug]} is broken") >= thousands
+    outcome = simulate(*size, "--by-kind", by_kind, "--bug", bug, "--keep-going")
+    assert outcome.stdout.count(f"Promise {PROMISE_BROKEN_BY[bug]} is broken") >= times
     assert outcome.returncode == 1
 
 
