@@ -27,7 +27,7 @@ The coordinator starts `service.replanning` for such a run, once it is not pause
 It makes one commit under the leader's fence. A refusal for lack of memory waits, since the other nodes may be starting.
 
 Finished steps keep their records, and are read as `earlier-NAME`. They go through the same code as other steps, so the separate rules for keeping and deleting abandoned results went.
-The old name is an alias until the run has made that product again.
+The old name was at first an alias until the run had made that product again, which [was a mistake](bugs/one-name-serves-two-products.md).
 
 Plain inverts, predicts and regroupings go on. Their steps depend on no rule, and a predict's chunks must not change once they have been read.
 

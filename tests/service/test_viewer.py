@@ -1,6 +1,8 @@
 import numpy as np
 import pytest
 
+from skyfacet.client.results import RemoteImage
+from skyfacet.errors import ConflictError
 from skyfacet.service import viewer
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.records import encode
@@ -29,6 +31,26 @@ def test_a_tile_is_put_off_until_there_has_been_time_to_make_it(service, monkeyp
 @pytest.mark.parametrize("rest", ["?product=psf", "/2/0/0", "/1/1/0", "/31/2147483647/0"])
 def test_what_the_run_lacks_is_not_found(service, rest):
     assert service.http.get(f"/runs/made/pyramid{rest}").status_code == 404
+
+
+def test_an_open_image_takes_no_pixels_of_one_that_is_made_anew(service):
+    def make(name, sign):
+        image = store_image(service.store, name, 1024, 1024, lambda y, x: sign * pixels[y, x])
+        name_as_result(Runs(service.catalog, service.store), name, image)
+
+    pixels = np.pad(PIXELS, (0, 724))
+    make("first", 1), make("second", -1)
+    opened, corner = RemoteImage(service.client, "first"), (slice(9), slice(9))
+    np.testing.assert_array_equal(opened.region(*corner), pixels[corner])
+    tile = (
+        "/runs/first/pyramid/0/0/0?digest="
+        + service.http.get("/runs/first/pyramid").json()["digest"]
+    )
+    assert service.http.get(tile).status_code == 200
+    service.catalog.commit({}, {"runs/first": service.catalog.get("runs/second").value})
+    with pytest.raises(ConflictError, match="anew"):
+        opened.region(*corner)
+    assert service.http.get(tile).status_code == 409
 
 
 def test_a_run_that_is_deleted_while_its_pyramid_is_made_leaves_nothing(service, monkeypatch):

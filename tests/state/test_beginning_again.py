@@ -1,6 +1,7 @@
 """A run that an earlier version planned begins again. `test_earlier_homes.py` has real ones."""
 
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
@@ -112,10 +113,10 @@ def test_a_late_commit_of_the_earlier_version_changes_nothing(old):
 def test_the_abandoned_results_last_as_long_as_the_run(old):
     old.begin_again()
     runs, tiles, folder = old.runs, {each.key for each in old.tiles}, f"runs/{old.id}/"
-    assert runs.manifest(old.run, "dirty") == runs.manifest(old.run, "earlier-dirty")
+    earlier = runs.manifest(old.run, "earlier-dirty")
     while old.run.state != "complete":
         old.end_step()
-    assert runs.manifest(old.run, "dirty") != runs.manifest(old.run, "earlier-dirty")
+    assert runs.manifest(old.run, "dirty") != runs.manifest(old.run, "earlier-dirty") == earlier
     runs.sweep(old.id)
     stored = set(runs.store.keys(folder))
     assert tiles < stored == {each.key for each in runs.referenced_objects(old.run)}
@@ -130,11 +131,24 @@ def test_it_begins_again_once_for_each_upgrade(old):
     once = old.run
     old.begin_again(repeated)
     assert old.run == once and once.beginnings == 1
+    manifests = {name: old.runs.manifest(once, name) for name in once.products}
     for _ in range(3):
         old.end_step()
     old.rewrite(rules="other")
     old.begin_again()
-    assert old.run.products == [f"{'earlier-' * n}{name}" for n in (2, 1) for name in products]
+    assert {name: old.runs.manifest(old.run, name) for name in manifests} == manifests
+    assert old.run.products == [f"earlier-{n}{name}" for n in ("", "2-") for name in products]
+
+
+@pytest.mark.parametrize("old", ["invert", "selfcal"], indirect=True)
+def test_no_route_serves_a_product_by_its_old_name_until_it_is_made_again(old):
+    products = old.run.products
+    old.begin_again()
+    for route in "manifest", "fits-header", "tiles/0", "pyramid":
+        for name in products:
+            get = partial(old.service.http.get, f"/runs/{old.id}/{route}")
+            assert get(params={"product": f"earlier-{name}"}).status_code == 200
+            assert get(params={"product": name}).status_code == 409
 
 
 def test_it_is_planned_for_the_nodes_that_accepted_it_whichever_are_back(old):

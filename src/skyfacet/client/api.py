@@ -336,11 +336,14 @@ class Api:
         path = f"{_run_path(run)}/sources/{facet}?columns={columns}"
         return self._request("GET", path, BULK).content
 
-    def patch(self, run: str, row: int, column: int, product: str = "image") -> bytes | None:
+    def patch(
+        self, run: str, row: int, column: int, product: str = "image", digest: str | None = None
+    ) -> bytes | None:
         """Fetch a small tile of an image at full resolution, or None if it is still
-        being prepared.
+        being prepared. With a `digest`, an image that has other pixels is refused.
         """
         path = f"{_run_path(run)}/pyramid/0/{row}/{column}?product={escape(product)}"
+        path += f"&digest={digest}" if digest else ""
         answer = self._request("GET", path, BULK)
         return None if answer.status_code == HTTPStatus.ACCEPTED else answer.content
 

@@ -25,7 +25,7 @@ from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable, chain_dtype
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.state.images import Overlap, overlaps
-from skyfacet.state.pyramids import SIDE
+from skyfacet.state.pyramids import SIDE, digest_of
 from skyfacet.store import checksum
 
 if TYPE_CHECKING:
@@ -54,7 +54,7 @@ class RemoteImage:
             )
         self._api = api
         self._run, self.product = run, manifest.product
-        self.info = info
+        self.info, self._digest = info, digest_of(info.tiles)
         self.tiles_per_side = math.ceil(info.geometry.size / info.tile)
         self._dtype = np.dtype(info.dtype).newbyteorder("<")
 
@@ -169,7 +169,7 @@ class RemoteImage:
 
     def _patch(self, row: int, column: int) -> NDArray[np.floating]:
         """Download one small tile of the viewer, asking again until the service has built it."""
-        while (data := self._api.patch(self._run, row, column, self.product)) is None:
+        while (data := self._api.patch(self._run, row, column, self.product, self._digest)) is None:
             pass
         return np.frombuffer(data, "<f4").reshape(SIDE, SIDE)
 

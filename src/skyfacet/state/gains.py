@@ -27,7 +27,7 @@ from skyfacet.science.calibration.gain_table import (
 from skyfacet.science.calibration.referring import referred
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.migration import flag_overflowed_gains
-from skyfacet.state.records import EARLIER, Run
+from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
 from skyfacet.state.sources import WholeSource
 from skyfacet.state.window_times import as_recorded
@@ -55,8 +55,6 @@ def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, Sto
     tables = [step.name for step in run.finished_with("gains")]
     if (name := product or run.agenda.aliases.get("gains")) is None or not tables:
         raise NotFoundError(f"Run {run.id} has no gains: name one that has solved for them.")
-    if name not in tables and EARLIER + name in tables:
-        name = EARLIER + name
     if name not in tables:
         raise NotFoundError(f"Run {run.id} has no gains {name}: choose from {', '.join(tables)}.")
     gains = runs.manifest(run, name).gains

@@ -13,7 +13,7 @@ again, with the same bytes.
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import pairwise, product
@@ -110,6 +110,11 @@ class _TilePyramid:
 def coarsest_level(size: int) -> int:
     """Return the first zoom level at which an image of `size` pixels fits in one viewer tile."""
     return ((size - 1) // SIDE).bit_length()
+
+
+def digest_of(checksums: Iterable[str | None]) -> str:
+    """Name an image's pixels by the checksums of its stored tiles, which are None for zeros."""
+    return checksum(repr(list(checksums)).encode())
 
 
 class Pyramids:

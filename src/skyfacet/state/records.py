@@ -76,7 +76,9 @@ PIECES = "pieces"
 """The kind of step that writes the scratch from which planes are made."""
 
 EARLIER = "earlier-"
-"""What is put before the name of a step that was finished before its run began again."""
+"""What is put before the name of a step that was finished before its run began again.
+
+If that happens to one name a second time, it is `earlier-2-NAME`, and so on."""
 
 NEARLY_COMPLETE = 0.999
 """The most progress that a run reports before it is complete."""
@@ -541,16 +543,13 @@ class Run:
         """Resolve a product's name, which may be an alias, to the name of a step.
 
         In a predict or a solve, the general names mean the latest step, unless a step has one.
-        An abandoned step keeps its old name too, until the run has made that one again.
         """
         if self.kind in ("predict", "solve"):
             is_step = any(each.name == name for each in self.all_steps)
             general = ("image", "gains", "residual") if self.kind == "solve" else ("image",)
             return self.step.name if name in general and not is_step else name
         step, colon, plane = name.partition(":")
-        step = self.agenda.aliases.get(step, step)
-        is_abandoned = not self.result_of(step) and self.result_of(EARLIER + step)
-        return (EARLIER + step if is_abandoned else step) + colon + plane
+        return self.agenda.aliases.get(step, step) + colon + plane
 
     def overall_progress(self, part: float) -> float:
         """Return the whole run's progress, from 0 to 1, when `part` of the current step is done."""

@@ -1,5 +1,6 @@
 """Reading a run's record from the catalog, with the earlier steps that are kept apart from it."""
 
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import replace
 from functools import lru_cache, partial
@@ -53,17 +54,16 @@ def _decode_steps(entries: Mapping[str, Entry], id: str, numbers: range) -> tupl
 
 
 def _with_abandoned_renamed(agenda: Agenda) -> Agenda:
-    """Give each abandoned step a name of its own, however often the run has begun again."""
+    """Give each abandoned step a name that it keeps, however often the run begins again."""
     if not agenda.abandoned.steps:
         return agenda
-    steps = dict[str, Step]()
-    for step in reversed(agenda.abandoned.steps):
-        name = EARLIER + step.name
-        while name in steps:
-            name = EARLIER + name
-        steps[name] = replace(step, name=name)
-    abandoned = replace(agenda.abandoned, steps=tuple(reversed(steps.values())))
-    return replace(agenda, abandoned=abandoned)
+    steps, times = [], Counter[str]()
+    for number, step in enumerate(agenda.abandoned.steps):
+        times[step.name] += 1
+        prefix = EARLIER if times[step.name] == 1 else f"{EARLIER}{times[step.name]}-"
+        if number not in agenda.abandoned.lost:
+            steps.append(replace(step, name=prefix + step.name))
+    return replace(agenda, abandoned=replace(agenda.abandoned, steps=tuple(steps)))
 
 
 class RunRecords:
@@ -94,8 +94,8 @@ class RunRecords:
         if numbers := range(agenda.step_number - bool(run.step.manifest)):
             read = self._earlier_steps if steps is None else partial(_decode_steps, steps)
             found = read(run.id, numbers)
-            kept = (each for n, each in enumerate(found[:count]) if n not in agenda.abandoned.lost)
-            abandoned = replace(agenda.abandoned, steps=() if run.is_made_in_parts else (*kept,))
+            kept = () if run.is_made_in_parts else found[:count]
+            abandoned = replace(agenda.abandoned, steps=kept)
             agenda = replace(agenda, steps=(*found[count:], run.step), abandoned=abandoned)
         return replace(run, agenda=_with_abandoned_renamed(migration.with_sample_named(agenda)))
 

@@ -124,9 +124,14 @@ class RunResults(RunRecords):
         return self.plane(run, wanted.plane, wanted.is_mean).images[wanted.product]
 
     def plane(self, run: Run, number: int, is_mean: bool = False) -> PlaneRecord:
-        """Read the record of one plane or mean of a cube, or raise if it has no receipt."""
+        """Read the record of one plane or mean of a cube, or raise if it has no receipt.
+
+        No mean is read before the run has ended, since one that misses is made again.
+        """
+        if is_mean and run.state in ACTIVE:
+            raise no_result(run)
         steps = [each for each in run.steps if each.kind == (MEANS if is_mean else PLANES)]
-        for step in steps[-1:] if is_mean else steps:  # a mean may have been made again
+        for step in steps[-1:] if is_mean else steps:
             entry = self.catalog.get(receipt_key(run.id, step.name, number))
             if entry and (record := decode(Receipt, entry.value).index):
                 return read_plane(self.store, record)

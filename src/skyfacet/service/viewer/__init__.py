@@ -2,13 +2,13 @@
 
 from typing import Annotated
 
-from fastapi import APIRouter, Path, Response
+from fastapi import APIRouter, Path, Query, Response
 from fastapi.responses import JSONResponse
 from pydantic import Field
 
-from skyfacet.api.schemas import CHECKSUM_HEADER, Identifier, Index, ResponseBody
+from skyfacet.api.schemas import CHECKSUM_HEADER, Checksum, Identifier, Index, ResponseBody
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
-from skyfacet.errors import NotFoundError
+from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.planes import plane_names
 from skyfacet.service.routes.results import (
@@ -19,7 +19,7 @@ from skyfacet.service.routes.results import (
 )
 from skyfacet.service.transfers import BINARY_RESPONSE
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.pyramids import SIDE, Keep, NotReadyError, coarsest_level
+from skyfacet.state.pyramids import SIDE, Keep, NotReadyError, coarsest_level, digest_of
 from skyfacet.state.runs import folder
 from skyfacet.store import checksum
 
@@ -31,6 +31,7 @@ router = APIRouter(prefix="/runs/{id}/pyramid", tags=["results"])
 
 class PyramidInfo(ResponseBody):
     product: str = Field(description="The step's own name. Read its tiles under this name.")
+    digest: str = Field(description="Of its pixels. Give it with each request for a tile.")
     geometry: ImageGeometry
     pointing: Pointing
     beam: Beam | None = None
@@ -53,7 +54,7 @@ def get_pyramid(context: Shared, id: Identifier, product: Product = "image") -> 
     levels = {"side": SIDE, "coarsest": coarsest_level(image.geometry.size)}
     names = plane_names(context.runs.get(id))
     place = {"product": name, "is_plane": bool(names and names.find(name))}
-    return PyramidInfo.model_validate(vars(image) | levels | place)
+    return PyramidInfo.model_validate(vars(image) | levels | place | {"digest": _digest(image)})
 
 
 @router.get(
@@ -69,6 +70,9 @@ async def get_pyramid_tile(
     column: Index,
     product: Product = "image",
     keep: Keep = "peaks",
+    digest: Annotated[
+        Checksum | None, Query(description="The pyramid's, in case the run begins again.")
+    ] = None,
 ) -> Response:
     """Get a viewer's tile at a zoom level, as little-endian float32 [y, x] with NaN beyond the
     image. Level 0 is the image itself.
@@ -78,6 +82,8 @@ async def get_pyramid_tile(
 
     def make() -> Response:
         image = _image(context, id, product)
+        if digest and digest != _digest(image):
+            raise ConflictError(f"Run {id} has made {product} anew: open it again.")
         try:
             with expired_as_not_found(context, id, product):
                 cells = context.pyramids.tile(image, level, row, column, keep, BUILDING_SECONDS)
@@ -90,6 +96,10 @@ async def get_pyramid_tile(
         return Response(body, headers=headers, media_type="application/octet-stream")
 
     return await context.viewing.run(make)
+
+
+def _digest(image: StoredImage) -> str:
+    return digest_of(ref.checksum if ref else None for ref in image.plane(0).tiles)
 
 
 def _image(context: Context, id: str, product: str) -> StoredImage:

@@ -11,7 +11,8 @@ export class Pyramid {
   static async open(run, product, signal) {
     const path = `runs/${run}/pyramid`;
     const info = await get(`${path}?product=${encodeURIComponent(product)}`, signal);
-    const query = `product=${encodeURIComponent(info.product)}`; // "residual" would move on
+    // "residual" would move on, and a run that begins again makes each product anew.
+    const query = `product=${encodeURIComponent(info.product)}&digest=${info.digest}`;
     return Object.assign(new Pyramid(), info, { path, query });
   }
 
