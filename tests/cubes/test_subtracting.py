@@ -106,11 +106,12 @@ def test_an_earlier_clean_that_subtracted_is_read_as_one_that_continues(
 
 
 def miss_in_a_far_window(
-    client, index, noise, seed=0, first=1e9, step=7e6, ways=(False, True), again=False
+    client, index, noise, seed=0, first=1e9, step=7e6, ways=(False, True), earlier=()
 ):
     """Clean a point in 16 channels, and return its model's error at 1.42 GHz, where it has 1 Jy.
 
-    That is the worst among predicts with these `ways` for `as_subtracted`.
+    That is the worst among predicts with these `ways` for `as_subtracted`. The clean goes on from
+    a chain of `earlier` ones, each of which has these options in place of its own.
     """
     band = np.r_[first + step * np.arange(16), 1.42e9 + 1e5 * np.arange(4)]
     spectrum, dice = (band / 1.42e9) ** index, np.random.default_rng(seed)
@@ -120,12 +121,10 @@ def miss_in_a_far_window(
     ]
     push(client, name := f"beyond{noise}-{seed}-{first:.0f}", JULY, blocks)
     lines, cleaning = Selection(line_channels="0:16~19"), replace(DEEP, auto_threshold=3)
-    model = client.wait(client.invert(name, IMAGE, selection=lines, cleaning=cleaning).id).id
-    if again:
-        further = client.invert(
-            name, IMAGE, selection=lines, cleaning=cleaning, continue_from=model
-        )
-        model = client.wait(further.id).id
+    model = None
+    for own in (*earlier, {}):
+        how = {"selection": lines, "cleaning": cleaning, "continue_from": model} | own
+        model = client.wait(client.invert(name, IMAGE, **how).id).id
     runs = [client.wait(client.predict(name, model, as_subtracted=each).id).id for each in ways]
     return max(abs(client.predicted_chunk(run, 1).visibilities - 1).max() for run in runs)
 
@@ -154,20 +153,27 @@ def test_only_what_cleaning_adds_to_a_given_spectrum_gets_a_power_law(client, tm
         f"a, POINT, {ra!r}rad, {dec!r}rad, 1, [-1.5], false, 1.1e9\n"
     )
     lines, cleaning = Selection(line_channels="0:16~19"), replace(DEEP, auto_threshold=3)
-    run = client.invert(
-        "half-listed",
-        IMAGE,
-        selection=lines,
-        cleaning=cleaning,
-        continue_from=SourceList.from_text(listed),
-    )
+    model = SourceList.from_text(listed)
+    for _ in range(2):  # from the list, and then from that run
+        how = {"selection": lines, "cleaning": cleaning, "continue_from": model}
+        model = client.wait(client.invert("half-listed", IMAGE, **how).id).id
 
-    predict = client.predict("half-listed", client.wait(run.id).id, as_subtracted=True)
+        predict = client.predict("half-listed", model, as_subtracted=True)
 
-    found = client.predicted_chunk(client.wait(predict.id).id, 1).visibilities
-    assert abs(found - spectrum[-1]).max() < 0.01
+        found = client.predicted_chunk(client.wait(predict.id).id, 1).visibilities
+        assert abs(found - spectrum[-1]).max() < 0.01
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
-def test_a_clean_that_goes_on_from_another_still_follows_its_power_laws(client):
-    assert miss_in_a_far_window(client, -1.5, 0, seed=1, ways=[True], again=True) < 0.04
+EARLIER = {
+    "the same": [{}],
+    "two shallow ones": [{"cleaning": Cleaning(niter=5)}] * 2,
+    "the continuum's window": [{"selection": Selection(channels=(0, 16))}],
+    "more terms": [{"cleaning": replace(DEEP, spectral_terms=3)}],
+    "all the channels": [{"selection": Selection()}],
+}
+
+
+@pytest.mark.parametrize("which", EARLIER)
+def test_a_clean_that_goes_on_from_another_still_follows_its_power_laws(client, which):
+    seed = 1 + list(EARLIER).index(which)
+    assert miss_in_a_far_window(client, -1.5, 0, seed, ways=[True], earlier=EARLIER[which]) < 0.04

@@ -26,7 +26,7 @@ class Extend(PerFacet):
     KIND = EXTENDED
 
     model: Input
-    given: Input | None = None  # the model that the run began with, whose spectra stay as they are
+    given: Input | None = None  # a part of that model, whose spectra stay as they are
     terms: int  # that cleaning has fitted
     noise: float  # Jy/beam
     fitted_to: Input  # an image with its sub-bands

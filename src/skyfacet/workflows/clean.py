@@ -55,11 +55,8 @@ class Clean(Workflow):
     band_edges: tuple[float, ...] = ()  # Hz, of the sub-bands that minor cycles join
     inherits_finer: bool = False  # its dirty image is a copy of one that needed a finer kernel
     span_with_lines: tuple[float, float] | None = None  # Hz, if they lie beyond the other channels
-
-    @property
-    def first_model(self) -> Input | None:
-        """The user's model, with which the work began."""
-        return self.model
+    given_spectra: Input | None = None  # the part of the starting model that holds in those lines
+    earlier_terms: int = 1  # that other runs have fitted to the rest of it
 
     def needs_finer(self, history: StepHistory) -> bool:
         """Return whether the dirty image needed a finer kernel, as every later image then does."""
@@ -102,8 +99,8 @@ class Clean(Workflow):
             return None
         return Extend(
             model=round.result,
-            given=self.first_model,
-            terms=terms,
+            given=self.given_spectra,
+            terms=max(terms, self.earlier_terms),
             noise=noise,
             fitted_to=residual.result,
             span=self.span_with_lines,

@@ -16,6 +16,7 @@ from skyfacet.science.deconvolution import Cleaning, choose_band_edges
 from skyfacet.science.power_laws import span_with_lines
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
+from skyfacet.service.workflows.given_spectra import trace_spectra
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.workflows import Clean
 
@@ -35,21 +36,25 @@ def clean_workflow(
     gains: Input | None = None,
     extended: bool = False,
     inherited: StoredImage | None = None,
+    first_id: str | None = None,
 ) -> tuple[Clean, Plan, ExtraPassWork]:
     """Build the cleaning workflow that ends with the first of `cleanings`.
 
     With it come its passes' plan, and all the work which that has room for. With
     `extended`, that includes multiscale cleaning if there are sub-bands. `inherited` is the
-    model that a branch goes on from.
+    model that a branch goes on from, and `first_id` names any that its parent began with.
     """
     source = inputs.whole.source
     mask = builder.find_image(new.mask, new.image) if new.mask else None
     duties = replace(duties, subtracting=True, keeping=True)
     duties = builder.fine_enough(duties, inherited or model, inputs.whole, new.options)
-    images = filter(None, (model, inherited, mask))
+    vast = is_vast(builder.longer * inputs.whole.chunks, new.image)
+    edges, span = _spectral_plan(builder, cleanings, vast)
+    id = (new.model if isinstance(new, NewSelfcal) else new.continue_from) or first_id
+    given_spectra, earlier_terms = trace_spectra(builder, id, span) if span else (None, 1)
+    images = filter(None, (model, inherited, mask, given_spectra))
     tiles = [tile.size for image in images for tile in image.tiles if tile]
     given_terms = max(term_count(model), term_count(inherited))
-    vast = is_vast(builder.longer * inputs.whole.chunks, new.image)
 
     def plans_for(edges: tuple[float, ...]) -> tuple[ExtraPassWork, Plan, Plan]:
         terms = max(given_terms, *(each.terms_for(edges) for each in cleanings))
@@ -59,7 +64,6 @@ def clean_workflow(
         planes, largest = (work.sub_bands, terms), max(tiles, default=0)
         return work, plan, for_cleaning(plan, resources, multiscale, largest, planes)
 
-    edges, span = _spectral_plan(builder, cleanings, vast)
     try:
         duties, plan, on_facets = plans_for(edges)
     except BadInputError:
@@ -78,6 +82,8 @@ def clean_workflow(
         gains=gains,
         band_edges=edges,
         span_with_lines=span,
+        given_spectra=builder.refer_to(given_spectra),
+        earlier_terms=earlier_terms,
     )
     return workflow, plan, duties
 

@@ -87,6 +87,7 @@ def selfcal_workflow(
         model or legacy.model,
         extended=extended,
         inherited=inherited_model(builder, parent, str(first - 1)),
+        first_id=legacy.model_id,
     )
     given_model = clean.model if legacy.model else None
     clean = replace(clean, model=clean.model if model else None)
