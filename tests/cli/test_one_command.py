@@ -80,9 +80,6 @@ def test_a_file_is_ingested_again_once_its_feeds_or_antennas_have_been_corrected
         assert observation_names([str(path)], None, None) == names[2:]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/corrected-feed-angle-is-ignored.md"
-)
 def test_a_file_is_ingested_again_once_its_intervals_have_been_corrected(tmp_path, monkeypatch):
     write_simulation(SIMULATION, path := tmp_path / "obs.ms")
     monkeypatch.setenv("SKYFACET_HOME", str(home := tmp_path / "home"))
@@ -97,7 +94,13 @@ def test_a_file_is_ingested_again_once_its_intervals_have_been_corrected(tmp_pat
                 main.putcol("INTERVAL", np.full(main.nrows(), seconds))
             [name] = observation_names([str(path)], None, None)
             found.append(client.contents(name).interval)
-    assert found == [2, 8]
+        assert found == [2, 8] and observation_names([str(path)], None, None) == [name]
+        client.ingest(path, "shared", shard=(0, 2))
+        with edit(path) as main:
+            main.putcol("INTERVAL", np.full(main.nrows(), 4.0))
+        for shard in (1, 2), (0, 1):
+            with pytest.raises(ConflictError, match="dumps' lengths"):
+                client.ingest(path, "shared", shard=shard)
 
 
 def test_a_job_on_a_file_sends_again_what_the_store_has_lost(tmp_path):

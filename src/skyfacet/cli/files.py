@@ -199,15 +199,16 @@ def _has_the_same_weights(
     return all(file.from_sigma == from_sigma for each in read for file in each.files)
 
 
-def _has_the_array(
+def _has_the_description(
     client: Client, observation: ObservationInfo, files: Sequence[ChunkedFile]
 ) -> bool:
-    """Return whether the files' site and feeds are those ingested, as far as that is known yet."""
-    from skyfacet.data.contents import has_array_of
-
+    """Return whether the files still say all that was stored of them, if that is known yet."""
     with suppress(DamagedError, NotFoundError):  # it is then mended, or ingested again
         if observation.state == "sealed":
-            return has_array_of(client.contents(observation.name), [e.contents for e in files])
+            whole = files[0].description
+            for each in files[1:]:
+                whole, _ = whole.merged(each.description, is_accepted=True)
+            return whole.is_stored_as(observation.pointing, client.contents(observation.name))
     return True
 
 
@@ -286,7 +287,7 @@ def _ingest_once(files: Sequence[ChunkedFile], preferred: Sequence[str]) -> str:
             found = {each: _observation(client, each) for each in stokes_sibling_names(name)}
             is_taken = any(one and not is_ours(one, name) for one in found.values())
             first = next(filter(None, found.values()), None)
-            is_taken = is_taken or bool(first and not _has_the_array(client, first, files))
+            is_taken = is_taken or bool(first and not _has_the_description(client, first, files))
             if is_taken or name in _REUSED.beyond_mending:
                 digest = checksum(digest.encode())
                 continue

@@ -33,7 +33,6 @@ from skyfacet.client.api import Api
 from skyfacet.client.connection import Connection
 from skyfacet.client.parallel import Progress, in_pool, in_threads, prefetched, process_pool
 from skyfacet.data.chunks import Chunk
-from skyfacet.data.contents import has_array_of
 from skyfacet.data.merging import FileSetDescription
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Direction, Stokes, stokes_name
@@ -414,26 +413,26 @@ def ingest(
             f"to resume, or discard them with {commands}."
         ) from error
     if is_repeat and not sent:
-        _require_same_array(api, observations[0], source)
+        _require_same_description(api, observations[0], source)
         raise AlreadyIngestedError(
             f"The name {observations[0].name} is already used for these files, and their chunks "
             "are all sound: use it as it is, or choose a new name."
         )
     ended = [_seal_if_complete(api, each, source, report.gap_ends(each)) for each in observations]
-    if not is_repeat and sent < len(source.indices) * len(ended) and ended[0].state == "sealed":
-        _require_same_array(api, ended[0], source)  # as the try that began it declared
+    if not is_repeat and sent < source.chunk_count * len(ended) and ended[0].state == "sealed":
+        _require_same_description(api, ended[0], source)  # as the first try or shard declared
     return ended
 
 
-def _require_same_array(api: Api, observation: ObservationInfo, source: Source) -> None:
-    """Raise if the antennas or feeds of a sealed observation's files have been edited since."""
+def _require_same_description(api: Api, observation: ObservationInfo, source: Source) -> None:
+    """Raise if a sealed observation's files have since been edited in more than their chunks."""
     if not source.files or source.sender.of > 1:
         return
     stored = api.contents(observation.name)
-    if stored.site and not has_array_of(stored, [source.files.description.contents]):
+    if stored.site and not source.files.description.is_stored_as(observation.pointing, stored):
         raise AlreadyIngestedError(
-            f"The antennas or the feeds have changed since the ingest of {observation.name} began: "
-            "choose a new name."
+            "The dumps' lengths, the frequencies' frame, the antennas or the feeds have changed "
+            f"since the ingest of {observation.name} began: choose a new name."
         )
 
 

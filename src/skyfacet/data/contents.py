@@ -97,13 +97,14 @@ class Contents:
     def window(self, number: int) -> Window | None:
         return next((window for window in self.windows if window.number == number), None)
 
+    def is_wholly(self, other: "Contents") -> bool:
+        """Compare every field, even those that no fingerprint holds.
 
-def has_array_of(whole: Contents, parts: Sequence[Contents]) -> bool:
-    """Return whether an observation has its files' site and feeds, which no fingerprint holds."""
-    site = next((each.site for each in parts if each.site), None)
-    angle = shared_feed_angle([each.feed_angle for each in parts])
-    metres = math.dist(whole.site or (0, 0, 0), site or (0, 0, 0))
-    return metres < _SAME_SITE and whole.feed_angle == angle
+        Only the noise is left out, since it follows from the samples, and from how it is measured.
+        """
+        metres = math.dist(self.site or (0, 0, 0), other.site or (0, 0, 0))
+        ours, theirs = (vars(each) | {"site": None, "noise": None} for each in (self, other))
+        return metres < _SAME_SITE and ours == theirs
 
 
 def is_on_earth(site: Iterable[float]) -> bool:

@@ -105,6 +105,11 @@ class FileSetDescription:
         coverage = joined(self.coverage + renumbered.coverage)
         return FileSetDescription(pointing, contents, self.files + other.files, coverage), numbers
 
+    def is_stored_as(self, pointing: Pointing, contents: Contents) -> bool:
+        """Return whether a sealed observation, of any Stokes parameter, is described just so."""
+        is_aimed_so = replace(pointing, stokes=self.pointing.stokes) == self.pointing
+        return is_aimed_so and contents.is_wholly(self.contents)
+
     def renumbered(self, numbers: dict[int, int]) -> "FileSetDescription":
         """Give the spectral windows new numbers."""
         windows = (replace(each, number=numbers[each.number]) for each in self.contents.windows)

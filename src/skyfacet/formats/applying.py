@@ -40,6 +40,7 @@ class WithGains(VisibilityReader):
         self.setups, self.row_counts = file.setups, file.row_counts
         centre = frames.to_j2000(field.direction, field.frame).direction
         self._gains = H5parm(gains, field.antennas, centre, lambda: self._dumps, field.interval)
+        self._interval = field.interval  # which settles ties between solutions
         self.gains, self.gains_digest = self._gains.text, self._gains.digest
 
     @cached_property
@@ -133,9 +134,8 @@ class WithGains(VisibilityReader):
 
     def stamps(self) -> Sequence[object] | None:
         stamps = self._file.stamps()
-        return (
-            None if stamps is None else [*stamps, self.gains, self._gains.stamp, self._gains.chosen]
-        )
+        own = self.gains, self._gains.stamp, self._gains.chosen, self._interval
+        return None if stamps is None else [*stamps, *own]
 
     def channels_read_together(self, setup: int) -> int:
         return self._file.channels_read_together(setup)
