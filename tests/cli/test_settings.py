@@ -70,6 +70,20 @@ def test_a_run_s_settings_repeat_it(place, line):
     assert submitted(place, text.splitlines()[1].removeprefix("# skyfacet "))[1] == first
 
 
+@pytest.mark.parametrize("is_shifted", [False, True])
+def test_saved_regions_stay_where_they_are_on_the_sky(place, is_shifted):
+    shell, (east, north) = place[1], np.degrees(SIMULATION.pointing.direction)
+    (shell.folder / "a.reg").write_text(f"fk5\ncircle({east + 0.1},{north - 0.05},0.01)\n")
+    first, second = (f"--centre {east + by}deg {north + by}deg" for by in (-0.02, 0.07))
+    run, _ = submitted(place, f"selfcal obs {SKY} --regions a.reg {first * is_shifted}")
+    (shell.folder / "regions.toml").write_text(shell.run(f"settings {run}"))
+    [found], [wanted] = (
+        submitted(place, f"selfcal obs {given} {second}")[1]["regions"]
+        for given in ("--settings regions.toml", f"{SKY} --regions a.reg")
+    )
+    assert found == pytest.approx(wanted, abs=1e-12)
+
+
 def test_a_plan_takes_the_same_file(place):
     (place[1].folder / "plan.toml").write_text('size = 96\nscale = "1amin"\nfacets = 9')
     assert json.loads(place[1].run("plan obs --json --settings plan.toml"))["facets"] == 9

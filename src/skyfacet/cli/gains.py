@@ -1,5 +1,6 @@
 """The options that name gains, and the files that a table of them is written to."""
 
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated
 
@@ -8,6 +9,7 @@ import typer
 
 from skyfacet.client import Client
 from skyfacet.data.selection import Selection
+from skyfacet.data.sky import Direction, check_direction
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import SkyCircle
 
@@ -57,6 +59,25 @@ Outliers = Annotated[
 ]
 
 
+@dataclass(frozen=True)
+class _SavedCircle(SkyCircle):
+    """A circle in a file of settings. Earlier versions did not note its phase centre."""
+
+    centre: Direction | None = None
+
+    def about(self, centre: Direction) -> SkyCircle:
+        """Return the same part of the sky, in direction cosines from another phase centre."""
+        l, m = self.l, self.m
+        check_direction(self.centre)
+        if self.centre and self.centre != centre:
+            from skyfacet.data.directions import direction_at, direction_cosines
+
+            l, m, depth = direction_cosines(*direction_at(l, m, self.centre), centre).tolist()
+            if depth <= -1:
+                raise BadInputError(f"The region {self.name} is over 90 degrees away: remove it.")
+        return SkyCircle(self.name, l, m, self.radius)
+
+
 def regions_in(
     path: str | None, client: Client, name: str, selection: Selection
 ) -> tuple[SkyCircle, ...]:
@@ -66,15 +87,17 @@ def regions_in(
     """
     if path is None:
         return ()
+    pointing = client.observation(name).pointing
+    centre = selection.centre or pointing.direction
     if path.startswith("[{"):
         try:
-            return msgspec.json.decode(path, type=tuple[SkyCircle, ...])
+            saved = msgspec.json.decode(path, type=tuple[_SavedCircle, ...])
         except msgspec.DecodeError as error:
             raise BadInputError(f"Give --regions a DS9 file ({error}).") from None
+        return tuple(each.about(centre) for each in saved)
     from skyfacet.formats.regions import read_regions
 
-    pointing = client.observation(name).pointing
-    return read_regions(path, selection.centre or pointing.direction, pointing.frame)
+    return read_regions(path, centre, pointing.frame)
 
 
 def check_outputs(table: Path | None, plot: Path | None) -> None:

@@ -83,6 +83,9 @@ def settings(run: RunId) -> None:
     if stokes:  # which finds NAME.Q and the others from NAME
         names = [*dict.fromkeys(re.sub(r"\.[QUV]$", "", name) for name in names)]
     options = as_options(request | {"stokes": stokes or None})
+    if "regions" in options:
+        centre = status.description.selection.centre or status.observations[0].pointing.direction
+        options["regions"] = json.dumps([each | {"centre": centre} for each in options["regions"]])
     print(f"# Run {run}, by Skyfacet {status.provenance.version}. To repeat it:")
     print(f"# skyfacet {status.kind} {' '.join(names)} --settings THIS-FILE")
     print(tomli_w.dumps(options), end="")
@@ -162,7 +165,7 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 yield "refine", len(value)
                 yield from _request_options(value[0])
             case "regions" if value:
-                yield name, json.dumps(value)
+                yield name, value
             case "as_subtracted" | "needed" if value:
                 raise BadInputError("Only the Python client can ask for this run's model.")
             case "is_late" | "as_subtracted" if not value:
