@@ -28,9 +28,11 @@ We first made a dump again from doubles if it was under a tenth of what random p
 Allowing for the number of channels was not enough, since one noisy channel or a sidelobe can rule them all (`dynspec-with-a-thin-channel-outgrows-its-room`). So that was undone.
 Judging the spectra as a whole would have made such repeats rarer, but a spectrum may be a single number. It was not built.
 
-**What remains.** A plain invert whose density 61a1122a had already stored goes on with it. If it then cancels below that rounding, it warns.
+**Runs under way.** A plain invert that 61a1122a had begun at first went on with its rounded density and checkpoints. With Briggs's weights, it then warned of an error of 2e-6. With a taper or `--centre`, nothing would have counted the rounding in its checkpoints.
+Any that has a density, a taper or another centre now begins again, and so loses its saved work. The one with Briggs's weights ended at 2.9e-8, with no such warning.
 
 **Test.** In `tests/coordinator/test_cancelling.py`: `test_an_image_that_cancels_below_the_rounding_of_its_imaging_weights`, `test_samples_that_are_changed_before_they_cancel` and the three of dynamic spectra. `tests/service/test_dynspec_plans.py` checks their room, and a cluster that is too small for the finest kernel.
+For upgrades, `tests/state/test_beginning_again.py::test_so_does_one_whose_weights_or_shifts_were_rounded_to_single_precision`.
 [The fuzzer](../checked-predicts.md#the-fuzzer) now has tapers, gains, shifts and dynamic spectra.
 
 **Cost.** A density takes twice the room in the store and in a quota, and each gridder reads twice as much of it. A fine pass that changes its samples needs 40 more bytes for each sample of its largest chunk, and evaluates a chain of gains in NumPy, which is slow.

@@ -5,7 +5,9 @@ from functools import partial
 
 import pytest
 
+from skyfacet.data.selection import Selection
 from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.weighting import Weighting
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.state.artifacts import Manifest, StoredImage
@@ -194,3 +196,17 @@ def test_an_invert_of_format_4_begins_again_if_it_has_a_model_or_is_turned(old):
     assert replace(plain, provenance=subtracting).must_begin_again
     assert replace(plain, provenance=subtracting, progress=0.5).must_begin_again
     assert replace(plain, observation=turned).must_begin_again
+
+
+def test_so_does_one_whose_weights_or_shifts_were_rounded_to_single_precision(old):
+    east, north = SIMULATION.pointing.direction
+    for asked, begins_again in [
+        ({"weighting": Weighting("uniform")}, True),
+        ({"weighting": Weighting("briggs"), "channels_out": 2}, True),
+        ({"weighting": Weighting(taper=1e-4)}, True),
+        ({"selection": Selection(centre=(east, north + 1e-4))}, True),
+        ({"weighting": Weighting(min_uv=10)}, False),
+    ]:
+        run = old.runs.get(old.service.client.invert("obs", SIMULATION.image, **asked).id)
+        assert not run.must_begin_again
+        assert replace(run, rules="").must_begin_again == begins_again
