@@ -269,34 +269,60 @@ def test_nor_is_one_at_a_models_edge_or_a_part_of_one(client, chain, margin, sha
         client.invert("sky", IMAGE, gains=chain, subtract=model_of(pixels, image))
 
 
-def check_edge_model(share: float, monkeypatch, neighbour: float = 0) -> None:
-    """The gains subtract 1 Jy at that place, and the model has `share` of it."""
-    l, m, pointing = 63.5 * PIXEL, 0.0, SKY.pointing
+def check_edge_model(monkeypatch, share: float, neighbour: float, own_neighbour: float) -> None:
+    """The gains subtract 1 Jy on the last pixels, and the model has `share` of it.
+
+    It has a `neighbour` of so many Jy, for which the solve's model has `own_neighbour`.
+    """
+    l, m, pointing, store = 63.5 * PIXEL, 0.0, SKY.pointing, MemoryStore()
     source = SimpleNamespace(name="A", l=l, m=m)
     gains = mock.Mock(**{"chain.outside_for.return_value": [source]})
     gains.solving.intervals.bands = [(1e9, 2e9)]
     monkeypatch.setattr(subtracted_sources, "flux_of", lambda *_: np.ones(1))
-    store, pixels = MemoryStore(), np.zeros((128, 128), np.float32)
-    pixels[64, :2], pixels[64, 3] = share / 2, neighbour
-    tiles = (write_tile(store, "models/m", pixels, 128, "float32"),)
-    given = StoredImage(IMAGE, pointing, 128, "float32", tiles), SkyGrid(IMAGE, pointing.direction)
-    subtracted_sources._require_model_lacks(mock.Mock(**{"context.store": store}), gains, *given)
+
+    def stored(name: str, share: float, neighbour: float) -> StoredImage:
+        pixels = np.zeros((128, 128), np.float32)
+        pixels[64, :2], pixels[64, 3] = share / 2, neighbour
+        tiles = (write_tile(store, f"models/{name}", pixels, 128, "float32"),)
+        return StoredImage(IMAGE, pointing, 128, "float32", tiles)
+
+    builder, own = mock.Mock(**{"context.store": store}), [stored("own", 0, own_neighbour)]
+    given = stored("given", share, neighbour), SkyGrid(IMAGE, pointing.direction)
+    subtracted_sources._require_model_lacks(builder, gains, *given, own.copy)
 
 
-@pytest.mark.parametrize("share", [0, 1, 10], ids=["nothing", "the source", "a bright neighbour"])
-def test_nor_is_one_on_the_last_pixels_of_the_image_that_was_solved_on(share, monkeypatch) -> None:
-    with pytest.raises(BadInputError, match="subtract too") if share == 1 else nullcontext():
-        check_edge_model(share, monkeypatch)
+@pytest.mark.parametrize("share", [0, 1], ids=["without the source", "with it"])
+@pytest.mark.parametrize("neighbour", [0, 1, 10])
+def test_nor_is_one_on_the_last_pixels_of_the_image_that_was_solved_on(
+    share, neighbour, monkeypatch
+) -> None:
+    with pytest.raises(BadInputError, match="subtract too") if share else nullcontext():
+        check_edge_model(monkeypatch, share, neighbour, neighbour)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/edge-point-is-subtracted-twice.md",
-)
-def test_nor_is_one_on_the_last_pixels_beside_a_bright_neighbour(monkeypatch) -> None:
+def test_nor_is_one_beside_a_bright_neighbour_that_errors_of_gain_have_dimmed(monkeypatch) -> None:
     with pytest.raises(BadInputError, match="subtract too"):
-        check_edge_model(1, monkeypatch, neighbour=10)
+        check_edge_model(monkeypatch, 1, neighbour=9, own_neighbour=10)
+
+
+def test_the_model_of_the_solve_may_have_a_neighbour_of_the_source(client, path) -> None:
+    write_simulation(SKY, beside := path.with_name("beside.ms"))
+    pixels, source = PIXELS.copy(), SkyCircle("A", 67 * PIXEL, 0.0, 2 * PIXEL)
+    pixels[64, 0] += 3 * FLUX
+    with edit(beside) as main:
+        data = main.getcol("DATA")
+        for l, flux in (source.l, FLUX), (64 * PIXEL, 3 * FLUX):
+            turns = np.outer(main.getcol("UVW") @ towards(l, 0.0), SKY.frequencies / SPEED_OF_LIGHT)
+            data[..., [0, -1]] += flux * np.exp(2j * np.pi * turns)[..., None]
+        main.putcol("DATA", data)
+    client.ingest(beside, "beside")
+    run = client.solve("beside", model_of(pixels), refinements=[Refinement(regions=(source,))] * 2)
+    gains = client.wait(run.id).id
+
+    client.cancel(client.invert("beside", IMAGE, gains=gains, subtract=model_of(pixels)).id)
+    pixels[64, 0] += FLUX
+    with pytest.raises(BadInputError, match="subtract too"):
+        client.invert("beside", IMAGE, gains=gains, subtract=model_of(pixels))
 
 
 @pytest.fixture(scope="module")

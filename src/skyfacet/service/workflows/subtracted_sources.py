@@ -4,8 +4,11 @@ Those belong to the gains, whatever this run shows: see journal/sources-that-gai
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from itertools import compress
 
 import numpy as np
@@ -13,10 +16,10 @@ import numpy as np
 from skyfacet.api.schemas import NewInvert
 from skyfacet.data.directions import direction_at, direction_cosines
 from skyfacet.data.sky import Direction, separation
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.planning import Plan
 from skyfacet.science.calibration.chain import flux_of
-from skyfacet.science.calibration.outside import OWN_PIXELS, is_outside, on_pixels, pixels_about
+from skyfacet.science.calibration.outside import is_outside, on_pixels, pixels_about
 from skyfacet.science.mosaic import Floats, SkyGrid
 from skyfacet.service.description import describe
 from skyfacet.service.extents import extent_of
@@ -45,7 +48,8 @@ def heed_subtracted_sources(
         model, context = builder.stored_image(id), builder.context
         is_run = not context.models.find(id)
         if not (is_run and describe(context.runs.get(id)).gains == new.gains):
-            _require_model_lacks(builder, gains, model, _grid_of_solve(builder, new.gains))
+            own = partial(_models_of_solve, builder, new.gains)
+            _require_model_lacks(builder, gains, model, _grid_of_solve(builder, new.gains), own)
     for each in sources:
         is_seen = _is_seen(builder, each.l, each.m, new, places)
         keeps_changes = each.name in gains.chain.watched
@@ -103,28 +107,47 @@ def _grid_of_solve(builder: WorkflowBuilder, id: str) -> SkyGrid:
     return SkyGrid(plan.layout.image, run.observation.pointing.direction)
 
 
+def _models_of_solve(builder: WorkflowBuilder, id: str) -> Iterator[StoredImage]:
+    """Yield the model that the run with the gains made, and any that it was given, if stored."""
+    run = builder.context.runs.get(id)
+    for each in filter(None, (id if run.cleans else None, run.provenance.settings.get("model"))):
+        with suppress(NotFoundError, ConflictError):
+            yield builder.stored_image(each)
+
+
 def _require_model_lacks(
-    builder: WorkflowBuilder, gains: StoredGains, model: StoredImage, solved: SkyGrid
+    builder: WorkflowBuilder,
+    gains: StoredGains,
+    model: StoredImage,
+    solved: SkyGrid,
+    lacking: Callable[[], Iterable[StoredImage]],
 ) -> None:
     """Raise if a model holds one of the sources too.
 
     Within the image that was `solved` on, it may rightly have a neighbour of the source. So there
-    it is allowed more flux, and at its own edge any but that of a source on its last pixels.
+    it is allowed half of the source's flux, or the pixels of a model that is known to be `lacking`.
     """
     assert gains.chain
     band = gains.solving.intervals.bands[0]
     frequencies = np.linspace(*band)
+
+    def pixels_near(image: StoredImage, source: Direction) -> dict[tuple[float, ...], float]:
+        """Return an image's Jy about a source, by the l and m of the solve's nearest pixel."""
+        l, m, _ = direction_cosines(*source, image.pointing.direction).tolist()
+        found, pixel = defaultdict[tuple[float, ...], float](float), solved.geometry.pixel
+        for place, flux in _components_near(builder, image, l, m, frequencies):
+            offsets = np.rint(direction_cosines(*place, solved.centre)[:2] / pixel)
+            found[tuple((pixel * offsets).tolist())] += flux
+        return found
+
     for each in gains.chain.outside_for(model.pointing):
-        whole, held, beyond = float(flux_of(each, band, frequencies).mean()) or math.inf, 0.0, 0.0
-        is_at_edge = not model.listed and is_outside(
-            model.geometry, each.l, each.m, rim=-OWN_PIXELS
-        )
-        for place, flux in _components_near(builder, model, each.l, each.m, frequencies):
-            l, m, _ = direction_cosines(*place, solved.centre).tolist()
-            held += flux / whole
-            beyond += flux / whole * is_outside(solved.geometry, l, m, rim=0.5)
-        is_same = abs(held - 1) < _HELD and not is_outside(model.geometry, each.l, each.m, rim=1)
-        if beyond > _HELD_BEYOND or is_same or (held > _HELD and not is_at_edge):
+        whole = float(flux_of(each, band, frequencies).mean()) or math.inf
+        held = pixels_near(model, source := direction_at(each.l, each.m, model.pointing.direction))
+        beyond = sum(x for (l, m), x in held.items() if is_outside(solved.geometry, l, m, rim=0.5))
+        known = (pixels_near(other, source) for other in lacking())
+        apart = (sum(abs(held.get(at, 0) - e.get(at, 0)) for at in held | e) for e in known)
+        is_held = sum(held.values()) / whole > _HELD and all(x > _HELD * abs(whole) for x in apart)
+        if is_held or beyond / whole > _HELD_BEYOND:
             raise BadInputError(
                 f"The model has the source {each.name}, which the gains subtract too: take it out "
                 "of the model, or subtract a run that was cleaned with these gains."
