@@ -1,6 +1,6 @@
 # A clean that diverged slowly gave its worst image
 
-State: partly fixed.
+State: fixed.
 
 Found by: the trials of [Gaussians in wide fields](wide-field-gaussians.md).
 
@@ -32,4 +32,18 @@ Once a major cycle with fixed gains has raised the peak well above the noise, ea
 The spike slowed the whole image, so that no major cycle gained over a fifth. Shorter steps from the start made two of nine sound cleans run out of major cycles, and cost five more reads on another. All nine are now unchanged.
 Seed 3 no longer diverges, but runs out of major cycles and says so. The test is `test_points_do_not_diverge_in_a_snapshot_whose_field_holds_the_horizon`. A round's record has one more field.
 
-**A later review** found that a last round which overshoots still counts as converged. One snapshot of 40 degrees ended at three times its `--threshold`, with no warning, as it did before. No test shows this yet.
+## The threshold
+
+A later review found a snapshot of 40 degrees that ended at three times its `--threshold`, with no warning. A clean ended once its minor cycles had reached the threshold, but they only estimate the residual. Narrow fields on sparse arrays ended at up to 2.6 times, too.
+
+Restoring measures the true residual. If that has over 1.25 times the threshold, the clean now goes on until a round finds less, and warns if `--nmiter` ends it first. An automatic mask or threshold allows the same higher peak as it does for that warning.
+Every other clean takes the very steps that it took before. One that goes on restores twice, and reads the data once for each further major cycle.
+
+| peak over threshold, and error in sigmas | before | now |
+|---|---|---|
+| 40 degrees, seed 2 | 1.70, 2.76 | 1.05, 2.17 |
+| seed 3 | 2.82, 1.20 | 1.00, 1.07 |
+| seed 15 | 2.49, 1.24 | 1.34, 1.19, with the warning |
+| a narrow field with a bright source outside it | 2.25, 218 | 1.24, 221 |
+
+The tests are `test_a_snapshot_is_cleaned_to_its_threshold_although_the_minor_cycles_misjudge_it`, and `test_a_clean_goes_on_until_the_true_residual_is_near_its_threshold` in `tests/workflows/test_cycles.py`.

@@ -115,3 +115,11 @@ def test_points_do_not_diverge_in_a_snapshot_whose_field_holds_the_horizon():
     run, error = cleaned_towards_the_horizon(2, DEEP, field=40, dumps=2)
     assert not any("diverged" in each for each in run.history.warnings)
     assert error < 1.3  # or 2.8
+
+
+def test_a_snapshot_is_cleaned_to_its_threshold_although_the_minor_cycles_misjudge_it():
+    run, _ = cleaned_towards_the_horizon(
+        3, Cleaning(niter=10**6, threshold=0.054), field=40, dumps=2
+    )
+    assert not run.history.warnings
+    assert run.history.outcomes[-1].statistics["peak"] < 1.25 * 0.054  # or 2.8 times

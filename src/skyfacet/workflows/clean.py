@@ -29,7 +29,12 @@ NEARLY = 2.0
 """Within this factor, a round has reached its automatic threshold. Among many pixels, the peaks of
 the noise keep it from ever doing so exactly."""
 
+OVERSHOT = 1.25
+"""A clean goes on if its residual has over this many times the user's threshold, although the minor
+cycles had reached that. They only estimate the residual, by a PSF that is cut off or sheared."""
+
 _BEFORE_EXTENDING = "unextended-image"
+_PREMATURE = "premature-image"
 
 C = TypeVar("C", bound=Candidate)
 
@@ -82,13 +87,14 @@ class Clean(Workflow):
         cleaner = Cleaner[Candidate](self, history)
         candidate = cleaner.dirty_image(Candidate(model=self.model, gains=self.gains))
         candidate = cleaner.major_cycles(candidate, CLEANING, self.data)
-        return cleaner.with_a_model(cleaner.no_worse_than_before(cleaner.restore(candidate)))
+        restored = cleaner.down_to_threshold(cleaner.restore(candidate))
+        return cleaner.with_a_model(cleaner.no_worse_than_before(restored))
 
     def forecast(self, ahead: Forecaster, candidate: Candidate) -> None:
         """Add the steps that are likely to follow the one under way."""
         ahead.expect("psf", Psf(band_edges=self.band_edges), self.data)
         ahead.expect("dirty", Invert(band_edges=self.band_edges), self.data)
-        if all(each.kind != "restored" for each in ahead.history.outcomes):
+        if all(e.kind != "restored" or e.name == _PREMATURE for e in ahead.history.outcomes):
             ahead.major_cycles(CLEANING, self.cleaning, self.data)
         ahead.image(self.cleaning, self.data)
 
@@ -134,10 +140,10 @@ class Cleaner(Generic[C]):
         dirty = replace(self.imaging(candidate, data), precision=data.precision)
         return self.run(candidate, "dirty", dirty, data)
 
-    def major_cycles(self, candidate: C, series: str, data: Dataset) -> C:
-        """Clean with fixed gains, until the residual converges or diverges."""
+    def major_cycles(self, candidate: C, series: str, data: Dataset, done: int = 0) -> C:
+        """Clean with fixed gains until the residual converges or diverges, after `done` cycles."""
         cleaning = self.settings.cleaning
-        for place in range(cleaning.nmiter):
+        for place in range(done, cleaning.nmiter):
             if not self.may_go_on(candidate, series):
                 break
             label = label_of(series, place)
@@ -174,6 +180,20 @@ class Cleaner(Generic[C]):
             self.history.rename(candidate.last, "diverged-image")
             return self.restore(_without_diverged(candidate, last), name, **rival)
         return candidate
+
+    def down_to_threshold(self, restored: C) -> C:
+        """Go on if restoring has found the residual well above the threshold that ended a clean."""
+        cleaning, rounds = self.settings.cleaning, restored.rounds
+        if not (cleaning.threshold and 0 < len(rounds) < cleaning.nmiter):
+            return restored
+        found = rounds[-1].statistics
+        if not found["converged"] or found.get("out_of_iterations") or not _is_above(restored):
+            return restored
+        self.history.rename(restored.last, _PREMATURE)
+        cleaner = _Finisher[C](self.settings, self.history, _allowed_peak(restored))
+        candidate = replace(restored, steps=restored.steps[:-1])
+        candidate = cleaner.major_cycles(candidate, CLEANING, self.settings.data, len(rounds))
+        return self.restore(candidate)
 
     def no_worse_than_before(self, restored: C) -> C:
         """If the residual has grown slowly, restore again from the major cycle that left least."""
@@ -356,6 +376,21 @@ class Cleaner(Generic[C]):
         return replace(candidate.residual.data, plan=self.settings.cleaning_plan)
 
 
+@dataclass(frozen=True)
+class _Finisher(Cleaner[C]):
+    """Cleans until a round finds the true residual low enough, whatever the minor cycles expect."""
+
+    allowed_peak: float  # Jy/beam
+
+    def is_conclusive(self, round: StepOutcome) -> bool:
+        return bool(round.statistics.get("out_of_iterations"))
+
+    def noise_floor(
+        self, candidate: C, cleaning: Cleaning, series: str, solves: bool
+    ) -> NoiseFloor:
+        return NoiseFloor.below(self.allowed_peak)
+
+
 def quietest_of(steps: list[StepOutcome]) -> StepOutcome | None:
     """Return the round that found the least residual, of a model that it did not convert."""
     rounds = (e for e in steps if e.kind == "model" and not e.statistics.get("converted"))
@@ -389,16 +424,26 @@ def _with_any_shortfall(finished: C) -> C:
         return finished
     if found.get("out_of_iterations"):
         return finished.warn("The iterations ran out above the threshold: raise --niter.")
-    left, sigmas = (
-        finished.last.statistics,
-        max(cleaning.auto_threshold or 0, cleaning.auto_mask or 0),
-    )
-    # An automatic threshold has fallen with the noise since that round began.
-    automatic = sigmas and max(NEARLY * sigmas, chance_peak(1, last.data.pixels)) * left["noise"]
-    is_above = not found["converged"] and left["peak"] > max(cleaning.threshold, automatic)
-    if is_above and len(finished.rounds_like(last)) >= cleaning.nmiter:
+    if _is_above(finished) and len(finished.rounds_like(last)) >= cleaning.nmiter:
         return finished.warn("The major cycles ran out above the threshold: raise --nmiter.")
     return finished
+
+
+def _is_above(restored: Candidate) -> bool:
+    """Return whether an image's residual is clearly above the threshold of its last round."""
+    last = restored.rounds[-1]
+    if last.statistics["converged"] and not cleaning_of(last).threshold:
+        return False
+    return restored.last.statistics["peak"] > _allowed_peak(restored)
+
+
+def _allowed_peak(restored: Candidate) -> float:
+    last, noise = restored.rounds[-1], restored.last.statistics["noise"]
+    cleaning, slack = cleaning_of(last), OVERSHOT if last.statistics["converged"] else 1
+    sigmas = max(cleaning.auto_threshold or 0, cleaning.auto_mask or 0)
+    # An automatic threshold has fallen with the noise since that round began.
+    automatic = sigmas and max(NEARLY * sigmas, chance_peak(1, last.data.pixels)) * noise
+    return max(slack * cleaning.threshold, automatic)
 
 
 def _without_diverged(candidate: C, round: StepOutcome) -> C:

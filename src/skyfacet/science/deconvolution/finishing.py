@@ -28,6 +28,12 @@ class NoiseFloor:
     peak_before: float
     went_deep: bool  # that round cleaned down to its final threshold, or nearly
     thermal_noise: float  # 0 if it is not known
+    allowed_peak: float = 0.0  # a residual with a lower one has reached it, whatever its noise
+
+    @classmethod
+    def below(cls, peak: float) -> "NoiseFloor":
+        """Return the floor that is reached once the residual's peak is lower than this."""
+        return cls(0.0, 0.0, False, 0.0, peak)
 
     def is_reached(self, noise: float, peak: float, pixels: int) -> bool:
         """Return whether a residual has the lowest noise, and no peak that cleaning could remove.
@@ -37,6 +43,8 @@ class NoiseFloor:
             peak: Its largest absolute value.
             pixels: The number of pixels in the whole image.
         """
+        if peak < self.allowed_peak:
+            return True
         before = self.noise_before
         settled = self.went_deep and _GAINING * before <= noise <= _NEAR * before
         if not (settled or noise <= _NEAR * self.thermal_noise):
