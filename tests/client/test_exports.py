@@ -1,5 +1,6 @@
 """An export means what its run and its ingest meant. Each is compared with the set's own values."""
 
+import shutil
 from dataclasses import replace
 from itertools import count
 from unittest import mock
@@ -308,6 +309,32 @@ def test_nor_is_that_h5parm_moved_away_as_a_file_of_an_earlier_run(
         for each in f"export {first}", line:
             app(f"{each} -o sky.fits".split(), standalone_mode=False)
         assert path.with_name("sky-gains.h5").exists(), line
+
+
+def test_sets_with_the_same_rows_are_told_apart_by_their_samples(client, path):
+    other = shutil.copytree(path, path.with_name("other.ms"))
+    with edit(other) as main:
+        main.putcol("DATA", 3 * main.getcol("DATA"))
+    names, both = [ingested(client, each) for each in (path, other)], Selection(independent=True)
+    run = done(client, client.invert(names, IMAGE, selection=both, subtract=sky(factor=0)))
+    client.export_corrected(run, [path, other], residual=True)
+    for each in path, other:
+        np.testing.assert_array_equal(column(each, "CORRECTED_DATA"), column(each, "DATA"))
+
+
+def test_a_set_that_was_ingested_with_two_h5parms_is_not_written_by_one(client, path):
+    names, plain = [], ingested(client, path)
+    for number, channels in enumerate([(0, 4), (4, 8)]):
+        half, h5parm = Selection(channels=channels), path.with_name(f"{number}.h5")
+        client.export_gains(done(client, client.solve(plain, sky(), selection=half)), h5parm)
+        names.append(ingested(client, path, gains=h5parm, wanted=half))
+    run = client.invert(names, IMAGE, selection=Selection(independent=True), subtract=sky())
+    flags = column(path, "FLAG")
+    for complaint in "different H5parms", "put it back":
+        with pytest.raises(BadInputError, match=complaint):
+            client.export_corrected(done(client, run), path, residual=True, write_flags=True)
+        h5parm.unlink(missing_ok=True)
+    np.testing.assert_array_equal(column(path, "FLAG"), flags)
 
 
 def test_a_residual_lacks_only_the_continuum_of_a_run_that_has_one(cluster, client, path):

@@ -36,6 +36,7 @@ from skyfacet.formats.ms import (
     field_of,
     may_share_rows,
 )
+from skyfacet.formats.ms.correcting import check_source
 from skyfacet.science.calibration.directions import SurveyedSky
 from skyfacet.science.calibration.gain_table import ChainTable, GainTable
 from skyfacet.science.calibration.sky_survey import visibilities_of
@@ -81,22 +82,61 @@ def destinations(
     if copy_to and len(found) > 1:
         raise BadInputError("--copy-to copies one Measurement Set: export to each by itself.")
     for path, fields in found.items():
-        for name, chunks in _origins(api, names, path):
-            stokes = api.observation(name).pointing.stokes
-            correction = Correction(
-                column,
-                _weighted_chunk(api, name, chunks),
-                stokes,
-                origin=origin_of(api, name, chunks),
-                chunks=partial(_stored_chunks, api, name, chunks),
-                antennas=api.contents(name).antennas if with_gains else (),
-            )
+        for origins in _origins(api, names, path):
+            alike = [_destination(api, *each, column, with_gains) for each in origins]
+            own = alike[0] if len(alike) == 1 else _ingest_of(api, path, alike)
             if copy_to:
-                check_copy(path, copy_to, correction)
+                check_copy(path, copy_to, own.correction)
             else:
-                check_correction(path, correction, write_flags)
-            fields.append(Destination(name, chunks, correction))
+                check_correction(path, own.correction, write_flags)
+            fields.append(own)
     return found
+
+
+def _destination(api: Api, name: str, chunks: range, column: str, with_gains: bool) -> Destination:
+    correction = Correction(
+        column,
+        _weighted_chunk(api, name, chunks),
+        api.observation(name).pointing.stokes,
+        origin=origin_of(api, name, chunks),
+        chunks=partial(_stored_chunks, api, name, chunks),
+        antennas=api.contents(name).antennas if with_gains else (),
+    )
+    return Destination(name, chunks, correction)
+
+
+def _ingest_of(api: Api, path: Path, alike: Sequence[Destination]) -> Destination:
+    """Choose by their samples among observations that all have the rows of one field of a set.
+
+    They may be of other sets with the same coordinates. If they are of this one, they must have
+    read it alike, or the column would have NaN for all that only the second one holds.
+    """
+    holders, refusals = list[Destination](), list[tuple[Destination, BadInputError]]()
+    for each in alike:
+        try:
+            check_source(path, each.correction)
+            holders.append(each)
+        except BadInputError as error:
+            refusals.append((each, error))
+
+    def file_name(one: Destination) -> str | None:
+        file = source_files(api, one.observation).get(one.chunks)
+        return file.name if file else None
+
+    def is_read_alike(one: Destination) -> bool:
+        ours, theirs = holders[0].correction.origin, one.correction.origin
+        is_one_column = len({ours.column, theirs.column} - {None}) < 2
+        return is_one_column and (ours.gains, ours.left_out) == (theirs.gains, theirs.left_out)
+
+    for each, refusal in refusals:  # the set, or its H5parm, may have changed since
+        if not holders or (file_name(each) == file_name(holders[0]) and not is_read_alike(each)):
+            raise refusal
+    if not all(map(is_read_alike, holders)):
+        raise BadInputError(
+            f"{' and '.join(each.observation for each in holders)} all hold {path}, but from "
+            "different columns or with different H5parms: ingest it once, and use only that."
+        )
+    return holders[0]
 
 
 def applied_gains(api: Api, run: RunStatus, info: GainsInfo) -> GainTable:
@@ -314,25 +354,29 @@ def _blank_unselected(selection: Selection, chunk: Chunk) -> Chunk:
     return replace(chunk, visibilities=np.where(wanted, chunk.visibilities, np.complex64("nan")))
 
 
-def _origins(api: Api, names: Sequence[str], path: Path) -> list[tuple[str, range]]:
-    """Find the observation of each of a Measurement Set's fields, and which of its chunks.
+def _origins(api: Api, names: Sequence[str], path: Path) -> list[list[tuple[str, range]]]:
+    """Find the observations that have the rows of each of a set's fields, and in which chunks.
 
     An observation that does not fit is passed over only if it came from another set.
     """
-    found, refusals = dict[int | None, tuple[str, range]](), {}
+    found, refusals = defaultdict[int | None, list[tuple[str, range]]](list), {}
+    first_stokes = dict[int | None, str]()
     for name in names:
         try:
-            count = api.observation(name).accepted.chunks
-            [chunks] = chunks_of_files(api, name, [path], count).values()
+            observation = api.observation(name)
+            [chunks] = chunks_of_files(api, name, [path], observation.accepted.chunks).values()
             sampling = api.chunk(name, chunks.start).sampling
             field = field_of(path, sampling, origin_of(api, name, chunks))
         except (BadInputError, ConflictError) as error:
             refusals[name] = error
         else:  # the Stokes parameters of one field have the same rows, and the first serves
-            found.setdefault(field, (name, chunks))
+            stokes = observation.pointing.stokes
+            if first_stokes.setdefault(field, stokes) == stokes:
+                found[field].append((name, chunks))
     own = {
         file.identity
-        for name, chunks in found.values()
+        for origins in found.values()
+        for name, chunks in origins
         if (file := source_files(api, name).get(chunks))
     }
 

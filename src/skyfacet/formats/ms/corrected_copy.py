@@ -26,9 +26,9 @@ from skyfacet.formats.ms.correcting import (
     Correction,
     CorrectionReport,
     Corrector,
-    possible_sources,
+    check_source,
 )
-from skyfacet.formats.ms.model import Predicted, TargetMeasurementSet
+from skyfacet.formats.ms.model import Predicted
 from skyfacet.formats.ms.swap import adding_columns, open_to_read, require_room
 from skyfacet.formats.ms.tables import (
     WEIGHTS,
@@ -50,8 +50,7 @@ _ROW_BYTES = 128  # of the columns that have no channels
 def check_copy(path: str | Path, new: str | Path, correction: Correction) -> None:
     """Raise, before any work is done, if a corrected copy of a set cannot be written."""
     _check_place(Path(path), Path(new))
-    with open_to_read(Path(path)) as main:
-        possible_sources(main, TargetMeasurementSet(main, None, correction.origin), correction)
+    check_source(path, correction)
 
 
 def write_corrected_copy(

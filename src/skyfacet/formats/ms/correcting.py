@@ -29,7 +29,7 @@ from skyfacet.formats.ms.model import (
     TargetMeasurementSet,
 )
 from skyfacet.formats.ms.stokes import CellReader, read_labels
-from skyfacet.formats.ms.swap import is_temporary
+from skyfacet.formats.ms.swap import is_temporary, open_to_read
 from skyfacet.formats.ms.tables import BLANK, Table, data_columns, filled, read_cells, select
 
 if TYPE_CHECKING:
@@ -213,6 +213,12 @@ def _check_labels(target: TargetMeasurementSet, correction: Correction, sampling
     target.check(sampling)
     if correction.antennas:
         target.check_antennas(correction.antennas, sampling)
+
+
+def check_source(path: str | Path, correction: Correction) -> None:
+    """Raise unless a set holds the samples that were ingested, to judge by one chunk."""
+    with open_to_read(Path(path)) as main:
+        possible_sources(main, TargetMeasurementSet(main, None, correction.origin), correction)
 
 
 def possible_sources(
