@@ -57,6 +57,23 @@ Sky 716 went from 0.93 at 1.85 times the noise to 1.00 at 1.01 (`test_a_source_t
 
 The other 17 skies from seed 700 kept 0.97 to 1.01. Seeds 720 to 737 were then run once, on the final code. Seventeen keep 0.98 to 1.02, and one is below.
 
+**A source beyond `--directions` had no curve.** Nor had one that a single antenna sees at under 3 sigma. Cleaning took most of what it lost, so no constraint on the gains could have helped: with the true gains, three such sources kept only 0.84 to 0.92.
+Each solve now lists the model's next 64 peaks, and each search fits their light curves together, in its sample (`variables.py`). Up to four that clearly vary become directions. They take places that a plan already keeps for sources outside, so no plan needs more memory.
+
+| the 9th to 12th of 14 sources, on the array of sky | 0 | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|---|
+| it kept | 0.77 | 0.90 | 0.62 | 0.79 | 0.90 |
+| it keeps | 0.98 | 0.92 | 0.97 | 0.99 | 1.00 |
+
+Three such skies that were steady, under an ionosphere of 6 degrees, got no such direction. The test is `test_a_variable_source_beyond_the_directions_keeps_its_changes`.
+
+**A core's curve scaled its jet too.** The patch is 17 pixels wide, and held the first knots. A core's direction now has only the pixels within 2.5 of its peak. The test is `test_the_light_curve_of_a_core_leaves_its_jet_steady`.
+
+| a variable core in a | jet | jet | jet | halo | halo | halo |
+|---|---|---|---|---|---|---|
+| it kept, at so many times the noise | 0.98, 1.27 | 0.77, 3.9 | 0.71, 2.1 | 0.71, 1.19 | 0.89, 3.3 | 0.95, 1.54 |
+| it keeps | 0.94, 1.06 | 0.92, 1.6 | 0.85, 1.13 | 0.69, 1.15 | 0.90, 1.23 | 0.97, 1.14 |
+
 **Open.**
 
 - Sky 733 keeps 0.905 of a ramp at 1.7 times the noise, where it kept 0.795 at 3.7. Its model gives the ramp back by only 4% in each solve. The expected failure is `test_a_bright_ramp_is_given_back_by_the_model`.

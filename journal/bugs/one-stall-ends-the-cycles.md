@@ -26,6 +26,11 @@ A single round that lowered the residual by under 5% ended that cycle, however f
 
 **Cost.** A run that cannot reach the noise reads the data at least once more.
 
+**A second cause: artefacts had gains of their own.** Twenty new jets and halos under an ionosphere showed the loss once, where a jet ended at 1.19 times the noise for the 1.06 of 61a1122a.
+An artefact nine pixels from the core had counted as a point amid other emission. Its patch then took in the core's wings, had no net flux, and got gains of 18% and 9 degrees, which made every second round worse.
+Such a point must now be the highest within 16 pixels. A fainter one still gets a direction [if it varies](gains-flatten-a-variable-source.md). That jet ends at 1.04, and the others that were run again did not change.
+The test is `tests/science/test_variable_cores.py::test_an_artefact_beside_a_steady_jet_gets_no_gains`.
+
 **What is left.** A point amid other emission now has gains of its own, which helps some skies as much as it hinders others. Three of the four are thus still 10 to 28% noisier. Two remedies failed.
 
 | tried | `jetdde` 3 and 5, `halopairdde` 9 | why it was not kept |

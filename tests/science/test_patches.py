@@ -2,14 +2,17 @@ import numpy as np
 import pytest
 
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.science.calibration import SkyCircle
+from skyfacet.science.calibration import MAX_OUTSIDE, MAX_VARIABLE, SkyCircle
+from skyfacet.science.calibration.directions import Direction
 from skyfacet.science.calibration.patches import (
     MARGIN,
     Patch,
     PatchFitter,
     brightest_of,
     cosines_of,
+    runners_up,
     sharing_gains,
+    variable_directions,
     with_neighbours_apart,
     with_new_directions,
 )
@@ -55,6 +58,33 @@ def test_part_of_an_extended_source_is_not_chosen() -> None:
     pixels = np.outer(*[np.exp(-(((np.arange(96) - 48) / 9) ** 2))] * 2)
     pixels[pixels < 0.1] = 0
     assert not brightest(pixels, 1)
+
+
+def test_a_point_amid_other_emission_is_chosen_only_if_it_outshines_that() -> None:
+    def chosen(flux: float) -> list[tuple[int, int]]:
+        pixels = np.zeros((96, 96))
+        pixels[38:43, 50:70], pixels[40, 38] = 0.5, flux
+        offer = fitter_of(pixels).brightest(np.pad(pixels, MARGIN), (0, 0), 4, any_point=True)
+        return [each.place for each in brightest_of([offer], 4, IMAGE)]
+
+    assert (40, 38) in chosen(2) and (40, 38) not in chosen(0.02)
+
+
+def test_the_runners_up_do_not_depend_on_the_facets() -> None:
+    pixels = np.zeros((96, 96))
+    pixels[8:88:9, 8:88:9] = np.random.default_rng(1).random((9, 9))
+    fitter, padded = fitter_of(pixels), np.pad(pixels, MARGIN)
+    top, bottom = padded[: 48 + 2 * MARGIN], padded[48:]
+    halves = [fitter.brightest(top, (0, 0), 0), fitter.brightest(bottom, (48, 0), 0)]
+    whole = runners_up([fitter.brightest(padded, (0, 0), 0)], [])
+    assert len(whole) == 64 and runners_up(halves, []) == whole
+
+
+def test_variable_sources_take_only_the_room_that_sources_outside_leave() -> None:
+    patches = [Patch(1, (10 * n, 10), ()) for n in range(1, 7)]
+    far = [Direction(f"outside-{n}", 0.5, 0.5, ()) for n in range(MAX_OUTSIDE - 1)]
+    assert len(variable_directions(patches, [], IMAGE)) == MAX_VARIABLE
+    assert len(variable_directions(patches, far, IMAGE)) == 1
 
 
 def test_close_sources_share_a_direction() -> None:

@@ -49,7 +49,12 @@ from skyfacet.science.calibration.antenna_sums import (
 )
 from skyfacet.science.calibration.chain import BandpassBins, Floats, flux_of
 from skyfacet.science.calibration.connections import Connections, Marks
-from skyfacet.science.calibration.directions import Chain, Direction, SurveyedSky, Transient
+from skyfacet.science.calibration.directions import (
+    Chain,
+    Direction,
+    SurveyedSky,
+    Transient,
+)
 from skyfacet.science.calibration.faint_flares import may_hold_a_flare, measured_again
 from skyfacet.science.calibration.faint_lines import as_figures, find_faint_lines
 from skyfacet.science.calibration.flare_hosts import FlareHosts, Sightings
@@ -64,8 +69,10 @@ from skyfacet.science.calibration.patches import (
     Place,
     brightest_of,
     cosines_of,
+    runners_up,
     sharing_gains,
     squares_of,
+    variable_directions,
     with_neighbours_apart,
     with_new_directions,
 )
@@ -80,6 +87,7 @@ from skyfacet.science.calibration.refinement import (
 )
 from skyfacet.science.calibration.refinement.light_curves import without_flares
 from skyfacet.science.calibration.refinement.pooled_track import Pools, pooled, pooled_offset
+from skyfacet.science.calibration.refinement.statistics import VARIABLE
 from skyfacet.science.calibration.samples import (
     SAMPLE,
     Indices,
@@ -91,6 +99,7 @@ from skyfacet.science.calibration.samples import (
 from skyfacet.science.calibration.subtraction import Block, Residuals, Subtraction
 from skyfacet.science.calibration.sweep import Singles, Swept
 from skyfacet.science.calibration.transients import share_of_power
+from skyfacet.science.calibration.variables import clear_changes
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import TILE_BYTES, open_gains
 from skyfacet.store import Ref, Store
@@ -141,6 +150,7 @@ class _RefinedShard(NamedTuple):
     flares: Sequence[Floats] = ()  # of each of its blocks: see `without_flares`
     sightings: Sightings | None = None  # from the last facet's sample
     measured: Mapping[Transient, Transient | None] = {}  # likewise: what each faint flare is now
+    variables: Sequence[Patch] = ()  # likewise: the runners-up that vary, by falling change
     has_fan_beam: bool = False  # in which neighbours overlap, so that their curves would swing
 
 
@@ -203,7 +213,9 @@ class ChainRefinement:
         self.new_regions = [each for each in settings.regions if each.name not in names]
         chosen = sum(each.is_automatic for each in self.table.directions)
         self.lacking = max(settings.directions - chosen, 0)
-        room = sum(not each.inside for each in self.table.directions) < MAX_OUTSIDE
+        is_large = self.follows_any_point(len(solving.intervals.antennas))
+        self.seeks_variables = is_large and settings.directions > 0
+        room = sum(each.is_from_search for each in self.table.directions) < MAX_OUTSIDE
         self.searches = (settings.search and room) or any(map(self.is_outside, self.new_regions))
 
     def is_outside(self, region: SkyCircle) -> bool:
@@ -266,6 +278,7 @@ class ChainRefinement:
         directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
         if may_vary and not any(shard.has_fan_beam for shard in shards):
             directions = with_neighbours_apart(directions, offered, wanted, image)
+            directions += variable_directions(last.variables, [*directions, *found], image)
         directions += found
         chain = Chain(tuple(directions), tuple(columns), tuple(map(tuple, offsets.tolist())), power)
         medians = np.array([each.median_levels for shard in shards for each in shard.statistics])
@@ -278,6 +291,10 @@ class ChainRefinement:
         chain = replace(chain, levels=levels, sky_offset=offset or settled)
         chain = replace(chain, has_light_curves=self.solving.calibration.cautious)
         chain = replace(chain, rest_varies=total.rest_varies(antennas))
+        if self.seeks_variables:
+            offers = [shard.candidates for shard in shards]
+            chain = replace(chain, runners_up=runners_up(offers, directions))
+        faint_variables = sum(each.is_variable for each in directions)
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
         tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
         least_shift, possible_shift = total.possible_shifts(antennas)
@@ -293,7 +310,7 @@ class ChainRefinement:
             "change_significance": total.change_chi_squares / good / len(offsets),
             "flag_digest": float(total.flag_digest),
             "varying_sources": total.varying,
-            "variable_sources": total.variable_sources,
+            "variable_sources": max(total.variable_sources, faint_variables),
             "directions": len(directions),
             "new_directions": len(directions) - chain.solved,
             "outside_sources": sum(not each.inside for each in directions),
@@ -503,6 +520,7 @@ class _FacetSums:
         with turn_to_fit(self._facet):
             bandpasses, sources = self._bandpasses(slow), self._outside_sources(slow)
             shard = self._with_lines(self._with_flares(shard))
+            shard = shard._replace(variables=self._variables())
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         changes = (bandpasses[-1] - bandpasses[0]).real
         change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
@@ -524,6 +542,19 @@ class _FacetSums:
         if not len(sample := self._reservoir.kept()):
             return shard
         return shard._replace(lines=find_faint_lines(sample, self._facet.job.layout.image))
+
+    def _variables(self) -> list[Patch]:
+        """Fit the runners-up that vary in the sample."""
+        refinement, image = self._refinement, self._refinement.model.geometry
+        places = [each for each in refinement.chain.runners_up if max(each) < image.size]
+        if not (places and refinement.settings.search and refinement.seeks_variables):
+            return []
+        pixels = np.transpose([*places, *self._known_patches])
+        cosines = np.transpose(cosines_of(image, *pixels))
+        changes = clear_changes(averaged(self._reservoir.kept()), cosines)[: len(places)]
+        clear = np.argsort(-changes, kind="stable")[: np.count_nonzero(changes)]
+        patches = {each: self._fitter().point_at(places[each]) for each in clear.tolist()}
+        return [e for n, e in patches.items() if e and 0 < VARIABLE * e.flux < changes[n] < e.flux]
 
     def _whole_slow_sums(self) -> SlowSums:
         """Join the other facets' shares to our own. A result may have an image's part first."""
@@ -624,15 +655,13 @@ class _FacetSums:
         """Fit this facet's patches of the known directions again, and offer some for new ones."""
         refinement, facet, model = self._refinement, self._facet, self._refinement.model
         rows, columns = region = facet.job.layout.facet_region(facet.index)
-        reference = self._ordinary_form().reference
-        known = [place for each in self._table.directions for place in each.patches]
-        fitter = PatchFitter(model.geometry, self._read_model, self._table.band, reference, known)
-        band = self._table.band
+        known, fitter, band = self._known_patches, self._fitter(), self._table.band
         fluxes = [
             float(flux_of(each, band, np.array(band)).mean()) for each in self._table.directions
         ]
+        narrow = [place for each in self._table.directions for place in each.cores]
         refitted = [
-            fitter.fit((y, x), brightest=max(fluxes) / refinement.scale)
+            fitter.fit((y, x), brightest=max(fluxes) / refinement.scale, is_core=(y, x) in narrow)
             for y, x in known
             if rows.start <= y < rows.stop and columns.start <= x < columns.stop
         ]
@@ -641,7 +670,7 @@ class _FacetSums:
             squares = squares_of(each, model.geometry, layout.facet_size)
             parts = ((facet.read(model, (y, x), "model"), (y.start, x.start)) for y, x in squares)
             offered += fitter.in_region(parts, each)
-        if not refinement.lacking:
+        if not (refinement.lacking or refinement.seeks_variables):
             return refitted, offered, Candidates()
         pixels = self._read_padded(*(range(e.start - MARGIN, e.stop + MARGIN) for e in region))
         corner = rows.start, columns.start
@@ -649,6 +678,15 @@ class _FacetSums:
         cores = refinement.chain.rest_varies
         found = fitter.brightest(pixels, corner, refinement.lacking, regions, any_point, cores)
         return refitted, offered, found
+
+    @property
+    def _known_patches(self) -> list[Place]:
+        return [place for each in self._table.directions for place in each.patches]
+
+    def _fitter(self) -> PatchFitter:
+        image, band = self._refinement.model.geometry, self._table.band
+        reference = self._ordinary_form().reference
+        return PatchFitter(image, self._read_model, band, reference, self._known_patches)
 
     def _ordinary_form(self) -> TaylorTerms:
         """Return the ordinary polynomial in which `_read_model` gives the model's spectra."""

@@ -27,6 +27,8 @@ MAX_BANDPASS_BINS = 256
 MAX_DIRECTIONS = 32
 MAX_OUTSIDE = 12  # sources that a search may add to those
 BRIGHT_PREFIX, OUTSIDE_PREFIX = "source-", "outside-"  # of the directions that no user has named
+MAX_VARIABLE = 4  # of the `MAX_OUTSIDE`, that may instead be faint sources in the image which vary
+VARIABLE_PREFIX = f"{BRIGHT_PREFIX}variable-"
 _JITTER = 1e-3  # of an interval: a dump this near its end begins the next
 
 

@@ -9,7 +9,7 @@ from typing import Any, Literal
 
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import BadInputError
-from skyfacet.science.calibration import BRIGHT_PREFIX, Span
+from skyfacet.science.calibration import BRIGHT_PREFIX, VARIABLE_PREFIX, Span
 
 Axis = Literal["time", "frequency"]
 
@@ -37,6 +37,8 @@ class Direction:
     patches: tuple[tuple[int, int], ...] = ()
     """The (y, x) of the patches of the model image that the points stand for. A source outside the
     image has none."""
+    cores: tuple[tuple[int, int], ...] = ()
+    """Those of the patches that have only their middles, since the emission around is steady."""
 
     @property
     def inside(self) -> bool:
@@ -44,8 +46,18 @@ class Direction:
 
     @property
     def is_automatic(self) -> bool:
-        """Whether it was chosen for its brightness in the model, and not by a user's region."""
+        """Whether it was chosen among the model's sources, and not by a user's region."""
         return self.name.startswith(BRIGHT_PREFIX)
+
+    @property
+    def is_variable(self) -> bool:
+        """Whether it was so chosen for its changes, and not for its brightness."""
+        return self.name.startswith(VARIABLE_PREFIX)
+
+    @property
+    def is_from_search(self) -> bool:
+        """Whether it counts towards `MAX_OUTSIDE`."""
+        return self.is_variable or not self.inside
 
 
 @dataclass(frozen=True)
@@ -85,6 +97,9 @@ class Chain:
     rest_varies: bool = False
     """Whether the sky beyond the directions seems to change, so that the next solve looks in it
     for the core of a larger source. A steady one is better left without gains of its own."""
+    runners_up: tuple[tuple[int, int], ...] = ()
+    """The (y, x) of the model's highest peaks beyond the directions, which a search tests for
+    changes: see `variables`."""
     leaves_changes: bool = False
     """Whether reading takes those curves out. An image of all the times is better with them."""
     watched: tuple[str, ...] = ()

@@ -187,7 +187,7 @@ class Search:
             is_within = math.dist(peak[:2], (region.l, region.m)) < region.radius + peak.pixel
             if is_within and region.name not in taken:
                 return region.name
-        count = len(self.outside) + sum(not each.inside for each in self._known)
+        count = len(self.outside) + sum(each.is_from_search for each in self._known)
         is_bright = peak.height > max(_MIN_SIGMAS * peak.noise, self.floor)
         return unused_name(OUTSIDE_PREFIX, taken) if is_bright and count < MAX_OUTSIDE else None
 
@@ -208,7 +208,7 @@ def with_one_name_each(
         name counts as one that no region names, unless it may be an artefact.
     """
     kept = list[Direction]()
-    room = MAX_OUTSIDE - sum(not each.inside for each in (*known, *found))
+    room = MAX_OUTSIDE - sum(each.is_from_search for each in (*known, *found))
     for each in found:
         inside = sum(patch.flux for patch in patches if patch.region == each.name)
         flux = flux_of(each, band, np.linspace(*band)).mean()

@@ -22,7 +22,14 @@ from numpy.polynomial import Polynomial
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.science.calibration import BRIGHT_PREFIX, SkyCircle, Span
+from skyfacet.science.calibration import (
+    BRIGHT_PREFIX,
+    MAX_OUTSIDE,
+    MAX_VARIABLE,
+    VARIABLE_PREFIX,
+    SkyCircle,
+    Span,
+)
 from skyfacet.science.calibration.chain import Floats
 from skyfacet.science.calibration.directions import Direction, PointSource, unused_name
 
@@ -38,8 +45,12 @@ MARGIN = 2 * REACH * _ROUNDS
 MAX_PATCHES = 8
 """The most patches that share the gains of one direction."""
 
+RUNNERS_UP = 64
+"""So many of the highest peaks that have no gains of their own are tested for changes."""
+
 _MAX_SURROUNDINGS = 0.15  # of a patch's flux: with more around it, it is part of a larger source
 _MAX_BEYOND_CORE = 0.25  # of the flux in its middle 5 x 5 pixels: with less, it is a point
+_CORE_REACH = 2.5  # pixels, which is over half a beam
 _NEIGHBOURING = 24  # pixels: short baselines cannot tell closer sources apart, so they share gains
 _FAINTEST_IN_REGION = 0.02  # of the region's brightest patch
 _MAX_POINTS = 6
@@ -64,6 +75,11 @@ class Patch(NamedTuple):
     place: Place
     points: tuple[PointSource, ...]
     region: str = ""  # the name of the user's region that it lies in
+    is_core: bool = False  # it has only the pixels within `_CORE_REACH`
+
+    @property
+    def cores(self) -> tuple[Place, ...]:
+        return (self.place,) * self.is_core
 
     def scaled(self, factor: float) -> "Patch":
         points = (each.scaled(factor) for each in self.points)
@@ -95,16 +111,24 @@ class PatchFitter:
         self._offset = Polynomial([sum(band) / 2 / reference - 1, np.ptp(band) / 2 / reference])
 
     def fit(
-        self, place: Place, region: str = "", brightest: float = 0.0, rival: Place | None = None
+        self,
+        place: Place,
+        region: str = "",
+        brightest: float = 0.0,
+        rival: Place | None = None,
+        is_core: bool = False,
     ) -> Patch:
         """Fit one patch. The fainter it is than the `brightest` source, the fewer its points.
 
-        It leaves out the pixels that are nearer to a `rival`, as if that were taken.
+        It leaves out the pixels that are nearer to a `rival`, as if that were taken. Of a
+        core it takes only the middle, or else its light curve would scale a steady jet too.
         """
         planes, pixels = self._read(place, REACH), np.indices((2 * REACH + 1,) * 2).T - REACH
         for other in (*self._taken, rival or place):
             nearer = ((pixels + place - other) ** 2).sum(axis=-1) - (pixels**2).sum(axis=-1)
             planes *= (nearer.T > 0) | ((nearer.T == 0) & (place <= other))
+        if is_core:
+            planes *= np.hypot(*pixels.T) < _CORE_REACH
         flux = float(planes[0].sum())
         offsets, fluxes = _fit_points(
             planes, _TOLERANCE * np.clip(brightest / (abs(flux) or 1), 1, 30)
@@ -116,7 +140,7 @@ class PatchFitter:
             )
             for (y, x), terms in zip(offsets, fluxes[:, 1:], strict=True)
         )
-        return Patch(flux, place, points, region)
+        return Patch(flux, place, points, region, is_core)
 
     def brightest(
         self,
@@ -135,6 +159,7 @@ class PatchFitter:
             lacking: How many more directions are wanted in the whole image.
             regions: Those that are getting directions of their own, and so are left out.
             any_point: Whether a point counts as compact even if there is emission around its patch.
+                It must outshine that emission, of which it might otherwise be an artefact.
             cores: Whether the core of a halo or a jet then does too.
         """
         top, left = corner[0] - MARGIN, corner[1] - MARGIN
@@ -142,22 +167,32 @@ class PatchFitter:
         found = _peaks(pixels, [(y - top, x - left) for y, x in self._taken])
         ranked = sorted((-float(pixels[y, x]), top + y, left + x) for y, x in found)
         free = (peak for peak in ranked if not any(self._within(r, *peak[1:]) for r in regions))
-        peaks = list(islice(free, most_peaks))
+        peaks = list(islice(free, max(most_peaks, RUNNERS_UP)))
 
         def around(peak: Peak) -> NDArray:
             return pixels[_around((peak[1] - top, peak[2] - left), 2 * REACH)]
 
         def is_compact(peak: Peak) -> bool:
             own = around(peak)
-            return _is_compact(own) or (any_point and (_is_point(own) or (cores and _is_core(own))))
+            is_point = _is_core(own) and (cores or _is_point(own))
+            return _is_compact(own) or (any_point and is_point)
 
         def fit(peak: Peak) -> Patch:
             """Leave a brighter neighbour its pixels, since it may be chosen at the same time."""
-            y, x = divmod(int(around(peak).argmax()), 4 * REACH + 1)
-            return self.fit(peak[1:], rival=(peak[1] + y - 2 * REACH, peak[2] + x - 2 * REACH))
+            own = around(peak)
+            y, x = divmod(int(own.argmax()), 4 * REACH + 1)
+            rival = peak[1] + y - 2 * REACH, peak[2] + x - 2 * REACH
+            return self.fit(peak[1:], rival=rival, is_core=not (_is_compact(own) or _is_point(own)))
 
-        compact = islice(filter(is_compact, peaks), most_sources)
+        compact = islice(filter(is_compact, peaks[:most_peaks]), most_sources)
         return Candidates(peaks, [(peak, fit(peak)) for peak in compact])
+
+    def point_at(self, place: Place) -> Patch | None:
+        """Fit the source at a peak, unless it is neither compact nor the core of a larger one."""
+        around = self._read(place, 2 * REACH)[0]
+        if _is_compact(around):
+            return self.fit(place)
+        return self.fit(place, is_core=True) if _is_point(around) or _is_core(around) else None
 
     def in_region(self, parts: Iterable[tuple[NDArray, Place]], region: SkyCircle) -> list[Patch]:
         """Fit the brightest sources of a region, none of them in another's patch.
@@ -221,6 +256,13 @@ def brightest_of(offers: Sequence[Candidates], lacking: int, image: ImageGeometr
     return [sources[each] for each in peaks if each in sources][:most_sources]
 
 
+def runners_up(offers: Sequence[Candidates], directions: Sequence[Direction]) -> tuple[Place, ...]:
+    """Return those of the whole image's `RUNNERS_UP` highest peaks that are in no patch."""
+    peaks = islice(heapq.merge(*(each.peaks for each in offers)), RUNNERS_UP)
+    taken = [place for each in directions for place in each.patches]
+    return tuple((y, x) for _, y, x in peaks if not _overlaps((y, x), taken))
+
+
 def with_new_directions(
     known: Sequence[Direction],
     patches: list[Patch],
@@ -257,7 +299,8 @@ def with_new_directions(
         taken = [place for each in directions.values() for place in each.patches]
         if fits and len(own.patches) < MAX_PATCHES and not _overlaps(patch.place, taken):
             points, places = own.points + patch.points, (*own.patches, patch.place)
-            directions[name] = replace(own, points=points, patches=places)
+            cores = own.cores + patch.cores
+            directions[name] = replace(own, points=points, patches=places, cores=cores)
     chosen = list(directions.values())
     inside = [each for each in chosen if each.inside]
     if (
@@ -286,8 +329,23 @@ def with_neighbours_apart(
             places = tuple(each for each in host.patches if each != patch.place)
             named[host.name] = replace(host, points=points, patches=places)
             name, (l, m) = unused_name(BRIGHT_PREFIX, named), cosines_of(image, *patch.place)
-            named[name] = Direction(name, l, m, patch.points, (patch.place,))
+            named[name] = Direction(name, l, m, patch.points, (patch.place,), patch.cores)
     return list(named.values())
+
+
+def variable_directions(
+    patches: Sequence[Patch], others: Sequence[Direction], image: ImageGeometry
+) -> list[Direction]:
+    """Return directions for as many of these variable sources as the `others` leave room for."""
+    directions = list(others)
+    for patch in patches:
+        has_room = sum(each.is_variable for each in directions) < MAX_VARIABLE
+        has_room &= sum(each.is_from_search for each in directions) < MAX_OUTSIDE
+        if has_room and not any(_overlaps(patch.place, each.patches) for each in directions):
+            name = unused_name(VARIABLE_PREFIX, (each.name for each in directions))
+            l, m = cosines_of(image, *patch.place)
+            directions.append(Direction(name, l, m, patch.points, (patch.place,), patch.cores))
+    return directions[len(others) :]
 
 
 def sharing_gains(directions: Sequence[Direction]) -> list[list[int]]:

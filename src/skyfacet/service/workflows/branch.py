@@ -126,10 +126,11 @@ def _unwanted_directions(gains: StoredGains | None, new: NewSelfcal) -> tuple[st
         return ()
     band, named = gains.solving.intervals.bands[0], {each.name for each in new.regions}
     others = [each for each in gains.chain.directions if each.name not in named]
-    chosen = [each for each in others if each.is_automatic]
+    chosen = [each for each in others if each.is_automatic and not each.is_variable]
     chosen.sort(key=lambda each: -flux_of(each, band, np.array(band)).mean())
     outside = [each for each in others if not (each.inside or new.strategy.outside)]
-    return tuple(each.name for each in (*chosen[new.strategy.directions :], *outside))
+    variable = [each for each in others if each.is_variable and not new.strategy.directions]
+    return tuple(each.name for each in (*chosen[new.strategy.directions :], *outside, *variable))
 
 
 def require_plain_solves_suit(parent: Run, gains: StoredGains | None, new: NewSelfcal) -> None:

@@ -68,7 +68,7 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
         attempt = _solve_and_subtract(imager, attempt, major_cycle)
         attempt = _with_faint_flares(imager, attempt, major_cycle)
         must_follow = _has_moved_sky(attempt.solves[-1:]) or _gains_hold_a_flare(attempt)
-        must_follow |= _is_giving_back(attempt, lambda found: found.get("variable_sources", 0) > 0)
+        must_follow |= _light_curve_is_unsettled(attempt)
         if major_cycle.is_last and (imager.settings.max_reads or not must_follow):
             break
         if attempt.last.kind == "survey" and not _has_passes(imager, attempt, stage, 1):
@@ -239,6 +239,16 @@ def _has_moved_sky(solves: list[StepOutcome]) -> bool:
 def _gains_hold_a_flare(attempt: Attempt) -> bool:
     """Return whether the last cycle's solves have yet to give back what they took of a flare."""
     return _is_giving_back(attempt, lambda found: "transients" in found)
+
+
+def _light_curve_is_unsettled(attempt: Attempt) -> bool:
+    """Return whether the last solve found a variable source, which too few have measured."""
+
+    def varies(found: safeguards.Figures) -> bool:
+        return found.get("variable_sources", 0) > 0
+
+    still_varies = any(varies(each.statistics) for each in attempt.solves[-1:])
+    return still_varies and _is_giving_back(attempt, varies)
 
 
 def _is_giving_back(attempt: Attempt, measures: Callable[[safeguards.Figures], bool]) -> bool:

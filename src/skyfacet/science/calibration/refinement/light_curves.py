@@ -19,7 +19,7 @@ from skyfacet.science.calibration.gain_table import logarithms_of
 from skyfacet.science.calibration.loudness import mean_levels
 
 _LEAST_VARIANCE = 1e-10  # of a brightness: an exact model leaves rounding
-_MOST_FILLED = 0.25
+MOST_FILLED = 0.25
 """A flare's mean over its peak. A longer rise is left to its direction's light curve, since the
 model holds so much of it that subtracting it too would spoil the next solve."""
 
@@ -51,7 +51,7 @@ def without_flares(
     common = seen * gains[0]  # without any light curves that the directions' own gains hold
     common /= np.median(common, axis=1, keepdims=True).clip(1e-30)
     excess = _flaring_excess(curves / levels, common, weights, is_known)
-    is_brief = excess.mean(axis=1) <= _MOST_FILLED * excess.max(axis=1)
+    is_brief = excess.mean(axis=1) <= MOST_FILLED * excess.max(axis=1)
     excess *= np.c_[is_brief | is_known.any(axis=1)]
     excess *= is_known | ~_are_drowned(sums[present], seen[1:] * excess / (1 + excess))
     more[:, present] = excess * levels[1:] / np.median(gains[0])

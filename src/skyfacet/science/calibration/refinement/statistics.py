@@ -14,7 +14,7 @@ from skyfacet.science.calibration.chain import (
 from skyfacet.science.calibration.refinement.newton import SIGNIFICANT_SIGMAS
 
 _MAX_CHANGE_FOR_BANDPASS = 0.2
-_VARIABLE = 0.05  # rms, of a source's flux
+VARIABLE = 0.05  # rms, of a source's flux
 _STEADY = 0.02  # likewise: the misfit of an early model changes by this much as the Earth turns
 _VARIABLE_SIGMAS = 30.0  # of its changes: the artefacts of fainter ones are too low to be cleaned
 _LEAST_WEIGHT = 1e-12  # of the delays: one channel says nothing of a shift
@@ -71,7 +71,7 @@ class RefinementStatistics(NamedTuple):
     @property
     def variable_sources(self) -> int:
         """The number of directions whose light curves are both large and clear."""
-        return int(np.sum(self._clear_variances[1:] > _VARIABLE**2))
+        return int(np.sum(self._clear_variances[1:] > VARIABLE**2))
 
     def rest_varies(self, antennas: float) -> bool:
         """Return whether the rest of the sky changes by more than so many gains share by chance."""
