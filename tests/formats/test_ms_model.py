@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from casacore.tables import makearrcoldesc, maketabdesc, table
+from casacore.tables import default_ms_subtable, makearrcoldesc, maketabdesc, table
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import MeasurementSet, check_model_target, model, write_model_column
@@ -54,6 +54,23 @@ def test_rows_keep_their_order_and_other_fields_their_model(tmp_path, monkeypatc
         write_model_column(path, predictions(path, gain, field))
         assert_model(path, setups, gains)
         assert contents(path) == (columns | {"MODEL_DATA"}, folders)
+
+
+@pytest.mark.parametrize("has_sources", [False, True])
+def test_no_model_is_written_where_casa_would_prefer_its_virtual_one(tmp_path, has_sources):
+    """CASA 6.7's setjy leaves these keywords, in the table of sources if there is one."""
+    path = build(tmp_path / "a.ms", rows=300, fields=2)
+    with edit(path) as main, default_ms_subtable("SOURCE", str(path / "SOURCE")) as sources:
+        (sources if has_sources else main).putkeyword("definedmodel_field_1", "model_1")
+        if has_sources:
+            main.putkeyword("SOURCE", sources)
+    with pytest.raises(BadInputError, match="delmod"):
+        check_model_target(path, [predictions(path, field=1)[0][0]])
+    with pytest.raises(BadInputError, match="delmod"):
+        write_model_column(path, predictions(path, field=1))
+    write_model_column(path, predictions(path, field=1), "OTHER_DATA")
+    write_model_column(path, predictions(path, field=0))
+    assert_model(path, [PLAIN], [1, 0])
 
 
 @pytest.mark.parametrize("manager", ["StandardStMan", "TiledColumnStMan"])

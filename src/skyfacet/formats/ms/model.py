@@ -40,6 +40,7 @@ from skyfacet.formats.ms.tables import (
     Table,
     data_columns,
     filled,
+    open_subtable,
     read_column,
     segments,
     select,
@@ -230,6 +231,14 @@ class RowSorter:
         self._samples = 0
 
 
+def _has_virtual_model(main: Table, field: int | None) -> bool:
+    """Tell whether CASA has recorded a model for a field, as setjy does without a column."""
+    keywords = set(main.keywordnames())
+    with suppress(RuntimeError), open_subtable(main, "SOURCE") as sources:  # if there is one
+        keywords.update(sources.keywordnames())
+    return f"definedmodel_field_{field}" in keywords
+
+
 def _close_all(files: dict[int, BinaryIO]) -> None:
     for file in files.values():
         with suppress(OSError):  # what a full disk did not take is no longer wanted
@@ -274,6 +283,12 @@ class TargetMeasurementSet:
             if any(abs(math.remainder(each, math.tau)) > _SAME_DIRECTION for each in offsets):
                 raise self._mismatch_error("has another phase centre than")
         self.protect(self._origin.column)
+        if self._column == _COLUMN and _has_virtual_model(self._main, self.field):
+            raise BadInputError(
+                f"{self._main.name()} has a virtual model, which CASA would use in place of "
+                f"MODEL_DATA: remove it with delmod(otf=True, field='{self.field}'), or give "
+                "--to-column."
+            )
 
     def check_antennas(self, names: Sequence[str], sampling: Sampling) -> None:
         """Raise unless antennas have the numbers that they had in `names` and in these rows.
