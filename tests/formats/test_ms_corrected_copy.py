@@ -100,3 +100,15 @@ def test_two_exports_do_not_share_a_draft(tmp_path):
         with pytest.raises(BadInputError, match="Another export"):
             write_corrected_copy(path, tmp_path / "new.ms", wanted)
     assert draft.exists()
+
+
+def test_the_copy_of_a_joined_set_does_not_say_that_it_has_parts(tmp_path):
+    path, new = tmp_path / "a.ms", tmp_path / "new.ms"
+    joined(path)
+    (path / "table.info").write_text(  # as CASA's partition leaves it
+        "Type = Measurement Set\nSubType = CONCATENATED\n\nAxisType = spw\n"
+    )
+    write_corrected_copy(path, new, correction(path, 2))
+    with table(str(new), ack=False) as main:
+        assert main.info()["type"] == "Measurement Set"
+        assert not (main.info()["subType"] + main.info()["readme"]).strip()

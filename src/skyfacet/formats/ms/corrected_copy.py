@@ -79,6 +79,8 @@ def write_corrected_copy(
         kinds = {k: v for k, v in _KINDS.items() if k != "SIGMA_SPECTRUM" or k in main.colnames()}
         _copy_other_columns(select(main, rows), folder, new)
         with adding_columns(folder) as draft:
+            if (info := draft.table.info())["subType"] == "CONCATENATED":  # CASA would seek parts
+                draft.table.putinfo(info | {"subType": "", "readme": ""})
             for name, kind in kinds.items():
                 corrector.target.add_column(draft, name, kind)
                 draft.copy_keywords(name, main, corrector.source if name == "DATA" else name)
