@@ -1,6 +1,8 @@
 """What a cube writes means the same when it is given back as a model."""
 
 import shutil
+from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -8,6 +10,7 @@ from astropy.io import fits
 
 from skyfacet.client import Client
 from skyfacet.client.models import model_named
+from skyfacet.data.contents import Window
 from skyfacet.errors import BadInputError
 from skyfacet.science.deconvolution import Cleaning
 from tests.cubes.truth import IMAGE, SKY, blocks_of, push_blocks
@@ -49,6 +52,21 @@ def test_a_cubes_model_leaves_its_residual_and_fills_only_a_plane_without_data(
         SKY.frequencies
     )
     np.testing.assert_allclose(spectrum[[0, 4, 5, 9, 10, 14, 15]], [1, 1, 1, 0, 0, 0, 3], atol=0.01)
+
+
+@pytest.mark.parametrize("widths", [[8] * 10 + [1] * 10, [1] * 10 + [8] * 10])
+def test_each_channel_keeps_its_plane_where_wide_ones_overlap_narrow_ones(client, tmp_path, widths):
+    hertz = SKY.frequencies[0] + 1e6 * np.cumsum(np.minimum(widths, np.roll(widths, 1)))
+    window = Window(0, tuple(hertz.tolist()), tuple(1e6 * each for each in widths))
+    sky = SimpleNamespace(pointing=SKY.pointing, contents=replace(SKY.contents, windows=(window,)))
+    blocks = [(u, hertz, np.repeat([1, 3], 10) + 0 * v, w) for u, _, v, w in blocks_of()]
+    push_blocks(client, name := f"overlapping-{widths[0]}", sky, blocks)
+    run = client.wait(client.invert(name, IMAGE, channels_out=2, cleaning=CLEANING).id).id
+    client.export_cube(run, tmp_path / "a.fits", ["model"])
+    client.export_planes(run, tmp_path / "b.fits", ["model"])
+    for each in "a-cube-model.fits", "b":
+        planes = model_named(str(tmp_path / each)).terms.powers(hertz).argmax(axis=0)
+        assert planes.tolist() == [0] * 10 + [1] * 10
 
 
 def test_only_the_plane_without_data_is_blank_in_the_cube_of_models(written):

@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, suppress
-from functools import wraps
+from functools import cache, wraps
 from pathlib import Path
 from typing import ParamSpec, TypeVar
 
@@ -159,7 +159,7 @@ def export_planes(
     api: Api, run: str, path: Path, kinds: Sequence[str], progress: Progress | None = None
 ) -> list[Path]:
     """Write a file for each plane's images of these kinds, and return them: see `Client`."""
-    from skyfacet.formats.fits import NO_DATA  # astropy is slow to load
+    from skyfacet.formats.fits import NO_DATA, borders_of  # astropy is slow to load
 
     status = api.status(run)
     names, provenance = names_of(status), status.provenance.model_dump()
@@ -167,11 +167,14 @@ def export_planes(
     stem, suffix = split_name(path)
     is_alone = names.count == 1 and len(names.called(kinds[0])) == 1
     stem = stem.removesuffix("-image") if is_alone else stem
+    axes = cache(lambda: api.planes(run).axes)
 
     def write(which: PlaneProduct) -> Path:
         image = RemoteImage(api, run, name := names.name(which))
         labels = {"run": run, "product": name} | provenance
         labels |= NO_DATA if _is_model_without_data(api, run, image) else {}
+        if which.product.endswith("model"):
+            labels |= borders_of(axes(), [which.plane % names.channels])
         label = ImageMetadata(image.info.beam, labels, image.info.unit)
         place = (
             path if is_alone and name == products[0] else path.with_name(f"{stem}-{name}{suffix}")

@@ -60,6 +60,7 @@ class SpectralModel:
         if not self._kept.any():
             raise BadInputError(f"No plane of {files[0].path} has data: give a model that has.")
         self._frequencies, self._widths = self._frequencies[self._kept], widths[self._kept]
+        self._borders = np.concatenate([each.borders for each in files])[self._kept]
         self.terms, frame = self._choose_terms(), _shared_frame(files)
         if self.terms.count > 1:
             step = float(np.diff(np.sort(self._frequencies)).min())
@@ -121,6 +122,9 @@ class SpectralModel:
         # Halfway between the sub-bands' edges, unless their widths are plainly not meant.
         shifts = -np.diff(widths) / 4
         inner = middles[:-1] + gaps / 2 + np.where(np.abs(shifts) < gaps / 2, shifts, 0)
+        ends, starts = self._borders[order[:-1], 1], self._borders[order[1:], 0]
+        is_stated = (ends == starts) & (middles[:-1] < ends) & (ends < middles[1:])
+        inner = np.where(is_stated, ends, inner)
         edges = np.r_[middles[0], inner, middles[-1]]
         return TaylorTerms(float(middles.mean()), count, edges=tuple(edges.tolist()))
 

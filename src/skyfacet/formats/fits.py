@@ -5,7 +5,7 @@ import math
 import os
 import re
 import warnings
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from datetime import datetime, timedelta
 from pathlib import Path
@@ -16,6 +16,7 @@ from astropy.io import fits
 from astropy.utils.exceptions import AstropyWarning
 from numpy.typing import NDArray
 
+from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.quantities import frequency
 from skyfacet.data.sky import (
     NEARLY_CENTRED,
@@ -27,6 +28,7 @@ from skyfacet.data.sky import (
     direction_text,
     same_centre,
 )
+from skyfacet.data.spectra import MAX_STEPS
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits_axes import Axes
 from skyfacet.formats.output import (
@@ -44,6 +46,7 @@ Role = Literal["model", "mask"]
 _RECORD_BYTES = 2880
 _MJD_ZERO = datetime(1858, 11, 17)
 _PIXELS_PER_READ = 2**22
+_JUST_BELOW = 1 - 1e-13
 _SCALE_TOLERANCE = 1e-9
 _FLUX_UNIT = re.compile(r"(|m|u|k)(?:Jy|JY|jy)(?i:\s*/\s*pix(?:el)?|[ .]pix(?:el)?\^?-1)?")
 _JANSKYS = {"": 1.0, "m": 1e-3, "u": 1e-6, "k": 1e3}
@@ -53,6 +56,25 @@ _CHANNELS_OUT = re.compile(r"-channels-?out\s*(\d+)")
 
 NO_DATA = {"has_data": False}
 """What the provenance of a plane's model gains if the plane had no data. Its pixels are zeros."""
+
+
+def borders_of(axes: PlaneAxes, bands: Sequence[int]) -> dict[str, Any]:
+    """Return what the provenance of a model gains from the sub-bands that its file holds.
+
+    That is the frequency at which each begins, and the last ends. A middle and a width do not show
+    which channels a sub-band had, if those overlap or differ in width.
+    """
+    if axes.alignment or not axes.bands or len(bands) > MAX_STEPS:
+        return {}
+
+    def below(band: int) -> float | None:
+        if not 0 < band < len(axes.bands):
+            return None
+        lower, upper = axes.bands[band - 1 : band + 1]
+        top, bottom = lower.middle + lower.width / 2, upper.middle - upper.width / 2
+        return min(max(top, (top + bottom) / 2), upper.first * _JUST_BELOW)
+
+    return {"border": {str(n): below(band) for n, band in enumerate([*bands, bands[-1] + 1])}}
 
 
 def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str | float]:
@@ -178,6 +200,7 @@ class FitsModel:
     Attributes:
         spectral_frame: That of the frequencies, or "" if they are simply the data's.
         series: If it is from WSClean, or holds planes that Skyfacet cleaned.
+        borders: [plane, 2], in Hz, where each met its neighbours as it was cleaned, or NaN.
     """
 
     def __init__(self, path: str | Path, role: Role = "model", sub_band: bool = False) -> None:
@@ -204,6 +227,8 @@ class FitsModel:
             # WSClean copies the data's frequencies, and calls them topocentric whatever they are.
             self.spectral_frame = "" if "WSCIMGWG" in hdu.header else axes.spectral_frame
             self.series, said = _series_in(hdu.header), provenance_in(hdu.header)
+            edges = [float(said.get(f"border.{n}", "nan")) for n in range(len(self._planes) + 1)]
+            self.borders = np.transpose([edges[:-1], edges[1:]])
             unweighted = hdu.header.get("WSCIMGWG") == 0 or said.get("has_data") == "false"
             self.blank = self._find_blank_planes(unweighted)
             if not (sub_band or self.frequencies[1:]) and self.blank[0]:

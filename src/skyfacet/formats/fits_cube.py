@@ -19,8 +19,8 @@ from astropy.time import Time
 
 from skyfacet.data.planes import PlaneAxes, even_step
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
-from skyfacet.formats.fits import image_header
-from skyfacet.formats.output import ImageMetadata, Piece, atomic_output, checked_pieces
+from skyfacet.formats.fits import borders_of, history_cards, image_header
+from skyfacet.formats.output import MODEL, ImageMetadata, Piece, atomic_output, checked_pieces
 
 _RECORD_BYTES = 2880
 _PIXEL = np.dtype(">f4")
@@ -65,6 +65,9 @@ class FitsCube:
         header["RESTFRQ"] = self.rest_frequency or (middles[0] + middles[-1]) / 2
         if self.lists_beams:
             header["CASAMBM"] = True
+        if self.label.unit == MODEL.unit:
+            borders = borders_of(self.axes, range(self.axes.band_count))
+            header.extend(history_cards(ImageMetadata(provenance=borders)), end=True)
         return header
 
     def tables(self, beams: Sequence[Beam | None]) -> bytes:
