@@ -65,10 +65,10 @@ def test_a_fit_makes_no_false_lines_from_noise_or_beside_a_true_one(count, order
     assert abs(noise - continuum)[profile < 1].max() < 7
 
 
-def fitted_gaussians(count, order, place):
-    """Return lines of 100 sigmas so far along the band, and what a fit leaves of them and noise."""
+def fitted_gaussians(count, order, place, height=100):
+    """Return lines of `height` sigmas so far along the band, and what a fit leaves with noise."""
     places = np.arange(float(count))
-    line = 100 * np.exp(-0.5 * ((places - place * (count - 1)) / (count / 24)) ** 2)
+    line = height * np.exp(-0.5 * ((places - place * (count - 1)) / (count / 24)) ** 2)
     spectra = line[:, None, None] + np.random.default_rng(count).normal(size=(count, 12, 12))
     basis = polynomials(places, order)
     return line, spectra - np.tensordot(basis, fit_continuum(spectra, basis, np.ones(count)), 1)
@@ -100,6 +100,13 @@ def test_a_line_at_one_end_is_no_overshoot_of_an_opposite_one_at_the_other():
     spectra = lines[:, None, None] + np.random.default_rng(3).normal(size=(16, 12, 12))
     errors = abs(np.tensordot(basis, fit_continuum(spectra, basis, np.ones(16)), 1)).max(axis=0)
     assert (errors > 15).mean() < 0.15
+
+
+@pytest.mark.parametrize(("count", "order", "height"), [(16, 2, 10), (24, 2, 10), (32, 5, 100)])
+@pytest.mark.parametrize("place", [0, 1])
+def test_a_line_that_peaks_in_the_last_plane_is_seldom_lost(count, order, height, place):
+    line, left = fitted_gaussians(count, order, place, height)
+    assert (left[line.argmax()] < height / 2).mean() < 0.2  # or 0.3 to 1
 
 
 @pytest.mark.xfail(

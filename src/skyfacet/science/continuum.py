@@ -35,6 +35,8 @@ _LEFT_OUT = 1e-9  # the weight of such a bin, which keeps the fit determined
 _PARTS = 16  # of the band, of which trial fits leave some out
 _MOST_LEVERAGE = 1.0  # the fit's variance at a bin that it lacks, over that of the bin itself
 _OVERSHOOT = 4  # how many more times such a miss counts: see `_cost_of_lines`
+_MOST_OVERSHOOT = 20.0  # times what is left of the line that is to explain it
+_LIKELY_LINE = 2.0  # sigmas of a loose fit's miss at the band's end
 _TINY = np.finfo(float).tiny
 _ODDS = 1e4  # by which such a fit must be likelier than the first
 
@@ -87,7 +89,8 @@ def _steady_fit(
 
     They go back one at a time, as each may show that the next holds a line. A loose fit is about as
     close to any of them, so the first is that which leaves the least to be explained by lines:
-    the likeliest, if it holds only noise.
+    the likeliest, if it holds only noise. If the band's end may hold a line, the bins further in
+    are offered too, since they may steady the fit without it.
     """
     weights, active = np.where(left_out, _LEFT_OUT, 1.0), np.flatnonzero(left_out.any(axis=1))
     while len(active):
@@ -97,7 +100,11 @@ def _steady_fit(
         misses = spectra[active] - _fit(spectra[active], basis, own)[0] @ basis.T
         noise = sigmas[active, None] * np.sqrt(1 + leverages)
         is_doubted = (own < 1) & (leverages > _MOST_LEVERAGE)
-        is_doubted &= ~_in_clear_lines(np.abs(misses) * (own < 1), noise)
+        is_unclear = ~_in_clear_lines(np.abs(misses) * (own < 1), noise)
+        ends = is_doubted & is_unclear & (np.abs(misses) > _LIKELY_LINE * noise)
+        ends[:, 1:-1] = False
+        is_doubted |= scipy.ndimage.binary_propagation(ends, np.ones((1, 3), bool), own < 1)
+        is_doubted &= is_unclear
         pixels, bins = is_doubted.nonzero()
         pulls = (misses / (1 + leverages))[is_doubted, None] * basis[bins]
         changes = np.einsum("pij,pj->pi", covariances[pixels], pulls) @ basis.T
@@ -114,7 +121,7 @@ def _cost_of_lines(misses: Floats, sigmas: Floats, left_out: NDArray[np.bool_]) 
     """Return how unlikely [pixel, bin] misses are, as a logarithm, with Cauchy's long tails.
 
     A fit that has climbed a line overshoots the band's end. So a miss there that is opposite to a
-    line in that half of the band is less likely than any other.
+    line in that half of the band is less likely than any other, unless it dwarfs that line.
     """
     floor = 2 * sigmas[:, None] ** 2 + _TINY
     costs = np.log(floor + misses**2) - np.log(floor)
@@ -123,7 +130,8 @@ def _cost_of_lines(misses: Floats, sigmas: Floats, left_out: NDArray[np.bool_]) 
     for end, half in (0, is_lower), (-1, is_lower[::-1]):
         is_opposite = left_out & half & (misses * misses[:, [end]] < 0)
         opposite = costs.max(axis=1, where=is_opposite, initial=0)
-        total += _OVERSHOOT * np.minimum(costs[:, end], opposite)
+        is_explained = costs[:, end] - opposite < 2 * np.log(_MOST_OVERSHOOT)
+        total += _OVERSHOOT * np.minimum(costs[:, end], opposite) * is_explained
     return total
 
 
