@@ -1,6 +1,6 @@
 # A clean that began from a source list went far below the noise
 
-Script: `list-opens-the-auto-mask`. State: partly fixed.
+Script: `list-opens-the-auto-mask`. State: fixed.
 
 Found by: an independent review of commit 234499e2. 61a1122a has it too.
 
@@ -17,5 +17,5 @@ The two jobs now leave about 0.85 of the noise, and err by about 2.4 and 3.0 sig
 
 **Cost.** One smoothing of each box in each round of such a run. If the thermal noise is overestimated, as beside a bright line in few channels, the run can stop at a higher threshold.
 
-**Not covered.** The ripples still join the sources in one island, so the catalogue marks them all as `blended`.
-`tests/science/test_given_ripples.py::test_the_ripples_do_not_blend_the_catalogues_sources` shows it, as an expected failure.
+**The catalogue.** The ripples also joined the sources in one island, so that all were marked `blended`. Flux is still shared out with the ripples, so no source's own columns change. But the sources are then grouped by the islands of the mask that lacks them.
+In ten random skies, 162 rows had no neighbour within 2.5 beams. Of those, 87 are now listed alone, where 14 were, and 110 are without a list. None of the 87 errs by over 8 sigmas. Filtering the ripples out of the model instead listed 84 alone, and one of them erred by 750 sigmas.

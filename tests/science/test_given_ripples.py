@@ -28,9 +28,6 @@ def test_the_ripples_do_not_open_the_automatic_mask(terms):
     assert 0.55 * NOISE < run.history.outcomes[-1].statistics["rms"] < 1.2 * NOISE
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/list-opens-the-auto-mask.md"
-)
 def test_the_ripples_do_not_blend_the_catalogues_sources(monkeypatch):
     find, found = restore.find_sources, []
     monkeypatch.setattr(restore, "find_sources", lambda *x: found.append(rows := find(*x)) or rows)

@@ -140,7 +140,9 @@ class Restore(ResidualOperation):
                 indices = index_map(scene, pixels, materials.beam, pixel, noise, add_wings)
             cores = [x[scene.box.inner].copy() for x in (pixels, indices) if x is not None]
             model = with_points(scene.model, scene.box.whole, points, facet.job.layout.image)
-            flat = BoxImages(scene.box, scene.residual, model, None, scene.beam)
+            flat = BoxImages(
+                scene.box, scene.residual, model, None, scene.beam, goes_on=self.goes_on
+            )
             find = partial(find_sources, flat, pixels, noise, indices, materials.beam, pixel, least)
             # It is mostly Python, so threads would take turns.
             found = in_child(facet, find, math.inf) if side_by_side else find()

@@ -1,6 +1,7 @@
 """Sharing a model's components among the sources that its restored image shows."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -54,11 +55,16 @@ def separate_sources(
 
     An island that is the sum of its peaks' profiles is shared among them. Otherwise it may hold
     diffuse emission, which joins all that it touches, so those that stand out are taken first.
+
+    A given model's ripples count towards its sources' fluxes, but do not join them in one island.
     """
     width = int(scene.beam / 2) * 2 + 1
-    islands, _ = scipy.ndimage.label(
-        scipy.ndimage.maximum_filter(scene.model_above_noise_mask, width)
-    )
+
+    def numbered(mask: NDArray[np.bool_]) -> NDArray[np.int32]:
+        return np.asarray(scipy.ndimage.label(scipy.ndimage.maximum_filter(mask, width))[0])
+
+    islands = numbered(scene.model_above_noise_mask)
+    without_ripples = numbered(scene.source_mask) if scene.goes_on else islands
     for label, region in enumerate(scipy.ndimage.find_objects(islands), start=1):
         margin = math.ceil(3 * scene.beam)
         y, x = (slice(max(side.start - margin, 0), side.stop + margin) for side in region)
@@ -66,7 +72,17 @@ def separate_sources(
         group = list(island.share_among_peaks(scene.beam, islands[y, x] > 0, scene.residual[y, x]))
         corner = np.array([y.start, x.start])
         sources = group or (*island.take_compact_sources(scene.beam), *island.share_among_cores())
-        yield [each.moved(corner) for each in sources]
+        yield from _by_island((each.moved(corner) for each in sources), without_ripples)
+
+
+def _by_island(
+    sources: Iterable[SourcePixels], islands: NDArray[np.int32]
+) -> Iterable[list[SourcePixels]]:
+    """Group sources by the numbers that `islands` has at their peaks."""
+    groups = defaultdict[int, list[SourcePixels]](list)
+    for each in sources:
+        groups[int(islands[*each.places[np.abs(each.heights).argmax()]])].append(each)
+    return groups.values()
 
 
 class _Island:
