@@ -36,8 +36,9 @@ Seed 3 no longer diverges, but runs out of major cycles and says so. The test is
 
 A later review found a snapshot of 40 degrees that ended at three times its `--threshold`, with no warning. A clean ended once its minor cycles had reached the threshold, but they only estimate the residual. Narrow fields on sparse arrays ended at up to 2.6 times, too.
 
-Restoring measures the true residual. If that has over 1.25 times the threshold, the clean now goes on until a round finds less, and warns if `--nmiter` ends it first. An automatic mask or threshold allows the same higher peak as it does for that warning.
-Every other clean takes the very steps that it took before. One that goes on restores twice, and reads the data once for each further major cycle.
+One more round now measures the true residual. If that has over 1.25 times the threshold, the clean goes on until a round finds less, and warns if `--nmiter` ends it first. An automatic mask or threshold allows the same higher peak as it does for that warning.
+That round stores the model again, and reads no data unless the clean goes on. A clean without `--threshold` takes the very steps that it took before.
+At first restoring did the measuring, which saved that round. But a clean that went on then stored an image for which it had no room reserved, and self-calibration was not covered.
 
 | peak over threshold, and error in sigmas | before | now |
 |---|---|---|

@@ -1,5 +1,7 @@
 """What follows each round of cleaning and each solve."""
 
+from functools import partial
+
 import pytest
 
 from skyfacet.errors import ConflictError
@@ -101,26 +103,28 @@ def test_a_clean_whose_residual_grows_slowly_ends_at_its_best_major_cycle(last, 
     assert len(state.run.warnings) == (model == "model-1")
 
 
-def restored_with_a_peak_of(peak: float, nmiter: int = 4) -> Stepped:
-    """A clean whose first round believes that it has reached the threshold of 0.1."""
-    cleaning = Cleaning(nmiter=nmiter, threshold=0.1)
-    state = Stepped(Clean(data=WHOLE, cleaning_plan=REF, cleaning=cleaning))
-    return state.until("image", converged=1).end(peak=peak)
+CLAIM = {"converged": 1, "threshold": 0.1}
 
 
-def test_a_clean_goes_on_until_the_true_residual_is_near_its_threshold():
-    assert restored_with_a_peak_of(0.12).over
-    state = restored_with_a_peak_of(0.3).until("model-3", converged=1, peak=0.3)
+@pytest.mark.parametrize(
+    "kind", [Clean, partial(SelfCalibrate, stages=())], ids=["invert", "selfcal"]
+)
+def test_a_clean_goes_on_until_the_true_residual_is_near_its_threshold(kind):
+    state = Stepped(kind(data=WHOLE, cleaning_plan=REF, cleaning=Cleaning(threshold=0.1)))
+    while not state.name.endswith("-3"):
+        state = state.end(**CLAIM, peak=0.3)
     assert [state.operation.floor.is_reached(0.01, e, 100) for e in (0.12, 0.13)] == [True, False]
     state = state.end(nothing_to_gain=1, iterations=0, peak=0.11).end(peak=0.11)
     assert state.over and state.name == "image" and not state.run.warnings
-    assert state.run.resolve_product("residual") == "residual-2"
 
 
 def test_it_says_so_if_the_major_cycles_run_out_first():
-    again = restored_with_a_peak_of(0.3, nmiter=2).until("image", converged=1).end(peak=0.2)
-    for state in restored_with_a_peak_of(0.3, nmiter=1), again:
-        assert state.over and [each.split()[-1] for each in state.run.warnings] == ["--nmiter."]
+    state = Stepped(
+        Clean(data=WHOLE, cleaning_plan=REF, cleaning=Cleaning(nmiter=2, threshold=0.1))
+    )
+    state = state.until("image", **CLAIM)
+    assert not state.end(peak=0.12).run.warnings
+    assert [each.split()[-1] for each in state.end(peak=0.13).run.warnings] == ["--nmiter."]
 
 
 def test_a_run_that_other_code_began_is_not_continued():

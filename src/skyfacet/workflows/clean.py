@@ -9,7 +9,7 @@ from skyfacet.operations.base import Dataset, Input, Operation
 from skyfacet.operations.extend import EXTENDED, Extend
 from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.science.deconvolution import MAX_ITERATIONS, Cleaning
-from skyfacet.science.deconvolution.finishing import NoiseFloor, chance_peak
+from skyfacet.science.deconvolution.finishing import UNKNOWN_FLOOR, NoiseFloor, chance_peak
 from skyfacet.science.noise_map import CleaningDepth
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.store import Ref
@@ -34,7 +34,6 @@ OVERSHOT = 1.25
 cycles had reached that. They only estimate the residual, by a PSF that is cut off or sheared."""
 
 _BEFORE_EXTENDING = "unextended-image"
-_PREMATURE = "premature-image"
 
 C = TypeVar("C", bound=Candidate)
 
@@ -87,14 +86,13 @@ class Clean(Workflow):
         cleaner = Cleaner[Candidate](self, history)
         candidate = cleaner.dirty_image(Candidate(model=self.model, gains=self.gains))
         candidate = cleaner.major_cycles(candidate, CLEANING, self.data)
-        restored = cleaner.down_to_threshold(cleaner.restore(candidate))
-        return cleaner.with_a_model(cleaner.no_worse_than_before(restored))
+        return cleaner.with_a_model(cleaner.no_worse_than_before(cleaner.restore(candidate)))
 
     def forecast(self, ahead: Forecaster, candidate: Candidate) -> None:
         """Add the steps that are likely to follow the one under way."""
         ahead.expect("psf", Psf(band_edges=self.band_edges), self.data)
         ahead.expect("dirty", Invert(band_edges=self.band_edges), self.data)
-        if all(e.kind != "restored" or e.name == _PREMATURE for e in ahead.history.outcomes):
+        if all(each.kind != "restored" for each in ahead.history.outcomes):
             ahead.major_cycles(CLEANING, self.cleaning, self.data)
         ahead.image(self.cleaning, self.data)
 
@@ -140,14 +138,14 @@ class Cleaner(Generic[C]):
         dirty = replace(self.imaging(candidate, data), precision=data.precision)
         return self.run(candidate, "dirty", dirty, data)
 
-    def major_cycles(self, candidate: C, series: str, data: Dataset, done: int = 0) -> C:
-        """Clean with fixed gains until the residual converges or diverges, after `done` cycles."""
-        cleaning = self.settings.cleaning
-        for place in range(done, cleaning.nmiter):
+    def major_cycles(self, candidate: C, series: str, data: Dataset) -> C:
+        """Clean with fixed gains, until the residual converges or diverges."""
+        cleaning, allowed = self.settings.cleaning, 0.0
+        for place in range(cleaning.nmiter):
             if not self.may_go_on(candidate, series):
                 break
             label = label_of(series, place)
-            candidate = self.minor_cycle(candidate, label, cleaning, series)
+            candidate = self.minor_cycle(candidate, label, cleaning, series, allowed_peak=allowed)
             round, found = candidate.last, candidate.last.statistics
             if found.get("nothing_to_gain"):
                 break
@@ -159,8 +157,10 @@ class Cleaner(Generic[C]):
                 if not changed and gains_of(candidate.residual) == candidate.gains:
                     break
             candidate = self.make_residual(candidate, f"residual-{label}", data, series)
-            if found["converged"] and self.is_conclusive(round):
+            has_converged = found["converged"] and self.is_conclusive(round)
+            if has_converged and not _claims_threshold(round):
                 break
+            allowed = _allowed_peak(round, found["noise"]) if has_converged else 0.0
         return candidate
 
     def restore(self, candidate: C, name: str = "image", **rival: Any) -> C:
@@ -180,20 +180,6 @@ class Cleaner(Generic[C]):
             self.history.rename(candidate.last, "diverged-image")
             return self.restore(_without_diverged(candidate, last), name, **rival)
         return candidate
-
-    def down_to_threshold(self, restored: C) -> C:
-        """Go on if restoring has found the residual well above the threshold that ended a clean."""
-        cleaning, rounds = self.settings.cleaning, restored.rounds
-        if not (cleaning.threshold and 0 < len(rounds) < cleaning.nmiter):
-            return restored
-        found = rounds[-1].statistics
-        if not found["converged"] or found.get("out_of_iterations") or not _is_above(restored):
-            return restored
-        self.history.rename(restored.last, _PREMATURE)
-        cleaner = _Finisher[C](self.settings, self.history, _allowed_peak(restored))
-        candidate = replace(restored, steps=restored.steps[:-1])
-        candidate = cleaner.major_cycles(candidate, CLEANING, self.settings.data, len(rounds))
-        return self.restore(candidate)
 
     def no_worse_than_before(self, restored: C) -> C:
         """If the residual has grown slowly, restore again from the major cycle that left least."""
@@ -313,12 +299,19 @@ class Cleaner(Generic[C]):
         return operation
 
     def minor_cycle(
-        self, candidate: C, label: str, cleaning: Cleaning, series: str, lag: int = 0
+        self,
+        candidate: C,
+        label: str,
+        cleaning: Cleaning,
+        series: str,
+        lag: int = 0,
+        allowed_peak: float = 0.0,
     ) -> C:
         """Clean the latest residual.
 
         Args:
             lag: After how many major cycles new gains show in the residual; 0 if none are found.
+            allowed_peak: In Jy/beam. A residual with a lower peak is only measured.
         """
         candidate = self.ready_to_clean(candidate, series)
         # A model that is made afresh is shallow, so its noise settles at a level of its own.
@@ -337,6 +330,9 @@ class Cleaner(Generic[C]):
             isinstance(e.operation, MinorCycle) and e.operation.even_if_sparse for e in alike
         )
         fixed = [each for each in alike if each.series == series and not lag]
+        floor = self.noise_floor(candidate, cleaning, series, solves=bool(lag))
+        if allowed_peak:
+            floor = replace(floor or UNKNOWN_FLOOR, allowed_peak=allowed_peak)
         operation = MinorCycle(
             **self._images(candidate),
             cleaning=cleaning,
@@ -344,7 +340,7 @@ class Cleaner(Generic[C]):
             noise_before=before.statistics["noise"] if before else None,
             even_if_sparse=is_far or has_begun,
             damped=any(_has_overshot(*pair, candidate.residual) for pair in pairwise(fixed)),
-            floor=self.noise_floor(candidate, cleaning, series, solves=bool(lag)),
+            floor=floor,
         )
         data = self._cleaning_dataset(candidate)
         return self.run(candidate, f"model-{label}", operation, data, series)
@@ -374,21 +370,6 @@ class Cleaner(Generic[C]):
 
     def _cleaning_dataset(self, candidate: C) -> Dataset:
         return replace(candidate.residual.data, plan=self.settings.cleaning_plan)
-
-
-@dataclass(frozen=True)
-class _Finisher(Cleaner[C]):
-    """Cleans until a round finds the true residual low enough, whatever the minor cycles expect."""
-
-    allowed_peak: float  # Jy/beam
-
-    def is_conclusive(self, round: StepOutcome) -> bool:
-        return bool(round.statistics.get("out_of_iterations"))
-
-    def noise_floor(
-        self, candidate: C, cleaning: Cleaning, series: str, solves: bool
-    ) -> NoiseFloor:
-        return NoiseFloor.below(self.allowed_peak)
 
 
 def quietest_of(steps: list[StepOutcome]) -> StepOutcome | None:
@@ -424,25 +405,27 @@ def _with_any_shortfall(finished: C) -> C:
         return finished
     if found.get("out_of_iterations"):
         return finished.warn("The iterations ran out above the threshold: raise --niter.")
-    if _is_above(finished) and len(finished.rounds_like(last)) >= cleaning.nmiter:
+    if found["converged"] and not _claims_threshold(last):
+        return finished
+    left = finished.last.statistics  # an automatic threshold has fallen since that round began
+    is_above = left["peak"] > _allowed_peak(last, left["noise"])
+    if is_above and len(finished.rounds_like(last)) >= cleaning.nmiter:
         return finished.warn("The major cycles ran out above the threshold: raise --nmiter.")
     return finished
 
 
-def _is_above(restored: Candidate) -> bool:
-    """Return whether an image's residual is clearly above the threshold of its last round."""
-    last = restored.rounds[-1]
-    if last.statistics["converged"] and not cleaning_of(last).threshold:
-        return False
-    return restored.last.statistics["peak"] > _allowed_peak(restored)
+def _claims_threshold(round: StepOutcome) -> bool:
+    """Return whether a round has reached the user's threshold, by its minor cycles' estimate."""
+    found, wanted = round.statistics, cleaning_of(round).threshold
+    has_reached = found["converged"] and not found.get("out_of_iterations")
+    return bool(wanted and has_reached and found.get("threshold") == wanted)
 
 
-def _allowed_peak(restored: Candidate) -> float:
-    last, noise = restored.rounds[-1], restored.last.statistics["noise"]
-    cleaning, slack = cleaning_of(last), OVERSHOT if last.statistics["converged"] else 1
+def _allowed_peak(round: StepOutcome, noise: float) -> float:
+    """Return the highest peak with which a clean may end after this round, given the noise."""
+    cleaning, slack = cleaning_of(round), OVERSHOT if _claims_threshold(round) else 1
     sigmas = max(cleaning.auto_threshold or 0, cleaning.auto_mask or 0)
-    # An automatic threshold has fallen with the noise since that round began.
-    automatic = sigmas and max(NEARLY * sigmas, chance_peak(1, last.data.pixels)) * noise
+    automatic = sigmas and max(NEARLY * sigmas, chance_peak(1, round.data.pixels)) * noise
     return max(slack * cleaning.threshold, automatic)
 
 

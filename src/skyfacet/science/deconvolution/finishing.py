@@ -30,11 +30,6 @@ class NoiseFloor:
     thermal_noise: float  # 0 if it is not known
     allowed_peak: float = 0.0  # a residual with a lower one has reached it, whatever its noise
 
-    @classmethod
-    def below(cls, peak: float) -> "NoiseFloor":
-        """Return the floor that is reached once the residual's peak is lower than this."""
-        return cls(0.0, 0.0, False, 0.0, peak)
-
     def is_reached(self, noise: float, peak: float, pixels: int) -> bool:
         """Return whether a residual has the lowest noise, and no peak that cleaning could remove.
 
@@ -51,3 +46,6 @@ class NoiseFloor:
             return False
         by_chance = chance_peak(noise, pixels)
         return peak <= by_chance or _FALLING * self.peak_before < peak <= _HARMLESS * by_chance
+
+
+UNKNOWN_FLOOR = NoiseFloor(0.0, 0.0, went_deep=False, thermal_noise=0.0)
