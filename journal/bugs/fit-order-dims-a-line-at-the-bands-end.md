@@ -27,20 +27,20 @@ Found by: the measurements of [an earlier fix](fit-order-eats-the-wing-of-a-line
 | Misses of the rarer sign count three times, wherever they are | P Cygni profiles got errors of 27 sigmas instead of 7 |
 | Three sigmas keep a bin out if the doubted bins together are clearly no polynomial | It changed nothing: such a fit passes through the whole line |
 
-**A line that peaks in the last plane** was then lost more often than at 61a1122a, for two reasons. Noise of the opposite sign passed for the cause of an overshoot, so a miss now counts as one only up to 20 times its cause. And at low orders only the last bin was loose, so it alone could go back. The bins further in are now offered too.
-These are the shares of 400 pixels in which the line's flux erred by over a half.
+**A line that peaks in the last plane** was then lost more often than at 61a1122a, for two reasons. Noise of the opposite sign passed for the cause of an overshoot, so a cause of under 3 sigmas now explains only a miss of up to 20 times its size. And at low orders only the last bin was loose, so it alone could go back. The bins further in are now offered too.
+These are the shares of 3,600 pixels in which the line's flux erred by over a half.
 
 | planes, order | height in sigmas | its peak, along the band | 61a1122a | before | now |
 |---|---|---|---|---|---|
-| 16, 2 | 10 | 0 | 3% | 97% | 4% |
-| 24, 2 | 10 | 0 | 0 | 63% | 0 |
-| 32, 5 | 100 | 0 | 6% | 34% | 8% |
-| 32, 5 | 30 | 0 | 28% | 100% | 100% |
-| 16, 2 | 10 | 4% | 6% | 94% | 92% |
-| 32, 5 | 100 | 4% | 18% | 100% | 100% |
-| 32, 5 | 30 | 10% | 70% | 0 | 2% |
+| 16, 2 | 10 | 0 | 4% | 87% | 11% |
+| 24, 2 | 10 | 0 | 0 | 69% | 1% |
+| 32, 5 | 100 | 0 | 9% | 32% | 9% |
+| 32, 5 | 30 | 0 | 34% | 100% | 100% |
+| 16, 2 | 10 | 4% | 10% | 95% | 95% |
+| 32, 5 | 100 | 4% | 16% | 100% | 100% |
+| 32, 5 | 30 | 10% | 71% | 1% | 3% |
 
-Asking that the cause have 2 to 4 sigmas did as well on the third row, but made about 18 of 700 random profiles worse, where this makes 3.
+Asking only that the cause have 2 to 4 sigmas did as well on the third row, but made about 18 of 700 random profiles worse, where this makes 3. The ratio alone let one fit climb a bright line again.
 
 **What is left.** The last plane goes back with the line's wing in it, which costs the 6 to 13% above. A line that peaks in the last plane is lost if it is under six sigmas of the fit that lacks it: at order 5 in 32 planes, one of 30 sigmas keeps nothing.
 Such a spectrum is as close to a polynomial as noise is in some pixels of any image. 61a1122a kept that line on average, with a scatter of 38%, and for the same reason made lines of 72 sigmas from noise. Name such a line with `--line-channels`, as the guide has always asked.

@@ -121,7 +121,8 @@ def _cost_of_lines(misses: Floats, sigmas: Floats, left_out: NDArray[np.bool_]) 
     """Return how unlikely [pixel, bin] misses are, as a logarithm, with Cauchy's long tails.
 
     A fit that has climbed a line overshoots the band's end. So a miss there that is opposite to a
-    line in that half of the band is less likely than any other, unless it dwarfs that line.
+    line in that half of the band is less likely than any other, unless that line is so faint
+    that it may be noise, and the miss dwarfs it.
     """
     floor = 2 * sigmas[:, None] ** 2 + _TINY
     costs = np.log(floor + misses**2) - np.log(floor)
@@ -131,6 +132,7 @@ def _cost_of_lines(misses: Floats, sigmas: Floats, left_out: NDArray[np.bool_]) 
         is_opposite = left_out & half & (misses * misses[:, [end]] < 0)
         opposite = costs.max(axis=1, where=is_opposite, initial=0)
         is_explained = costs[:, end] - opposite < 2 * np.log(_MOST_OVERSHOOT)
+        is_explained |= opposite > np.log1p(_LINE**2 / 2)
         total += _OVERSHOOT * np.minimum(costs[:, end], opposite) * is_explained
     return total
 
