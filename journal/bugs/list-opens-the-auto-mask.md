@@ -17,5 +17,6 @@ The two jobs now leave about 0.85 of the noise, and err by about 2.4 and 3.0 sig
 
 **Cost.** One smoothing of each box in each round of such a run. If the thermal noise is overestimated, as beside a bright line in few channels, the run can stop at a higher threshold.
 
-**The catalogue.** The ripples also joined the sources in one island, so that all were marked `blended`. Flux is still shared out with the ripples, so no source's own columns change. But the sources are then grouped by the islands of the mask that lacks them.
-In ten random skies, 162 rows had no neighbour within 2.5 beams. Of those, 87 are now listed alone, where 14 were, and 110 are without a list. None of the 87 errs by over 8 sigmas. Filtering the ripples out of the model instead listed 84 alone, and one of them erred by 750 sigmas.
+**The catalogue.** The ripples also joined the sources in one island, so that all were marked `blended`. Flux is still shared out with the ripples, so no source's own columns change. But sources now count as blended only if the smoothed model joins them above 3 sigmas. At 1 or 2, components of noise still bridged bright ones.
+In ten random skies, 162 rows had no neighbour within 2.5 beams. Of those, 153 are now listed alone, where 14 were, and 110 are without a list. Of all lone rows, 9% err by over 10 sigmas and 5%, as 10% do without a list. Most of those are pairs that the beam does not resolve.
+Filtering the ripples out of the model changed the fluxes, and parted no more sources.

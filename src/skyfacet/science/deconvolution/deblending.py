@@ -20,6 +20,7 @@ FAINTEST_SOURCE = 5.0
 """The least peak and flux of a listed source, in sigmas. A peak alone may be a neighbour's wing."""
 
 _CORE_LEVEL = 0.02  # of an island's peak: parts that are apart above this are separate sources
+_OVERLAP = 3.0  # sigmas: the sources of a given model are blended if they touch above this
 _ALONE = 0.02  # of a source's flux: if the rest of its island has less, that is its ripples
 _RADII = 1, 1.5, 2, 3, 4  # beams, within which a source may fall to its background
 _LEVELLED = 0.2  # of a source's height: the most that it may fall from its radius to twice that
@@ -59,12 +60,12 @@ def separate_sources(
     A given model's ripples count towards its sources' fluxes, but do not join them in one island.
     """
     width = int(scene.beam / 2) * 2 + 1
-
-    def numbered(mask: NDArray[np.bool_]) -> NDArray[np.int32]:
-        return np.asarray(scipy.ndimage.label(scipy.ndimage.maximum_filter(mask, width))[0])
-
-    islands = numbered(scene.model_above_noise_mask)
-    without_ripples = numbered(scene.source_mask) if scene.goes_on else islands
+    islands, _ = scipy.ndimage.label(
+        scipy.ndimage.maximum_filter(scene.model_above_noise_mask, width)
+    )
+    without_ripples = islands
+    if scene.goes_on:
+        without_ripples, _ = scipy.ndimage.label(scene.smoothed_model_above(_OVERLAP * noise))
     for label, region in enumerate(scipy.ndimage.find_objects(islands), start=1):
         margin = math.ceil(3 * scene.beam)
         y, x = (slice(max(side.start - margin, 0), side.stop + margin) for side in region)

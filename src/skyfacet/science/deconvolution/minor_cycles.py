@@ -153,10 +153,13 @@ class BoxImages:
         """
         if not self.goes_on:
             return self.model_above_noise_mask
+        return self.model_above_noise_mask & self.smoothed_model_above(self.noise)
+
+    def smoothed_model_above(self, level: float) -> NDArray[np.bool_]:
+        """Return where the model passes `level` Jy/beam once a round beam has smoothed it."""
         sigma = self.beam / math.sqrt(2 * HALF_POWER)
         smoothed = scipy.ndimage.gaussian_filter(self.model, sigma)
-        shows = np.abs(smoothed, out=smoothed) > self.noise / (math.tau * sigma**2)
-        return self.model_above_noise_mask & shows
+        return np.asarray(np.abs(smoothed, out=smoothed) > level / (math.tau * sigma**2))
 
     def survey(self, negative: bool) -> ResidualStatistics:
         inner = self.box.inner
