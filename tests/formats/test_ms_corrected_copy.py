@@ -1,10 +1,11 @@
 """A corrected copy has the weights and flags that suit it, and its original is only read."""
 
 import fcntl
+import shutil
 
 import numpy as np
 import pytest
-from casacore.tables import makescacoldesc, table
+from casacore.tables import makescacoldesc, msconcat, table
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import MeasurementSet, check_copy, write_corrected_copy
@@ -12,7 +13,7 @@ from tests.formats.test_ms_corrected import MIXED, WIDE, cells, correction, expe
 from tests.formats.test_ms_model import predictions
 from tests.formats.test_ms_ownership import add_column
 from tests.formats.test_ms_swap import files, held_open, in_one_file, joined, with_virtual_flags
-from tests.support.measurement_sets import PLAIN, build, edit
+from tests.support.measurement_sets import PLAIN, Setup, build, edit
 from tests.support.wsclean import column
 
 
@@ -112,3 +113,21 @@ def test_the_copy_of_a_joined_set_does_not_say_that_it_has_parts(tmp_path):
     with table(str(new), ack=False) as main:
         assert main.info()["type"] == "Measurement Set"
         assert not (main.info()["subType"] + main.info()["readme"]).strip()
+
+
+@pytest.mark.parametrize("in_time", [False, True])
+def test_the_copy_of_a_joined_set_stands_alone_and_leaves_its_parts_unchanged(tmp_path, in_time):
+    (old := tmp_path / "old").mkdir()
+    bands = [Setup(PLAIN.frequencies + n * 1e9 * (not in_time)) for n in (0, 1)]
+    parts = [build(old / f"{n}.ms", [bands[n]], fields=2) for n in (0, 1)]
+    msconcat(list(map(str, parts)), str(path := old / "joined.ms"), in_time)
+    before, new = list(map(files, parts)), tmp_path / "new.ms"
+    rows, names = column(path, "FIELD_ID") == 1, ("UVW", "TIME", "ANTENNA1", "FIELD_ID")
+    wanted = [column(path, each)[rows] for each in names]
+    write_corrected_copy(path, new, correction(path, 2, 1))
+    assert list(map(files, parts)) == before
+    shutil.rmtree(old)
+    for name, values in zip(names, wanted, strict=True):
+        np.testing.assert_array_equal(column(new, name), values)
+    msconcat([str(new)], str(again := tmp_path / "again.ms"))
+    assert MeasurementSet(again).visibilities == MeasurementSet(new).visibilities

@@ -29,7 +29,7 @@ from skyfacet.formats.ms.correcting import (
     check_source,
 )
 from skyfacet.formats.ms.model import Predicted
-from skyfacet.formats.ms.swap import adding_columns, open_to_read, require_room
+from skyfacet.formats.ms.swap import PLAIN_MANAGERS, adding_columns, open_to_read, require_room
 from skyfacet.formats.ms.tables import (
     WEIGHTS,
     Table,
@@ -79,8 +79,7 @@ def write_corrected_copy(
         kinds = {k: v for k, v in _KINDS.items() if k != "SIGMA_SPECTRUM" or k in main.colnames()}
         _copy_other_columns(select(main, rows), folder, new)
         with adding_columns(folder) as draft:
-            if (info := draft.table.info())["subType"] == "CONCATENATED":  # CASA would seek parts
-                draft.table.putinfo(info | {"subType": "", "readme": ""})
+            _forget_parts(draft.table)
             for name, kind in kinds.items():
                 corrector.target.add_column(draft, name, kind)
                 draft.copy_keywords(name, main, corrector.source if name == "DATA" else name)
@@ -124,7 +123,11 @@ def _beside(new: Path) -> Iterator[Path]:
 
 
 def _copy_other_columns(view: Table, folder: Path, new: Path) -> None:
-    """Copy the subtables, and the columns that do not depend on the calibration."""
+    """Copy the subtables, and the columns that do not depend on the calibration.
+
+    Even a deep copy keeps a virtual column virtual, so that it reads and writes the original. If
+    there is one, the copy is given plain storage.
+    """
     left_out = {*_KINDS, *data_columns(view)}
     names = [n for n in view.colnames() if n not in left_out and not n.startswith("SKYFACET_")]
     escaped = ("\\" + "\\".join(name) for name in names)  # or TaQL would read A-B as a difference
@@ -133,10 +136,23 @@ def _copy_other_columns(view: Table, folder: Path, new: Path) -> None:
             explaining_aborts(folder.parent),
             closing(view.query(columns=",".join(escaped))) as chosen,
         ):
-            chosen.copy(str(folder), deep=True, valuecopy=True).close()
+            is_plain = all(each["TYPE"] in PLAIN_MANAGERS for each in chosen.getdminfo().values())
+            stored = {"TYPE": "StandardStMan", "NAME": "Copied", "SPEC": {}, "COLUMNS": names}
+            wanted = {} if is_plain else {"*1": stored}  # casacore crashes if it names only some
+            chosen.copy(str(folder), deep=True, valuecopy=True, dminfo=wanted).close()
     except RuntimeError as error:
         detail = " ".join(str(error).split()).rstrip(".")
         raise BadInputError(f"Cannot write {new} ({detail}): check the disk.") from error
+
+
+def _forget_parts(copy: Table) -> None:
+    """Remove the notes by which CASA would seek a copy's parts, and `msconcat` its original."""
+    if (info := copy.info())["subType"] == "CONCATENATED":
+        copy.putinfo(info | {"subType": "", "readme": ""})
+    for name in "", *copy.colnames():  # the first stands for the table itself
+        for keyword in copy.colkeywordnames(name):
+            if "_ForwardColumn" in keyword:
+                copy.removecolkeyword(name, keyword)
 
 
 def _cells(main: Table, part: CorrectedRows, scale_weights: bool) -> dict[str, NDArray]:

@@ -53,7 +53,7 @@ _RESERVE_BYTES = 2**20
 _COPIED_SAMPLES = 2**22
 _SWAPPING: dict[Path, object] = {}  # by other threads, which the locks of casacore do not exclude
 
-_RENAMING_MANAGERS = {
+PLAIN_MANAGERS = {
     *("StandardStMan", "IncrementalStMan", "StManAipsIO"),
     *("TiledShapeStMan", "TiledColumnStMan", "TiledCellStMan", "TiledDataStMan"),
 }
@@ -154,7 +154,8 @@ def _open_alone(path: Path) -> Iterator[Table]:
         forwarded = any(each["TYPE"].startswith("Forward") for each in main.getdminfo().values())
         if forwarded or main.partnames() != [main.name()]:
             raise BadInputError(
-                f"{path} only refers to other Measurement Sets: write to a deep copy of it."
+                f"{path} only refers to other Measurement Sets: use --copy-to, or write to a deep "
+                "copy that stores every column itself."
             )
         writable = all(os.access(path / name, os.W_OK) for name in ("", "table.dat", _LOCK))
         if not (writable and _LOCK in _descriptors_in(path)):
@@ -184,7 +185,7 @@ def check_swap(main: Table, columns: Columns, room: int) -> None:
             )
     for manager in managers:
         kind, own = manager["TYPE"], set(manager["COLUMNS"])
-        if kind in _RENAMING_MANAGERS or not (replaced := sorted(own & set(columns))):
+        if kind in PLAIN_MANAGERS or not (replaced := sorted(own & set(columns))):
             continue
         if kind not in _COMPRESSING_MANAGERS or not own.issubset(columns):
             raise BadInputError(
@@ -333,7 +334,7 @@ def _retire(main: Table, draft: Draft, columns: Columns) -> None:
             table.renamecol(kept, _numbered(table, kept))
         if name not in main.colnames():
             continue
-        if main.getdminfo(name)["TYPE"] not in _RENAMING_MANAGERS:
+        if main.getdminfo(name)["TYPE"] not in PLAIN_MANAGERS:
             unwanted.add(name)
             if kept:
                 _copy_column(main, name, draft, kept)
