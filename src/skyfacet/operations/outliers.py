@@ -1,5 +1,6 @@
 """A pass that samples the outliers, and tells those that are sky from interference."""
 
+import math
 from dataclasses import dataclass, replace
 from fractions import Fraction
 
@@ -7,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.contents import Contents
 from skyfacet.data.neighbourhoods import neighbourhoods
 from skyfacet.operations.base import (
     Accumulator,
@@ -30,7 +32,8 @@ from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.outliers import spared_limits
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Indices, Samples, draw_sample
 from skyfacet.science.calibration.sky_among_outliers import find_sky, noise_of
-from skyfacet.store import Store
+from skyfacet.state.records import decode
+from skyfacet.store import Store, read
 
 _DENSER = 16  # times as densely as a survey samples the data, since few of them are outliers
 _LEAST_LOST = 0.05  # of its residual, for a sample to count as an outlier
@@ -43,14 +46,15 @@ class MeasureOutliers(Residual):
     Its statistics are in Jy/beam. `outliers_sky`, if there is any, is the brightness that rejecting
     it would take from the image. `outliers_noise` is the noise that the other outliers add to it.
     `outliers_in_doubt` is 1 if the data cannot tell some of that sky from a transmitter.
+    `outliers_may_flare` is 1 if such a burst is not spared, as a transmitter is likelier.
     """
 
     KIND = "outliers"
     MAKES = ()
     CACHED_AS = None
 
-    by_beats: bool = True  # False if the model may hold the outliers, and so would vouch for them
-    confirms: Input | None = None  # beats then count only at times that this earlier pass spared
+    model_has_them: bool = False  # it was fitted to the outliers, and so would vouch for them
+    judged: Input | None = None  # an earlier pass with a better model, whose flares stay spared
 
     @property
     def sub_band_count(self) -> int:
@@ -75,11 +79,10 @@ class MeasureOutliers(Residual):
         return FacetSample(facet, sums, self._measure)
 
     def result(self, gathered: PassResults) -> Result:
-        spared, flux, noise, is_in_doubt = gathered.parts[-1]
+        spared, flux, noise, doubts = gathered.parts[-1]
         weight = float(gathered.counted[0].gridded_weight or 1)
         sky = {"outliers_sky": flux / weight} if flux else {}
-        found = {"outliers_noise": noise / weight, **sky}
-        found |= {"outliers_in_doubt": 1.0} if is_in_doubt else {}
+        found = {"outliers_noise": noise / weight, **sky, **dict.fromkeys(doubts, 1.0)}
         return Result(self._unscaled(gathered).manifest(spared=spared), found)
 
     def _outliers(self, unit: Unit, stored: Chunk, model: Visibilities) -> Chunk:
@@ -95,21 +98,23 @@ class MeasureOutliers(Residual):
 
     def _measure(
         self, facet: Facet, samples: Samples
-    ) -> tuple[tuple[Spared, ...], float, float, bool]:
-        """Return what is to be spared, the weighted sums of the two figures, and any doubt."""
+    ) -> tuple[tuple[Spared, ...], float, float, list[str]]:
+        """Return what is to be spared, the weighted sums of the two figures, and any doubts."""
         known = surveyed_sky(self.survey, facet.store).transients if self.survey else ()
         image, antennas = facet.job.layout.image, self._working_antennas(facet.store)
-        earlier = (self.confirms.read(facet.store).spared or ()) if self.confirms else ()
+        judged = self.judged.read(facet.store).spared if self.judged else None
+        seconds = _dump_seconds(facet.job, facet.store)
         with turn_to_fit(facet):
-            spared, fluxes, is_in_doubt = find_sky(
-                samples, image, coarse_image, known, antennas, None if self.by_beats else earlier
+            spared, fluxes, is_in_doubt, may_lack_flare = find_sky(
+                samples, image, coarse_image, known, antennas, seconds, self.model_has_them, judged
             )
         rate = min(SAMPLES / _count_for(facet.job), 1)  # short baselines have further samples
         even = samples["rank"] < rate
         limits = spared_limits(spared, samples["time"], samples["frequency"])
         rest = samples[even & (np.abs(samples["value"]) >= limits)]
         flux = float(samples["weight"][even] @ fluxes[even] / rate)
-        return spared, flux, noise_of(rest, rate), is_in_doubt
+        doubts = ["outliers_in_doubt"] * is_in_doubt + ["outliers_may_flare"] * may_lack_flare
+        return spared, flux, noise_of(rest, rate), doubts
 
     def _working_antennas(self, store: Store) -> int:
         """Return how many have good gains in an interval, on average, or 0 without gains."""
@@ -117,6 +122,14 @@ class MeasureOutliers(Residual):
             return 0
         good, intervals = gains.summary.solutions - gains.summary.flagged, gains.solving.intervals
         return len(intervals.antennas) * good // intervals.solutions
+
+
+def _dump_seconds(job: Job, store: Store) -> float:
+    """Return the usual time between dumps, in the observation that has the longest."""
+    refs = filter(None, (each.contents for each in job.observation.originals))
+    contents = (decode(Contents, read(store, each)) for each in refs)
+    steps = (np.diff(each.middles or each.dumps) for each in contents)
+    return max((float(np.median(each)) for each in steps if len(each)), default=math.inf)
 
 
 def _sample_of(chunk: Chunk, model: Visibilities, job: Job) -> Samples:

@@ -19,7 +19,6 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration.beats import Origin, are_usual_in_row, origin_of
 from skyfacet.science.calibration.chain import Floats, Visibilities, towards
 from skyfacet.science.calibration.directions import Axis, Spared, Transient
-from skyfacet.science.calibration.outliers import spared_limits
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Imager, Pursuit
 from skyfacet.science.calibration.samples import Indices, Samples, averaged, phasors
 from skyfacet.science.calibration.transients import AXES, MAX_BINS, PEAKS_TRIED, edges_of
@@ -28,6 +27,7 @@ from skyfacet.science.calibration.transmitters import (
     evidence,
     evidence_against_transmitter,
     group_numbers,
+    is_coherent,
 )
 
 _FRUITLESS = 16  # bins of each axis that are imaged and show nothing, before the search ends
@@ -49,6 +49,7 @@ class Findings(NamedTuple):
     spared: tuple[Spared, ...]
     fluxes: Floats  # [sample], Jy towards the source that it is of, or 0 if it is no sky
     is_in_doubt: bool = False  # some of what is spared may be a transmitter's
+    may_lack_flare: bool = False  # a burst is left out, as it is only likelier to be a transmitter
 
 
 def find_sky(
@@ -57,7 +58,9 @@ def find_sky(
     invert: Imager,
     surveyed: Sequence[Transient] = (),
     antennas: int = 0,
-    confirms: Sequence[Spared] | None = None,
+    dump_seconds: float = math.inf,
+    model_has_them: bool = False,
+    judged: Sequence[Spared] | None = None,
 ) -> Findings:
     """Find the bins of time and frequency whose outliers are sky.
 
@@ -67,22 +70,23 @@ def find_sky(
         invert: Makes a rough image.
         surveyed: The lines and flares that have been subtracted. What they leave is spared anyway.
         antennas: How many have data, or 0 if that is not known.
-        confirms: If given, beats count only at the times that these spare.
+        dump_seconds: The usual time from one dump to the next, if that is known.
+        model_has_them: Whether it was fitted to the outliers, so that beats would vouch for any.
+        judged: What a search with a better model has spared. Its verdicts on bursts stand.
     """
     known = [
         Spared(each.axis, each.edges, tuple(_SURVEYED_HEADROOM * abs(f) for f in each.fluxes))
         for each in surveyed
     ]
+    known += [each for each in judged or () if each.axis == "time"]
     if len(outliers) < FEWEST_SAMPLES:
         return Findings(tuple(known), np.zeros(len(outliers)))
-    search = _Search(outliers, image, invert, antennas)
-    if confirms is not None:
-        flares = [each for each in confirms if each.axis == "time"]
-        search.beats_count = spared_limits(flares, outliers["time"], outliers["frequency"]) > 0
+    search = _Search(outliers, image, invert, antennas, dump_seconds, model_has_them)
     for each in surveyed:
         search.spare(search.wave(each.l, each.m))
-    search.run()
-    return Findings((*known, *search.spared), search.fluxes, search.is_in_doubt)
+    search.run(judges_bursts=judged is None)
+    spared = *known, *search.spared
+    return Findings(spared, search.fluxes, search.is_in_doubt, search.may_lack_flare)
 
 
 def noise_of(outliers: Samples, rate: float) -> float:
@@ -127,35 +131,42 @@ class _Bins:
 
 class _Search:
     def __init__(
-        self, outliers: Samples, image: ImageGeometry, invert: Imager, antennas: int
+        self,
+        outliers: Samples,
+        image: ImageGeometry,
+        invert: Imager,
+        antennas: int,
+        dump_seconds: float,
+        model_has_them: bool,
     ) -> None:
-        self._antennas, self.beats_count = antennas, np.ones(len(outliers), bool)
+        self._antennas, self._dump_seconds = antennas, dump_seconds
+        self._model_has_them = model_has_them
         self.spared: list[Spared] = []
-        self.fluxes, self.is_in_doubt = np.zeros(len(outliers)), False
+        self.fluxes, self.is_in_doubt, self.may_lack_flare = np.zeros(len(outliers)), False, False
         self._outliers, self._image, self._invert = outliers, image, invert
         self._sizes, self._phases = np.abs(outliers["value"]), np.sign(outliers["value"])
         self._axes = [_Bins(outliers, axis) for axis in AXES]
         self._left = np.ones(len(outliers), bool)
-        self._doubtful = np.zeros(len(outliers), bool)  # they show a fringe, as a transmitter may
+        self._weak_evidence = np.zeros(len(outliers))  # of a fringe that a transmitter may show
 
-    def run(self) -> None:
+    def run(self, judges_bursts: bool) -> None:
         """Image the bins that have the most outliers, and spare whatever sky they show."""
         for bins in self._axes:
             tries = 1
             fullest = np.argsort([-len(each) for each in bins.members], kind="stable")
             for number in fullest[:_MOST_SEARCHES]:
                 own = bins.members[number]
-                beside = np.concatenate(
-                    bins.members[max(number - _BESIDE, 0) : number + _BESIDE + 1]
-                )
+                around = bins.members[max(number - _BESIDE, 0) : number + _BESIDE + 1]
+                others = np.setdiff1d(np.concatenate(around), own)
+                beside = self._near_in_time(own, others) if bins.axis == "time" else others
                 # By chance / tries^2, all the tries together are hardly likelier than the first.
                 chances = len(_SIGNS) * len(AXES) * tries**2 * self._places(own)
                 for sign, wave in self._waves_in(own[self._left[own]]):
-                    limit = self._limit(bins, own, wave, chances, np.setdiff1d(beside, own))
+                    limit = self._limit(bins, own, wave, chances, beside)
                     if limit and (sign > 0 or self._is_absorption(own, wave, limit)):
                         self.spare(wave)
-                if bins.axis == "time" and (self._left & self.beats_count)[own].all():
-                    self._spare_by_beats(bins, int(number), np.setdiff1d(beside, own))
+                if judges_bursts and bins.axis == "time" and self._left[own].all():
+                    self._judge_burst(bins, int(number), others)
                 tries += bool(self._left[own].all())
                 if tries > _FRUITLESS:
                     break
@@ -212,16 +223,30 @@ class _Search:
         own = np.r_[own, beside[self._left[beside] & (self._sizes[beside] > _AS_LOUD * limit)]]
         own = own[self._sizes[own] < limit]
         against = evidence_against_transmitter(self._outliers[own], self._phases[own], wave[own])
-        self._doubtful[own] |= 0 < against <= needed
+        if against <= needed:
+            self._weak_evidence[own] = np.maximum(self._weak_evidence[own], against)
         return limit if against > needed else 0.0
 
-    def _spare_by_beats(self, bins: _Bins, number: int, beside: Indices) -> None:
-        """Spare a short burst whose beats show a flare, or leave the doubt of its fringe open."""
+    def _near_in_time(self, own: Indices, others: Indices) -> Indices:
+        """Return those that may be of the same burst, since the next bin can be hours away."""
+        times = self._outliers["time"]
+        first, last = times[own].min(), times[own].max()
+        gaps = np.maximum(first - times[others], times[others] - last)
+        return others[gaps < (_BESIDE + 0.5) * (last - first + self._dump_seconds)]
+
+    def _judge_burst(self, bins: _Bins, number: int, others: Indices) -> None:
+        """Spare a short burst if its beats show a flare, or else if one is the likelier cause.
+
+        The `others` are the outliers of the next bins that have any.
+        """
         own = bins.members[number]
         own = own[are_usual_in_row(self._outliers[own], self._sizes[own])]
-        sizes, is_doubtful = self._sizes[own], self._doubtful[own].any()
-        more = np.sum(self._sizes[beside] > _AS_LOUD * np.median(sizes)) / len(own)
-        if len(own) < FEWEST_SAMPLES or round(1 + more) > (_BESIDE if is_doubtful else 1):
+        if len(own) < FEWEST_SAMPLES:
+            return
+        found = self._weak_evidence[own].max()
+        others = others[self._sizes[others] > _AS_LOUD * np.median(self._sizes[own])]
+        most = ((_BESIDE if found else 1) - 0.5) * len(own)
+        if len(self._near_in_time(own, others)) >= most:
             return
         counts = np.bincount(self._outliers["antennas"][own].ravel())
         if counts.sum() ** 2 / (counts @ counts) <= self._antennas / 2:
@@ -229,15 +254,27 @@ class _Search:
         part = self._pursuit(averaged(self._outliers[own]))
         peak = next(((each.l, each.m) for each in part.peaks(1, 0)), (0.0, 0.0))
         origin, _ = origin_of(part, part.samples["run"]["model"], peak)
-        has_fringe = (np.sign(part.left) * part.wave(*peak).conj()).real.mean() > LEAST_SHARE
-        if not (origin is Origin.SKY or (origin is Origin.EITHER and has_fringe)):
-            own = own[self._doubtful[own]]
-        if origin is Origin.TRANSMITTER or not len(own):
-            return
+        if origin is not Origin.SKY or self._model_has_them:
+            cosine = (np.sign(part.left) * part.wave(*peak).conj()).real.mean()
+            fits = origin in (Origin.SKY, Origin.EITHER)
+            if not (fits and cosine > LEAST_SHARE):
+                own = own[self._weak_evidence[own] > 0]
+            if not len(own):
+                return
+            # The best of so many places has about this much evidence in any transmitter.
+            odds = found - math.log(self._places(own))
+            is_likely = odds > (0 if fits else _ODDS / 2)
+            if origin is not Origin.TRANSMITTER:
+                is_likely |= is_coherent(part.samples, cosine)
+            elif not (odds > 0 or is_coherent(part.samples, cosine)):
+                return  # it is not even like a flare under an ionosphere of its own
+            if not is_likely or len(others) >= most:  # as a transmitter is likelier to recur
+                self.may_lack_flare = True
+                return
+            self.is_in_doubt = True
         limit = _HEADROOM * float(self._sizes[own].max())
         self.spared.append(Spared("time", bins.edges[number : number + 2], (limit,)))
         self.fluxes[own], self._left[own] = self._sizes[own], False
-        self.is_in_doubt |= origin is not Origin.SKY
 
     def _pursuit(self, part: Samples) -> Pursuit:
         band = part["frequency"].min(), 2 * part["frequency"].max()  # no spectrum is used

@@ -19,7 +19,11 @@ from skyfacet.science.calibration.closure import has_few_gains, placed_by_closur
 from skyfacet.science.calibration.directions import Axis, PointSource, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.strips import strip_of
-from skyfacet.science.calibration.transmitters import coherence_of, evidence_against_transmitter
+from skyfacet.science.calibration.transmitters import (
+    coherence_of,
+    evidence_against_transmitter,
+    is_coherent,
+)
 
 AXES: tuple[Axis, ...] = "time", "frequency"
 MAX_BINS = 512
@@ -35,7 +39,6 @@ whether errors of phase are ruled out. A single dump averages few of them away."
 
 _COHERENT = 0.5  # of the highest peak, at a flare's true place: errors of 30 degrees leave 0.75
 _WORSE_PHASES = 2.5  # times the variance of the steady sky's: true lines had up to 1
-_RANDOM = 0.3  # the coherence of phases with errors of 63 degrees
 _MANY_ANTENNAS = 20  # whose phases alone show that a flare is no transmitter
 _TELLING_SHARE = 0.1  # of its peak: a fainter bin may hold only errors, and cannot tell its place
 STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
@@ -138,7 +141,7 @@ def _fit(
     are_many = len(np.unique(part.samples["antennas"])) >= _MANY_ANTENNAS
     if not point or (are_many and not part.is_compact(point)):
         return None
-    is_open = origin is not Origin.SKY and not is_corrected
+    is_open = origin is not Origin.SKY and (axis == "time" or not is_corrected)
     is_suspect = origin is Origin.TRANSMITTER or (
         is_open and _has_worse_phases(sky, axis, others, part, point)
     )
@@ -185,12 +188,14 @@ def _has_worse_phases(
 ) -> bool:
     """Return whether a point's phases scatter more than those of the `others`.
 
-    A flare may have worse weather than those, so its phases must also be nearly random.
+    A flare may have worse weather than those, so it is held against the worst that is usual.
     """
+    own = coherence_of(part.samples, part.left, part.wave(point.l, point.m))
+    if axis == "time":
+        return not is_coherent(part.samples, own)
     data = sky.samples["value"][others]
     steady = max(float(np.sign(data * (data - sky.left[others]).conj()).real.mean()), 0)
-    own = coherence_of(part.samples, part.left, part.wave(point.l, point.m))
-    return bool(own < min(steady**_WORSE_PHASES, _RANDOM if axis == "time" else 1))
+    return bool(own < steady**_WORSE_PHASES)
 
 
 def _may_be_by_chance(part: Pursuit, point: PointSource) -> bool:

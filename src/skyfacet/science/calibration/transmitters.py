@@ -22,6 +22,8 @@ _FEWEST_DUMPS, _LASTING_SIGMAS = 4, 3.0  # of their mean, by their own scatter
 _ALIKE = 0.7  # a mean cosine: gains that wander by 25 degrees change even steady phases so much
 _LAGS = 4 ** np.arange(7)
 LEAST_SHARE = 0.4  # likewise: one arm of a Y, or a grating lobe in passing, gives up to a third
+_USUAL_COHERENCE = 0.7  # the mean cosine that errors of 35 degrees leave of a source's fringe
+_FEWEST_TO_TELL = 8  # antennas: on fewer, a transmitter's best peak is as coherent as that
 
 
 def evidence(cosines: Floats, counts: Floats) -> Floats:
@@ -75,6 +77,11 @@ def coherence_of(samples: Samples, values: Visibilities, wave: Visibilities) -> 
     turned = np.sign(values) * wave.conj()
     by_sky = float(turned.real.mean())
     return by_sky / max(_best_cosine(turned, _ends_of(samples)), by_sky, 1e-30)
+
+
+def is_coherent(samples: Samples, cosine: float) -> bool:
+    """Return whether usual errors of gain could leave a source's fringe only this mean cosine."""
+    return bool(cosine > _USUAL_COHERENCE or len(np.unique(samples["antennas"])) < _FEWEST_TO_TELL)
 
 
 def _ends_of(samples: Samples) -> NDArray[np.intp]:

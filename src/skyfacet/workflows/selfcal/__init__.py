@@ -67,7 +67,9 @@ class SelfCalibrate(SelfcalSettings):
         if attempt.last.name != "image":
             attempt = imager.restore(attempt)
         expire_old_images(attempt, imager.series_begun)
-        attempt = surveying.with_transients_told(imager, attempt)
+        attempt = surveying.with_transients_told(
+            imager, comparison.with_doubts_told(imager, attempt)
+        )
         return with_continuum(imager, imager.with_a_model(_with_thermal_warning(imager, attempt)))
 
     def forecast(self, ahead: Forecaster, candidate: Candidate) -> None:

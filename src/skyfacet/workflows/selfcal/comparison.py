@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any
 
-from skyfacet.operations import MeasureOutliers, Residual
+from skyfacet.operations import Invert, MeasureOutliers, Residual
 from skyfacet.operations.base import Dataset
 from skyfacet.science.calibration import judge, safeguards
 from skyfacet.science.calibration.safeguards import Figures, is_at_the_noise
@@ -31,6 +31,10 @@ SKY_AMONG_OUTLIERS = (
 FLARE_IN_DOUBT = (
     "The data cannot tell whether a short burst is a flare or interference, so it stays in the "
     "image. If it is interference, flag its times."
+)
+BURST_LEFT_OUT = (
+    "A short burst may be a flare, but is likelier to be interference, so it is left out of the "
+    "image. If it is a flare, give --outliers 0."
 )
 _INTERFERENCE = "Outliers, such as interference makes, are left out of that image."
 _NO_STEP = 1e-6
@@ -164,6 +168,19 @@ def without_interference(imager: Imager, alone: Attempt) -> Attempt:
     attempt = attempt if is_empty(rounds[-1]) else replace(attempt, model=None)
     attempt = imager.make_residual(attempt, f"residual-{FLAGGED}-0", data, FLAGGED)
     return imager.major_cycles(attempt, FLAGGED, data).warn(_INTERFERENCE)
+
+
+def with_doubts_told(imager: Imager, restored: Attempt) -> Attempt:
+    """Tell the user what this image has of any bursts that the data could not decide."""
+    made, found = restored.residual.operation, set[str]()
+    for step in restored.steps:
+        if isinstance(step.operation, MeasureOutliers):
+            passes = step.result, step.operation.judged
+            found.update(*(e.statistics for e in imager.history.outcomes if e.result in passes))
+    rejects, spares = (made.outliers, made.spared) if isinstance(made, Invert) else (0, None)
+    if "outliers_in_doubt" in found and (spares or not rejects):
+        restored = restored.warn(FLARE_IN_DOUBT)
+    return restored.warn(BURST_LEFT_OUT) if "outliers_may_flare" in found and rejects else restored
 
 
 def figures_of_gains(imager: Imager, attempt: Attempt) -> Figures:
@@ -351,15 +368,12 @@ def _sparing_sky(imager: Imager, attempt: Attempt) -> Attempt:
 
 def _measured(imager: Imager, attempt: Attempt, data: Dataset, series: str) -> Attempt:
     imaging = imager.imaging(replace(attempt, spared=None), data)
-    # Cleaning alone's model holds the outliers, so it may only confirm what a better one has shown.
     measure = MeasureOutliers(**vars(imaging))
     if series == FLAGGED:
-        earlier = (e.result for e in imager.history.outcomes if "outliers_sky" in e.statistics)
-        measure = replace(measure, by_beats=False, confirms=next(earlier, None))
-    attempt = imager.run(attempt, imager.history.unused("outliers"), measure, data, series)
-    is_in_doubt = attempt.last.statistics.get("outliers_in_doubt")
-    is_news = is_in_doubt and FLARE_IN_DOUBT not in attempt.warnings
-    return attempt.warn(FLARE_IN_DOUBT) if is_news else attempt
+        earlier = (e for e in imager.history.outcomes if e.kind == "outliers")
+        better = next((each.result for each in earlier if each.series != FLAGGED), None)
+        measure = replace(measure, model_has_them=True, judged=better)
+    return imager.run(attempt, imager.history.unused("outliers"), measure, data, series)
 
 
 def _sky_may_vary(imager: Imager, attempt: Attempt) -> bool:
