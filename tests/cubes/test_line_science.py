@@ -26,12 +26,7 @@ def test_planes_reach_the_noise_and_keep_their_fluxes(client, sky):
     assert not any(map(misses, found.values())), found
 
 
-STILL_LOST = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/unnamed-lines-lose-their-mean.md"
-)
-
-
-@pytest.mark.parametrize("sample", [samples.SAMPLES, pytest.param(64, marks=STILL_LOST)])
+@pytest.mark.parametrize("sample", [samples.SAMPLES, 64])
 def test_a_line_that_is_neither_named_nor_fitted_keeps_its_flux(sample, monkeypatch):
     monkeypatch.setattr(samples, "SAMPLES", sample)  # a small one imitates large data
     sky = LineSky(11, antennas=20, dumps=12, channels=24)
@@ -39,6 +34,27 @@ def test_a_line_that_is_neither_named_nor_fitted_keeps_its_flux(sample, monkeypa
     residuals = sky.service.residuals(sky.service.selfcal(image=sky.image))
 
     assert abs(sky.error_of("galaxy", residuals)) < LIMITS["galaxy"]
+
+
+class NoisyChannels(LineSky):
+    """It has no line, and three channels whose weights are too high."""
+
+    @cached_property
+    def targets(self):
+        return {}
+
+    @cached_property
+    def _noise(self):
+        return super()._noise * np.where(abs(np.arange(self.channels) - 7) < 2, 1.2, 1)
+
+
+def test_noisy_channels_are_imaged_and_not_taken_for_a_line(monkeypatch):
+    monkeypatch.setattr(samples, "SAMPLES", 64)
+    sky = NoisyChannels(3, antennas=20, dumps=12, channels=24)
+
+    history = sky.service.selfcal(image=sky.image).history
+
+    assert history.has("residual-suspects") and not history.has("psf-continuum")
 
 
 def test_cubes_and_spectra_subtract_a_continuum_that_lacks_unnamed_lines(client):

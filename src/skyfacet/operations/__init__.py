@@ -12,6 +12,7 @@ from skyfacet.errors import UnreadableError
 from skyfacet.operations.average import Average
 from skyfacet.operations.base import Map, Operation, Reduce
 from skyfacet.operations.batches import InvertBatch, JoinBatches
+from skyfacet.operations.contrast import Contrast
 from skyfacet.operations.copy import Copy
 from skyfacet.operations.density import Density
 from skyfacet.operations.extend import Extend
@@ -33,6 +34,7 @@ from skyfacet.store import Store
 OPERATIONS: list[type[Operation]] = [
     AddSources,
     Average,
+    Contrast,
     Copy,
     Density,
     Extend,

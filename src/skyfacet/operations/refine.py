@@ -56,7 +56,7 @@ from skyfacet.science.calibration.directions import (
     Transient,
 )
 from skyfacet.science.calibration.faint_flares import may_hold_a_flare, measured_again
-from skyfacet.science.calibration.faint_lines import as_figures, find_faint_lines
+from skyfacet.science.calibration.faint_lines import as_figures, find_faint_lines, find_suspects
 from skyfacet.science.calibration.flare_hosts import FlareHosts, Sightings
 from skyfacet.science.calibration.gain_sums import find_spans, weights_for_solving
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
@@ -95,6 +95,7 @@ from skyfacet.science.calibration.samples import (
     Samples,
     averaged,
     draw_sample,
+    lacks_most_of,
 )
 from skyfacet.science.calibration.subtraction import Block, Residuals, Subtraction
 from skyfacet.science.calibration.sweep import Singles, Swept
@@ -145,6 +146,7 @@ class _RefinedShard(NamedTuple):
     levels: Floats = np.zeros(0)  # as in `SlowSums`
     may_flare: bool = False  # by the sample of a solve that searches
     lines: list[Span] | None = None  # likewise
+    suspects: Sequence[Span] = ()  # that may be lines, by the sums of all the data
     slow: Floats = np.zeros(0)  # its share of the slow sums, for the last facet
     pools: Sequence[tuple[int, Floats]] = ()  # see `pooled_track`
     flares: Sequence[Floats] = ()  # of each of its blocks: see `without_flares`
@@ -321,6 +323,7 @@ class ChainRefinement:
             ),
             **({"may_flare": 1.0} if last.may_flare else {}),
             **({} if last.lines is None else as_figures(last.lines)),
+            **(as_figures([*last.suspects], "suspect") if last.suspects else {}),
         }
 
     def varying_sky(self, shards: list[Any]) -> SurveyedSky | None:
@@ -519,7 +522,7 @@ class _FacetSums:
         slow = self._whole_slow_sums()
         with turn_to_fit(self._facet):
             bandpasses, sources = self._bandpasses(slow), self._outside_sources(slow)
-            shard = self._with_lines(self._with_flares(shard))
+            shard = self._with_lines(self._with_flares(shard), slow)
             shard = shard._replace(variables=self._variables())
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         changes = (bandpasses[-1] - bandpasses[0]).real
@@ -538,7 +541,10 @@ class _FacetSums:
         may_flare = not refinement.faint_flares and may_hold_a_flare(sample, image)
         return shard._replace(may_flare=may_flare, sightings=refinement.hosts.sightings(sample))
 
-    def _with_lines(self, shard: _RefinedShard) -> _RefinedShard:
+    def _with_lines(self, shard: _RefinedShard, slow: SlowSums) -> _RefinedShard:
+        if lacks_most_of(self._facet.job.observation.accepted.visibilities):
+            middles = self._refinement.solved_bins.middles
+            shard = shard._replace(suspects=find_suspects(middles, *slow.misfits))
         if not len(sample := self._reservoir.kept()):
             return shard
         return shard._replace(lines=find_faint_lines(sample, self._facet.job.layout.image))

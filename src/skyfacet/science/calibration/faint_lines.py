@@ -10,6 +10,7 @@ import scipy
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import Span
+from skyfacet.science.calibration.chain import Floats
 from skyfacet.science.calibration.faint_flares import CLEAR, FEWEST_BINS
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES
 from skyfacet.science.calibration.safeguards import Figures
@@ -18,6 +19,7 @@ from skyfacet.science.calibration.transients import edges_of
 from skyfacet.science.continuum import MAX_BINS, find_lines, polynomials
 
 _MOST_LINED = 2 / 3  # of the bins: the faintest lines beyond that stay in the continuum
+_MOST_SUSPECTS = 4  # runs of bins, which are imaged together
 
 
 def find_faint_lines(residuals: Samples, image: ImageGeometry) -> list[Span]:
@@ -49,16 +51,42 @@ def find_faint_lines(residuals: Samples, image: ImageGeometry) -> list[Span]:
     return list(zip(ends[::2], ends[1::2], strict=True))
 
 
-def as_figures(lines: list[Span]) -> dict[str, float]:
-    """Return the statistics of a solve that has searched, and found these lines."""
-    ends = {f"line_edge_{n}": each for n, each in enumerate(np.ravel(lines).tolist())}
-    return {"lines": len(lines), **ends}
+def find_suspects(frequencies: Floats, rows: Floats, misfits: Floats) -> list[Span]:
+    """Return the runs of bins whose residuals have more power than the rest, the loudest first.
+
+    These sums hold all the data, and so show lines that no sample does. But so does more noise.
+
+    Args:
+        frequencies: [bin], ascending, in Hz.
+        rows: [bin], how many each has.
+        misfits: [bin], the sum of those rows' chi squared.
+    """
+    if np.count_nonzero(used := rows > 0) < FEWEST_BINS:
+        return []
+    edges, numbers = edges_of(frequencies, len(frequencies)).tolist(), np.flatnonzero(used)
+    powers, roots = misfits[used] / rows[used], np.sqrt(rows[used])
+    basis = roots[:, None] * polynomials(frequencies[used], 1)
+    [lit], [clear] = find_lines((roots * powers)[None], basis)
+    raised = scipy.ndimage.binary_propagation(clear & (powers > np.median(powers)), mask=lit)
+    runs = [each for [each] in scipy.ndimage.find_objects(scipy.ndimage.label(raised)[0])]
+    runs = [each for each in runs if each.start and each.stop < len(raised)]  # ends are noisy
+    runs.sort(key=lambda each: -powers[each].max())
+    return [(edges[numbers[e][0]], edges[numbers[e][-1] + 1]) for e in runs[:_MOST_SUSPECTS]]
+
+
+def as_figures(spans: list[Span], kind: str = "line") -> dict[str, float]:
+    """Return the statistics of a solve that has searched, and found these lines or suspects."""
+    ends = {f"{kind}_edge_{n}": each for n, each in enumerate(np.ravel(spans).tolist())}
+    return {f"{kind}s": len(spans), **ends}
+
+
+def spans_of(solve: Figures, kind: str) -> tuple[Span, ...]:
+    """Read back what `as_figures` has written."""
+    ends = [solve[f"{kind}_edge_{n}"] for n in range(2 * int(solve.get(f"{kind}s", 0)))]
+    return tuple(zip(ends[::2], ends[1::2], strict=True))
 
 
 def latest_lines(steps: Iterable[Figures], earlier: tuple[Span, ...]) -> tuple[Span, ...]:
     """Return the lines of the last of these steps to have searched, or else the `earlier` ones."""
-    if not (searches := [each for each in steps if "lines" in each]):
-        return earlier
-    solve = searches[-1]
-    ends = [solve[f"line_edge_{n}"] for n in range(2 * int(solve["lines"]))]
-    return tuple(zip(ends[::2], ends[1::2], strict=True))
+    searches = [each for each in steps if "lines" in each]
+    return spans_of(searches[-1], "line") if searches else earlier

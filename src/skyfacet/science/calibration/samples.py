@@ -96,6 +96,11 @@ def draw_sample(
     return samples
 
 
+def lacks_most_of(visibilities: int) -> bool:
+    """Return whether the sample of a pass over so many has under half of them."""
+    return visibilities > 2 * SAMPLES
+
+
 def averaged(samples: Samples) -> Samples:
     """Put the mean of each sample's run of channels in its place.
 

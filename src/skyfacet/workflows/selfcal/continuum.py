@@ -4,13 +4,19 @@ A model of all the channels holds each line's mean, as the run's image should. S
 would take it from the line. See journal/line-science.md.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
+from skyfacet.data.contents import HIGHEST_FREQUENCY
 from skyfacet.operations import Invert
 from skyfacet.operations.base import Dataset, Operation
+from skyfacet.operations.contrast import Contrast
 from skyfacet.science.calibration import Span
-from skyfacet.science.calibration.faint_lines import latest_lines
+from skyfacet.science.calibration.faint_flares import CLEAR
+from skyfacet.science.calibration.faint_lines import latest_lines, spans_of
+from skyfacet.science.calibration.safeguards import Figures
 from skyfacet.science.calibration.selfcal import CONTINUUM
+from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import gains_of
 from skyfacet.workflows.clean import Cleaner
 from skyfacet.workflows.forecast import label_of
@@ -22,6 +28,7 @@ HAS_FAINT_LINES = (
     f"so --subtract takes the product {CONTINUUM}, which was fitted without their channels."
 )
 _ROUNDS = 2  # each of which reads the data once
+_TRIALS = 2  # reads, that tell whether some channels hold a line
 
 
 @dataclass(frozen=True)
@@ -38,19 +45,74 @@ class _LinelessCleaner(Cleaner[Attempt]):
 
 def with_continuum(imager: Imager, restored: Attempt) -> Attempt:
     """Go on cleaning without the channels of any lines, and keep only that model of it."""
-    settings, history, data = imager.settings, imager.history, imager.settings.data
+    settings, history = imager.settings, imager.history
     lines = latest_lines((each.statistics for each in history.outcomes), settings.inherited_lines)
-    if not (lines and (settings.compares or not settings.stages) and imager.may_read(_ROUNDS)):
+    suspects, is_wanted = _suspects(imager, lines), settings.compares or not settings.stages
+    if not ((lines or suspects) and is_wanted and imager.may_read(_ROUNDS)):
         return restored
-    image, residual = restored.last, restored.residual
+    image = restored.last
     history.rename(image, "early-image")  # a run ends with its image
-    cleaner, density = _LinelessCleaner(settings, history, lines), restored.density_of(residual)
-    side = replace(restored, gains=gains_of(residual))
+    side = replace(restored, gains=gains_of(restored.residual))
+    if suspects and _hold_a_line(imager, side, suspects, lines):
+        lines += suspects
+    beside = _continuum(_LinelessCleaner(settings, history, lines), side) if lines else ()
+    restored = replace(restored, steps=restored.steps[:-1], beside=beside)
+    restored = restored.warn(HAS_FAINT_LINES) if beside else restored
+    return Cleaner[Attempt](settings, history).run(restored, "image", image.operation, image.data)
+
+
+def _continuum(cleaner: _LinelessCleaner, side: Attempt) -> tuple[StepOutcome, ...]:
+    """Return the round that has made that model, unless it diverged."""
+    settings, data = cleaner.settings, cleaner.settings.data
+    density = side.density_of(side.residual)
     side = cleaner.make_psf(side, f"psf-{CONTINUUM}", data, side.gains, CONTINUUM, density)
     for place in range(_ROUNDS):
         side = cleaner.make_residual(side, f"residual-{CONTINUUM}-{place}", data, CONTINUUM)
         side = cleaner.minor_cycle(side, label_of(CONTINUUM, place), settings.cleaning, CONTINUUM)
-    beside = () if cleaner.has_diverged(side, side.rounds[-_ROUNDS]) else (side.last,)
-    restored = replace(restored, steps=restored.steps[:-1], beside=beside)
-    restored = restored.warn(HAS_FAINT_LINES) if beside else restored
-    return cleaner.run(restored, "image", image.operation, image.data)
+    return () if cleaner.has_diverged(side, side.rounds[-_ROUNDS]) else (side.last,)
+
+
+def _suspects(imager: Imager, lines: tuple[Span, ...]) -> tuple[Span, ...]:
+    """Return the frequencies that the last solve found too loud, apart from the known lines."""
+    if not (imager.settings.follows_flares and imager.may_read(_TRIALS + _ROUNDS)):
+        return ()
+    solves = (e.statistics for e in imager.history.outcomes[::-1] if "change" in e.statistics)
+    spans = spans_of(next(solves, imager.settings.inherited_figures), "suspect")
+    return tuple(e for e in spans if not any(low < sum(e) / 2 < high for low, high in lines))
+
+
+def _hold_a_line(
+    imager: Imager, side: Attempt, suspects: tuple[Span, ...], lines: tuple[Span, ...]
+) -> bool:
+    """Return whether the suspects' residual has a clear peak, which the channels beside them lack.
+
+    More noise makes no peak, and an error of the model or of its spectrum makes one in both.
+    """
+    settings, data = imager.settings, imager.settings.data
+
+    def image_of(name: str, left_out: tuple[Span, ...]) -> StepOutcome:
+        cleaner = _LinelessCleaner(settings, imager.history, left_out)
+        imaging = replace(cleaner.imaging(side, data), may_be_empty=True)
+        return cleaner.run(side, f"residual-{name}", imaging, data, CONTINUUM).last
+
+    def measured(name: str, contrast: Contrast) -> Figures:
+        cleaner = Cleaner[Attempt](settings, imager.history)
+        return cleaner.run(side, name, contrast, data, CONTINUUM).last.statistics
+
+    own = image_of("suspects", _all_but(suspects))
+    side = replace(side, beside=(own,))
+    first = found = measured("contrast", Contrast(image=own.result))
+    if first["highest"] > CLEAR * first["spread"]:
+        wider = [(2 * low - high, 2 * high - low) for low, high in suspects]
+        near = image_of("neighbours", _all_but(wider) + suspects + lines)
+        side = replace(side, beside=(own, near))
+        found = measured("contrast-2", Contrast(image=own.result, less=near.result))
+    for each in side.beside:
+        each.expired = True
+    return found["highest"] > max(CLEAR * found["spread"], first["highest"] / 2)
+
+
+def _all_but(spans: Sequence[Span]) -> tuple[Span, ...]:
+    lows, highs = map(sorted, zip(*spans, strict=True))
+    gaps = zip([0.0, *highs], [*lows, HIGHEST_FREQUENCY], strict=True)
+    return tuple((low, high) for low, high in gaps if low < high)
