@@ -10,7 +10,7 @@ from skyfacet.science.calibration.chain import towards
 from skyfacet.science.calibration.directions import Transient
 from skyfacet.science.calibration.outliers import spared_limits
 from skyfacet.science.calibration.samples import SAMPLE
-from skyfacet.science.calibration.sky_among_outliers import find_sky, noise_of
+from skyfacet.science.calibration.sky_among_outliers import Circumstances, find_sky, noise_of
 from skyfacet.science.calibration.transmitters import evidence
 
 IMAGE = ImageGeometry(128, 5e-5)
@@ -49,11 +49,13 @@ class Observed:
         heard = voltages[:, PAIRS[:, 0]] * voltages[:, PAIRS[:, 1]].conj()
         self.samples["value"][where] += jy * np.broadcast_to(heard, SHAPE)[where]
 
-    def spared(self, *surveyed: Transient) -> np.ndarray:
+    def spared(self, *surveyed: Transient, **known) -> np.ndarray:
         sizes = np.abs(self.samples["value"])
         self.samples["run"]["value"], self.samples["run"]["weight"] = self.samples["value"], 1
-        found = find_sky(self.samples[sizes > 0.4], IMAGE, coarse_image, surveyed)
-        self.is_in_doubt = found.is_in_doubt
+        found = find_sky(
+            self.samples[sizes > 0.4], IMAGE, coarse_image, surveyed, Circumstances(**known)
+        )
+        self.is_in_doubt, self.found = found.is_in_doubt, found
         return sizes < spared_limits(found.spared, self.samples["time"], self.samples["frequency"])
 
 
@@ -164,3 +166,46 @@ def test_a_flare_on_few_baselines_is_in_doubt_without_good_gains(degrees, is_in_
     data.add_sky(rows, 5)
     data.samples["value"][rows] *= np.exp(1j * (phases[first] - phases[second]))[:, None]
     assert data.spared()[rows].all() and data.is_in_doubt == is_in_doubt
+
+
+def with_flare(
+    seed: int, antennas: int, degrees: float, steady: float = 0
+) -> tuple[Observed, tuple]:
+    """Give dump 7 of some antennas a flare, with phases that any steady source does not share."""
+    data, own = Observed(seed), PAIRS.max(axis=1) < antennas
+    phases, (first, second) = np.radians(degrees) * data.dice.normal(size=16), PAIRS[own].T
+    data.add_sky((7, own), 5)
+    data.samples["value"][7, own] *= np.exp(1j * (phases[first] - phases[second]))[:, None]
+    data.samples["run"]["model"] = steady
+    return data, (7, own)
+
+
+def test_a_transmitter_at_other_times_is_no_part_of_a_flare():
+    data, flare = with_flare(1, 12, 20)
+    data.samples["value"][np.arange(DUMPS) != 7] = 0  # so no bin lies between them
+    data.add_transmitter(np.s_[:3], 5)
+    spared = data.spared(dump_seconds=1)
+    assert spared[flare].all() and not spared[:3].any()
+
+
+def test_a_flare_with_phases_of_its_own_is_kept_in_doubt():
+    data, flare = with_flare(2, 12, 30, steady=1)
+    assert data.spared()[flare].all() and data.is_in_doubt
+
+
+def test_a_flare_is_kept_in_doubt_beside_a_model_that_cannot_judge_it():
+    data, flare = with_flare(2, 12, 28)
+    assert data.spared(model_has_them=True)[flare].all() and data.is_in_doubt
+
+
+def test_a_flare_that_a_better_model_has_spared_stays_spared():
+    (corrected, _), (data, flare) = with_flare(3, 12, 5), with_flare(3, 12, 80)
+    corrected.spared()
+    assert not data.spared()[flare].any()
+    assert data.spared(judged=corrected.found.spared)[flare].all()
+
+
+def test_a_burst_with_worse_phases_than_the_gains_is_left_out_but_not_in_silence():
+    data, flare = with_flare(4, 10, 50)
+    assert not data.spared()[flare].any() and data.found.may_lack_flare
+    assert data.spared(coherence=0.5)[flare].all() and data.is_in_doubt

@@ -30,8 +30,9 @@ from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
 from skyfacet.science.calibration.chain import Floats
 from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.outliers import spared_limits
+from skyfacet.science.calibration.safeguards import coherence
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Indices, Samples, draw_sample
-from skyfacet.science.calibration.sky_among_outliers import find_sky, noise_of
+from skyfacet.science.calibration.sky_among_outliers import Circumstances, find_sky, noise_of
 from skyfacet.state.records import decode
 from skyfacet.store import Store, read
 
@@ -101,13 +102,10 @@ class MeasureOutliers(Residual):
     ) -> tuple[tuple[Spared, ...], float, float, list[str]]:
         """Return what is to be spared, the weighted sums of the two figures, and any doubts."""
         known = surveyed_sky(self.survey, facet.store).transients if self.survey else ()
-        image, antennas = facet.job.layout.image, self._working_antennas(facet.store)
-        judged = self.judged.read(facet.store).spared if self.judged else None
-        seconds = _dump_seconds(facet.job, facet.store)
+        image, given = facet.job.layout.image, self._circumstances(facet.job, facet.store)
         with turn_to_fit(facet):
-            spared, fluxes, is_in_doubt, may_lack_flare = find_sky(
-                samples, image, coarse_image, known, antennas, seconds, self.model_has_them, judged
-            )
+            found = find_sky(samples, image, coarse_image, known, given)
+        spared, fluxes, is_in_doubt, may_lack_flare = found
         rate = min(SAMPLES / _count_for(facet.job), 1)  # short baselines have further samples
         even = samples["rank"] < rate
         limits = spared_limits(spared, samples["time"], samples["frequency"])
@@ -116,12 +114,19 @@ class MeasureOutliers(Residual):
         doubts = ["outliers_in_doubt"] * is_in_doubt + ["outliers_may_flare"] * may_lack_flare
         return spared, flux, noise_of(rest, rate), doubts
 
-    def _working_antennas(self, store: Store) -> int:
-        """Return how many have good gains in an interval, on average, or 0 without gains."""
+    def _circumstances(self, job: Job, store: Store) -> Circumstances:
+        given = Circumstances(
+            dump_seconds=_dump_seconds(job, store),
+            model_has_them=self.model_has_them,
+            judged=self.judged.read(store).spared if self.judged else None,
+        )
         if not (gains := self.gains.read(store).gains if self.gains else None):
-            return 0
+            return given
         good, intervals = gains.summary.solutions - gains.summary.flagged, gains.solving.intervals
-        return len(intervals.antennas) * good // intervals.solutions
+        return given._replace(
+            antennas=len(intervals.antennas) * good // intervals.solutions,  # on average
+            coherence=coherence({"phase_rms": gains.summary.phase_rms}),
+        )
 
 
 def _dump_seconds(job: Job, store: Store) -> float:

@@ -52,15 +52,25 @@ class Findings(NamedTuple):
     may_lack_flare: bool = False  # a burst is left out, as it is only likelier to be a transmitter
 
 
+class Circumstances(NamedTuple):
+    """What is known of the data and the model from which some outliers came."""
+
+    antennas: int = 0  # that have data, or 0 if that is not known
+    coherence: float = 1.0  # of the solved gains, whose errors a burst's own dump may have kept
+    dump_seconds: float = math.inf  # the usual time from one dump to the next
+    model_has_them: bool = False  # it was fitted to the outliers, so beats would vouch for any
+    judged: Sequence[Spared] | None = None  # with a better model, whose verdicts on bursts stand
+
+
+_NOTHING_KNOWN = Circumstances()
+
+
 def find_sky(
     outliers: Samples,
     image: ImageGeometry,
     invert: Imager,
     surveyed: Sequence[Transient] = (),
-    antennas: int = 0,
-    dump_seconds: float = math.inf,
-    model_has_them: bool = False,
-    judged: Sequence[Spared] | None = None,
+    given: Circumstances = _NOTHING_KNOWN,
 ) -> Findings:
     """Find the bins of time and frequency whose outliers are sky.
 
@@ -69,22 +79,19 @@ def find_sky(
         image: Within which sky is looked for.
         invert: Makes a rough image.
         surveyed: The lines and flares that have been subtracted. What they leave is spared anyway.
-        antennas: How many have data, or 0 if that is not known.
-        dump_seconds: The usual time from one dump to the next, if that is known.
-        model_has_them: Whether it was fitted to the outliers, so that beats would vouch for any.
-        judged: What a search with a better model has spared. Its verdicts on bursts stand.
+        given: What else is known.
     """
     known = [
         Spared(each.axis, each.edges, tuple(_SURVEYED_HEADROOM * abs(f) for f in each.fluxes))
         for each in surveyed
     ]
-    known += [each for each in judged or () if each.axis == "time"]
+    known += [each for each in given.judged or () if each.axis == "time"]
     if len(outliers) < FEWEST_SAMPLES:
         return Findings(tuple(known), np.zeros(len(outliers)))
-    search = _Search(outliers, image, invert, antennas, dump_seconds, model_has_them)
+    search = _Search(outliers, image, invert, given)
     for each in surveyed:
         search.spare(search.wave(each.l, each.m))
-    search.run(judges_bursts=judged is None)
+    search.run(judges_bursts=given.judged is None)
     spared = *known, *search.spared
     return Findings(spared, search.fluxes, search.is_in_doubt, search.may_lack_flare)
 
@@ -131,16 +138,9 @@ class _Bins:
 
 class _Search:
     def __init__(
-        self,
-        outliers: Samples,
-        image: ImageGeometry,
-        invert: Imager,
-        antennas: int,
-        dump_seconds: float,
-        model_has_them: bool,
+        self, outliers: Samples, image: ImageGeometry, invert: Imager, given: Circumstances
     ) -> None:
-        self._antennas, self._dump_seconds = antennas, dump_seconds
-        self._model_has_them = model_has_them
+        self._given = given
         self.spared: list[Spared] = []
         self.fluxes, self.is_in_doubt, self.may_lack_flare = np.zeros(len(outliers)), False, False
         self._outliers, self._image, self._invert = outliers, image, invert
@@ -232,7 +232,7 @@ class _Search:
         times = self._outliers["time"]
         first, last = times[own].min(), times[own].max()
         gaps = np.maximum(first - times[others], times[others] - last)
-        return others[gaps < (_BESIDE + 0.5) * (last - first + self._dump_seconds)]
+        return others[gaps < (_BESIDE + 0.5) * (last - first + self._given.dump_seconds)]
 
     def _judge_burst(self, bins: _Bins, number: int, others: Indices) -> None:
         """Spare a short burst if its beats show a flare, or else if one is the likelier cause.
@@ -249,12 +249,12 @@ class _Search:
         if len(self._near_in_time(own, others)) >= most:
             return
         counts = np.bincount(self._outliers["antennas"][own].ravel())
-        if counts.sum() ** 2 / (counts @ counts) <= self._antennas / 2:
+        if counts.sum() ** 2 / (counts @ counts) <= self._given.antennas / 2:
             return  # most antennas have only strays, and would have seen a flare
         part = self._pursuit(averaged(self._outliers[own]))
         peak = next(((each.l, each.m) for each in part.peaks(1, 0)), (0.0, 0.0))
         origin, _ = origin_of(part, part.samples["run"]["model"], peak)
-        if origin is not Origin.SKY or self._model_has_them:
+        if origin is not Origin.SKY or self._given.model_has_them:
             cosine = (np.sign(part.left) * part.wave(*peak).conj()).real.mean()
             fits = origin in (Origin.SKY, Origin.EITHER)
             if not (fits and cosine > LEAST_SHARE):
@@ -264,9 +264,10 @@ class _Search:
             # The best of so many places has about this much evidence in any transmitter.
             odds = found - math.log(self._places(own))
             is_likely = odds > (0 if fits else _ODDS / 2)
+            is_usual = is_coherent(part.samples, cosine, self._given.coherence)
             if origin is not Origin.TRANSMITTER:
-                is_likely |= is_coherent(part.samples, cosine)
-            elif not (odds > 0 or is_coherent(part.samples, cosine)):
+                is_likely |= is_usual
+            elif not (odds > 0 or is_usual):
                 return  # it is not even like a flare under an ionosphere of its own
             if not is_likely or len(others) >= most:  # as a transmitter is likelier to recur
                 self.may_lack_flare = True

@@ -39,6 +39,7 @@ whether errors of phase are ruled out. A single dump averages few of them away."
 
 _COHERENT = 0.5  # of the highest peak, at a flare's true place: errors of 30 degrees leave 0.75
 _WORSE_PHASES = 2.5  # times the variance of the steady sky's: true lines had up to 1
+_MOST_COMPARED = 2**15  # samples of the steady sky, whose phases are fitted
 _MANY_ANTENNAS = 20  # whose phases alone show that a flare is no transmitter
 _TELLING_SHARE = 0.1  # of its peak: a fainter bin may hold only errors, and cannot tell its place
 STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
@@ -186,13 +187,13 @@ def _has_fan_beam(part: Pursuit) -> bool:
 def _has_worse_phases(
     sky: Pursuit, axis: Axis, others: NDArray[np.bool_], part: Pursuit, point: PointSource
 ) -> bool:
-    """Return whether a point's phases scatter more than those of the `others`.
-
-    A flare may have worse weather than those, so it is held against the worst that is usual.
-    """
+    """Return whether a point's phases scatter more than those of the `others`."""
     own = coherence_of(part.samples, part.left, part.wave(point.l, point.m))
-    if axis == "time":
-        return not is_coherent(part.samples, own)
+    if axis == "time":  # a flare may have worse weather than they
+        some = np.flatnonzero(others)[np.argsort(sky.samples["time"][others])[:_MOST_COMPARED]]
+        data = sky.samples["value"][some]
+        usual = coherence_of(sky.samples[some], data, np.sign(data - sky.left[some]))
+        return not is_coherent(part.samples, own, usual)
     data = sky.samples["value"][others]
     steady = max(float(np.sign(data * (data - sky.left[others]).conj()).real.mean()), 0)
     return bool(own < steady**_WORSE_PHASES)

@@ -79,9 +79,13 @@ def coherence_of(samples: Samples, values: Visibilities, wave: Visibilities) -> 
     return by_sky / max(_best_cosine(turned, _ends_of(samples)), by_sky, 1e-30)
 
 
-def is_coherent(samples: Samples, cosine: float) -> bool:
-    """Return whether usual errors of gain could leave a source's fringe only this mean cosine."""
-    return bool(cosine > _USUAL_COHERENCE or len(np.unique(samples["antennas"])) < _FEWEST_TO_TELL)
+def is_coherent(samples: Samples, cosine: float, of_gains: float) -> bool:
+    """Return whether errors of gain could leave a source's fringe only this mean cosine.
+
+    Those are any usual errors, or ones with twice the variance of gains that have this coherence.
+    """
+    are_few = len(np.unique(samples["antennas"])) < _FEWEST_TO_TELL
+    return are_few or bool(cosine > min(_USUAL_COHERENCE, of_gains**2))
 
 
 def _ends_of(samples: Samples) -> NDArray[np.intp]:

@@ -1,0 +1,41 @@
+"""Whole runs on few antennas, whose bursts of one dump may be flares or transmitters."""
+
+from dataclasses import replace
+
+import pytest
+
+from skyfacet.workflows.selfcal import comparison
+from tests.science.test_no_harm import open_bug
+from tests.support.changing_skies import ChangingCase, Transmitter
+from tests.support.random_skies import Source
+
+FAINT_SKY = Source(20, -30, 0.1), Source(-35, 12, 0.04)
+
+
+def with_burst(case: ChangingCase, signal: str, sigmas: float) -> ChangingCase:
+    burst = Transmitter(signal, sigmas, range(21, 22), range(8))
+    return replace(case, dumps=24, transmitters=(burst,))
+
+
+def test_an_undecided_transmitter_costs_neither_the_gains_nor_a_true_flare():
+    sky = *FAINT_SKY, Source(-20, -30, 0.1, dump=1)
+    case = with_burst(ChangingCase(0, sky, "cored", 14, degrees=15), "nearby", 345)
+    run = case.selfcal()
+    assert run.has_gains and case.noise_and_flux(run)[0] < 1.2
+    assert run.image[34, 44] == pytest.approx(0.1, rel=0.05)
+    assert comparison.FLARE_IN_DOUBT not in run.history.warnings
+
+
+def test_the_survey_takes_no_transmitter_for_a_flare_beside_a_faint_sky():
+    sky = *FAINT_SKY, Source(-20, -30, 0.25, dump=11)
+    case = with_burst(ChangingCase(10, sky, "cored", 14, degrees=4), "wandering", 123)
+    run = case.selfcal()
+    assert case.noise_and_flux(run)[0] < 1.2
+    assert run.image[34, 44] == pytest.approx(0.25, rel=0.05)
+
+
+@open_bug("transmitter-passes-for-sky")
+def test_a_transmitter_whose_phases_fit_a_place_by_chance_stays_out():
+    sky = *FAINT_SKY, Source(-20, -30, 0.1, 3.5, dump=11)
+    case = with_burst(ChangingCase(45, sky, "compact", 16, degrees=4), "wandering", 201)
+    assert case.noise_and_flux(case.selfcal())[0] < 5
