@@ -82,7 +82,7 @@ But it is not alone. A flare passes through the same gains as the steady sky, an
 | 24 transmitters with one phase for each antenna | 0.19 to 1.0 |
 
 Over 0.2 of the fainter signal's power makes a transmitter. Under that it is sky, if the Gaussian also explains the dump. Either verdict must be beyond chance, by an F test on the rows.
-If a flare fits and the steady sky is too faint to tell, the burst is kept, and the run says so. A burst that under half of the antennas hear is not judged, since it can be no flare of that kind.
+If a flare fits and the steady sky is too faint to tell, the burst gets [its likelier cause](#the-likelier-cause), and the run says so. A burst that under half of the antennas hear is not judged, since it can be no flare of that kind.
 
 | tried | what happened |
 |---|---|
@@ -92,8 +92,30 @@ If a flare fits and the steady sky is too faint to tell, the burst is kept, and 
 | taking a resolved flare at its image's peak | On ten antennas that was a sidelobe, and the flare moved 47 pixels. The fit now gives the place, if that halves the misfit |
 | dropping the older test where the beats say "transmitter" | Not done. An ionosphere can give a true flare gains of its own, and on many antennas its fringe still vouches for it |
 
+## The likelier cause
+
+At first every burst that the beats left open was kept. We then gave the search 200 flares and 200 transmitters of one dump, on 8 to 16 antennas, with errors of 15 to 35 degrees and mostly faint steady skies.
+It kept 28 of the flares in doubt, and 65 of the transmitters. Those [ruined their runs](bugs/undecided-transmitter-costs-the-gains.md).
+
+Their fringes differ, though not surely. A transmitter's best peak seldom has more evidence than the logarithm of the number of places, and a flare's mean cosine is that of the gains.
+So an undecided burst is kept if it passes either of these tests, and the run warns in both cases.
+
+| test | limit |
+|---|---|
+| its evidence against a transmitter | that logarithm. It needs 2.5 more if no flare fits its beats, or if they give it gains of its own |
+| its mean cosine, unless it has gains of its own | 0.7, or what twice the variance of the solved phases would leave, if that is less. On under eight antennas any will do, since a transmitter reaches 0.7 there |
+
+The survey uses the second test too, where it had a limit of 0.3.
+
+| other ways | what happened |
+|---|---|
+| the first test alone | By the figures of that trial, it would drop 5 of the 28 flares |
+| a mean cosine of 0.7, whatever the gains | Three more skies of 60 lost their transmitter. But with errors of 45 degrees it dropped three flares of 12 that had been kept, and the present rule drops one |
+| judging the gains without the burst, and cleaning it in afterwards | Not built. The solves already leave it out. It would save the gains, but leave the image with every undecided transmitter, which gave up to 468 times the noise |
+| leaving out every undecided burst | Not built. It would drop all 28 flares |
+
 ## What the data cannot decide
 
 One dump of n baselines has n phases. A burst with random ones fits some place in the image about as well as a flare whose gains are wrong, if n is small.
 With errors of 30 degrees on each antenna the mean cosine is 0.76, and each baseline gives evidence of 0.72. So 15 baselines give 11, and the best of a few thousand places reaches about 9 by chance.
-`test_a_flare_on_few_baselines_needs_good_gains` shows both sides. The survey's own rule, which asks one point to explain the loudness, may still find such a flare.
+`test_a_flare_on_few_baselines_is_in_doubt_without_good_gains` shows both sides. The survey's own rule, which asks one point to explain the loudness, may still find such a flare.
