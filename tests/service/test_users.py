@@ -383,17 +383,29 @@ def test_an_ingest_that_merely_rests_leaves_its_follower_its_room(service, free_
     assert free_bytes() > 8 * 512**2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/follower-stops-an-ingest-in-step.md"
-)
 def test_the_room_of_dropped_batches_goes_only_to_their_ingest(service, free_bytes, clock):
     service.add_node()
     client = service.client
     followed, archive = client.open("obs", NEW), client.open("archive", NEW)
     following(service, 256)
     before = fill(client, archive)
-    client.put_chunk(followed, 0, SIMULATION.chunk(0))
+    for index in range(12):
+        client.put_chunk(followed, index, SIMULATION.chunk(0))
     assert fill(client, archive) <= before + 1
+
+
+def test_that_room_is_used_up_before_any_that_another_follower_needs(service, free_bytes, clock):
+    service.add_node()
+    client, runs = service.client, Runs(service.catalog, service.store)
+    followed, archive = client.open("obs", NEW), client.open("archive", NEW)
+    image = replace(IMAGE, size=448, pixel=IMAGE.pixel / 4)
+    new = NewInvert(owner="x", observation="obs", image=image, psf=True, follow=True)
+    client.submit("larger", new)
+    assert not following(service, 160).warnings
+    fill(client, archive)
+    for index in range(4):
+        client.put_chunk(followed, index, SIMULATION.chunk(0))
+    assert runs.get("run").drops_batches and runs.get("larger").room_bytes is None
 
 
 def test_a_follower_gives_its_ingest_no_more_than_that_lacks(service, free_bytes, clock):

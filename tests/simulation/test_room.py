@@ -191,11 +191,14 @@ def a_cube_follows_an_ingest(desk: Desk, lacking: str) -> None:
             ingest.send(index)
             store.leave_room(None if "quota" in lacking else kept_bytes(latest["run"]))
             time.sleep(STILL_SECONDS)
-        granted = granted_bytes(latest["run"])
+        granted, kept = granted_bytes(latest["run"]), kept_bytes(latest["run"])
         desk.cluster.request(upload)
         time.sleep(10)
-        left = (images, images) if "quota" in lacking else (granted, granted - RESULT)
-        assert (latest["run"].stored_bytes, granted_bytes(latest["run"])) == left
+        run = latest["run"]
+        if "quota" in lacking:
+            assert run.stored_bytes == granted_bytes(run) == images
+        else:  # but for the rounding of its padding
+            assert run.stored_bytes == granted and kept - kept_bytes(run) - RESULT in (0, 1)
         store.leave_room(None)
         ingest.send(15)
     ingest.seal()
@@ -273,6 +276,39 @@ def an_ingest_needs_the_room_of_batches(desk: Desk, is_gridding: bool) -> None:
 @pytest.mark.parametrize("is_gridding", [False, True])
 def test_a_follower_gives_its_batches_room_to_its_ingest(is_gridding: bool) -> None:
     play(an_ingest_needs_the_room_of_batches, 2, is_gridding)
+
+
+def batches_are_deleted_in_a_full_store(desk: Desk, crashes: bool) -> None:
+    ingest, store, latest = Ingest(desk), desk.cluster.store, desk.judge.latest
+    deleting, chunk = list[None](), RESULT // 8
+
+    def interrupt(write: Write) -> None:
+        if write.verb == "delete" and "/tiles/" in write.key and not deleting:
+            deleting.append(None)
+            write.sender.kill() if crashes else write.sender.pause(3)
+
+    def give() -> bool:
+        return desk._ask(lambda api: _free_room(api, "live", chunk, CLUSTER))
+
+    for index in range(3):
+        ingest.send_a_batch(index)
+    time.sleep(10)
+    store.on_send.append(interrupt)
+    store.leave_room(kept_bytes(latest["run"]))
+    assert give()
+    desk.wait(lambda: deleting)
+    give()
+    desk.wait(lambda: latest["run"].beginnings and not stored(desk, "runs/run/tiles/"), 200)
+    assert 8.5 * RESULT < granted_bytes(latest["run"]) < 9 * RESULT
+    store.leave_room(None)
+    ingest.send(*range(16))
+    ingest.seal()
+    assert ingest.require_right() == ["image"] and latest["run"].room_bytes is None
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_the_room_of_deleted_batches_is_kept_for_their_ingest(crashes: bool) -> None:
+    play(batches_are_deleted_in_a_full_store, 2, crashes)
 
 
 def a_crash_leaves_orphans(desk: Desk, kind: str, victim: str) -> None:

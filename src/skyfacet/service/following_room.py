@@ -19,10 +19,9 @@ from skyfacet.operations.base import PIXEL_BYTES
 from skyfacet.service.context import Context
 from skyfacet.state.quotas import Usage
 from skyfacet.state.records import Run
-from skyfacet.state.room import RETRY_SECONDS, granted_bytes
+from skyfacet.state.room import RETRY_SECONDS, grant_after_giving, granted_bytes
 from skyfacet.state.runs import is_following
 from skyfacet.state.users import CLUSTER, User
-from skyfacet.workflows.following import JOINED_AT_ONCE
 
 STILL_SECONDS = 20.0
 """An ingest that takes nothing for so long, while another is refused, is held up by that one.
@@ -66,9 +65,10 @@ def take_room_for_upload(
 
 
 def _free_room(context: Context, name: str, size: int, user: User) -> bool:
-    """Free the room of batches, which a run can do without, or else just what the upload lacks.
+    """Free just what the upload lacks, since anybody could take any more.
 
-    Anybody could take any more. None is freed unless it is enough, as on a disk that others filled.
+    A run that can do without the room gives first, as one that drops its batches can. None is freed
+    unless it is enough, as on a disk that others filled.
     """
 
     def is_enough(runs: list[Run]) -> bool:
@@ -79,10 +79,13 @@ def _free_room(context: Context, name: str, size: int, user: User) -> bool:
         return False
     if not is_enough(held_up := list(_held_up(context, followers, name, user))):
         return False
-    if not _shrink(context, held_up, _without_batches):
-        lacking = math.ceil(max(size, -context.room.left(size)))
-        largest = max(held_up, key=granted_bytes)
-        _shrink(context, [largest], partial(_with_room, granted_bytes(largest) - lacking))
+    if not any(map(_surplus, held_up)):
+        _shrink(context, held_up, _without_batches)
+        held_up = list(map(_without_batches, held_up))
+    able = (run for run in held_up if _with_room(0, run) != run)
+    if giver := max(able, key=lambda run: (_surplus(run), granted_bytes(run)), default=None):
+        grant = grant_after_giving(giver, max(size, -context.room.left(size)))
+        _shrink(context, [giver], partial(_with_room, grant))
     return True
 
 
@@ -156,14 +159,28 @@ def _is_in_batches(run: Run) -> bool:
 
 
 def _without_batches(run: Run) -> Run:
-    if run.drops_batches or not _is_in_batches(run):
-        return run
-    room = run.agenda.held_bytes + run.stored_bytes // (1 + JOINED_AT_ONCE)
-    return replace(run, drops_batches=True, room_bytes=room)
+    """Have a run delete its batches. It keeps their room, to give out as its ingest needs it."""
+    return replace(run, drops_batches=True) if _is_in_batches(run) else run
+
+
+def _surplus(run: Run) -> int:
+    """Return what is left of the room that a run had for the batches which it has given up."""
+    needed = max(_least_grant(run), 0 if run.drops_batches else run.stored_bytes)
+    return max(granted_bytes(run) - needed, 0)
+
+
+def _least_grant(run: Run) -> int:
+    """Return the room that a follower cannot give now: one image's, and that of any batches.
+
+    While they are being deleted, the account counts them twice, so an upload seems to lack more.
+    """
+    is_deleting = run.steps_done and not run.agenda.held_bytes
+    if _is_in_batches(run) and (is_deleting or not run.drops_batches):
+        return granted_bytes(run)
+    return run.agenda.held_bytes + PIXEL_BYTES * run.provenance.settings["image"]["size"] ** 2
 
 
 def _with_room(size: int, run: Run) -> Run:
-    """Reduce the grant of a run that waits for the seal, to no less than one image."""
-    size = max(size, PIXEL_BYTES * run.provenance.settings["image"]["size"] ** 2)
-    is_less = size < granted_bytes(run) and not _is_in_batches(run)
-    return replace(run, room_bytes=size) if is_less else run
+    """Reduce a follower's grant towards this size."""
+    size = max(size, _least_grant(run))
+    return replace(run, room_bytes=size) if size < granted_bytes(run) else run

@@ -51,7 +51,7 @@ from skyfacet.state.records import (
 )
 from skyfacet.state.room import grant_for_plan, granted_bytes
 from skyfacet.state.rules import own_rules
-from skyfacet.state.run_keys import pieces_folder
+from skyfacet.state.run_keys import pieces_folder, tiles_folder
 from skyfacet.state.runs import (
     ACTIVE,
     Runs,
@@ -61,6 +61,7 @@ from skyfacet.state.runs import (
     receipt_key,
     step_key,
     with_final_state,
+    without_batch_images,
     write_document,
 )
 from skyfacet.store import Ref, delete_many, read
@@ -345,6 +346,9 @@ class FencedRun:
             every = tuple(range(before.agenda.step_number))
             lost = every if drops_parts else self._runs.lost_steps(before)
         parts = self._runs.stored_parts(before.id) if drops_parts else []
+        keeps_grant = before.drops_batches and new.awaits_ingest  # which its ingest alone may take
+        if keeps_grant and parts:
+            self._delete_batches(parts)
 
         def change(run: Run) -> Run:
             if not (run.provisional or run.must_begin_again or run.is_unchecked):
@@ -357,7 +361,7 @@ class FencedRun:
                 new,
                 agenda=replace(new.agenda, abandoned=abandoned, held_bytes=held),
                 stored_bytes=new.stored_bytes + held,
-                room_bytes=granted if granted < new.stored_bytes + held else None,
+                room_bytes=granted if keeps_grant or granted < new.stored_bytes + held else None,
                 rules=own_rules(),
                 clearings=run.clearings,
                 beginnings=run.beginnings + (run.started is not None),
@@ -376,6 +380,12 @@ class FencedRun:
         self._commit(change, ends_wait=True, spent=receipts, also=ticket)
         self.delete(refs_in(before.checkpoints))
         delete_many(self.store, parts)
+
+    def _delete_batches(self, parts: list[str]) -> None:
+        """Delete dropped batches' images, after a commit that keeps their room for the run."""
+        self._commit(lambda run: without_batch_images(run) if run.drops_batches else run)
+        tiles = tiles_folder(self.run.id)
+        delete_many(self.store, [key for key in parts if key.startswith(tiles)])
 
     def require_batches_kept(self) -> None:
         """Raise `StepEndedError` if the run's ingest has told it to drop its batches."""

@@ -9,6 +9,7 @@ of what they store, so whoever has most is stopped first.
 import math
 import threading
 import time
+from bisect import bisect_right
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
@@ -106,6 +107,12 @@ def kept_bytes(run: Run) -> int:
     Its checkpoints go when their step ends, so the later steps can have their room.
     """
     return unwritten_bytes(run) - _lent_bytes(run) + overhead_bytes(run)
+
+
+def grant_after_giving(run: Run, size: float) -> int:
+    """Return the largest grant with which `size` bytes less are kept for a run, or else 0."""
+    grants, kept = range(1, granted_bytes(run)), kept_bytes(run) - size
+    return bisect_right(grants, kept, key=lambda each: kept_bytes(replace(run, room_bytes=each)))
 
 
 def _still_to_store(run: Run, held: float) -> int:

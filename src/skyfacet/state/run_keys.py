@@ -21,6 +21,10 @@ def pieces_folder(run_id: str) -> str:
     return f"{folder(run_id)}pieces/"
 
 
+def tiles_folder(run_id: str) -> str:
+    return f"{folder(run_id)}tiles/"
+
+
 def unfinished_folder(run_id: str) -> str:
     return f"{folder(run_id)}unfinished/"
 

@@ -104,12 +104,18 @@ def bytes_written(run: Run) -> int:
     return run.agenda.held_bytes + round(by_receipts)
 
 
+def without_batch_images(run: Run) -> Run:
+    """Return a record that neither names the images of any batches, nor counts them as written."""
+    batches = tuple(step.name for step in run.steps if step.kind == BATCH and step.manifest)
+    if not batches:
+        return run
+    expired = tuple(dict.fromkeys((*run.agenda.expired, *batches)))
+    return replace(run, agenda=replace(run.agenda, expired=expired, held_bytes=0))
+
+
 def with_final_state(run: Run, state: RunState, now: float | None = None) -> Run:
     """Return the record in a final state. It now counts for only what it has stored."""
-    batches = tuple(step.name for step in run.steps if step.kind == BATCH and step.manifest)
-    if batches and state != "complete":
-        expired = tuple(dict.fromkeys((*run.agenda.expired, *batches)))
-        run = replace(run, agenda=replace(run.agenda, expired=expired, held_bytes=0))
+    run = run if state == "complete" else without_batch_images(run)
     run = replace(run, state=state, finished=now or time.time(), stored_bytes=bytes_written(run))
     keeps_receipts = run.kind != "regroup" and run.saved_progress > 0  # see `Runs.sweep`
     return replace(
