@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from skyfacet.api.schemas import BusyError, NewDelivery, NewInvert, NewModel
+from skyfacet.api.schemas import BusyError, NewDelivery, NewInvert, NewModel, NewSelfcal
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model, upload_model
@@ -527,7 +527,7 @@ def test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit(s
         admin.invert("obs", replace(IMAGE, size=768, pixel=IMAGE.pixel / 6), psf=True)
     with pytest.raises(UnavailableError, match="no room"):  # for the mean of its sub-bands
         admin.invert("obs", replace(IMAGE, size=640, pixel=IMAGE.pixel / 5), channels_out=2)
-    image = replace(IMAGE, size=512, pixel=IMAGE.pixel / 4)
+    image = replace(IMAGE, size=448, pixel=IMAGE.pixel / 4)
     deep = NewInvert(
         owner="ann", observation="obs", image=image, cleaning=Cleaning(niter=1000, spectral_terms=1)
     )
@@ -537,17 +537,30 @@ def test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit(s
     assert read_account(Runs(service.catalog, service.store)).spare() >= 0
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/accepted-runs-that-cannot-fit.md",
-)
-def test_nor_may_an_admin_try_a_clean_that_would_not_fit_if_it_ended_at_once(service, free_bytes):
+@pytest.mark.parametrize("size", [576, 512], ids=["no restored image", "no residual"])
+def test_nor_may_an_admin_try_a_clean_that_would_not_fit_if_it_ended_at_once(
+    service, free_bytes, size
+):
     service.add_node()
     service.simulate(streamed=True)
-    image, service.client.connection.patience = replace(IMAGE, size=576, pixel=IMAGE.pixel / 5), 0
+    image, service.client.connection.patience = replace(IMAGE, size=size, pixel=IMAGE.pixel / 5), 0
     with pytest.raises(UnavailableError, match="no room"):
         service.client.invert("obs", image, cleaning=Cleaning(niter=1000, spectral_terms=1))
+
+
+@pytest.mark.parametrize("kind", ["cube", "selfcal"])
+def test_the_least_room_of_a_run_includes_its_last_step(service, kind):
+    service.add_node()
+    service.simulate(streamed=True)
+    common = {"owner": "ann", "observation": "obs", "image": IMAGE}
+    cube = NewInvert(**common, channels_out=4, cube=True, psf=True, common_beam=True)
+    context = Context(service.catalog, service.store, Limits())
+    new = cube if kind == "cube" else NewSelfcal(**common, cleaning=Cleaning(spectral_terms=1))
+    made = admission.quick_submission(context, "run", new)
+    if kind == "cube":
+        assert made.least_bytes == made.run.stored_bytes
+    else:  # the PSF, the dirty image, a residual with its gains, and the restored image
+        assert made.least_bytes // (4 * IMAGE.size**2) == 4
 
 
 def test_such_a_run_leaves_others_the_room_that_it_does_not_need_yet(service, free_bytes):

@@ -11,7 +11,6 @@ from typing import Any
 import msgspec
 
 from skyfacet.errors import ConflictError
-from skyfacet.operations import MinorCycle
 from skyfacet.operations.base import Map, Rewrite
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import HeldResult, QueueEntry, Run, Step, decode, encode
@@ -19,13 +18,14 @@ from skyfacet.state.rules import own_rules
 from skyfacet.state.runs import Submission
 from skyfacet.state.versions import FORMAT_VERSION
 from skyfacet.store import Ref, Store, read
-from skyfacet.workflows.base import RunDocuments, SpareWantedError, StepOutcome, Workflow
+from skyfacet.workflows.base import RunDocuments, SpareWantedError, Workflow
 from skyfacet.workflows.calibrate import Calibrate
 from skyfacet.workflows.clean import Clean
 from skyfacet.workflows.cube import Cube
 from skyfacet.workflows.cube.dynspec import DynamicSpectra
 from skyfacet.workflows.following import Follow
 from skyfacet.workflows.image import Image
+from skyfacet.workflows.least_room import least_bytes
 from skyfacet.workflows.mosaic import Mosaic
 from skyfacet.workflows.predict import Prediction
 from skyfacet.workflows.regroup import Regroup
@@ -62,19 +62,8 @@ def new_submission(
     ticket = QueueEntry(
         run.owner, run.priority, needs=tuple(sorted(documents.needs)), effort=effort
     )
-    least = _least_bytes(workflow, history.forecast)
+    least = least_bytes(workflow, history.forecast)
     return Submission(run, ticket, documents.contents, documents.max_facets, least)
-
-
-def _least_bytes(workflow: Workflow, forecast: list[StepOutcome]) -> int:
-    """Return the room for a run's largest step, or for all its images until it cleans or solves."""
-    images = 0
-    for step in forecast:
-        if isinstance(step.operation, MinorCycle) or "gains" in step.operation.makes:
-            break
-        if step.chance and step.kind not in ("density", "model"):  # which may be mostly empty
-            images += step.stored_bytes
-    return max([images, *map(workflow.step_bytes, forecast)])
 
 
 def register_workflow(workflow: Workflow, documents: RunDocuments) -> Ref:

@@ -1,0 +1,33 @@
+"""The room in the store without which a run cannot end, however early it stops cleaning."""
+
+from skyfacet.operations import MinorCycle
+from skyfacet.operations.extend import EXTENDED
+from skyfacet.workflows.base import StepOutcome, Workflow
+from skyfacet.workflows.clean import Clean
+
+_MAY_BE_EMPTY = "density", "model", "solve", EXTENDED  # the kinds whose size is only an upper bound
+
+
+def least_bytes(workflow: Workflow, forecast: list[StepOutcome]) -> int:
+    """Return the room for a run's largest step, or the most that its sure steps hold at once."""
+    least, held = max(map(workflow.step_bytes, forecast), default=0), 0
+    for step in _shortest_clean(forecast) if isinstance(workflow, Clean) else forecast:
+        least = max(least, held + workflow.step_bytes(step))
+        held += 0 if step.kind in _MAY_BE_EMPTY else step.stored_bytes
+    return least
+
+
+def _shortest_clean(forecast: list[StepOutcome]) -> list[StepOutcome]:
+    """Return the steps that a clean or a self-calibration takes if one major cycle ends it.
+
+    Those are all that come before it cleans or solves, one residual of all the data, and the
+    restoring. If it begins with a sample, the PSF of all the data comes later.
+    """
+    sure, has_begun, has_residual = list[StepOutcome](), False, False
+    for step in forecast:
+        has_begun |= isinstance(step.operation, MinorCycle) or "gains" in step.operation.makes
+        is_residual = has_begun and step.kind == "image" and not step.data.thin
+        if not has_begun or step.kind in ("psf", "restored") or (is_residual and not has_residual):
+            sure.append(step)
+        has_residual |= is_residual
+    return sure
