@@ -12,7 +12,7 @@ from skyfacet.catalog import etcd_space
 from skyfacet.client import Client
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import UnavailableError
-from skyfacet.service import allowances
+from skyfacet.service import allowances, fencing
 from skyfacet.service.app import create_app
 from skyfacet.service.limits import MIB, Limits
 from skyfacet.service.server import serving
@@ -22,6 +22,7 @@ from skyfacet.state.artifacts import Receipt
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.commits import FencedRun, RunEndedError
 from skyfacet.state.runs import Runs
+from skyfacet.state.users import Users
 from skyfacet.store import Ref
 from tests.support.servers import HOST, etcd_url, make_keys, reserve_port, wait_until
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, Service, running_service
@@ -96,6 +97,23 @@ def test_a_request_that_is_refused_for_its_allowance_leaves_nothing_in_the_store
                 before = service.contents()
                 ann.open(f"obs{number}", new)
         assert service.contents() == before
+
+
+@pytest.mark.parametrize("full", ["catalog", "allowance"])
+def test_a_user_who_may_write_nothing_else_can_revoke_a_token(service, clock, monkeypatch, full):
+    ann, users = impatient(service.url, service.user("ann")), Users(service.catalog)
+    stolen, text = users.issue("ann", "stolen")
+    if full == "catalog":
+        monkeypatch.setattr(fencing, "is_nearly_full", lambda _: True)
+    else:
+        size = Limits().history_bytes
+        allowances.Allowances(service.catalog, size).spend("ann", size)
+    with pytest.raises(BusyError):
+        ann.open("more", NEW)
+    ann.revoke_token("ann", stolen.id)
+    user, version = users.find_versioned("ann")
+    ann.revoke_token("ann", stolen.id)
+    assert not user.holds(text) and users.find_versioned("ann")[1] == version
 
 
 @contextmanager

@@ -149,7 +149,8 @@ class Users:
         def without_token(user: User) -> User:
             return replace(user, tokens=tuple(each for each in user.tokens if each.id != id))
 
-        self.change(name, without_token)
+        if any(each.id == id for each in self.get(name).tokens):  # so that repeats fill nothing
+            self.change(name, without_token)
 
     def revoke_all(self) -> None:
         """End every user's tokens, since a restored catalog cannot know which were revoked."""

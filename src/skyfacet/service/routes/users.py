@@ -9,6 +9,7 @@ from skyfacet.api.schemas import Identifier
 from skyfacet.api.user_schemas import IssuedToken, NewToken, TokenInfo, UserInfo, UserSettings
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
+from skyfacet.service.fencing import current_sender
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.users import User
 
@@ -87,6 +88,7 @@ def revoke_token(context: Shared, caller: Caller, name: str, id: Identifier) -> 
     It can change nothing from now on, and within two seconds cannot read or upload.
     """
     caller.require(name, "That token")
+    current_sender().admitted = True  # or whoever stole it could prevent this, by writing much
     context.users.revoke(name, id)
     _outlast_restores(context)
 
