@@ -10,6 +10,7 @@
 | question | options | chosen |
 |---|---|---|
 | An ingest needs its follower's room | Lend it: the follower later takes another run's. Grant each batch separately: the batches that are stored can still stop the ingest. Give the batches up. | The last. It uses the path by which a restored run begins again. |
+| Another ingest seems to need it | Give none: a sender in step stops beside room that nobody needs. Give all: [a mere rest fails the run](bugs/follower-stops-an-ingest-in-step.md). Give that of batches and scratch. | The last. |
 | An admin's run seems too large | Accept it: it may never end. Refuse it: [one self-calibration](what-a-run-keeps.md#the-room) reserves 486 GB and needs 121. Grant it room step by step. | The last. Runs that are planned late, or that repeat a step more finely, ask in the same way. |
 | No room comes for such a step | Wait for ever, or fail at once, or fail after ten minutes in which nothing else was at work. | The last. A run whose room was granted never fails for a full disk, since that may pass. |
 | Two processes grant at once | A total in the catalog can drift, and every upload would rewrite it. One key that large grants expect and rewrite cannot drift. | The key, for grants of over 1/256 of the spare room. Small runs do not contend. |

@@ -1,6 +1,6 @@
 # Runs were accepted that the store could not hold, and then waited for ever
 
-Scripts: none. State: fixed, but some admins' runs fail where they could be refused.
+Scripts: none. State: fixed.
 
 Found by: a large self-calibration that [filled its store](../what-a-run-keeps.md#the-room), and then by reading and by an independent review of commit 8cf52825.
 
@@ -9,12 +9,13 @@ Found by: a large self-calibration that [filled its store](../what-a-run-keeps.m
 **Cause.** The room was looked at before a submission's commit, with nothing to tie the two together, and never again.
 
 **Fix.** [A run has a grant](../one-account.md), and of two large grants at once, one loses its commit. An admin's run is refused unless its largest step fits. A step that would outgrow the grant waits for spare room, and the run fails if none comes.
-A later tester showed that an admin's `invert --psf` was still accepted with room for only one of its two images, and failed half way. All the images that a run makes before it cleans or solves must now fit together.
+A later tester showed that an admin's `invert --psf` was still accepted with room for only one of its two images, and failed half way. A review then showed the same of a clean's last images, and of a cube whose last step needs scratch beside its images.
+`workflows/least_room.py` now goes through all the steps as the coordinator will. Each must fit beside what the earlier ones are sure to have stored. A clean counts with one major cycle, and models, densities and gains count as empty once they are made.
 
-**What remains.** An admin's clean or self-calibration is accepted without room for the images that it makes last, and so is a cube whose last step needs scratch beside its images. Such a run fails after ten minutes.
-A review showed that too late for a fix, and none was tried. `test_nor_may_an_admin_try_a_clean_that_would_not_fit_if_it_ended_at_once` is expected to fail.
+In the simulation, a cube with a common beam needed room for 37.4 images of 64 pixels. It was accepted with 34.9, and now needs 40.4. A cleaned one needed 83.1, and those figures are 75.6 and 83.6.
+An admin's clean that turns out to need more major cycles than fit still waits and fails. Nothing tells their number beforehand, and to demand room for all would [refuse a run that needs a quarter of that](../one-account.md#the-choice).
 
 **Test.** In `tests/service/test_users.py`, `test_of_two_runs_that_are_submitted_at_once_only_one_gets_the_last_room` and `test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit`.
-The latter replaces a test which demanded that an image of 16 MiB be accepted for a store of 4 MiB. Also `tests/simulation/test_room.py::test_a_run_that_outgrows_its_room_goes_on_if_some_is_freed_or_else_ends`.
+The latter replaces a test which demanded that an image of 16 MiB be accepted for a store of 4 MiB. The last steps are tested by `test_nor_may_an_admin_try_a_clean_that_would_not_fit_if_it_ended_at_once` and `test_a_step_needs_its_room_beside_the_earlier_ones_images`. Also `tests/simulation/test_room.py::test_a_run_that_outgrows_its_room_goes_on_if_some_is_freed_or_else_ends`.
 
-**Cost.** A run needs room for its slack too. An operator has ten minutes to free room for a run that has outgrown the store, where there was no limit.
+**Cost.** A run needs room for its slack too, so a cube with `--fit-order` that fitted in 45.1 images' room now needs 49.6. A clean that finds nothing needs room for a residual that it never makes. An operator has ten minutes to free room for a run that has outgrown the store, where there was no limit.

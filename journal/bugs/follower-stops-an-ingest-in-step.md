@@ -1,6 +1,6 @@
 # A following run stopped an ingest that was sent in step, or lost its room to an unrelated one
 
-Scripts: none. State: partly fixed. An ingest that rests, and the room of dropped batches, are left.
+Scripts: none. State: partly fixed. A cube whose ingest rests can still lose the room for its scratch.
 
 Found by: an independent review of commit 39f09263. 61a1122a, which kept a follower only one image's room, completes the first case.
 
@@ -14,7 +14,14 @@ That is known at once of its own ingest and Stokes parameters. For another inges
 The refusal is noted in the run's record, since each try may go to another node. So is the outcome, so that no later chunk waits. A cube's share of a quota goes by the same rule.
 
 A review of the first version found two faults. It allowed any admin the 20 s, so an archive took the room of a run whose sender was restarting.
-And a follower freed all its room at once, which went to whoever was retrying. It now drops its batches, or else gives just what the upload lacks.
+And a follower freed all its room at once, which went to whoever was retrying. It now gives just what the upload lacks.
+
+A second review found two more.
+
+| how it showed | cause | fix |
+|---|---|---|
+| Another upload took the room of dropped batches, and their ingest found the store full | The grant fell to one image at once | The run keeps its grant, and gives it out like any other. Its batches are deleted between two commits, during which it gives nothing, since the account then counts them twice. A crash can no longer leave them behind. |
+| An ingest rested for 20 s, an archive of the same owner took its follower's room, and the run failed after the seal | A rest sends the very requests that a sender in step does | On that guess a run gives only the room of its batches and scratch. It keeps that of its images, as any accepted run does, and the refusal names it. |
 
 | also weighed | why not |
 |---|---|
@@ -22,13 +29,15 @@ And a follower freed all its room at once, which went to whoever was retrying. I
 | Keep a follower only one image's room, as 61a1122a did | [Anybody can then take what it needs](grants-that-miss-the-need.md). |
 | Have senders declare what goes in step | Those that were written for 61a1122a do not. |
 
-**What remains.** An ingest that rests for 20 s, while another of its owner's is refused, sends the very requests that one in step does. From then on that owner's ingests can take the run's room, as anybody's could in 61a1122a.
-The run may then fail after the seal. A longer wait would only move that line, and would stop live data for longer. `test_an_ingest_that_merely_rests_leaves_its_follower_its_room` is expected to fail.
-The room of dropped batches is freed all at once, so another upload that keeps trying can take it, and the followed ingest then finds the store full. A review showed that too late for a fix, and none was tried.
-The run could keep that grant, and give it out as a clean does. `test_the_room_of_dropped_batches_goes_only_to_their_ingest` is expected to fail.
+**What remains.** A cube whose ingest rests for 20 s, while another of its owner's is refused, gives that one the room for its scratch. It may then fail after the seal. 61a1122a kept it no such room at all.
+No rule can serve both a rest and a sender in step, since their requests are the same until the room is given. For scratch we favour the sender: the estimate is up to one and a half times the data, so keeping it would stop ingests in a store where everything fits.
+`tests/simulation/test_room.py::test_an_ingest_that_merely_rests_leaves_its_cube_the_room_for_scratch` is expected to fail.
 
 **Test.** In `tests/service/test_users.py`: `test_nor_is_an_ingest_that_is_sent_in_step_with_it`, `test_a_follower_gives_its_ingest_no_more_than_that_lacks` and `test_an_unrelated_ingest_leaves_a_follower_its_room`.
-Also the cases "for another" of `tests/simulation/test_room.py::test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it`. Both of the review's scripts pass on a real cluster.
+Also the cases "for another" of `tests/simulation/test_room.py::test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it`.
+The second review's finds have `test_the_room_of_dropped_batches_goes_only_to_their_ingest`, `test_the_room_of_deleted_batches_is_kept_for_their_ingest` and `test_an_ingest_that_merely_rests_leaves_its_follower_its_room`.
+`test_an_ingest_that_is_sent_in_step_waits_only_once` sent the same requests as the last of those and demanded the opposite, so its run now has batches to give.
 
-**Cost.** A sender in step gets 503 for 20 to 45 s, once, before the room is given. The client waits through that. Each chunk that takes a follower's room rewrites that run's record.
+**Cost.** If the store cannot hold both a sender's data and its follower's images, a sender in step gets 503 until somebody frees room or cancels the run. That is the first case above, which 61a1122a completes at the run's risk.
+Otherwise a sender in step gets 503 for 20 to 45 s, once, before the room is given. The client waits through that. Each chunk that takes a follower's room rewrites that run's record.
 An upload that passes its quota only by a cube's scratch gets 503 while the followed ingest goes on.

@@ -110,9 +110,9 @@ def test_a_user_who_may_write_nothing_else_can_revoke_a_token(service, clock, mo
         allowances.Allowances(service.catalog, size).spend("ann", size)
     with pytest.raises(BusyError):
         ann.open("more", NEW)
-    ann.revoke_token("ann", stolen.id)
+    ann.users.revoke("ann", stolen.id)
     user, version = users.find_versioned("ann")
-    ann.revoke_token("ann", stolen.id)
+    ann.users.revoke("ann", stolen.id)
     assert not user.holds(text) and users.find_versioned("ann")[1] == version
 
 

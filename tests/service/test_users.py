@@ -40,6 +40,8 @@ from skyfacet.state.room import read_account
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Health, checksum, directory
+from skyfacet.workflows import workflow_of
+from skyfacet.workflows.least_room import least_bytes
 from tests.service.test_intents import before_commit_of
 from tests.support.plans import new_epoch
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
@@ -356,11 +358,9 @@ def test_an_unrelated_ingest_leaves_a_follower_its_room(service, free_bytes, clo
 
 def test_an_ingest_that_is_sent_in_step_waits_only_once(service, free_bytes, clock):
     service.add_node()
-    client, image = service.client, replace(IMAGE, size=512, pixel=IMAGE.pixel / 4)
+    client = service.client
     both = client.open("band2", NEW), client.open("obs", NEW)
-    client.submit(
-        "run", NewInvert(owner="x", observation="obs", image=image, psf=True, follow=True)
-    )
+    following(service, 256)
     first = fill(client, both[0])
     clock.now += following_room.STILL_SECONDS
     for index, each in product(range(first, first + 4), both):
@@ -368,19 +368,20 @@ def test_an_ingest_that_is_sent_in_step_waits_only_once(service, free_bytes, clo
     assert len(client.received("obs")) == 4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/follower-stops-an-ingest-in-step.md"
-)
 def test_an_ingest_that_merely_rests_leaves_its_follower_its_room(service, free_bytes, clock):
     service.add_node()
     client, image = service.client, replace(IMAGE, size=512, pixel=IMAGE.pixel / 4)
     archive, _ = client.open("archive", NEW), client.open("obs", NEW)
     new = NewInvert(owner="x", observation="obs", image=image, psf=True, follow=True)
     client.submit("run", new)
-    for _ in range(2):
-        fill(client, archive)
-        clock.now += 60
+    for rest in 60, 86400, 0:
+        refused = fill(client, archive)
+        clock.now += rest
     assert free_bytes() > 8 * 512**2
+    with pytest.raises(UnavailableError, match="Run run keeps room until obs is sealed"):
+        client.put_chunk(archive, refused, SIMULATION.chunk(0))
+    client.cancel("run")
+    client.put_chunk(archive, refused, SIMULATION.chunk(0))
 
 
 def test_the_room_of_dropped_batches_goes_only_to_their_ingest(service, free_bytes, clock):
@@ -549,18 +550,20 @@ def test_nor_may_an_admin_try_a_clean_that_would_not_fit_if_it_ended_at_once(
 
 
 @pytest.mark.parametrize("kind", ["cube", "selfcal"])
-def test_the_least_room_of_a_run_includes_its_last_step(service, kind):
+def test_a_step_needs_its_room_beside_the_earlier_ones_images(service, kind):
     service.add_node()
     service.simulate(streamed=True)
     common = {"owner": "ann", "observation": "obs", "image": IMAGE}
     cube = NewInvert(**common, channels_out=4, cube=True, psf=True, common_beam=True)
-    context = Context(service.catalog, service.store, Limits())
-    new = cube if kind == "cube" else NewSelfcal(**common, cleaning=Cleaning(spectral_terms=1))
-    made = admission.quick_submission(context, "run", new)
+    service.client.submit("run", cube if kind == "cube" else NewSelfcal(**common))
+    run = Runs(service.catalog, service.store).get("run")
+    workflow = workflow_of(service.store, run)
+    steps = workflow.replay(()).forecast
     if kind == "cube":
-        assert made.least_bytes == made.run.stored_bytes
-    else:  # the PSF, the dirty image, a residual with its gains, and the restored image
-        assert made.least_bytes // (4 * IMAGE.size**2) == 4
+        assert least_bytes(workflow, steps) == run.stored_bytes
+    else:  # which has the PSF and the dirty image by then
+        model = next(each for each in steps if each.kind == "model")
+        assert least_bytes(workflow, steps) >= model.stored_bytes + 2 * 4 * IMAGE.size**2
 
 
 def test_such_a_run_leaves_others_the_room_that_it_does_not_need_yet(service, free_bytes):

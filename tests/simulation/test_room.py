@@ -210,6 +210,28 @@ def test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it(la
     play(a_cube_follows_an_ingest, 2, lacking)
 
 
+def a_cubes_ingest_rests(desk: Desk) -> None:
+    latest = desk.judge.latest
+    ask_for(desk, "invert", channels_out=8, observation="live")
+    Ingest(desk).send(*range(16))
+    time.sleep(10)
+    Follower.begin_ingest(desk, "another")
+    desk.cluster.store.leave_room(kept := kept_bytes(latest["run"]))
+    for _ in range(2):
+        desk._ask(lambda api: _free_room(api, "another", RESULT, CLUSTER))
+        time.sleep(60)
+    assert kept_bytes(latest["run"]) == kept, "It has lost room."
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="AssertionError: It has lost room"),
+    reason="journal/bugs/follower-stops-an-ingest-in-step.md",
+)
+def test_an_ingest_that_merely_rests_leaves_its_cube_the_room_for_scratch() -> None:
+    play(a_cubes_ingest_rests, 2)
+
+
 def an_estimate_of_scratch_fills_the_quota(desk: Desk) -> None:
     runs, request, following_cubes._PIECES_PER_BYTE = desk.judge.runs, desk._request, 10
     desk._request = lambda kind: request(kind).model_copy(update={"channels_out": 8})

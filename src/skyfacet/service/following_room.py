@@ -2,8 +2,9 @@
 
 Such a run cannot end before its ingest is sealed, so it must not hold room that the seal waits for.
 That is known of an upload to the ingest itself, or to another Stokes parameter of it. But a sender
-may send any of its ingests in step. That shows when the followed one stands still for as long as
-the other is refused. See journal/bugs/follower-stops-an-ingest-in-step.md.
+may send any of its ingests in step. That seems so when the followed one stands still for as long as
+the other is refused. It may only be resting, so the run then keeps the room for its results.
+See journal/bugs/follower-stops-an-ingest-in-step.md.
 """
 
 import math
@@ -58,9 +59,10 @@ def take_room_for_upload(
                 raise
             if not _shrink(context, _held_up(context, followers, name, user), _without_scratch):
                 raise StoreFullError(_QUOTA_IS_KEPT, RETRY_SECONDS) from None
-        except StoreFullError:
+        except StoreFullError as refusal:
             if not _free_room(context, name, size, user):
-                raise
+                advice = _advice(context, name, size)
+                raise StoreFullError(f"{refusal}{advice}", RETRY_SECONDS) from None
             taker = replace(user, admin=True)  # who need leave none spare, having taken none
 
 
@@ -74,19 +76,40 @@ def _free_room(context: Context, name: str, size: int, user: User) -> bool:
     def is_enough(runs: list[Run]) -> bool:
         return bool(runs) and context.room.left(size, CLUSTER, *(run.id for run in runs)) >= 0
 
-    followers = [e for e in _followers(context) if _with_room(0, _without_batches(e)) != e]
-    if not is_enough(followers):
+    def reduced(size: int, run: Run) -> Run:
+        results = 0 if _follows(run, name) else run.agenda.needed_bytes
+        return _with_room(max(size, results), run)
+
+    def can_give(run: Run) -> bool:
+        return reduced(0, _without_batches(run)) != run
+
+    if not is_enough(followers := list(filter(can_give, _followers(context)))):
         return False
     if not is_enough(held_up := list(_held_up(context, followers, name, user))):
         return False
-    if not any(map(_surplus, held_up)):
-        _shrink(context, held_up, _without_batches)
-        held_up = list(map(_without_batches, held_up))
-    able = (run for run in held_up if _with_room(0, run) != run)
-    if giver := max(able, key=lambda run: (_surplus(run), granted_bytes(run)), default=None):
+    if not any(map(_surplus, held_up)) and _shrink(context, held_up, _without_batches):
+        held_up = list(filter(can_give, map(_without_batches, held_up)))
+    if giver := max(held_up, key=lambda run: (_surplus(run), granted_bytes(run)), default=None):
         grant = grant_after_giving(giver, max(size, -context.room.left(size)))
-        _shrink(context, [giver], partial(_with_room, grant))
+        _shrink(context, [giver], partial(reduced, grant))
     return True
+
+
+def _follows(run: Run, name: str) -> bool:
+    """Tell whether a run follows this ingest, or another Stokes parameter of it."""
+    return any(each.name in stokes_sibling_names(name) for each in run.observation.originals)
+
+
+def _advice(context: Context, name: str, size: int) -> str:
+    """Name a run whose room a refused upload lacks, if the two may be waiting for each other."""
+    for run in _followers(context):
+        is_alike = run.observation.owner == context.observations.get(name).owner
+        if is_alike and not _follows(run, name) and context.room.left(size, CLUSTER, run.id) >= 0:
+            return (
+                f" Run {run.id} keeps room until {run.observation.name} is sealed, so cancel it "
+                "if that waits for this upload."
+            )
+    return ""
 
 
 def _frees_quota(context: Context, size: int, user: User, runs: list[Run]) -> bool:

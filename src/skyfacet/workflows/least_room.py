@@ -9,11 +9,13 @@ _MAY_BE_EMPTY = "density", "model", "solve", EXTENDED  # the kinds whose size is
 
 
 def least_bytes(workflow: Workflow, forecast: list[StepOutcome]) -> int:
-    """Return the room for a run's largest step, or the most that its sure steps hold at once."""
-    least, held = max(map(workflow.step_bytes, forecast), default=0), 0
-    for step in _shortest_clean(forecast) if isinstance(workflow, Clean) else forecast:
+    """Return the most that any step needs, beside what the earlier ones are sure to have stored."""
+    sure = _shortest_clean(forecast) if isinstance(workflow, Clean) else forecast
+    least, held = 0, 0
+    for step in forecast:
         least = max(least, held + workflow.step_bytes(step))
-        held += 0 if step.kind in _MAY_BE_EMPTY else step.stored_bytes
+        if step in sure and step.kind not in _MAY_BE_EMPTY:
+            held += step.stored_bytes
     return least
 
 
