@@ -38,11 +38,11 @@ HOURS = 3600.0 * np.arange(0, 12, 2)
 JULY, SEPTEMBER = (86400 * day + HOURS for day in (58300.1, 58380.9))
 
 
-def by_casacore(time, frame, own="TOPO", centre=CENTRE):
+def by_casacore(time, frame, own="TOPO", centre=CENTRE, site=SITE):
     """The frequency in one of casacore's frames over that in another."""
     tool = measures()
     tool.do_frame(tool.epoch("utc", f"{float(time)!r}s"))
-    tool.do_frame(tool.position("itrf", *(f"{each}m" for each in SITE)))
+    tool.do_frame(tool.position("itrf", *(f"{each}m" for each in site)))
     tool.do_frame(tool.direction("j2000", *(f"{each}rad" for each in centre)))
     return tool.measure(tool.frequency(own, "1Hz"), frame)["m0"]["value"]
 

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import tarfile
 from contextlib import contextmanager
 from pathlib import Path
@@ -22,7 +23,12 @@ from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.records import RunKind
 from skyfacet.state.versions import FORMAT_VERSION, require_known_format
 from tests.state.earlier.make_home import TINY
-from tests.support.clusters import kill_coordinator_and_facet_workers, local_cluster, wait_for
+from tests.support.clusters import (
+    kill_coordinator_and_facet_workers,
+    local_cluster,
+    signal_all,
+    wait_for,
+)
 from tests.support.commands import Shell
 
 IMAGE = "--size 64 --scale 28.125asec"
@@ -180,7 +186,7 @@ def test_complete_cubes_spectra_and_mosaics_are_verified_and_exported(format_4):
 def test_every_kind_of_run_under_way_completes_as_a_new_one_would_despite_a_fault(tmp_path):
     shell, home = unpack(tmp_path, "61a1122a"), tmp_path / "home"
     made, tiny = json.loads((tmp_path / "made.json").read_text()), Simulation("demo", 1, **TINY)
-    with local_cluster(home, nodes=1, cores_per_node=2) as cluster, Client(home=home) as client:
+    with local_cluster(home, nodes=2, cores_per_node=1) as cluster, Client(home=home) as client:
         old_parts = {each for each in home.glob("store/runs/paused-cube/*/**/*") if each.is_file()}
         going = [run for run in client.runs() if not run.ended]
         assert old_parts and {run.kind for run in going} == set(get_args(RunKind))
@@ -195,7 +201,10 @@ def test_every_kind_of_run_under_way_completes_as_a_new_one_would_despite_a_faul
             client.resume(run.id)
         wait_for(lambda: cluster.holds.is_holding("paused-cube"), "the cube to begin again", 600)
         wait_for(lambda: not any(each.exists() for each in old_parts), "its parts to go")
+        fence = cluster.fence()
         kill_coordinator_and_facet_workers(cluster)
+        wait_for(lambda: cluster.fence() != fence, "another coordinator")
+        signal_all(cluster.processes(cluster.leader().node), signal.SIGKILL)
         cluster.holds.release("paused-cube")
         for run in going:
             assert client.wait(run.id).state == "complete" and client.verify(run.id) == []

@@ -14,6 +14,7 @@ from skyfacet.client import Selection
 from skyfacet.client.cycles import parent_named
 from skyfacet.client.models import Model
 from skyfacet.data.run_inputs import INPUT_FIELDS, named_inputs
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.calibration.selfcal import default_cycles
@@ -29,6 +30,7 @@ from tests.uses.users import USERS, invert, selfcal
 BRIGHT = np.where(SKY.max() / 2 < SKY, SKY, 0)
 CLEANING = Cleaning(niter=30, nmiter=1)
 BANDS, TIMES, NORTH = ("0000-", "0001-"), ("t0000-", "t0001-"), 5.5 * IMAGE.pixel
+RECTANGLE = ImageGeometry.rectangle(IMAGE.size, 40, IMAGE.pixel)
 
 
 def given(pixels):
@@ -59,6 +61,15 @@ def branched(client):
 def joined(client, **asked):
     run = done(client, invert(client, psf=True, **asked))
     return client.mosaic(run, size=IMAGE.size, primary_beam="none")
+
+
+def following(client, **asked):
+    """Submit a run while the set in the present folder has been declared, but not all sent."""
+    name = f"arriving-{len(asked)}"
+    assert client.ingest("obs.ms", name, shard=(0, 2)).state == "open"
+    run = client.invert(name, IMAGE, follow=True, **asked)
+    client.ingest("obs.ms", name)
+    return run
 
 
 BY_ID = "id mask-id images cut-out"  # as the mean of any sub-bands, in its first Stokes parameter
@@ -119,6 +130,39 @@ KINDS = {
         planes=BANDS,
         is_fitted=True,
     ),
+    "rectangle": Kind(
+        lambda c: c.invert("obs", RECTANGLE, cleaning=CLEANING),
+        f"{ONE_CLEAN} list",
+        cleans=True,
+        height=RECTANGLE.sides[0],
+    ),
+    "following": Kind(following, ONE_IMAGE),
+    "following cube": Kind(
+        lambda c: following(c, channels_out=2, cube=True, subtract=given(BRIGHT)),
+        "images one-file mosaic residual",
+        BRIGHT,
+        planes=BANDS,
+    ),
+    "turned Q": Kind(
+        lambda c: cleaned(c, stokes="Q", parang=True),
+        "images cut-out mosaic mask-image mask-model list",
+        cleans=True,
+        stokes="Q",
+        is_turned=True,
+    ),
+    "cube with a common beam": Kind(
+        lambda c: invert(c, channels_out=2, common_beam=True),
+        "images one-file mosaic",
+        planes=BANDS,
+        is_smoothed=True,
+    ),
+    "cube in another frame": Kind(
+        lambda c: cleaned(c, channels_out=2, spectral_frame="lsrk", common_beam=True),
+        "series cube images one-file mosaic",
+        cleans=True,
+        planes=BANDS,
+        frame="LSRK",
+    ),
     "predict": Kind(lambda c: c.predict("obs", given(SKY)), "column:plain", SKY),
     "solve": Kind(lambda c: c.solve("obs", given(SKY)), "gains column residual", SKY),
     "selfcal": Kind(
@@ -149,9 +193,11 @@ def place(tmp_path_factory):
     folder = tmp_path_factory.mktemp("every-use")
     write_simulation(SIMULATION, folder / "obs.ms")
     with edit(folder / "obs.ms") as main:
-        main.putcol("DATA", main.getcol("DATA") * np.float32([1.3, 1, 1, 0.7]))
+        data = main.getcol("DATA")
+        data[..., 1:3] += 0.2 * data[..., :1]
+        main.putcol("DATA", data * np.float32([1.3, 1, 1, 0.7]))
     with cluster_for_commands(folder) as (cluster, client):
-        command("ingest", folder / "obs.ms", "--name", "obs", "--stokes", "IQ")
+        command("ingest", folder / "obs.ms", "--name", "obs", "--stokes", "IQU")
         yield cluster, client, folder / "obs.ms"
 
 
@@ -166,11 +212,13 @@ def outcome_of(user, case):
         return f"refused: {refusal}"
     assert np.shape(found) == np.shape(wanted)
     error = np.abs(found - wanted).max() / max(np.abs(wanted).max(), SKY.max())
-    return "right" if error < 1e-5 else f"wrong by {error:.2g}"
+    limit = 1e-3 if case.kind.is_smoothed else 1e-5  # a smoothing by a pixel or so is not unique
+    return "right" if error < limit else f"wrong by {error:.2g}"
 
 
 @pytest.mark.parametrize("name", KINDS)
-def test_each_user_takes_a_run_rightly_or_refuses_it(place, tmp_path, name):
+def test_each_user_takes_a_run_rightly_or_refuses_it(place, tmp_path, monkeypatch, name):
+    monkeypatch.chdir(tmp_path)
     (cluster, client, original), kind = place, KINDS[name]
     path = shutil.copytree(original, tmp_path / "obs.ms")
     case, groups = Case(client, path, kind, done(client, kind.submit(client))), kind.users.split()

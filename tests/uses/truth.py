@@ -11,7 +11,9 @@ import numpy as np
 
 from skyfacet.client import Client, RunStatus
 from skyfacet.simulate import Simulation
+from tests.cubes.test_frames import by_casacore
 from tests.support.jobs import COMMAND
+from tests.support.polarised_skies import parallactic_angles
 from tests.support.wsclean import column
 
 SIZES = {"antennas": 12, "channels": 4, "dumps": 6, "size": 64, "extended": 0, "flagged": 0}
@@ -32,6 +34,12 @@ def stokes_i(path, name):
     return column(path, name)[..., [0, -1]].mean(axis=-1)
 
 
+def squared(pixels):
+    """Pad [..., y, x] with zeros above and below, until it is as high as it is wide."""
+    margin = (pixels.shape[-1] - pixels.shape[-2]) // 2
+    return np.pad(pixels, [(0, 0)] * (pixels.ndim - 2) + [(margin, margin), (0, 0)])
+
+
 @dataclass(frozen=True)
 class Kind:
     """How to submit a run, and which groups of users must take it. All others must refuse it."""
@@ -44,6 +52,10 @@ class Kind:
     is_fitted: bool = False  # with a polynomial of order 0
     north: float = 0.0  # radians from the data's centre to its own
     stokes: str = "I"
+    height: int = IMAGE.size
+    is_turned: bool = False  # by --parang
+    is_smoothed: bool = False  # its dirty planes, by --common-beam
+    frame: str = ""  # casacore's name for its --spectral-frame
 
 
 @dataclass
@@ -73,8 +85,58 @@ class Case:
     def data(self):
         return stokes_i(self.path, "DATA")
 
+    @cached_property
+    def site(self):
+        return column(self.path / "ANTENNA", "POSITION").mean(axis=0)
+
+    @cached_property
+    def shifts(self):
+        """Each row's frequency in the run's frame, over that at the telescope."""
+        times, dumps = np.unique(column(self.path, "TIME"), return_inverse=True)
+        shifts = [by_casacore(each, self.kind.frame, "TOPO", CENTRE, self.site) for each in times]
+        return np.array(shifts)[dumps]
+
+    @property
+    def middle_shift(self):
+        return self.shifts[(len(self.shifts) - 1) // 2]
+
+    def smoothed(self, pixels, plane):
+        """Take a dirty plane from its PSF's beam to its image's, keeping the height of a point."""
+        beams = {self.client.manifest(self.run, f"{e}image").image.beam for e in self.kind.planes}
+        [common], own = beams, self.client.manifest(self.run, f"{plane}psf").image.beam
+        u, v = np.meshgrid(*[np.fft.fftfreq(4 * IMAGE.size, IMAGE.pixel)] * 2)
+
+        def exponent(beam):
+            turned = (v - 1j * u) * np.exp(-1j * beam.angle)
+            return np.pi**2 * ((turned.real * beam.major) ** 2 + (turned.imag * beam.minor) ** 2)
+
+        taper = np.exp((exponent(own) - exponent(common)) / np.log(16))
+        both = np.fft.fft2([pixels, self.image_of(1, plane)], taper.shape)
+        image, psf = np.fft.ifft2(both * taper).real[:, : IMAGE.size, : IMAGE.size]
+        assert taper.max() < 1 + 1e-9
+        return image / psf[IMAGE.size // 2, IMAGE.size // 2]
+
+    @cached_property
+    def stokes_q(self):
+        q, u = (column(self.path, "DATA") @ each / 2 for each in ([1, 0, 0, -1], [0, 1, 1, 0]))
+        angles = parallactic_angles(column(self.path, "TIME"), self.site, CENTRE)[:, None]
+        turns = 2 * angles * self.kind.is_turned
+        return q * np.cos(turns) - u * np.sin(turns)
+
+    @property
+    def window(self):
+        """Which pixels of the square the run has."""
+        return squared(np.ones((self.kind.height, IMAGE.size)))
+
+    def image(self, run, product):
+        return squared(self.client.image(run, product))
+
     def holds(self, plane):
-        """Return which [row, channel] samples a plane has."""
+        """Return the share that a plane has of each [row, channel] sample."""
+        if self.kind.frame and plane:
+            step, own = HERTZ[1] - HERTZ[0], np.split(HERTZ, 2)[plane.endswith("1-")]
+            shifted = np.outer(self.shifts / self.middle_shift, HERTZ)
+            return (1 + np.minimum(shifted - own[0], own[-1] - shifted) / step).clip(0, 1)
         times = column(self.path, "TIME")[:, None]
         is_second = times > times.mean() if plane.startswith("t") else HERTZ.mean() < HERTZ
         is_held = is_second == plane.endswith("1-") if "000" in plane else True
@@ -85,9 +147,9 @@ class Case:
 
     def of_product(self, run, product, north=0.0, is_flat=False):
         if is_flat or not (terms := self.client.manifest(run, product).image.terms):
-            return self.of_pixels(self.client.image(run, product), north)
+            return self.of_pixels(self.image(run, product), north)
         ratios = HERTZ / terms.reference - 1
-        images = (self.client.image(run, f"{product}:{k + 1}") for k in range(terms.count))
+        images = (self.image(run, f"{product}:{k + 1}") for k in range(terms.count))
         return sum(self.of_pixels(each, north) * ratios**k for k, each in enumerate(images))
 
     def as_model(self, planes, is_flat=False):
@@ -126,12 +188,14 @@ class Case:
     @cached_property
     def last_images(self):
         """The images of what the run leaves of its data, as [plane, y, x]."""
-        q = column(self.path, "DATA")[..., [0, -1]] @ [0.5, -0.5]
 
         def left(plane):
-            return self.residual + (q - self.data) * ("Q" in plane + self.kind.stokes)
+            return self.residual + (self.stokes_q - self.data) * ("Q" in plane + self.kind.stokes)
 
         images = np.array([self.image_of(left(e), e, self.kind.north) for e in self.kind.planes])
+        images *= self.window
+        if self.kind.is_smoothed:
+            images = np.array(list(map(self.smoothed, images, self.kind.planes)))
         return images - self.kind.is_fitted * images.mean(axis=0)
 
     def result(self, status):

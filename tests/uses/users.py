@@ -19,7 +19,7 @@ from skyfacet.client.models import SourceList, model_named
 from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.science.deconvolution import Cleaning
 from tests.support.wsclean import column
-from tests.uses.truth import CENTRE, HERTZ, IMAGE, Case, command, stokes_i
+from tests.uses.truth import CENTRE, HERTZ, IMAGE, Case, command, squared, stokes_i
 
 PLAIN = Strategy(directions=0, outside=False, outliers=0, extended=False)
 NOTHING = Cleaning(niter=1, threshold=1e9)  # which leaves a model as it was given
@@ -97,7 +97,7 @@ def solve(case, model, wanted):
     if is_list:
         solved = replace(case, run=run)
         return to_ms(solved, "--residual"), solved.corrected - wanted()
-    return case.client.image(run), case.image_of(case.data - wanted())
+    return case.image(run, "image"), case.image_of(case.data - wanted()) * case.window
 
 
 def selfcal_model(case, model, wanted):
@@ -119,7 +119,7 @@ def with_mask(job, form, case):
     model = case.client.image(case.result(job(case.client, mask=mask, cleaning=DEEP)), "model")
     product = "model" if case.kind.cleans and form != "image" else "image"
     assert model.any()
-    return model, model * (case.client.image(case.run, product) != 0)
+    return model, model * (case.image(case.run, product) != 0)
 
 
 def gains(case):
@@ -174,7 +174,7 @@ def mosaic(case):
     """That of one run, with no primary beam, is the run's own image."""
     run = case.result(case.client.mosaic(case.run, size=32, primary_beam="none"))
     found, own = (
-        np.array([case.client.image(id, f"{each}image") for each in case.kind.planes])
+        np.array([case.image(id, f"{each}image") for each in case.kind.planes])
         for id in (run, case.run)
     )
     return found, own[:, 16:48, 16:48]
@@ -183,11 +183,14 @@ def mosaic(case):
 def pixels_in(path, case):
     if path.suffix == ".zarr":
         with xarray.open_zarr(path, chunks=None) as stored:
-            return max(stored.data_vars.values(), key=np.size).values.squeeze()
+            return squared(max(stored.data_vars.values(), key=np.size).values.squeeze())
     pixels, header = fits.getdata(path, header=True)
-    middle = WCS(header, fix=False).celestial.wcs_pix2world(*[pixels.shape[-1] // 2] * 2, 0)
+    middle = WCS(header, fix=False).celestial.wcs_pix2world(*np.array(pixels.shape[:-3:-1]) // 2, 0)
     np.testing.assert_allclose(np.radians(middle), np.add(CENTRE, [0, case.kind.north]), 0, 1e-10)
-    return pixels.squeeze()
+    if case.kind.frame:
+        middle = np.split(HERTZ, 2)["0001" in path.name].mean() * case.middle_shift
+        assert header["SPECSYS"] == case.kind.frame and abs(header["CRVAL3"] / middle - 1) < 1e-8
+    return squared(pixels.squeeze())
 
 
 def last_product(case):
