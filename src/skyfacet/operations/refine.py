@@ -523,7 +523,7 @@ class _FacetSums:
         with turn_to_fit(self._facet):
             bandpasses, sources = self._bandpasses(slow), self._outside_sources(slow)
             shard = self._with_lines(self._with_flares(shard), slow)
-            shard = shard._replace(variables=self._variables())
+            shard = shard._replace(variables=self._variables(shard.may_flare))
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         changes = (bandpasses[-1] - bandpasses[0]).real
         change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
@@ -549,7 +549,7 @@ class _FacetSums:
             return shard
         return shard._replace(lines=find_faint_lines(sample, self._facet.job.layout.image))
 
-    def _variables(self) -> list[Patch]:
+    def _variables(self, may_flare: bool) -> list[Patch]:
         """Fit the runners-up that vary in the sample."""
         refinement, image = self._refinement, self._refinement.model.geometry
         places = [each for each in refinement.chain.runners_up if max(each) < image.size]
@@ -557,7 +557,8 @@ class _FacetSums:
             return []
         pixels = np.transpose([*places, *self._known_patches])
         cosines = np.transpose(cosines_of(image, *pixels))
-        changes = clear_changes(averaged(self._reservoir.kept()), cosines)[: len(places)]
+        has_flare = may_flare or bool(refinement.faint_flares or refinement.flares)
+        changes = clear_changes(averaged(self._reservoir.kept()), cosines, has_flare)[: len(places)]
         clear = np.argsort(-changes, kind="stable")[: np.count_nonzero(changes)]
         patches = {each: self._fitter().point_at(places[each]) for each in clear.tolist()}
         return [e for n, e in patches.items() if e and 0 < VARIABLE * e.flux < changes[n] < e.flux]

@@ -20,16 +20,16 @@ _RIDGE = 1e-3  # keeps the fit solvable where a bin cannot tell two places apart
 _AT_ONCE = 2**12  # samples
 
 
-def clear_changes(residuals: Samples, places: Floats) -> Floats:
+def clear_changes(residuals: Samples, places: Floats, has_flare: bool) -> Floats:
     """Return the rms in Jy by which each place changes with time, or 0 if that is not clear.
 
     The places are fitted together, so that none has another's sidelobes. No change of flux shows
     in quadrature, but noise, interference and errors of phase do, so that gives each one's noise.
-    A brief rise is left to the search for flares.
 
     Args:
         residuals: A sample that has been `averaged`.
         places: [place, (l, m)].
+        has_flare: Whether the search for flares has seen one. Any brief rise is then left to it.
     """
     distinct = np.unique(residuals["time"])
     count = min(len(distinct), MAX_BINS, len(residuals) // (FEWEST_SAMPLES + 2 * len(places)))
@@ -43,8 +43,9 @@ def clear_changes(residuals: Samples, places: Floats) -> Floats:
     powers, noises = ((weights * each**2).sum(axis=0) for each in (fluxes.real, fluxes.imag))
     noises = np.maximum(noises, np.median(noises))
     is_clear = powers - noises > noises * max(_CLEAR**2 / (len(bins) - 1), _LEAST_VARIANCE)
-    rises = fluxes.real - np.median(fluxes.real, axis=0)
-    is_clear &= np.abs(rises).mean(axis=0) > MOST_FILLED * rises.max(axis=0)
+    if has_flare:
+        rises = fluxes.real - np.median(fluxes.real, axis=0)
+        is_clear &= np.abs(rises).mean(axis=0) > MOST_FILLED * rises.max(axis=0)
     return np.asarray(np.sqrt((powers - noises) * is_clear / weights.sum(axis=0)))
 
 
