@@ -189,6 +189,13 @@ def test_channels_whose_order_is_in_doubt_are_refused(tmp_path, step, sidebands)
         with_sidebands(tmp_path / "a.uvfits", step, (1e6, 1e6), sidebands)
 
 
+@pytest.mark.parametrize(("step", "sidebands"), [(1e6, (2, 1)), (-1e6, (1, 2)), (-1e6, (-1, 1))])
+def test_so_are_two_sidebands_whose_widths_casa_has_given_one_sign(tmp_path, step, sidebands):
+    with pytest.raises(BadInputError, match="sideband"):
+        with_sidebands(tmp_path / "a.uvfits", step, (step, step), sidebands)
+    with_sidebands(tmp_path / "b.uvfits", step, (step, step), sidebands[:1] * 2)
+
+
 def test_an_axis_needs_a_name_only_if_it_has_several_places(tmp_path):
     write_by_hand(path := tmp_path / "a.uvfits")
     fits.delval(path, "CTYPE5")

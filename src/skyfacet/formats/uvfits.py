@@ -259,14 +259,18 @@ class UvFits(VisibilityReader):
         """
         axis, widths = self._axes["FREQ"], np.ravel(row["CH WIDTH"])
         is_one_channel = header[f"NAXIS{axis}"] == header.get(f"CRPIX{axis}", 1) == 1
-        if is_one_channel or (widths <= 0).any():
+        if is_one_channel or widths.min() <= 0 <= widths.max():
             return 1
         descends = header.get(f"CDELT{axis}", 1.0) < 0
-        has_sidebands = "SIDEBAND" in row.array.names
-        lower = np.ravel(row["SIDEBAND"]) < 0 if has_sidebands else np.full(len(widths), descends)
-        if descends and lower[0]:
-            return -1 if lower[place] else 1
-        if descends or lower[place] != lower[0]:
+        unstated = np.full(len(widths), -1 if descends else 1)
+        sidebands = np.ravel(row["SIDEBAND"]) if "SIDEBAND" in row.array.names else unstated
+        lower = sidebands < 0
+        is_doubtful = {sidebands[0], sidebands[place]} == {1, 2}  # ALMA's codes, which CASA copies
+        if widths[0] > 0 and descends:
+            if lower[0]:
+                return -1 if lower[place] else 1
+            is_doubtful = True
+        if is_doubtful or lower[place] != lower[0]:
             raise BadInputError(
                 f"The sideband and the channel width of IF {place + 1} in {self.path} leave the "
                 "order of its channels in doubt: give CH WIDTH, SIDEBAND and CDELT the same sign."
