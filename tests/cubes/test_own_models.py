@@ -32,10 +32,11 @@ def written(cluster, tmp_path_factory):
         run = client.wait(client.invert("stepped", IMAGE, channels_out=4, cleaning=CLEANING).id).id
         client.export_cube(run, folder / "a.fits", ["model"])
         client.export_planes(run, folder / "b.fits", ["model"])
+        client.export(run, folder / "c.fits", [f"{plane:04}-model" for plane in range(4)])
     return run, folder
 
 
-@pytest.mark.parametrize("name", ["a-cube-model.fits", "b", "b-*-model.fits"])
+@pytest.mark.parametrize("name", ["a-cube-model.fits", "b", "b-*-model.fits", "c"])
 def test_a_cubes_model_leaves_its_residual_and_fills_only_a_plane_without_data(
     client, written, name
 ):

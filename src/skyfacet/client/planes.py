@@ -159,10 +159,8 @@ def export_planes(
     api: Api, run: str, path: Path, kinds: Sequence[str], progress: Progress | None = None
 ) -> list[Path]:
     """Write a file for each plane's images of these kinds, and return them: see `Client`."""
-    from skyfacet.formats.fits import NO_DATA, borders_of  # astropy is slow to load
-
     status = api.status(run)
-    names, provenance = names_of(status), status.provenance.model_dump()
+    names = names_of(status)
     products = _products(status, kinds)
     stem, suffix = split_name(path)
     is_alone = names.count == 1 and len(names.called(kinds[0])) == 1
@@ -171,25 +169,13 @@ def export_planes(
 
     def write(which: PlaneProduct) -> Path:
         image = RemoteImage(api, run, name := names.name(which))
-        labels = {"run": run, "product": name} | provenance
-        labels |= NO_DATA if _is_model_without_data(api, run, image) else {}
-        if which.product.endswith("model"):
-            labels |= borders_of(axes(), [which.plane % names.channels])
-        label = ImageMetadata(image.info.beam, labels, image.info.unit)
         place = (
             path if is_alone and name == products[0] else path.with_name(f"{stem}-{name}{suffix}")
         )
-        image.write(place, image.pieces(), label)
+        image.write(place, image.pieces(), image.label(status, axes()))
         return place
 
     return sorted(_write_as_finished(api, status, products, names.has_means, write, progress))
-
-
-def _is_model_without_data(api: Api, run: str, image: RemoteImage) -> bool:
-    """Tell the model of a plane that had no data, and so has no beam, from one of an empty sky."""
-    if not image.product.endswith("model") or any(image.info.tiles):
-        return False
-    return RemoteImage(api, run, image.product.removesuffix("model") + "psf").info.beam is None
 
 
 def cube_paths(path: Path, products: Sequence[str]) -> dict[str, Path]:
@@ -231,7 +217,7 @@ def export_cube(
                 cube = FitsCube(info.geometry, info.pointing, axes, label, rest_frequency)
                 writers[which.product] = files.enter_context(writing(cube, paths[which.product]))
         pieces = image.pieces()
-        if _is_model_without_data(api, run, image):
+        if image.is_model_without_data():
             pieces = ((y, x, np.full_like(pixels, np.nan)) for y, x, pixels in pieces)
         writers[which.product](which.plane, pieces, image.info.beam)
 

@@ -18,6 +18,7 @@ from skyfacet.client.inputs import h5parms_of_run, protect_h5parms
 from skyfacet.client.parallel import in_threads
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.merging import SourceFile
+from skyfacet.data.planes import PlaneAxes
 from skyfacet.errors import BadInputError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Part, Piece, image_format
 from skyfacet.science.calibration import Span
@@ -58,13 +59,27 @@ class RemoteImage:
         self.tiles_per_side = math.ceil(info.geometry.size / info.tile)
         self._dtype = np.dtype(info.dtype).newbyteorder("<")
 
-    def label(self) -> ImageMetadata:
-        provenance = self._api.status(self._run).provenance.model_dump()
-        return ImageMetadata(
-            self.info.beam,
-            {"run": self._run, "product": self.product} | provenance,
-            self.info.unit,
-        )
+    def label(
+        self, status: RunStatus | None = None, axes: PlaneAxes | None = None
+    ) -> ImageMetadata:
+        """Return what a file of this image says of it. The run's status and axes save requests."""
+        from skyfacet.formats.fits import NO_DATA, borders_of  # astropy is slow to load
+
+        status = status or self._api.status(self._run)
+        said = {"run": self._run, "product": self.product} | status.provenance.model_dump()
+        names = status.planes if self.product.endswith("model") else None
+        if names and (which := names.find(self.product)):
+            said |= NO_DATA if self.is_model_without_data() else {}
+            axes = axes or self._api.planes(self._run).axes
+            said |= borders_of(axes, [which.plane % names.channels])
+        return ImageMetadata(self.info.beam, said, self.info.unit)
+
+    def is_model_without_data(self) -> bool:
+        """Tell the model of a cube's plane that had no data, and so no beam, from an empty one."""
+        if not self.product.endswith("model") or any(self.info.tiles):
+            return False
+        psf = RemoteImage(self._api, self._run, self.product.removesuffix("model") + "psf")
+        return psf.info.beam is None
 
     def tile(self, row: int, column: int) -> NDArray[np.floating]:
         """Download and check one tile of the image, padded with zeros beyond the image's edge."""
