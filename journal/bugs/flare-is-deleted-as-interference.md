@@ -11,7 +11,7 @@ The survey wanted a compact point to explain its loud times before any gains, an
 **Fix.** Both now ask whether the burst [shares the steady sky's gains](../sky-among-outliers.md#beats), which no error of those changes. The survey's limit on how bad a flare's weather may be now holds only where that cannot decide.
 If the steady sky is too faint to tell, the burst stays in the image, and the run says so.
 
-**Review.** An independent review found four faults in that fix. Cleaning alone's model holds a transmitter, which so shared its gains and left 130 times the noise. That model may now only confirm a flare at times that the cycles' outliers have spared. A first mend asked only for some sky among those, so any true line brought the fault back.
+**Review.** An independent review found four faults in that fix. Cleaning alone's model holds a transmitter, which so shared its gains and left 130 times the noise. That model was then allowed only to confirm a flare at times that the cycles' outliers had spared. A first mend asked only for some sky among those, so any true line brought the fault back.
 And the survey took an undecided burst of 1,000 Jy with nearly random phases for a flare, since that limit had been deleted. With it, that run on eight antennas has 22 times the noise of one that rejects the burst, and says that it cannot tell.
 Antennas with no data counted among those that must see a flare, so a subarray still lost it. Only those with gains count now.
 A resolved flare that was taken for a point cost one run on 27 antennas its gains, though it lowered the noise of five skies in eight. From 20 antennas on it is left among the outliers, as before.
@@ -29,6 +29,17 @@ That one went from 3.8 times the noise to 21, and says that it cannot tell. Two 
 **Test.** `tests/science/test_beats.py`, and in `tests/science/test_changing_skies.py` the tests of a resolved flare, of bad weather, and of a burst that the data cannot tell from a flare.
 
 **Cost.** About half a second of one core for each loud dump that is judged. A transmitter in one dump of a faint field on few antennas can now stay in the image, with that warning.
-On up to about 14 antennas, a flare can still be rejected if an ionosphere gives it phases that differ from the steady sky's by over about 20 degrees.
-So can one that the survey cannot decide, if the run gives up its gains before it has judged its outliers.
-A later review met that in one of 22 new skies. On 14 antennas an undecided transmitter cost the gains, and a true flare in another dump kept 16% of its flux, where 234499e2 kept 93%. The run wrongly said that the burst had stayed. 61a1122a was far noisier there. No test shows this yet.
+Keeping all of those [was a new bug](undecided-transmitter-costs-the-gains.md).
+
+**Second fix.** Three ways remained in which a flare was deleted in silence. Each has a test at the end of `tests/science/test_sky_among_outliers.py`.
+
+| a flare was deleted if | it is now |
+|---|---|
+| an ionosphere gave it phases of its own, which the beats call a transmitter's | kept in doubt if its fringe is well beyond chance, and else left out with a warning if it is at all like a flare |
+| the run gave up its gains after judging it | spared in cleaning alone too |
+| the run gave them up before that | judged there by [its likelier cause](../sky-among-outliers.md#the-likelier-cause), with a warning |
+
+**What the data cannot decide.** One dump of a flare with wrong gains is exactly one of a transmitter, and a faint steady sky cannot show those gains. In 400 trials, undecided flares had mean cosines of 0.46 to 0.89, and undecided transmitters 0.27 to 0.89.
+So any rule loses some of the first or keeps some of the second. Keeping them all was tried, and left up to 468 times the noise.
+With errors of 45 degrees on 8 to 16 antennas, two flares of 12 in faint fields were left out, both with a warning. One whose phases are nearly random gets no warning, and nor does one with phases of its own that err by over about 35 degrees.
+The expected failure is `tests/science/test_bursts.py::test_a_flare_with_very_bad_gains_in_a_faint_field_stays_in_the_image`.

@@ -19,7 +19,7 @@ Slight gains were then judged beside a clean that kept its interference. Yet [th
 
 **Test.** In `tests/science/test_no_harm.py`, the tests with "limit_on_reads" in their names. Also `test_a_flare_keeps_its_flux_under_the_least_limit_on_reads` and `test_slight_gains_are_not_kept_for_rejecting_interference_under_a_limit_on_reads`.
 
-**Cost.** Large data are read as often as they need. Over 512 antennas, that has been [two to four times](../schedule.md) after thinning, and faint lines add two reads. Small arrays need more: eight skies of 32 to 64 antennas with extended sources, thinned by four, took 6.4 to 15.5.
+**Cost.** Large data are read as often as they need. Over 512 antennas, that has been [two to four times](../schedule.md) after thinning, and faint lines add two to four reads. Small arrays need more: eight skies of 32 to 64 antennas with extended sources, thinned by four, took 6.4 to 15.5.
 A command whose `--max-reads` is too tight must raise it or leave it out.
 
 **Review.** An independent review found the changed tests less strict about reads. That is so, and is the price of the refusal: limits of 3 and 4.3 became the least that the same data allow, from 4.7 to 6.3, and every demand on quality stayed.

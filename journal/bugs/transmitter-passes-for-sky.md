@@ -50,7 +50,7 @@ About 220 true lines and flares of `benchmarks.no_harm`, on five antennas or mor
 The tests are `test_a_transmitter_in_one_dump_of_a_y_stays_out_of_the_image` and `test_a_transmitter_is_never_taken_for_a_flare_or_a_line`.
 
 An independent review found that this deleted true flares in silence on 8 to 12 antennas, if their own dumps had 25 degrees more error than the rest.
-So a flare's phases must also be as bad as errors of 63 degrees would make them. It is first [judged by its beats with the steady sky](flare-is-deleted-as-interference.md), which brings sky 204 from 14 times the noise to 3.1.
+So a flare's phases had also to be as bad as errors of 63 degrees would make them. That is [now 35 degrees, with twice the steady sky's variance](../sky-among-outliers.md#the-likelier-cause). It is first [judged by its beats with the steady sky](flare-is-deleted-as-interference.md), which brings sky 204 from 14 times the noise to 3.1.
 
 **One that few antennas hear is still open.** Six of 24 antennas heard one over the whole band, for over half of the time. Where a track crossed a whole neighbourhood within that time, the burst had no edge by which to find it.
 It raised only five of each antenna's 23 baselines, so no antenna's mean level reached the threshold either.
@@ -66,5 +66,7 @@ The expected failure is `test_a_steady_transmitter_does_not_cost_a_run_its_sligh
 
 **Open.** Of 24 transmitters in one dump of 8 to 16 antennas, two are still taken for flares, where five were. They are about as loud as the sky, and end at 5.3 and 5.4 times the noise, with a warning.
 The beats call at least one of them a transmitter, but its fringe is as good as that of a flare under an ionosphere, and so it is kept.
+Beside a steady sky that is under the noise of a sample, such a one can be far louder, and has left up to 232 times the noise, with a warning. The data [cannot tell it from a flare](flare-is-deleted-as-interference.md). If it stays among the outliers it may cost the run its gains too.
+A stricter test [deleted true flares](../sky-among-outliers.md#the-likelier-cause). The expected failure is `test_a_transmitter_whose_phases_fit_a_place_by_chance_stays_out`.
 
 **Tried in vain.** Judging a sample by its row's lower quartile would keep the clean half of the band for the solves. Three skies went from 9.0, 4.8 and 4.8 times the noise to 4.3, 1.9 and 4.4, but one of them gave up its gains, and a fourth went from 2.2 to 3.4.

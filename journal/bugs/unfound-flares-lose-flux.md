@@ -33,4 +33,9 @@ We also fitted each dump alone with its gains, the survey's points and one more 
 On eight antennas beside sources with errors of their own (seed 902451), that source left 0.82 of the misfit in the flare's dump, and 0.48 to 0.87 in the others. On seed 902453 it left 0.67, and 0.57 to 0.89.
 A false source gains as much from those errors and the noise as the flare does, so one dump cannot show it.
 
+For large data, we tried giving half of the sample to the flare's own dumps, as the solves' levels might name them. The trial was told the true dumps, and had twice the sample of 2^8.
+Seeds 1 to 4 still found no flare, and lost 24, 14, 10 and 21%. Imaging those dumps with all the data, as is [done for lines](unnamed-lines-lose-their-mean.md), was not built. It would have to come before the gains, and every later solve measures a flare again in its sample.
+
+**Test.** The expected failures are `test_a_flare_keeps_its_flux_beside_sources_with_errors_of_their_own` and `test_a_flare_in_empty_sky_is_found_though_the_sample_has_few_of_its_rows` in `tests/science/test_flaring_sources.py`, and `test_few_antennas_find_a_flare_beside_sources_with_errors_of_their_own` in `tests/science/test_sparse_flares.py`.
+
 **It can be far worse.** The figures above are for empty sky. In later trials a flare on a steady source lost up to 97% of its flux, and one on an east-west array lost 74 to 90%.

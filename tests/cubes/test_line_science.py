@@ -36,6 +36,24 @@ def test_a_line_that_is_neither_named_nor_fitted_keeps_its_flux(sample, monkeypa
     assert abs(sky.error_of("galaxy", residuals)) < LIMITS["galaxy"]
 
 
+class FaintLines(LineSky):
+    @cached_property
+    def targets(self):
+        return {name: each._replace(flux=each.flux / 5) for name, each in super().targets.items()}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/unnamed-lines-lose-their-mean.md"
+)
+def test_a_line_that_hardly_raises_its_channels_power_keeps_its_flux_in_large_data(monkeypatch):
+    monkeypatch.setattr(samples, "SAMPLES", 64)
+    sky = FaintLines(11, antennas=32, dumps=12, channels=24)
+
+    residuals = sky.service.residuals(sky.service.selfcal(image=sky.image))
+
+    assert abs(sky.error_of("galaxy", residuals)) < LIMITS["galaxy"]
+
+
 class NoisyChannels(LineSky):
     """It has no line, and three channels whose weights are too high."""
 

@@ -39,3 +39,19 @@ def test_a_transmitter_whose_phases_fit_a_place_by_chance_stays_out():
     sky = *FAINT_SKY, Source(-20, -30, 0.1, 3.5, dump=11)
     case = with_burst(ChangingCase(45, sky, "compact", 16, degrees=4), "wandering", 201)
     assert case.noise_and_flux(case.selfcal())[0] < 5
+
+
+@pytest.fixture(scope="module")
+def with_very_bad_gains():
+    sky = *FAINT_SKY, Source(-20, -30, 0.25, 3.5, dump=11)
+    return ChangingCase(4009, sky, "compact", 8, 24, degrees=45).selfcal()
+
+
+@open_bug("flare-is-deleted-as-interference")
+def test_a_flare_with_very_bad_gains_in_a_faint_field_stays_in_the_image(with_very_bad_gains):
+    assert with_very_bad_gains.image[34, 44] > 0.05
+
+
+def test_such_a_flare_is_not_left_out_in_silence(with_very_bad_gains):
+    run = with_very_bad_gains
+    assert run.image[34, 44] > 0.05 or comparison.BURST_LEFT_OUT in run.history.warnings
