@@ -33,8 +33,15 @@ We also fitted each dump alone with its gains, the survey's points and one more 
 On eight antennas beside sources with errors of their own (seed 902451), that source left 0.82 of the misfit in the flare's dump, and 0.48 to 0.87 in the others. On seed 902453 it left 0.67, and 0.57 to 0.89.
 A false source gains as much from those errors and the noise as the flare does, so one dump cannot show it.
 
-For large data, we tried giving half of the sample to the flare's own dumps, as the solves' levels might name them. The trial was told the true dumps, and had twice the sample of 2^8.
-Seeds 1 to 4 still found no flare, and lost 24, 14, 10 and 21%. Imaging those dumps with all the data, as is [done for lines](unnamed-lines-lose-their-mean.md), was not built. It would have to come before the gains, and every later solve measures a flare again in its sample.
+For large data, we had each solve name the intervals whose residuals were clearly the loudest, and gave those half of the next sample.
+
+| with a sample of 2^10 | even | favouring the loud times |
+|---|---|---|
+| error of the flare's flux, on seeds 1 to 4 | -24, -14, -10 and -21% | +2.0, -0.7, +3.5 and -21% |
+| of five steady skies whose sources an ionosphere moved in three dumps | those two had no flare | two got a false one |
+
+The loudest times of large data are more often such weather than a flare. So this would have brought [a fault of small data](refraction-passes-for-a-flare.md) to large ones, and it was not kept. It is worth trying again once that is mended.
+With a sample of 2^8 it found none of the four flares, even when told their dumps.
 
 **Test.** The expected failures are `test_a_flare_keeps_its_flux_beside_sources_with_errors_of_their_own` and `test_a_flare_in_empty_sky_is_found_though_the_sample_has_few_of_its_rows` in `tests/science/test_flaring_sources.py`, and `test_few_antennas_find_a_flare_beside_sources_with_errors_of_their_own` in `tests/science/test_sparse_flares.py`.
 
