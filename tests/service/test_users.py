@@ -562,8 +562,8 @@ def test_a_step_needs_its_room_beside_the_earlier_ones_images(service, kind):
     if kind == "cube":
         assert least_bytes(workflow, steps) == run.stored_bytes
     else:  # which has the PSF and the dirty image by then
-        model = next(each for each in steps if each.kind == "model")
-        assert least_bytes(workflow, steps) >= model.stored_bytes + 2 * 4 * IMAGE.size**2
+        model = max(each.stored_bytes for each in steps if each.kind == "model")
+        assert least_bytes(workflow, steps) >= model + 2 * 4 * IMAGE.size**2
 
 
 def test_such_a_run_leaves_others_the_room_that_it_does_not_need_yet(service, free_bytes):

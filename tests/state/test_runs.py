@@ -151,6 +151,16 @@ def checkpoint(units: int) -> Checkpoint:
     return Checkpoint(tuple(Ref(f"{units}{copy}", 1, "") for copy in "ab"), units, units / 4)
 
 
+def test_a_restored_run_warns_only_once_of_the_checkpoints_that_it_lacks(runs: Runs) -> None:
+    fenced, saved = started(runs, "invert"), checkpoint(2)
+    fenced.name_checkpoints({0: saved}, 1)
+    runs.warn_of_restore("catalog")
+    for copy in saved.copies:
+        fenced.discard_copy(0, copy, 1)
+    assert not fenced.run.checkpoints
+    assert ["since the backup" in each for each in fenced.run.warnings] == [False, True]
+
+
 def test_a_checkpoint_is_named_until_its_last_copy_is_damaged(runs: Runs) -> None:
     fenced, saved = started(runs, "invert"), checkpoint(2)
     fenced.name_checkpoints({0: saved}, 1)

@@ -58,6 +58,7 @@ from skyfacet.state.runs import (
     Submission,
     catalog_changes_for,
     count_mismatches,
+    knows_of_restore,
     receipt_key,
     step_key,
     with_final_state,
@@ -78,6 +79,10 @@ _KEPT_ON_BEGINNING_AGAIN = "submitted", "started", "state", "priority", "paused"
 _TAKEN_WITH_A_BATCH = "workflow", "observation", "provenance", "dishes"
 _BEGUN_AGAIN = "Skyfacet was upgraded, so this run has begun again."
 _OUTLIVED = "The backup lacks objects that this run had since deleted, so it has begun again."
+_OLD_CHECKPOINTS = (
+    "Some checkpoints cannot be read, so work may be redone. The run has probably deleted them "
+    "since the backup, but `skyfacet scrub` shows whether the store has damaged anything."
+)
 _BATCHES_DROPPED = "The ingest needed the room of this run's batches, so the run has begun again."
 _PRODUCTS_KEPT = f" Each product that it had finished is kept as {EARLIER}NAME."
 _NO_ROOM = "The catalog was nearly full, so the run had to wait for room: delete old predictions."
@@ -173,6 +178,7 @@ class FencedRun:
                 checkpoints[facet] = replace(named, copies=others)
             remedy = "its other copy is used" if others else "its work is redone"
             warning = f"The store has damaged the checkpoint {damaged.key}, so {remedy}."
+            warning = _OLD_CHECKPOINTS if knows_of_restore(run) else warning
             return _with_checkpoints(_with_warnings(run, [warning]), checkpoints, facet_count)
 
         self._commit(change)
