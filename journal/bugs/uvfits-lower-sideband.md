@@ -14,4 +14,4 @@ Found by: the independent review of commit 111f88ec.
 
 **Review.** An independent review read the rule and ran its tests, and found no fault. It had no real file of this kind.
 A later one had. CASA 6.7 gives every width the sign of the first window's, and copies ALMA's sidebands of 1 and 2, so an image was 6 to 8% wrong. Two sidebands whose widths have one sign are now refused, in either code.
-That refuses a sound file too, if its windows had been put in one order. If the set stated no sidebands, nothing in the file shows the fault.
+That refuses a sound file too, if its windows had been put in one order. If the set stated no sidebands, nothing in the file shows the fault, so no fix is possible. That case is an expected failure.

@@ -196,6 +196,14 @@ def test_so_are_two_sidebands_whose_widths_casa_has_given_one_sign(tmp_path, ste
     with_sidebands(tmp_path / "b.uvfits", step, (step, step), sidebands[:1] * 2)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/uvfits-lower-sideband.md"
+)
+def test_a_second_window_descends_although_casa_has_left_no_sign_of_that(tmp_path):
+    windows = with_sidebands(tmp_path / "a.uvfits", 1e6, (1e6, 1e6), (0, 0)).contents.windows
+    assert np.diff(windows[1].frequencies).max() < 0
+
+
 def test_an_axis_needs_a_name_only_if_it_has_several_places(tmp_path):
     write_by_hand(path := tmp_path / "a.uvfits")
     fits.delval(path, "CTYPE5")
