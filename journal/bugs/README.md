@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a stated limit, 23 are only partly fixed, and 3 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 578 bugs, 529 are fixed, 11 went with their feature, 2 were none, 12 leave a stated limit, 18 are only partly fixed, and 6 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -193,7 +193,7 @@ Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [`site keys` made new keys for Ceph's administrator if their file was missing](site-keys-makes-a-new-admin-key.md) | fixed |
 | [Self-calibration ended early, or gave up, after a clean without gains](slight-errors-stay-in-the-model.md) | fixed |
 | [A slow node that spoilt its writes destroyed a chunk that another had acknowledged](slow-spoilt-put-replaces-a-chunk.md) | fixed |
-| [A snapshot from the last moments before a crash cannot be told from the disk itself](snapshot-after-the-last-count.md) | fixed |
+| [A snapshot from the last moments before a crash cannot be told from the disk itself](snapshot-after-the-last-count.md) | partly fixed |
 | [With a starting model, the gains could move a far source onto the model's brightest](starting-model-draws-a-far-source.md) | fixed |
 | [A run completed with its tiles in an old copy of the store](store-swapped-under-a-worker.md) | fixed |
 | [A thinned self-calibration of few dumps loses a part of the faint diffuse flux](thinned-run-loses-diffuse-flux.md) | fixed |
@@ -351,7 +351,7 @@ Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [With SeaweedFS, `site status` and `site repair` passed over read-only volumes](seaweed-status-skips-read-only-volumes.md) | gone with its feature |
 | [A request whose commit failed kept a name, or left an object](refused-regroup-keeps-its-name.md) | fixed |
 | [A process kept the locations of chunks that it had misread once](misread-locations-are-kept.md) | fixed |
-| [A user who has no quota can fill the store, and so stop the others](user-without-a-quota-fills-the-store.md) | a stated limit remains |
+| [A user who has no quota can fill the store, and so stop the others](user-without-a-quota-fills-the-store.md) | fixed |
 | [A branch with no cycles erased a line if 30df955 had completed its parent](branch-of-an-older-run-erases-a-line.md) | fixed |
 | [A branch was planned without its parent's spectral terms](branch-plans-for-too-few-terms.md) | fixed |
 | [A read that a deletion overtook said that the store had lost an object](slow-read-calls-a-deleted-thing-lost.md) | fixed |
@@ -438,11 +438,13 @@ Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A beam cube of any scale was accepted](beam-cube-of-half-the-power-is-accepted.md) | fixed |
 | [A picture of the beam was moved without being turned](beam-picture-is-turned.md) | fixed |
 | [A residual that 61a1122a had begun kept its old kernel](begun-residual-keeps-its-old-kernel.md) | fixed |
+| [A flagged plane's model passed for an empty sky, if it was exported by name](blank-plane-exported-as-empty-sky.md) | fixed |
 | [A branch forgot its parent's lines and flares](branch-forgets-lines-and-flares.md) | fixed |
 | [A branch ignored --no-outside and --directions](branch-ignores-no-outside.md) | fixed |
 | [What some cancelled runs kept was charged to nobody](cancelled-runs-escape-the-quota.md) | fixed |
 | [The catalogue merged separate faint points into one row in empty sky](catalogue-merges-faint-pairs.md) | fixed |
 | [An export applied an H5parm whose cross-hand phase had changed](changed-cross-hand-phase-of-an-h5parm-is-exported.md) | fixed |
+| [Some channels took the next plane's model](channels-take-the-next-planes-model.md) | fixed |
 | [A step found the store full, although room had been kept for it](checkpoints-outlast-their-pass.md) | fixed |
 | [One run's checkpoint took the room that was kept for another, and a run that could not save stopped the cluster](checkpoints-take-anothers-room.md) | fixed |
 | [Cleaning stopped after two rounds, at 500 times the noise](cleaning-stops-after-a-shallow-round.md) | fixed |
@@ -450,8 +452,10 @@ Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A common beam dimmed points that were not cleaned](common-beam-dims-points-in-a-dirty-cube.md) | fixed |
 | [`--continue` subtracted a source that the gains subtract too](continue-subtracts-a-source-twice.md) | fixed |
 | [A notebook could not copy a set that it had open to write](copy-is-refused-while-the-caller-has-the-set.md) | fixed |
+| [The copy of a multi-MS said that it had parts](copy-says-that-it-has-parts.md) | fixed |
+| [The copy of a joined set wrote its weights into the originals](copy-writes-through-to-its-originals.md) | fixed |
 | [A self-calibration's corrected data do not give its image](corrected-data-do-not-give-the-runs-image.md) | fixed |
-| [A job on a file ignored corrections to its feeds and antennas](corrected-feed-angle-is-ignored.md) | partly fixed |
+| [A job on a file ignored corrections to its feeds and antennas](corrected-feed-angle-is-ignored.md) | fixed |
 | [Ctrl-C left unfinished cubes in hidden folders](ctrl-c-leaves-hidden-cubes.md) | fixed |
 | [Options of exports were accepted and ignored](cube-ignores-the-primary-beam.md) | fixed |
 | [A job that writes planes did not outlast a long restart](cube-job-dies-in-a-restart.md) | fixed |
@@ -467,10 +471,11 @@ Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [Dynamic spectra were judged as a continuum image](dynspec-takes-its-inputs-for-a-continuum.md) | fixed |
 | [An earlier version's gains of a set in TAI were applied 37 s out of step](earlier-gains-of-a-set-in-tai-are-37-s-off.md) | fixed |
 | [Near an edge, the restored image was not the model convolved with the beam](edge-point-is-redrawn.md) | fixed |
-| [A point on an image's last pixels was subtracted twice](edge-point-is-subtracted-twice.md) | partly fixed |
+| [A point on an image's last pixels was subtracted twice](edge-point-is-subtracted-twice.md) | fixed |
 | [A monitor with an empty keyring kept its old secrets through a rotation](empty-keyring-skips-the-rotation.md) | fixed |
 | [A set that was ingested with an H5parm could not be exported to](export-after-an-h5parm-is-refused-for-ever.md) | fixed |
 | [An export kept interference if the solve's model had another scale](export-keeps-interference-if-the-model-has-another-scale.md) | fixed |
+| [An export took the first of two observations that had a set's rows](export-takes-the-first-of-two-ingests.md) | fixed |
 | [Data that CASA had turned were turned again once Skyfacet had exported them](exported-copy-is-turned-twice.md) | fixed |
 | [An image under 1e-5 of its input missed without a warning](faintest-image-misses-without-a-warning.md) | fixed |
 | [A polynomial dims a line that touches the band's end](fit-order-dims-a-line-at-the-bands-end.md) | partly fixed |
@@ -487,6 +492,7 @@ Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A following cube's estimate of its scratch stopped the cube, or another ingest](following-cubes-estimate-stops-work.md) | fixed |
 | [A following run that could never fit waited for ever](following-run-that-cannot-fit-waits-for-ever.md) | fixed |
 | [Frequencies of unknown or differing frames were taken to agree](frames-of-frequencies-are-guessed.md) | fixed |
+| [A user could not revoke a token while the catalog was nearly full](full-catalog-keeps-a-token-alive.md) | fixed |
 | [Members whose disks filled resigned, and two of five went on acknowledging](full-disks-leave-the-catalog-on-two-of-five.md) | fixed |
 | [A source's own gains take its changes](gains-flatten-a-variable-source.md) | partly fixed |
 | [A clean with another run's gains drew a source that is not in the sky](gains-restore-a-phantom-source.md) | fixed |
@@ -510,12 +516,12 @@ Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A limit on reads costs right answers](limit-on-reads-costs-answers.md) | fixed |
 | [A source outside was badly subtracted from line channels at the end of a band](line-at-the-band-end-keeps-a-source-outside.md) | fixed |
 | [A model lost its slope beside a window of lines](line-window-beside-the-band-loses-the-slope.md) | fixed |
-| [A clean that began from a source list went far below the noise](list-opens-the-auto-mask.md) | partly fixed |
+| [A clean that began from a source list went far below the noise](list-opens-the-auto-mask.md) | fixed |
 | [A cube that had lost its scratch reported 99.9%, and then filled its store](lost-scratch-counts-as-progress.md) | fixed |
 | [A model's source beyond a rectangle cost a self-calibration its gains](model-beyond-a-rectangle.md) | fixed |
 | [A model's frame of frequencies was ignored](model-cube-in-lsrk-is-read-as-topocentric.md) | fixed |
 | [A cube with AIPS's name for its frequencies was refused](model-cube-with-an-aips-frequency-axis-is-refused.md) | fixed |
-| [A model swung wildly in a window that was all named as lines](model-swings-in-a-window-of-lines.md) | partly fixed |
+| [A model swung wildly in a window that was all named as lines](model-swings-in-a-window-of-lines.md) | fixed |
 | [A mosaic dimmed a source that one run's gains subtract](mosaic-dims-a-source-that-gains-subtract.md) | fixed |
 | [A mosaic joined runs that do not show one sky](mosaic-joins-unlike-runs.md) | fixed |
 | [A mosaic of Q or U near a pole lost polarised flux](mosaic-near-the-pole-depolarises.md) | fixed |
@@ -532,6 +538,7 @@ Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [After an upgrade, an old default counted as the user's choice](old-default-becomes-a-choice.md) | fixed |
 | [A node that was left running could commit once to a restored catalog](old-node-commits-to-a-restored-catalog.md) | fixed |
 | [`delete --older-than` deleted the run or the model that a remaining run went on from](older-than-takes-an-input.md) | fixed |
+| [One name served a product's earlier bytes, and later its new ones](one-name-serves-two-products.md) | fixed |
 | [One node let a user pass --max-runs](one-node-passes-max-runs.md) | fixed |
 | [One stalled round ended the cycles far above the noise](one-stall-ends-the-cycles.md) | partly fixed |
 | [One user's survey held up every other user's solves](one-survey-holds-up-every-solve.md) | fixed |
@@ -561,6 +568,7 @@ Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A raylet could kill another program that had taken a dead worker's id](raylet-kills-a-reused-id.md) | fixed |
 | [A source just outside a rectangle was neither cleaned nor subtracted](rectangle-keeps-a-source-outside.md) | fixed |
 | [Refinements ignored --reference and --min-baselines](refinements-ignore-reference-and-min-baselines.md) | fixed |
+| [A source that an ionosphere moves for one dump passes for a flare](refraction-passes-for-a-flare.md) | open |
 | [A model that was refused half way kept its owner's quota](refused-model-holds-the-quota.md) | fixed |
 | [A region that crosses the image's edge fails the run](region-across-the-edge.md) | fixed |
 | [A regrouped copy forgot how its original was ingested](regrouped-copy-forgets-its-ingest.md) | fixed |
@@ -572,19 +580,22 @@ Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [A run that was planned late depended on which nodes were up](restart-at-the-seal-changes-a-following-run.md) | fixed |
 | [A restore failed if etcd had a disk of its own](restore-fails-if-etcd-has-its-own-disk.md) | fixed |
 | [A restored run that followed an ingest failed, if the ingest was open in the backup](restored-follower-fails-before-the-seal.md) | fixed |
+| [A restored run said that the store had damaged its checkpoints](restored-run-blames-the-store.md) | fixed |
 | [Two ways of restoring revived revoked tokens](restores-revive-tokens.md) | fixed |
 | [A bright point hid a faint subtracted source from a mosaic's check](ripples-hide-a-source-from-a-mosaic.md) | partly fixed |
 | [In a rolling upgrade, a node dropped an option, and the run completed with a wrong image](rolling-upgrade-drops-fields.md) | fixed |
 | [Rounded gains err alike in all of a baseline's samples](rounded-gains-err-alike-along-a-row.md) | fixed |
+| [Regions in a file of settings moved with the phase centre](saved-regions-move-with-the-centre.md) | fixed |
 | [A scrub or a backup upgraded the catalog, which its own release then refused](scrub-and-copy-upgrade.md) | fixed |
 | [A self-calibration against a useless model failed in its last step](selfcal-divides-by-zero.md) | fixed |
-| [A command replaced the H5parm that its own export needed](selfcal-overwrites-the-h5parm-that-it-needs.md) | partly fixed |
+| [A command replaced the H5parm that its own export needed](selfcal-overwrites-the-h5parm-that-it-needs.md) | fixed |
 | [The printed settings of a dynamic spectrum or a regrouping could not be used](settings-do-not-repeat-a-dynspec.md) | fixed |
 | [A settings file carried a list's drawing to data that it did not suit](settings-reuse-a-drawn-list.md) | fixed |
 | [Printed settings turned a self-calibration's thresholds back on](settings-turn-thresholds-back-on.md) | fixed |
 | [Four silent nodes at the head of the list stopped a client, although others answered](silent-nodes-stop-a-client.md) | fixed |
 | [A slack of a quarter refused runs that fit](slack-refuses-runs-that-fit.md) | fixed |
-| [A clean that diverged slowly gave its worst image](slow-divergence-is-kept.md) | partly fixed |
+| [A clean that diverged slowly gave its worst image](slow-divergence-is-kept.md) | fixed |
+| [A small, crowded image is cleaned far below its noise](small-image-is-cleaned-below-its-noise.md) | open |
 | [With four copies or more, small objects were acknowledged on three](small-objects-on-three-copies.md) | fixed |
 | [A deeply cleaned cube held every gridder, and another user's tiny run did not start](small-run-waits-for-planes.md) | fixed |
 | [Cleaned snapshots drew a variable source at a constant flux](snapshots-restore-a-constant-outside-source.md) | fixed |
@@ -593,16 +604,19 @@ Of 564 bugs, 512 are fixed, 11 went with their feature, 2 were none, 13 leave a 
 | [Aligning uneven channels smeared a line](spectral-frame-smears-uneven-channels.md) | fixed |
 | [A steady jet on a line of antennas was taken to vary, and good gains were given up](steady-jet-is-taken-to-vary.md) | fixed |
 | [Thinning dropped whole dumps of a large array](thinning-drops-whole-dumps.md) | fixed |
+| [A column in TiledCellStMan is called damaged](tiled-cells-are-called-damaged.md) | open |
 | [Times in TAI were labelled UTC](times-in-tai-are-labelled-utc.md) | fixed |
 | [With an erasure code, one unfinished write kept a site from healing](torn-coded-write-leaves-site-unhealthy.md) | fixed |
 | [A transmitter's interference passes for sky, and is put back for the final clean](transmitter-passes-for-sky.md) | partly fixed |
 | [After an orderly shutdown, two empty disks left sealed data unreadable](two-empty-disks-after-a-shutdown-strand-data.md) | fixed |
+| [An undecided transmitter cost a run its gains and a true flare, with a false warning](undecided-transmitter-costs-the-gains.md) | fixed |
 | [A monitor with a damaged database crashed for ever](unreadable-monitor-is-never-refilled.md) | fixed |
 | [An image's error was estimated from only a third of its channels](unscored-channels-hide-an-images-error.md) | fixed |
 | [Another window changed how a model was aligned](unselected-window-changes-an-aligned-model.md) | fixed |
 | [Uploads that were sent at once passed their owner's quota](uploads-at-once-pass-the-quota.md) | fixed |
 | [The viewer misnumbered a rectangle's pixels, and rounded fine positions](viewer-misplaces-pixels.md) | fixed |
 | [The viewer's chart named the wrong pixel of a rectangle](viewer-names-the-squares-pixel.md) | fixed |
+| [CASA's virtual model hid the column that a predict wrote](virtual-model-hides-the-column.md) | fixed |
 | [Visibilities could be written under a reserved name](visibilities-under-a-reserved-name.md) | fixed |
 | [A waiting run's orphans stopped another run for as long as it waited](waiting-runs-orphans-stop-another.md) | fixed |
 | [A job with `--weights-from SIGMA` reused an ingest by `WEIGHT`](weights-from-sigma-reuses-the-other-ingest.md) | fixed |
