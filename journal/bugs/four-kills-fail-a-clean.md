@@ -1,6 +1,6 @@
 # Four outside kills failed a healthy clean
 
-Scripts: `cluster/four-kills-fail-a-clean`. State: fixed.
+Scripts: `cluster/four-kills-fail-a-clean`. State: partly fixed.
 
 Found by: the independent review of commit 30df955.
 
