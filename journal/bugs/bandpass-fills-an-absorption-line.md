@@ -16,16 +16,33 @@ Found by: an independent review of commit 61a1122a.
 
 **Cost.** A narrow error that all the antennas share in mid-band stays in the data, as a strong one already did.
 
-**Open.** Three of the 18, and one of 16 unseen skies, lose 9 to 14%. The expected failure is `test_a_faint_line_keeps_its_depth`.
+**What is left is not mostly chance**, as this page once said. Four faint lines lost 9 to 14%. Each was run with six more draws of the noise, and also with the same noise but no line.
+What the measure finds with no line is an error of the baseline, and the difference is what the run keeps of the line itself.
 
-Most of that is chance. These lines are so faint that the noise of their measured depth is 4 to 9%. Turning each into emission, with the same noise, turns a chance loss into a gain, and leaves a true loss as it is.
+| sky | first draw | mean of six more | with no line | of the line itself | the true bandpass's smooth part |
+|---|---|---|---|---|---|
+| 2 | 0.92 | 0.92 ± 0.01 | -0.07 | 0.98 | -0.07 |
+| 8 | 0.87 | 0.92 ± 0.01 | -0.02 | 0.94 | -0.04 |
+| 15 | 0.90 | 0.96 ± 0.01 | -0.09 | 0.99 | 0.00 |
+| 401 | 0.86 | 0.86 ± 0.02 | -0.06 | 0.91 | -0.04 |
 
-| sky | depth | noise of its measure | kept | kept as emission | their mean | kept with the true gains and continuum |
-|---|---|---|---|---|---|---|
-| 2 | 5% | 0.048 | 0.912 | 1.070 | 0.99 | 1.006 |
-| 8 | 5% | 0.086 | 0.871 | 0.985 | 0.93 | 1.018 |
-| 15 | 14% | 0.054 | 0.903 | 1.085 | 0.99 | 0.929 |
-| 401 | 5% | 0.041 | 0.858 | 1.057 | 0.96 | 0.982 |
+The runs with no line are of four draws for skies 8 and 401, and of the first for the others. Only sky 15 missed by chance. There are three causes.
 
-So the bias is at most about one sigma of the line's own measure. In sky 15 even the true gains miss the aim, since the test takes out the noise as it was before they turned its phases.
-In the others, the shared bandpass and the continuum's spectrum have fitted that noise, and the true ones would not have. We tried no further fix.
+1. The antennas' ripples share a little by chance. The quartic part of that stays in the data, because it gives exactly the visibilities of a sky with that spectrum. The data cannot decide this, and it is nearly all that sky 2 loses. It deepens a line as often as it fills one.
+2. The search for lines misses those of skies 8 and 401, so `--subtract` takes a model of all the channels. Those skies lose 4% that is not in the shared bandpass, where the two whose lines are found lose about 1%.
+3. The wings of a broad line are too faint to be found, and the shared ripples were fitted to them. That was taken to explain the 3 to 6% of sky 401 that went into the bandpass.
+
+**A fix for the wings.** A line now extends for as long as the fit misses it by a sigma in the same sense, up to four bins. The table has the share that the bandpass takes, and the rms error of the depth, over 30 draws of its sums alone. The lines have 24 sigmas in all, as that of sky 401 has.
+
+| the fit leaves out | a Gaussian of 7 channels | a box of 8 |
+|---|---|---|
+| the bins over 3 sigmas, and two more, as before | 0.083, 0.110 | 0.008, 0.042 |
+| **their wings too** | 0.022, 0.065 | 0.008, 0.046 |
+| half as many again on each side | 0.033, 0.098, but twice the error for a line of 70 sigmas | |
+| nothing, and it fits a Gaussian as well | 0.000, 0.070 | -0.057, 0.094 |
+| nothing, and it is told the line's shape and the ripples' period | 0, 0.070 in theory | |
+
+So even a fit that knows all but the depth errs by 7% on such a line, and none can promise 5%. The test is `tests/science/test_shared_bandpass.py`.
+Whole runs gained far less. Four draws of sky 401 keep 0.4 to 2.2% more, and in two of them the bandpass still takes about 5%, which was not traced. Nine other lines and three steady skies did not change.
+
+**Open.** The first two causes, and the rest of the third. Of six unseen skies, five are within 5% and one keeps 1.08. The expected failures are `test_a_faint_line_keeps_its_depth`, for skies 2 and 401.

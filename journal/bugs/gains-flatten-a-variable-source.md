@@ -65,6 +65,8 @@ Each solve now lists the model's next 64 peaks, and each search fits their light
 | it kept | 0.77 | 0.90 | 0.62 | 0.79 | 0.90 |
 | it keeps | 0.98 | 0.92 | 0.97 | 0.99 | 1.00 |
 
+Twelve more were then run once. They keep 0.98 to 1.01, where ten of them kept 0.71 to 0.91. Nine images are quieter, and one is 10% noisier.
+Such a run waits for four solves and begins its final clean again, which cost up to 17 more reads. In one of the skies that were used for this work that clean diverged, with a warning, and left 3.6 times the noise for 2.0.
 Three such skies that were steady, under an ionosphere of 6 degrees, got no such direction. The test is `test_a_variable_source_beyond_the_directions_keeps_its_changes`.
 
 **A core's curve scaled its jet too.** The patch is 17 pixels wide, and held the first knots. A core's direction now has only the pixels within 2.5 of its peak. The test is `test_the_light_curve_of_a_core_leaves_its_jet_steady`.
@@ -77,12 +79,11 @@ Three such skies that were steady, under an ionosphere of 6 degrees, got no such
 **Open.**
 
 - Sky 733 keeps 0.905 of a ramp at 1.7 times the noise, where it kept 0.795 at 3.7. Its model gives the ramp back by only 4% in each solve. The expected failure is `test_a_bright_ramp_is_given_back_by_the_model`.
-- A core's curve scales its whole patch, which may hold a part of a steady jet. By a measure that includes the noise, three of ten such cores kept 1.08 to 1.14 of their changes, where they had 0.93 to 1.09. That was not traced.
-
-- [Some steady jets and halos are noisier](one-stall-ends-the-cycles.md) since more sources have gains of their own, and as many are quieter.
+- The core of a bright jet or halo still loses changes, most of all on an array with a dense core. Of eleven such skies, five keep 0.94 to 0.97, four 0.85 to 0.92, one 0.69 and one 0.43.
+  The inner antennas see other proportions of core and halo than the outer ones. So their common gains take a part before the core has a direction, and the model then holds that in place. The expected failure is `test_the_core_of_a_halo_keeps_a_ramp_on_an_array_with_a_core`.
 - The final clean does not begin again after `--model` or `--from`, or where the gains are judged on a sample and need no comparison. The model then keeps its part, which was up to 7%.
-- A source beyond the number of `--directions` still has no curve, nor has an extended one. With under 20 antennas the earlier rules hold.
-  Three ninth sources kept 0.83, 0.75 and 0.78. Cleaning with the true gains keeps 0.85, 0.84 and 0.92 of them, and `--directions 13` keeps 0.99 to 1.03.
+- A faint source gets no curve if it is the fifth to vary, is not among the next 64 peaks, or has under 10 sigmas in the sample, which in large data has a small share of the rows. Nor does it with under 20 antennas, or antennas in a line.
+- An extended source has no curve.
   Five sources of 14 or 20 pixels kept 0.55 to 0.87, where the true gains keep 0.96 or more. The expected failure is `test_a_source_of_several_beams_keeps_its_changes`.
 - Neighbours still share one curve if the antennas lie in a line. They overlap in each dump, and with curves of their own two of eight east-west skies got a false second flare. Fitting the curves together should cure that, and was not tried.
 
@@ -95,3 +96,5 @@ Three such skies that were steady, under an ionosphere of 6 degrees, got no such
 | Every core has a direction, whether or not the sky changes | As much as now, with no test for a change | Three steady jets under an ionosphere became 20 to 90% noisier. A curve alone, without gains of its own, did the same |
 | The peak of any extended source has a curve | Nothing: five of 14 or 20 pixels kept 0.52 to 0.98 | The patch's curve stands in for the whole source, and overshoots by half. Two runs gave up their gains |
 | Measuring a source where the image has it, in case the gains had shifted the sky | Sky 301 kept 0.923 for 0.919 | The loss is real |
+| Each part's shared amplitude is taken out before the parts vote on the antennas' common gains | Three wide sources kept 0.00 to 0.02 more, and one core 0.01 | Another core went from 0.85 to 0.65 |
+| The common gains take no shared amplitude until there are directions | One core went from 0.72 to 0.81 | Another went from 0.44 to 0.03, and sky 733 to 0.88. Wide sources gained nothing |

@@ -195,7 +195,7 @@ def test_the_mean_of_a_flare_is_not_judged_to_be_lost():
 
 
 @open_bug("bandpass-fills-an-absorption-line")
-@pytest.mark.parametrize("seed", [15, 401], ids=["on a fainter source", "shallow"])
+@pytest.mark.parametrize("seed", [2, 401], ids=["on a shared ripple", "shallow"])
 def test_a_faint_line_keeps_its_depth(seed):
     case = ChangingCase.of("absorption", seed)
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.05)

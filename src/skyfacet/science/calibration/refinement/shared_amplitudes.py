@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 import numpy as np
 import scipy
+from numpy.typing import NDArray
 
 from skyfacet.data.linear import lstsq
 from skyfacet.science.calibration.chain import BandpassBins, Floats
@@ -28,6 +29,7 @@ _LEAST_REST = 0.01  # of a direction's power, whose points leave some thousandth
 _MOST_LEAKED = 0.2  # of the light curve of a source that rules the sky: see `_leak`
 _BINS_FOR_A_SHAPE = 8  # in a fit that is to show which of them hold a line
 _MOST_ORDERS = 2
+_WIDEST_WING = 4  # bins
 _NARROW = 5  # bins: a median over so many takes out what a line leaves in single antennas
 
 
@@ -114,13 +116,31 @@ def shared_bandpass(means: Floats, own: Complex, precisions: Floats, bins: Bandp
         runs = scipy.ndimage.label(find_lines(values[None], basis)[0][0])[0]
         misses = np.abs(values - basis @ lstsq(basis[runs == 0], values[runs == 0], rcond=1e-6))
         edges = [runs[end] for end in (0, -1) if misses[end] == misses[runs == runs[end]].max()]
-        is_free = ~scipy.ndimage.binary_dilation(~np.isin(runs, [0, *edges]))
+        is_free = _beyond_wings(~np.isin(runs, [0, *edges]), values, basis)
         shared[used] = basis @ lstsq(basis[is_free], values[is_free], rcond=1e-6) / roots
         pooled[used] *= is_free
     typical = pooled / (2 * len(own))
     rest = shrink((means - shared)[:, None, None], typical[:, None, None, None])
     shared += bins.bridged(rest[:, 0].T, pooled > 0)[0]
     return np.asarray(bins.bridged(shared[None], present)[0])
+
+
+def _beyond_wings(lines: NDArray[np.bool_], values: Floats, basis: Floats) -> NDArray[np.bool_]:
+    """Return the bins that are neither in these `lines` nor in their wings, nor next to either.
+
+    A wing is too faint to be found by itself, but ripples that were fitted to it would go on into
+    its line. It lasts while the fit misses it by a sigma, in the same sense as the line's core.
+    """
+    is_free = ~scipy.ndimage.binary_dilation(lines)
+    for _ in range(_WIDEST_WING * int(is_free.any())):
+        misses = values - basis @ lstsq(basis[is_free], values[is_free], rcond=1e-6)
+        sigma = max(float(np.sqrt(np.mean(misses[is_free] ** 2))), 1)
+        for is_off in misses > sigma, misses < -sigma:
+            lines = lines | (is_off & scipy.ndimage.binary_dilation(lines & is_off))
+        if (wider := scipy.ndimage.binary_dilation(lines)).mean() > 0.5:
+            break
+        is_free = ~wider
+    return is_free
 
 
 def _ripples(sigmas: Complex) -> Floats:
