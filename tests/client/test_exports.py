@@ -337,6 +337,27 @@ def test_a_set_that_was_ingested_with_two_h5parms_is_not_written_by_one(client, 
     np.testing.assert_array_equal(column(path, "FLAG"), flags)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/export-takes-the-first-of-two-ingests.md",
+)
+def test_namesakes_with_their_own_h5parms_are_told_apart(client, path):
+    other, names = shutil.copytree(path, path.parent / "other" / path.name), []
+    with edit(other) as main:
+        main.putcol("DATA", 3 * main.getcol("DATA"))
+    solved = done(client, client.solve(ingested(client, path), sky()))
+    for each in path, other:
+        client.export_gains(solved, each.with_name("g.h5"))
+        names.append(ingested(client, each, gains=each.with_name("g.h5")))
+    run = client.invert(names, IMAGE, selection=Selection(independent=True), gains=solved)
+    try:
+        client.export_corrected(done(client, run), path)
+    except BadInputError as refusal:
+        assert "does not hold the visibilities" not in str(refusal)
+        raise
+
+
 def test_a_residual_lacks_only_the_continuum_of_a_run_that_has_one(cluster, client, path):
     name = ingested(client, path)
     run = done(
