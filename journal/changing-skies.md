@@ -85,3 +85,5 @@ Seeds from 600 were run once, before a review narrowed that test.
 Eight skies whose gains truly share a drift did not change. Transmitter 601, in half of the band, leaves 1.9 times the noise in both.
 Some skies are worse. Variable sky 608 keeps 0.934 at 1.21 times the noise, for 0.995 at 0.99. Its step is no longer taken for a flare, so nothing makes the cycles wait for it to settle.
 [They now do](bugs/gains-flatten-a-variable-source.md), and it keeps 0.99. Variable sky 614 keeps 0.984 for 0.998, the noise of variable sky 11 went from 1.13 to 1.22, and the error of `no_harm` 5056 from 2.54 to 2.61.
+
+Seeds from 740 were run once, after [faint variable sources had been given curves](bugs/gains-flatten-a-variable-source.md). Twelve variable skies keep 0.98 to 1.00 of their changes, at up to 1.09 times the noise. Five of six absorption lines are within 5%, and one keeps 1.08.
