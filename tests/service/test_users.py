@@ -561,9 +561,9 @@ def test_a_step_needs_its_room_beside_the_earlier_ones_images(service, kind):
     steps = workflow.replay(()).forecast
     if kind == "cube":
         assert least_bytes(workflow, steps) == run.stored_bytes
-    else:  # which has the PSF and the dirty image by then
-        model = max(each.stored_bytes for each in steps if each.kind == "model")
-        assert least_bytes(workflow, steps) >= model + 2 * 4 * IMAGE.size**2
+    else:
+        images = (each for each in steps if each.name in ("psf", "dirty", "residual-1-1", "image"))
+        assert least_bytes(workflow, steps) >= sum(each.stored_bytes for each in images)
 
 
 def test_such_a_run_leaves_others_the_room_that_it_does_not_need_yet(service, free_bytes):

@@ -129,6 +129,28 @@ def test_a_run_that_outgrows_its_room_goes_on_if_some_is_freed_or_else_ends(is_f
     play(an_admins_clean_outgrows_the_store, 1, is_freed)
 
 
+def a_flat_clean_inherits_a_spectrum(desk: Desk) -> None:
+    """The store grows only while an admin's self-calibration says that it lacks room."""
+    store = desk.cluster.store
+    store.leave_room(40 * RESULT)
+    desk.submit("selfcal", "run", facets=1, checkpoint_seconds=3000)
+    while not (status := desk.status("run")).ended:
+        waiting_for = status.live.waiting_for if status.live else ""
+        if "no room" in waiting_for:
+            store.leave_room(store.health().free_bytes + RESULT // 2)
+        assert waiting_for != "the store", "Its grant is too small."
+        time.sleep(7)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="AssertionError: Its grant is too small"),
+    reason="journal/bugs/inherited-terms-have-no-room.md",
+)
+def test_a_round_is_granted_room_for_the_terms_that_its_model_inherits() -> None:
+    play(a_flat_clean_inherits_a_spectrum, 1)
+
+
 def a_cube_outgrows_its_owners_quota(desk: Desk, is_raised: bool) -> None:
     """Its planes cancel, so they must be made again with a finer kernel."""
     runs, latest, mean = desk.judge.runs, desk.judge.latest, AveragePlanes.result
