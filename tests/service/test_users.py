@@ -549,6 +549,20 @@ def test_nor_may_an_admin_try_a_clean_that_would_not_fit_if_it_ended_at_once(
         service.client.invert("obs", image, cleaning=Cleaning(niter=1000, spectral_terms=1))
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/accepted-runs-that-cannot-fit.md",
+)
+def test_nor_one_that_has_no_room_for_a_model_of_one_tile(service, free_bytes):
+    service.add_node()
+    service.simulate(streamed=True)
+    image, service.client.connection.patience = replace(IMAGE, size=460, pixel=IMAGE.pixel / 4), 0
+    cleaning = Cleaning(niter=2, spectral_terms=1)
+    with pytest.raises(UnavailableError, match="no room"):
+        service.client.invert("obs", image, cleaning=cleaning, options=RunOptions(facets=1))
+
+
 @pytest.mark.parametrize("kind", ["cube", "selfcal"])
 def test_a_step_needs_its_room_beside_the_earlier_ones_images(service, kind):
     service.add_node()
