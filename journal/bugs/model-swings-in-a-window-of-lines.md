@@ -1,6 +1,6 @@
 # A model swung wildly in a window that was all named as lines
 
-State: fixed.
+State: partly fixed.
 
 Found by: an independent review of commit 61a1122a.
 
@@ -37,7 +37,7 @@ The same review found that noisy slopes made faint sources worse, and that a lis
 `--subtract` takes that product, and so does an exported residual in the lines' channels. `model` stays what was fitted, so that the run's image, its exported model and a plain predict agree with each other.
 
 **Going on from a run.** That fix took an earlier run's polynomial for a given spectrum, and so left 10 and 28% of two sources in the lines. The service now goes back through the runs that a clean continues, to the model that the user gave, or to a run that was fitted across the lines too. Only that model's spectra stay as they are.
-If it has been deleted, every component gets a power law. Ignoring every earlier run would have been simpler, but would give a listed source its law twice in a second run.
+Ignoring every earlier run would have been simpler, but would give a listed source its law twice in a second run.
 
 | the error in the lines, after going on from | before | now |
 |---|---|---|
@@ -45,6 +45,8 @@ If it has been deleted, every component gets a power law. Ignoring every earlier
 | two shallow cleans in turn | 17% | 0.06% |
 | a clean with one more term | 11% | 0.8% |
 | a clean of all the channels | 0.14% | 0.14% |
+
+**What is left.** If that model or a run between has been deleted, nothing tells which spectra were given. Every component then gets a power law, so listed sources get theirs twice. An independent review found two wrong by 11 and 55%, which had been right before this fix. `test_it_does_so_after_an_earlier_run_has_been_deleted` has the expected failure.
 
 **Test.** In `tests/cubes/test_subtracting.py`, `test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others` and `test_a_model_follows_a_power_law_into_line_channels_far_beyond_the_others`. `tests/client/test_far_lines.py` checks a clean and a self-calibration from a Measurement Set, to 2%. `tests/science/test_power_laws.py` and `test_only_what_cleaning_adds_to_a_given_spectrum_gets_a_power_law` have the reviews' cases. `test_a_clean_that_goes_on_from_another_still_follows_its_power_laws` has those of the last table.
 

@@ -177,3 +177,35 @@ EARLIER = {
 def test_a_clean_that_goes_on_from_another_still_follows_its_power_laws(client, which):
     seed = 1 + list(EARLIER).index(which)
     assert miss_in_a_far_window(client, -1.5, 0, seed, ways=[True], earlier=EARLIER[which]) < 0.04
+
+
+STILL_OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/model-swings-in-a-window-of-lines.md"
+)
+
+
+@pytest.mark.parametrize("is_listed", [pytest.param(True, marks=STILL_OPEN), False])
+def test_it_does_so_after_an_earlier_run_has_been_deleted(client, tmp_path, is_listed):
+    band = np.r_[1e9 + 10e6 * np.arange(16), 1.42e9 + 1e5 * np.arange(4)]
+    spectrum = 1 - 1.5 * (band / 1.1e9 - 1) if is_listed else (band / 1.1e9) ** -1.5
+    blocks = [(uvw, band, 0 * values + spectrum, w) for uvw, _, values, w in blocks_of()]
+    push(client, name := f"deleted-{is_listed}", JULY, blocks)
+    ra, dec = client.observation(name).pointing.direction
+    (listed := tmp_path / "list.txt").write_text(
+        "Format = Name, Type, Ra, Dec, I, SpectralIndex, LogarithmicSI, ReferenceFrequency\n"
+        f"a, POINT, {ra!r}rad, {dec!r}rad, 1, [-1.5], false, 1.1e9\n"
+    )
+    lines, cleaning = Selection(line_channels="0:16~19"), replace(DEEP, auto_threshold=3)
+
+    def cleaned_from(model):
+        run = client.invert(name, IMAGE, selection=lines, cleaning=cleaning, continue_from=model)
+        return client.wait(run.id).id
+
+    first = cleaned_from(SourceList.from_text(listed) if is_listed else None)
+    second = cleaned_from(first)
+    client.delete_run(first)
+
+    predict = client.predict(name, cleaned_from(second), as_subtracted=True)
+
+    found = client.predicted_chunk(client.wait(predict.id).id, 1).visibilities
+    assert abs(found - spectrum[-1]).max() < 0.01
