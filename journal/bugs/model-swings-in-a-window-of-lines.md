@@ -1,6 +1,6 @@
 # A model swung wildly in a window that was all named as lines
 
-State: partly fixed.
+State: fixed.
 
 Found by: an independent review of commit 61a1122a.
 
@@ -46,7 +46,7 @@ Ignoring every earlier run would have been simpler, but would give a listed sour
 | a clean with one more term | 11% | 0.8% |
 | a clean of all the channels | 0.14% | 0.14% |
 
-**What is left.** If that model or a run between has been deleted, nothing tells which spectra were given. Every component then gets a power law, so listed sources get theirs twice. An independent review found two wrong by 11 and 55%, which had been right before this fix. `test_it_does_so_after_an_earlier_run_has_been_deleted` has the expected failure.
+If that model or a run between has been deleted, nothing tells which spectra were given. Every component then got a power law, and an independent review found two listed sources wrong by 11 and 55%. Such a run is now refused, unless a run that remains records that none were given. `test_it_does_so_or_is_refused_once_an_earlier_run_is_deleted` has both cases.
 
 **Test.** In `tests/cubes/test_subtracting.py`, `test_a_model_holds_in_line_channels_that_lie_beyond_all_the_others` and `test_a_model_follows_a_power_law_into_line_channels_far_beyond_the_others`. `tests/client/test_far_lines.py` checks a clean and a self-calibration from a Measurement Set, to 2%. `tests/science/test_power_laws.py` and `test_only_what_cleaning_adds_to_a_given_spectrum_gets_a_power_law` have the reviews' cases. `test_a_clean_that_goes_on_from_another_still_follows_its_power_laws` has those of the last table.
 

@@ -179,13 +179,8 @@ def test_a_clean_that_goes_on_from_another_still_follows_its_power_laws(client, 
     assert miss_in_a_far_window(client, -1.5, 0, seed, ways=[True], earlier=EARLIER[which]) < 0.04
 
 
-STILL_OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/model-swings-in-a-window-of-lines.md"
-)
-
-
-@pytest.mark.parametrize("is_listed", [pytest.param(True, marks=STILL_OPEN), False])
-def test_it_does_so_after_an_earlier_run_has_been_deleted(client, tmp_path, is_listed):
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_it_does_so_or_is_refused_once_an_earlier_run_is_deleted(client, tmp_path, is_listed):
     band = np.r_[1e9 + 10e6 * np.arange(16), 1.42e9 + 1e5 * np.arange(4)]
     spectrum = 1 - 1.5 * (band / 1.1e9 - 1) if is_listed else (band / 1.1e9) ** -1.5
     blocks = [(uvw, band, 0 * values + spectrum, w) for uvw, _, values, w in blocks_of()]
@@ -204,6 +199,10 @@ def test_it_does_so_after_an_earlier_run_has_been_deleted(client, tmp_path, is_l
     first = cleaned_from(SourceList.from_text(listed) if is_listed else None)
     second = cleaned_from(first)
     client.delete_run(first)
+    if is_listed:
+        with pytest.raises(BadInputError, match=f"goes back to {first}, which has been deleted"):
+            cleaned_from(second)
+        return
 
     predict = client.predict(name, cleaned_from(second), as_subtracted=True)
 

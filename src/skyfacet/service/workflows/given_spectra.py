@@ -3,7 +3,6 @@
 See journal/bugs/model-swings-in-a-window-of-lines.md.
 """
 
-from contextlib import suppress
 from dataclasses import replace
 
 from skyfacet.data.spectra import weighted_bands
@@ -22,10 +21,13 @@ def trace_spectra(
 
     Returns:
         The model that they began with, and the most terms that any of them fitted. There is no
-        such model if it is flat, has been deleted, or does not suit these data.
+        such model if it is flat, or does not suit these data.
+
+    Raises:
+        BadInputError: one of them has been deleted, and may have had spectra that hold.
     """
-    context, terms = builder.context, 1
-    with suppress(NotFoundError, ConflictError, BadInputError):
+    context, terms, began_flat = builder.context, 1, False
+    try:
         while id and term_count(model := builder.stored_image(id)) > 1:
             run = None if context.models.find(id) else context.runs.get(id)
             if not (run and isinstance(clean := workflow_of(context.store, run), Clean)):
@@ -36,8 +38,17 @@ def trace_spectra(
             if not (clean.span_with_lines or span_with_lines([bands[0].low, bands[-1].high], span)):
                 return model, terms
             terms = max(terms, clean.cleaning.terms_for(clean.band_edges))
+            began_flat = bool(clean.span_with_lines and not clean.given_spectra)
             id = clean.given_model_id if isinstance(clean, SelfCalibrate) else None
             id = next(
                 filter(None, map(run.provenance.settings.get, ("continue_from", "model"))), id
             )
+    except NotFoundError:
+        if not began_flat:
+            raise BadInputError(
+                f"The model goes back to {id}, which has been deleted, so its spectra in the line "
+                "channels are unknown: clean from the start, or from your own model."
+            ) from None
+    except (ConflictError, BadInputError):
+        pass
     return None, terms
