@@ -47,6 +47,18 @@ At 234499e2 we ran the parts of `make chaos` that had not been run this round, a
 
 Two of those three had shown no progress for about 100 s, with no fault. We suspect that their workers got no core, but did not show it.
 
+Later we gave campaigns eight cores that nothing else used, with the same seeds, loads and limits. The machine's other cores and its disk were busy, and its host took up to a quarter of the time.
+
+| campaign | commit | outcome |
+|---|---|---|
+| `--tight`, seed 9103 | 81e25314 | no breach in 70 faults, and every claim was met |
+| `--cluster plain`, seed 9401 | cf5690c8 | no breach |
+| `--cluster up`, seed 9401 | cf5690c8 | **failed**: two branches were at 99.9% after the 300 s, so a parent was not judged |
+| `mixtures`, seed 7301 | 81e25314 | **failed**: four self-calibrations had not ended. Every commit and object was kept in each round |
+| `racks --another`, seed 9201 | 81e25314 | **failed**: two branches had not ended, so a parent was not judged. All 2,789 commits and 1,932 objects were kept |
+
+The late runs that we followed made a step every 3 to 20 s. A profile of the racks' workers showed mostly waits for Ceph. Without faults, the two default self-calibrations of seed 9401 take 53 steps each, where 61a1122a takes 49 and 59, so the fixes have not lengthened them.
+
 ## What we found
 
 **The deadline depends on the cores.** They are all busy until the last runs end, and workers get under a third of them. The users make 60 to 80 requests a second, mostly for statuses and unfinished products.
@@ -86,7 +98,7 @@ Seed 9103 was then run twice more, with the same load and limits.
 | 2cf81a22 | 8, shared at first | 117 | **failed**: a branch of a self-calibration was accepted 2 s after the last fault, and took 339 s where 300 are allowed |
 
 Both met every claim, no put found the store full, every run ended, and no answer was wrong. The branch never waited for room or for the store. It made 41 steps, while the other users' load went on, as it does only in a tight campaign.
-Dealing again makes that case likely, since the faults now stop just as the branch's parent completes. So **seed 9103 has yet to pass**. The claims of `--vast` and `--upgrades` are still not aimed at.
+Dealing again makes that case likely, since the faults now stop just as the branch's parent completes. It has passed once since, on eight cores of its own, as above. The claims of `--vast` and `--upgrades` are still not aimed at.
 
 `--upgrades` changes neither the stored format nor the methods, since the audit cannot yet judge a run that begins again. It would also complain of a following run that drops its batches for want of room.
 `--tight` checks the store as a whole, and not each run against its own grant.

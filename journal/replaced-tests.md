@@ -336,3 +336,11 @@ An independent review read these changes. The others add tests, remove expected 
 | The planted `no-fence` bug was caught 3 times in 4,000 faults, where 4 were demanded. The test now demands 12 in 12,000, with the same seed, and gets 14 | Accepted. 234499e2 gets 14 too, so the simulation is no weaker. It is as strict in rate, though it passes the trajectory that failed. This is its second enlargement, and a reshuffle will still fail it 10 to 20% of the time. It needs a scenario that deposes a coordinator just before its commit. |
 | `kill_as_steps_begin` gave each step 120 s, and not all of them together, after it had timed out on a loaded machine | One review found that looser, and one as strict. It was undone. |
 | Campaigns aim further faults until their claims are met | Judges, seeds and deadlines are the same, but the workload and its timing are not, and claims are easier to meet. |
+
+## Since 81e25314
+
+| Change | An independent review's verdict |
+|---|---|
+| The planted `no-fence` bug is sought with `--by-kind leaders`, and must be caught 8 times in 4,000 faults | As strict. The judge is the same, and the demanded rate is doubled. Six seeds caught it 12 to 15 times. |
+| `test_an_ingest_that_is_sent_in_step_waits_only_once` follows with batches, and not with a PSF | **Looser.** The dropped case is [the cost of a fix](bugs/follower-stops-an-ingest-in-step.md). |
+| An admin's clean that must be accepted has 448 pixels, and not 512 | **Looser.** Another test now demands that 512 be refused. |

@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 578 bugs, 529 are fixed, 11 went with their feature, 2 were none, 12 leave a stated limit, 18 are only partly fixed, and 6 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 579 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a stated limit, 19 are only partly fixed, and 7 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -426,7 +426,7 @@ Of 578 bugs, 529 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | bug | state |
 |---|---|
 | [A learner that went away kept every other member from rejoining](absent-learner-blocks-every-rejoin.md) | fixed |
-| [Runs were accepted that the store could not hold, and then waited for ever](accepted-runs-that-cannot-fit.md) | fixed |
+| [Runs were accepted that the store could not hold, and then waited for ever](accepted-runs-that-cannot-fit.md) | partly fixed |
 | [An alias beside a source at the edge missed 1e-6](alias-beside-a-source-at-the-edge.md) | fixed |
 | [`--parang` turned a field twice if CASA had since calibrated another](another-fields-applycal-clears-the-turning.md) | partly fixed |
 | [An array given as a model lost its mask and failed on its unit](array-model-ignores-its-mask.md) | fixed |
@@ -475,7 +475,7 @@ Of 578 bugs, 529 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [A monitor with an empty keyring kept its old secrets through a rotation](empty-keyring-skips-the-rotation.md) | fixed |
 | [A set that was ingested with an H5parm could not be exported to](export-after-an-h5parm-is-refused-for-ever.md) | fixed |
 | [An export kept interference if the solve's model had another scale](export-keeps-interference-if-the-model-has-another-scale.md) | fixed |
-| [An export took the first of two observations that had a set's rows](export-takes-the-first-of-two-ingests.md) | fixed |
+| [An export took the first of two observations that had a set's rows](export-takes-the-first-of-two-ingests.md) | partly fixed |
 | [Data that CASA had turned were turned again once Skyfacet had exported them](exported-copy-is-turned-twice.md) | fixed |
 | [An image under 1e-5 of its input missed without a warning](faintest-image-misses-without-a-warning.md) | fixed |
 | [A polynomial dims a line that touches the band's end](fit-order-dims-a-line-at-the-bands-end.md) | partly fixed |
@@ -505,6 +505,7 @@ Of 578 bugs, 529 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [Ray's head ran out of files, and stopped answering](head-runs-out-of-files.md) | fixed |
 | [An image that cancels below the rounding of its imaging weights](image-below-the-rounding-of-its-weights.md) | fixed |
 | [An ingest took its follower's room, and the follower then took another user's](ingest-and-follower-take-anothers-room.md) | fixed |
+| [A clean has no room for the spectral terms that it inherits](inherited-terms-have-no-room.md) | open |
 | [A plain clean of a jet on few antennas lost flux](jet-on-few-antennas-loses-flux.md) | fixed |
 | [A regrouped copy of several files barred a joint run's export to another set](joint-run-with-a-mixed-copy-is-not-exported.md) | fixed |
 | [The judge passes what it has not measured](judge-passes-what-it-has-not-measured.md) | fixed |
@@ -540,7 +541,7 @@ Of 578 bugs, 529 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [`delete --older-than` deleted the run or the model that a remaining run went on from](older-than-takes-an-input.md) | fixed |
 | [One name served a product's earlier bytes, and later its new ones](one-name-serves-two-products.md) | fixed |
 | [One node let a user pass --max-runs](one-node-passes-max-runs.md) | fixed |
-| [One stalled round ended the cycles far above the noise](one-stall-ends-the-cycles.md) | partly fixed |
+| [One stalled round ended the cycles far above the noise](one-stall-ends-the-cycles.md) | fixed |
 | [One user's survey held up every other user's solves](one-survey-holds-up-every-solve.md) | fixed |
 | [Jobs accepted options that they then ignored](options-accepted-and-ignored.md) | fixed |
 | [After a crash, a run's own orphans took its room](orphans-take-a-runs-room.md) | fixed |
