@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 579 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a stated limit, 19 are only partly fixed, and 7 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a stated limit, 19 are only partly fixed, and 8 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -605,6 +605,7 @@ Of 579 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [Aligning uneven channels smeared a line](spectral-frame-smears-uneven-channels.md) | fixed |
 | [A steady jet on a line of antennas was taken to vary, and good gains were given up](steady-jet-is-taken-to-vary.md) | fixed |
 | [Thinning dropped whole dumps of a large array](thinning-drops-whole-dumps.md) | fixed |
+| [Three finds that came too late to trace](three-late-finds.md) | open |
 | [A column in TiledCellStMan is called damaged](tiled-cells-are-called-damaged.md) | open |
 | [Times in TAI were labelled UTC](times-in-tai-are-labelled-utc.md) | fixed |
 | [With an erasure code, one unfinished write kept a site from healing](torn-coded-write-leaves-site-unhealthy.md) | fixed |
