@@ -31,8 +31,8 @@ from skyfacet.planning.parts import (
 )
 from skyfacet.planning.planner import too_little_memory_error
 from skyfacet.planning.request import TooLittleMemoryError
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.service.clusters import Cluster, as_recorded, minding_restarts, present_cluster
-from skyfacet.service.context import Context
 from skyfacet.service.following import (
     early_submission,
     is_early,
@@ -79,7 +79,7 @@ _CUT_CHUNKS = (
 _GIB = 2**30
 
 
-def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
+def submit(context: AdmissionContext, id: str, new: NewRun, caller: User) -> Run:
     """Queue the run, unless an earlier try of the same request already has."""
     new = new.model_copy(update={"owner": caller.owner(new.owner)})
     require_priority_allowed(caller, new.options.priority)
@@ -95,14 +95,14 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
         return _enqueue(context, submission, new, caller)
 
 
-def _enqueue(context: Context, submission: Submission, new: NewRun, caller: User) -> Run:
+def _enqueue(context: AdmissionContext, submission: Submission, new: NewRun, caller: User) -> Run:
     run, id = submission.run, submission.run.id
     records = record_bytes(run) + steps_bytes(run, len(run.agenda.forecast))
     if not (isinstance(new, NewRegroup) and _has_reserved(context, new, id)):
         usage = Usage(run.stored_bytes, records, receipt_bytes(run))
         context.holdings.require_quota(caller, usage)
     submission, keep_room = _with_room(context, submission, caller)
-    context.catalog.admit()  # planning may have taken long
+    context.require_may_commit()  # planning may have taken long
     if isinstance(new, NewRegroup):
         queued = _submit_regrouping(context, new, submission, caller, keep_room)
         return require_same_request(queued, new)
@@ -123,7 +123,7 @@ def _require_queue_space(queue: Collection[QueueEntry], most: int, user: User) -
 
 
 def _with_room(
-    context: Context, submission: Submission, caller: User
+    context: AdmissionContext, submission: Submission, caller: User
 ) -> tuple[Submission, Callable[[], Change]]:
     """Return a run with its grant of room, and the check to make before each try to commit it.
 
@@ -142,7 +142,7 @@ def _with_room(
     return replace(submission, run=run), keep_room
 
 
-def _has_reserved(context: Context, new: NewRegroup, run: str) -> bool:
+def _has_reserved(context: AdmissionContext, new: NewRegroup, run: str) -> bool:
     """Tell whether an earlier try of this request has been given its room."""
     with suppress(NotFoundError):
         copy = context.observations.versioned(new.name)[0]
@@ -151,7 +151,7 @@ def _has_reserved(context: Context, new: NewRegroup, run: str) -> bool:
 
 
 def _submit_regrouping(
-    context: Context,
+    context: AdmissionContext,
     new: NewRegroup,
     submission: Submission,
     caller: User,
@@ -172,7 +172,7 @@ def _submit_regrouping(
     return context.runs.submit(submission, reservation)
 
 
-def quick_submission(context: Context, id: str, new: NewRun) -> Submission:
+def quick_submission(context: AdmissionContext, id: str, new: NewRun) -> Submission:
     """Check a request, and plan its run, or only a sample of its chunks if they are many.
 
     No run is refused or given a flat model for want of a node that is restarting.
@@ -184,8 +184,8 @@ def quick_submission(context: Context, id: str, new: NewRun) -> Submission:
     return made
 
 
-def _for_present_cluster(context: Context, id: str, new: NewRun) -> Submission:
-    def build(context: Context) -> Submission:
+def _for_present_cluster(context: AdmissionContext, id: str, new: NewRun) -> Submission:
+    def build(context: AdmissionContext) -> Submission:
         made = build_submission(context, id, new)
         return context.provisional(made) if isinstance(context, SampledContext) else made
 
@@ -198,7 +198,11 @@ def _for_present_cluster(context: Context, id: str, new: NewRun) -> Submission:
 
 
 def following_submission(
-    context: Context, id: str, new: NewInvert | NewSelfcal, cluster: Cluster, may_batch: bool = True
+    context: AdmissionContext,
+    id: str,
+    new: NewInvert | NewSelfcal,
+    cluster: Cluster,
+    may_batch: bool = True,
 ) -> Submission:
     """Return a run that waits for an ingest, and is then planned for this cluster."""
     made = early_submission(_builder_for(context, id, new, cluster), new, may_batch)
@@ -207,14 +211,14 @@ def following_submission(
     return replace(made, run=run)
 
 
-def check_fit(context: Context, request: PlanRequest) -> None:
+def check_fit(context: AdmissionContext, request: PlanRequest) -> None:
     """Raise if a pass would be refused, as quickly as a submission does."""
     with minding_restarts(context.catalog):
         on_a_sample_if_vast(context, request, partial(forecast, request=request))
 
 
 def _builder_for(
-    context: Context, id: str, new: NewRun, cluster: Cluster, is_accepted: bool = False
+    context: AdmissionContext, id: str, new: NewRun, cluster: Cluster, is_accepted: bool = False
 ) -> WorkflowBuilder:
     plan_for = partial(plan_pass, cluster, new.options, is_accepted=is_accepted)
 
@@ -231,7 +235,7 @@ def _builder_for(
 
 
 def build_submission(
-    context: Context,
+    context: AdmissionContext,
     id: str,
     new: NewRun,
     cluster: Cluster = (),
@@ -275,7 +279,7 @@ def _workflow_for(
 
 
 def batch_submission(
-    context: Context, run: Run, new: NewInvert, flow: Follow, cluster: Cluster
+    context: AdmissionContext, run: Run, new: NewInvert, flow: Follow, cluster: Cluster
 ) -> Submission:
     """Cut and plan the next batch of a run that follows an ingest."""
     builder = _builder_for(context, run.id, new, cluster, is_accepted=True)
@@ -309,14 +313,14 @@ def _submission(
     )
 
 
-def _dish(context: Context, observation: Observation) -> float:
+def _dish(context: AdmissionContext, observation: Observation) -> float:
     """Return the diameter of an observation's dishes in metres, or 0 if it is not known."""
     is_described = observation.contents or observation.streamed
     return context.source(observation).contents.dish if is_described else 0.0
 
 
 def _refusal_of_whole_run(
-    context: Context, new: NewRun, first: TooLittleMemoryError, given: WorkerResources
+    context: AdmissionContext, new: NewRun, first: TooLittleMemoryError, given: WorkerResources
 ) -> BadInputError:
     """Return a refusal that asks for enough memory for all of a run's plans, and not for one."""
     if first.enough is None or isinstance(new, NewRegroup | NewMosaic):
@@ -348,7 +352,7 @@ def require_priority_allowed(caller: User, priority: Priority) -> None:
         caller.require_admin("make a run urgent")
 
 
-def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
+def forecast(context: AdmissionContext, request: PlanRequest) -> dict[str, float]:
     """Plan an invert without running it, and return the plan's figures and an estimate
     of its time.
     """
@@ -366,7 +370,7 @@ def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
     return figures | capacity.estimate(figures, *cluster, source, each or capacity.VISIBILITY_BYTES)
 
 
-def forecast_cube(context: Context, new: NewInvert) -> dict[str, float]:
+def forecast_cube(context: AdmissionContext, new: NewInvert) -> dict[str, float]:
     """Plan a run of many planes without running it, and estimate its size and time."""
     cluster = present_cluster(context.catalog)
     builder = WorkflowBuilder(context, "plan", partial(plan_pass, cluster, new.options))
@@ -375,7 +379,7 @@ def forecast_cube(context: Context, new: NewInvert) -> dict[str, float]:
     return {"planes": new.plane_count} | figures
 
 
-def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str, float]:
+def forecast_selfcal(context: AdmissionContext, request: SelfcalPlanRequest) -> dict[str, float]:
     """Plan a self-calibration without running it, and estimate its memory, reads and time."""
     new, nodes = request.run, request.nodes
     if nodes:

@@ -1,14 +1,13 @@
 """What the routes of one API process share: the backends, the budgets, and no state."""
 
-import threading
 from collections.abc import Callable
-from contextlib import ExitStack
 from functools import lru_cache, partial
 from typing import Annotated, Any, TypeVar
 
 from fastapi import Depends, Request
 
 from skyfacet.catalog import Catalog
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.service.allowances import Allowances
 from skyfacet.service.children import ChildProcessPool
 from skyfacet.service.fencing import FencedCatalog
@@ -17,22 +16,12 @@ from skyfacet.service.listing import RunListCache, SharedListing, observations_a
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.identity import open_cluster_store
-from skyfacet.state.models import Models
-from skyfacet.state.observations import Observations
 from skyfacet.state.pyramids import Pyramids
-from skyfacet.state.quotas import StorageUsage, Usage
-from skyfacet.state.records import Observation
-from skyfacet.state.room import Room
-from skyfacet.state.runs import Runs
-from skyfacet.state.senders import DeclaredFiles, UnmergedDeclarations
-from skyfacet.state.sources import WholeSource, whole_source
-from skyfacet.state.users import User, Users
 from skyfacet.state.versions import FormatFencedCatalog
 from skyfacet.store import Store
 
 T = TypeVar("T")
 
-KEPT_SOURCES = 4
 BYTE_SHARES = 2
 """All users' uploads together may hold this many times one user's; and so may downloads."""
 
@@ -46,8 +35,11 @@ BackendUrls = tuple[str, str]
 """The URLs of the catalog and of the store."""
 
 
-class Context:
+class Context(AdmissionContext):
     """The backends, limits and caches that the routes of one API process share."""
+
+    catalog: FencedCatalog
+    limits: Limits
 
     def __init__(
         self, catalog: Catalog, store: Store, limits: Limits, urls: BackendUrls | None = None
@@ -59,17 +51,10 @@ class Context:
         self._urls = urls
         self._children = ChildProcessPool(limits) if urls else None
         catalog = FormatFencedCatalog(catalog)
-        self.catalog = catalog = FencedCatalog(catalog, Allowances(catalog, limits.history_bytes))
-        self.store = store
-        self.limits = limits
-        self.observations = Observations(catalog, store, self._replay)
-        self.models = Models(catalog, store)
-        self.runs = Runs(catalog, store)
+        catalog = FencedCatalog(catalog, Allowances(catalog, limits.history_bytes))
+        super().__init__(catalog, store, limits)
         self.listing = RunListCache(self.runs)
         self.observation_list = SharedListing(partial(observations_as_json, self.observations))
-        self.users = Users(catalog)
-        self.holdings = StorageUsage(catalog, store, limits.catalog_bytes)
-        self.room = Room(self.runs)
         self.deletion = Deletion(catalog, store)
         brief = partial(Budget, wait_seconds=limits.wait_seconds, can_stop=False)
         self.uploads = brief("uploads", limits.upload_bytes, BYTE_SHARES)
@@ -80,23 +65,10 @@ class Context:
         self.confirming = brief("second opinions", MAX_OPINIONS, 2)
         self.writers: set[tuple[str, str]] = set()
         """Pairs of a user and an observation that they were lately found to own."""
-        self.submitting: dict[str, threading.Lock] = {}
-        """By user. It is held from the check of their quotas until their run is in the queue."""
         self.pyramids = Pyramids(store)
-        self._sources: dict[str, WholeSource] = {}
 
-    def require_room(
-        self, user: User, wanted: Usage, writing: ExitStack, afresh: bool = True
-    ) -> None:
-        """Raise `ForbiddenError` or `StoreFullError`, unless the user may upload this much more.
-
-        Its room and quota are held until `writing` ends. See `StorageUsage.require_quota`.
-        """
-        with ExitStack() as both:
-            self.holdings.require_quota(user, wanted, afresh, both)
-            if wanted.store:
-                both.enter_context(self.room.taking(wanted.store, user))
-            writing.push(both.pop_all())
+    def require_may_commit(self) -> None:
+        self.catalog.admit()
 
     def run_in_child_process(self, work: Callable[[], T], deadline: bool = True) -> T:
         """Do work whose cost the user chooses in a child process, and wait for its result.
@@ -107,26 +79,8 @@ class Context:
         """
         return self._children.call(work, deadline) if self._children else work()
 
-    def _replay(self, backlog: UnmergedDeclarations) -> DeclaredFiles:
-        return self.run_in_child_process(partial(_replay_in_child, self, backlog))
-
     def __reduce__(self) -> tuple[Any, ...]:
         return _context_in_child, (self._urls, self.limits)
-
-    def source(self, observation: Observation) -> WholeSource:
-        """Return a reader of a sealed observation's chunks.
-
-        The last few are cached, because a sealed observation never changes and its table is large.
-        """
-        source = self._sources.get(observation.id)
-        if source is None:
-            source = whole_source(self.store, observation)
-            self._sources = dict([*self._sources.items(), (observation.id, source)][-KEPT_SOURCES:])
-        return source
-
-
-def _replay_in_child(context: Context, backlog: UnmergedDeclarations) -> DeclaredFiles:
-    return backlog.replay(context.store)
 
 
 @lru_cache(maxsize=1)

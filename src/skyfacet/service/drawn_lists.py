@@ -3,7 +3,7 @@
 from skyfacet.data.directions import PhaseShift
 from skyfacet.errors import BadInputError
 from skyfacet.formats.rendering import Baselines
-from skyfacet.service.context import Context
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.service.extents import extent_of
 from skyfacet.service.model_planes import selected_ends
 from skyfacet.state.artifacts import StoredImage
@@ -13,7 +13,7 @@ _SLACK = 1.02  # of the fastest fringe: the bounds on the same baselines may dif
 
 
 def require_drawn_for(
-    context: Context, whole: Observation, model: StoredImage, id: str, max_uv: float
+    context: AdmissionContext, whole: Observation, model: StoredImage, id: str, max_uv: float
 ) -> None:
     """Raise if a model is a list that was drawn for another band, or for shorter baselines."""
     if not (drawing := model.drawing):

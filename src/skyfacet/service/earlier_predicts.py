@@ -14,8 +14,8 @@ from skyfacet.errors import (
     SuspectObjectError,
 )
 from skyfacet.science.amplitudes import sums_of_prediction
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.service.cancelling import kernel_for
-from skyfacet.service.context import Context
 from skyfacet.service.inputs import ImageData
 from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.service.workflows.predict import data_and_model
@@ -31,7 +31,7 @@ _FINE_ACCURACIES = {2.5: 1e-8, 3.0: 2.5e-9, 4.0: 1e-9}
 """What the fine kernels of format 4 really reach, by their oversampling."""
 
 
-def is_sound(context: Context, run: Run, new: NewPredict) -> bool:
+def is_sound(context: AdmissionContext, run: Run, new: NewPredict) -> bool:
     """Tell whether a predict that has written all its chunks had the right model and kernel."""
     workflow = workflow_of(context.store, run)
     assert isinstance(workflow, Prediction)

@@ -13,8 +13,8 @@ from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SMALLEST_IMAGE, SPEED_OF_LIGHT, ImageGeometry, Pointing
 from skyfacet.errors import ConflictError
 from skyfacet.science.suggestion import ImagingLimits
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.service.cancelling import probes_of
-from skyfacet.service.context import Context
 from skyfacet.service.inputs import ImageData
 from skyfacet.state.records import Observation
 from skyfacet.state.sources import WholeSource
@@ -28,7 +28,7 @@ _WILD = 4  # and than so many times the longest unflagged one
 
 
 def extent_of(
-    context: Context, observation: Observation, flagged: bool = False, band: bool = False
+    context: AdmissionContext, observation: Observation, flagged: bool = False, band: bool = False
 ) -> ImagingLimits:
     """Measure a sealed observation. The options are those of the route `get_extent`."""
     source, count = context.source(observation), observation.accepted.visibilities
@@ -49,7 +49,7 @@ def extent_of(
 
 
 def listed_probes(
-    context: Context, observation: Observation, flagged: bool, selection: Selection
+    context: AdmissionContext, observation: Observation, flagged: bool, selection: Selection
 ) -> tuple[Any, ...]:
     """Return the `probes` of an observation's limits, about its own phase centre."""
     source = context.source(observation)

@@ -20,8 +20,8 @@ from skyfacet.operations.base import Precision
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.tasks import task_plan
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.service.clusters import Cluster
-from skyfacet.service.context import Context
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.state.records import Observation, Provenance, Run
@@ -48,7 +48,7 @@ _WAITS = (
 )
 
 
-def is_early(context: Context, new: NewInvert | NewSelfcal) -> bool:
+def is_early(context: AdmissionContext, new: NewInvert | NewSelfcal) -> bool:
     """Tell whether a request asks to follow an ingest that is still under way."""
     states = (context.observations.get(name).state for name in new.observations)
     return new.follow and "open" in states
@@ -134,7 +134,9 @@ def _is_plain(new: NewInvert | NewSelfcal) -> bool:
     return new.model_dump() == NewInvert(**kept, pointing=new.pointing, follow=True).model_dump()
 
 
-def _batches_fit(context: Context, submission: Submission, observation: Observation) -> bool:
+def _batches_fit(
+    context: AdmissionContext, submission: Submission, observation: Observation
+) -> bool:
     """Tell whether the store has room for a run's batches, and for the chunks still to come."""
     run, room = submission.run, Room(context.runs)  # a process that plans may have an old account
     size = submission.document_bytes + kept_bytes(run)
@@ -186,7 +188,7 @@ def with_next_batch(builder: WorkflowBuilder, run: Run, new: NewInvert, flow: Fo
     return replace(flow, whole=builder.imaged(new, inputs.whole, Plan.decode(encoded), duties))
 
 
-def _announced_chunks(context: Context, observation: Observation) -> int:
+def _announced_chunks(context: AdmissionContext, observation: Observation) -> int:
     """Return how many chunks an ingest will have, or 0 if it has not said."""
     if observation.senders:
         declared = context.observations.deliveries(observation)

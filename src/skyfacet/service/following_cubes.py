@@ -7,8 +7,8 @@ from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.data.contents import Contents
 from skyfacet.data.doppler import MOST_PLANES_OF_A_SAMPLE
 from skyfacet.data.selection import Selection
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.service.clusters import Cluster
-from skyfacet.service.context import Context
 from skyfacet.service.workflows.cube import FEW_SUB_BANDS
 from skyfacet.state.records import Run, decode
 from skyfacet.store import read
@@ -18,7 +18,7 @@ _WORK_PER_PLANE = 5  # about the most that `PlaneRecipe.work_bytes` is, for each
 
 
 def foreseen_scratch(
-    context: Context, run: Run, new: NewInvert | NewSelfcal, cluster: Cluster
+    context: AdmissionContext, run: Run, new: NewInvert | NewSelfcal, cluster: Cluster
 ) -> tuple[int, float] | None:
     """Return the `foreseen_scratch` of a run that waits for a seal."""
     if isinstance(new, NewSelfcal):
@@ -34,7 +34,7 @@ def foreseen_scratch(
     return work, _PIECES_PER_BYTE * copies * share
 
 
-def _selected_share(context: Context, name: str, selection: Selection) -> float:
+def _selected_share(context: AdmissionContext, name: str, selection: Selection) -> float:
     """Estimate the share of an ingest that is selected. Nothing is kept on a mere guess."""
     if not selection.has_conditions:
         return 1.0

@@ -17,7 +17,7 @@ from functools import partial
 from skyfacet.data.sky import stokes_sibling_names
 from skyfacet.errors import ConflictError, ForbiddenError, NotFoundError, StoreFullError
 from skyfacet.operations.base import PIXEL_BYTES
-from skyfacet.service.context import Context
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.state.quotas import Usage
 from skyfacet.state.records import Run
 from skyfacet.state.room import RETRY_SECONDS, grant_after_giving, granted_bytes
@@ -39,7 +39,7 @@ _QUOTA_IS_KEPT = (
 
 
 def take_room_for_upload(
-    context: Context, name: str, size: int, user: User, writing: ExitStack
+    context: AdmissionContext, name: str, size: int, user: User, writing: ExitStack
 ) -> None:
     """Hold room for an upload that has been refused, by taking it from runs that it holds up.
 
@@ -66,7 +66,7 @@ def take_room_for_upload(
             taker = replace(user, admin=True)  # who need leave none spare, having taken none
 
 
-def _free_room(context: Context, name: str, size: int, user: User) -> bool:
+def _free_room(context: AdmissionContext, name: str, size: int, user: User) -> bool:
     """Free just what the upload lacks, since anybody could take any more.
 
     A run that can do without the room gives first, as one that drops its batches can. None is freed
@@ -100,7 +100,7 @@ def _follows(run: Run, name: str) -> bool:
     return any(each.name in stokes_sibling_names(name) for each in run.observation.originals)
 
 
-def _advice(context: Context, name: str, size: int) -> str:
+def _advice(context: AdmissionContext, name: str, size: int) -> str:
     """Name a run whose room a refused upload lacks, if the two may be waiting for each other."""
     for run in _followers(context):
         is_alike = run.observation.owner == context.observations.get(name).owner
@@ -112,7 +112,7 @@ def _advice(context: Context, name: str, size: int) -> str:
     return ""
 
 
-def _frees_quota(context: Context, size: int, user: User, runs: list[Run]) -> bool:
+def _frees_quota(context: AdmissionContext, size: int, user: User, runs: list[Run]) -> bool:
     freed = sum(run.stored_bytes - _without_scratch(run).stored_bytes for run in runs)
     if not freed or user.max_bytes is None:
         return False
@@ -120,11 +120,13 @@ def _frees_quota(context: Context, size: int, user: User, runs: list[Run]) -> bo
     return held.total - freed + size <= user.max_bytes
 
 
-def _followers(context: Context) -> list[Run]:
+def _followers(context: AdmissionContext) -> list[Run]:
     return list(filter(is_following, context.runs.queued()))
 
 
-def _held_up(context: Context, followers: list[Run], name: str, user: User) -> Iterator[Run]:
+def _held_up(
+    context: AdmissionContext, followers: list[Run], name: str, user: User
+) -> Iterator[Run]:
     """Yield the runs whose seal waits for this user's refused upload to the ingest `name`."""
     observations, siblings = context.observations, stokes_sibling_names(name)
     owner = observations.get(name).owner
@@ -146,7 +148,7 @@ def _in_step_with(owner: str, run: Run) -> Run:
     return replace(run, in_step_with=tuple(sorted({owner, *run.in_step_with})))
 
 
-def _seconds_still(context: Context, run: Run, ingested: int) -> float:
+def _seconds_still(context: AdmissionContext, run: Run, ingested: int) -> float:
     """Return for how long since a refusal a run's ingests are known not to have grown.
 
     That is noted in its record, since each try of an upload may go to another process.
@@ -159,7 +161,7 @@ def _seconds_still(context: Context, run: Run, ingested: int) -> float:
     return age if ingested == before else 0.0
 
 
-def _shrink(context: Context, runs: Iterable[Run], change: Callable[[Run], Run]) -> bool:
+def _shrink(context: AdmissionContext, runs: Iterable[Run], change: Callable[[Run], Run]) -> bool:
     """Commit a change to these runs, and return whether it altered any."""
     ids = [run.id for run in runs if change(run) != run]
     for id in ids:

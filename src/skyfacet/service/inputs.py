@@ -18,7 +18,7 @@ from skyfacet.data.sky import (
 )
 from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.science.calibration import Span
-from skyfacet.service.context import Context
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.service.nights import is_coarse
 from skyfacet.service.parallactic import turnings
 from skyfacet.service.repeats import require_distinct_samples, require_no_copies
@@ -54,7 +54,7 @@ class InvertInputs:
 
     def __init__(
         self,
-        context: Context,
+        context: AdmissionContext,
         request: PlanRequest,
         needs_weight: bool = True,
         by_channel: bool = False,
@@ -123,7 +123,7 @@ class InvertInputs:
         thin = view.thinned(bands, most)
         return ImageData(thin.observation, thin, thin.picks)
 
-    def _cautions(self, context: Context) -> Iterator[str]:
+    def _cautions(self, context: AdmissionContext) -> Iterator[str]:
         request, selection = self._request, self._request.selection
         if {"Q", "U"}.intersection(self.stokes) and not request.parang:
             yield (
@@ -250,7 +250,7 @@ def frames_differ_in(image: ImageGeometry) -> bool:
     return _UNNOTICED * image.pixel < _FRAMES_APART
 
 
-def _left_lines_out(context: Context, model: str) -> bool:
+def _left_lines_out(context: AdmissionContext, model: str) -> bool:
     try:
         return bool(context.runs.get(model).observation.selection.lines)
     except NotFoundError:  # it is an uploaded model

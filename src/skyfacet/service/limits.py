@@ -18,6 +18,7 @@ from typing import TypeVar
 import anyio
 
 from skyfacet.api.schemas import BusyError
+from skyfacet.service.admission_context import AdmissionLimits
 
 T = TypeVar("T")
 MIB = 2**20
@@ -35,8 +36,8 @@ REQUESTER = ContextVar("requester", default=Requester())  # noqa: B039 (frozen)
 """The user of the current request, set by the middleware so that every route's work is charged."""
 
 
-@dataclass(frozen=True)
-class Limits:
+@dataclass(frozen=True, kw_only=True)
+class Limits(AdmissionLimits):
     """The limits on the requests, memory and time that one user may take of an API process.
 
     Only `queued_runs` is a limit on all users together.
@@ -50,9 +51,7 @@ class Limits:
     views: int = 6  # tiles being made for the viewer: as many as a browser asks for at once
     plan_seconds: float = 3600.0  # for one plan or the like, such as a vast forecast
     plan_bytes: int = 16 * 1024 * MIB  # of memory, likewise
-    catalog_bytes: int = 100 * MIB  # of records: 40 users then fill half of etcd's 8 GiB
     history_bytes: int = 48 * MIB  # committed at once, and in ten minutes: 40 users fill the rest
-    queued_runs: int = 200  # in the whole cluster, running ones included
     wait_seconds: float = 1.0  # for room, before a refusal
     stall_seconds: float = 15.0  # that a peer may take, on top of what `slowest_rate` allows
     slowest_rate: float = 0.25 * MIB  # bytes/s

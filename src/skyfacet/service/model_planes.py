@@ -7,14 +7,16 @@ from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import TOPOCENTRIC
 from skyfacet.data.spectra import ModelPlanes
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.service.context import Context
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.service.extents import extent_of
 from skyfacet.service.nights import Night, alignment_of, is_coarse, nights_of, steps_of
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.records import Observation
 
 
-def suited_to_data(context: Context, whole: Observation, model: StoredImage) -> StoredImage:
+def suited_to_data(
+    context: AdmissionContext, whole: Observation, model: StoredImage
+) -> StoredImage:
     """Return a model with what predicts it in the frame of the data, or raise if it cannot be.
 
     The selected channels must not reach far beyond any planes that it was read from.
@@ -47,7 +49,9 @@ def _windows(nights: list[Night], selection: Selection) -> tuple[tuple[float, fl
     return tuple(sorted(found, key=lambda each: (-each[2], each)))
 
 
-def _nights_to_shift(context: Context, whole: Observation, planes: ModelPlanes) -> list[Night]:
+def _nights_to_shift(
+    context: AdmissionContext, whole: Observation, planes: ModelPlanes
+) -> list[Night]:
     """Describe the data in the planes' frame, unless they are to be taken as they are."""
     frame, theirs = planes.frame, {each.pointing.spectral_frame for each in whole.originals}
     if not frame or theirs == {frame}:
@@ -66,7 +70,7 @@ def _nights_to_shift(context: Context, whole: Observation, planes: ModelPlanes) 
     raise BadInputError(f"The model's frequencies are in {frame}, and the data's are not. {why}")
 
 
-def selected_ends(context: Context, whole: Observation) -> list[float]:
+def selected_ends(context: AdmissionContext, whole: Observation) -> list[float]:
     """List the lowest and the highest selected frequency of each observation, in Hz."""
     ends = list[float]()
     for each in whole.originals:

@@ -29,7 +29,7 @@ from skyfacet.science.mosaic import SkyGrid, enclosing, middle_of
 from skyfacet.science.noise_map import least_noise_in, noise_in
 from skyfacet.science.pixel_spectra import needs_spectra
 from skyfacet.science.primary_beam import beam_called
-from skyfacet.service.context import Context
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.service.description import describe
 from skyfacet.service.inputs import frames_differ_in
 from skyfacet.service.model_cover import Footprint, shows_in, source_shows_in
@@ -252,7 +252,7 @@ def _require_one_frame_of_feeds(builder: WorkflowBuilder, found: list[_Imaged]) 
     )
 
 
-def _has_turning_feeds(context: Context, observation: Observation) -> bool:
+def _has_turning_feeds(context: AdmissionContext, observation: Observation) -> bool:
     is_labelled = observation.contents or observation.streamed
     return bool(is_labelled) and context.source(observation).contents.feed_angle is not None
 
@@ -320,7 +320,7 @@ def _polarised(found: _Imaged, footprint: Footprint) -> PolarisedPointing:
     return PolarisedPointing(found.run.id, north, footprint)
 
 
-def _require_own_data(context: Context, found: list[_Imaged]) -> None:
+def _require_own_data(context: AdmissionContext, found: list[_Imaged]) -> None:
     """Refuse runs that share their data, under any names: the weights assume independent noise."""
     users: dict[str, str] = {}
     for run in (each.run for each in found):
@@ -361,7 +361,7 @@ def _identity(observation: Observation) -> tuple[object, ...]:
     return observation.fingerprint, observation.accepted, observation.pointing.start
 
 
-def _is_stored(context: Context, observation: Observation) -> bool:
+def _is_stored(context: AdmissionContext, observation: Observation) -> bool:
     try:
         return context.observations.get(observation.name).id == observation.id
     except NotFoundError:

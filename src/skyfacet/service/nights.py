@@ -12,7 +12,7 @@ from skyfacet.data.planes import SPECTRAL_FRAMES, Alignment, Track
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import DAYTIME, TOPOCENTRIC, UNSTATED_FRAME
 from skyfacet.errors import BadInputError
-from skyfacet.service.context import Context
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.state.records import Observation
 
 _DATES = 86400 * 36934, 86400 * 88069  # 1960, when UTC began, and 2100, when ERFA's orbit ends
@@ -44,7 +44,7 @@ def is_coarse(step: float, frequency: float, frames: Sequence[str]) -> bool:
 
 
 def nights_of(
-    context: Context, whole: Observation, selection: Selection, frame: str
+    context: AdmissionContext, whole: Observation, selection: Selection, frame: str
 ) -> list[Night]:
     """Describe each night that has selected data, or raise if any cannot be shifted to a frame."""
     nights = list[Night]()

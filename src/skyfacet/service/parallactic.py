@@ -11,14 +11,14 @@ from skyfacet.api.schemas import PlanRequest
 from skyfacet.data.parallactic import FeedRotation, change_of_north
 from skyfacet.data.sky import Direction, direction_text, partner_name
 from skyfacet.errors import BadInputError, NotFoundError
-from skyfacet.service.context import Context
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.state.records import Observation, Turning
 
 _SAME_NORTH = 1e-3  # radians: less than taking one angle for a whole array may cost
 
 
 def turnings(
-    context: Context, found: Mapping[str, Observation], request: PlanRequest
+    context: AdmissionContext, found: Mapping[str, Observation], request: PlanRequest
 ) -> dict[str, Turning]:
     """Say how each observation of Q or U is turned, by its name, or raise if one cannot be.
 
@@ -39,7 +39,7 @@ def turnings(
     }
 
 
-def _require_same_north(context: Context, model: str, north: Direction) -> None:
+def _require_same_north(context: AdmissionContext, model: str, north: Direction) -> None:
     """Raise if a run made this model of Q or U for another north. One alone cannot be turned."""
     try:
         theirs = context.runs.get(model).observation.turnings.values()
@@ -55,7 +55,7 @@ def _require_same_north(context: Context, model: str, north: Direction) -> None:
 
 
 def _turning(
-    context: Context, own: Observation, partner: Observation, aim: Direction | None
+    context: AdmissionContext, own: Observation, partner: Observation, aim: Direction | None
 ) -> Turning:
     def identity(each: Observation) -> tuple[object, ...]:
         size = each.accepted.chunks, each.accepted.visibilities
@@ -91,7 +91,7 @@ def _turning(
 
 
 def _offsets(
-    context: Context, own: Observation, partner: Observation
+    context: AdmissionContext, own: Observation, partner: Observation
 ) -> tuple[tuple[int, int], ...]:
     """Find `Turning.offsets`, since senders may have reached the two in different orders."""
     ours, theirs = (context.observations.deliveries(each).each for each in (own, partner))

@@ -33,10 +33,9 @@ from skyfacet.service.admission import (
     following_submission,
     plan_pass,
 )
+from skyfacet.service.admission_context import AdmissionContext, AdmissionLimits
 from skyfacet.service.clusters import Cluster, accepting_cluster, present_cluster
-from skyfacet.service.context import Context
 from skyfacet.service.earlier_predicts import is_sound
-from skyfacet.service.limits import Limits
 from skyfacet.service.spares import SpareOrder
 from skyfacet.service.stored_requests import request_of
 from skyfacet.service.workflows.clean import NO_ROOM_FOR_SPECTRA
@@ -46,6 +45,7 @@ from skyfacet.state.quotas import Usage, receipt_bytes
 from skyfacet.state.records import Run, decode
 from skyfacet.state.runs import Refusal, Submission, abandonment
 from skyfacet.state.users import CLUSTER
+from skyfacet.state.versions import FormatFencedCatalog
 from skyfacet.state.views import open_source
 from skyfacet.store import Ref, read, write
 from skyfacet.workflows import register_workflow, workflow_of
@@ -58,12 +58,13 @@ def plan_on_this_node(run: Run) -> Submission | Ref | Refusal:
     return make_plans(_context_of_node(), run)
 
 
-def _context_of_node() -> Context:
+def _context_of_node() -> AdmissionContext:
     catalog = open_catalog(os.environ[NODE_CATALOG])
-    return Context(catalog, open_cluster_store(os.environ[NODE_STORE], catalog), Limits())
+    store = open_cluster_store(os.environ[NODE_STORE], catalog)
+    return AdmissionContext(FormatFencedCatalog(catalog), store, AdmissionLimits())
 
 
-def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
+def make_plans(context: AdmissionContext, run: Run) -> Submission | Ref | Refusal:
     """Make and store what a run lacks.
 
     Returns:
@@ -99,7 +100,7 @@ def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
     return replace(submission, documents={})
 
 
-def _follow(context: Context, run: Run, new: NewRun) -> Submission:
+def _follow(context: AdmissionContext, run: Run, new: NewRun) -> Submission:
     """Plan the next batch of a run that was submitted early, or all of it if it has had none.
 
     One that must begin again before the seal goes back to waiting, as when it was submitted.
@@ -122,7 +123,7 @@ def _follow(context: Context, run: Run, new: NewRun) -> Submission:
     return submission
 
 
-def _build(context: Context, run: Run, new: NewRun) -> Submission:
+def _build(context: AdmissionContext, run: Run, new: NewRun) -> Submission:
     """Plan a run for the cluster that accepted it, or failing that, for the present one.
 
     A node may have been restarting when it was accepted, so a flat model counts as a failure too.
@@ -143,7 +144,7 @@ def _build(context: Context, run: Run, new: NewRun) -> Submission:
     return made
 
 
-def _build_for(context: Context, run: Run, new: NewRun, cluster: Cluster) -> Submission:
+def _build_for(context: AdmissionContext, run: Run, new: NewRun, cluster: Cluster) -> Submission:
     """An accepted run is not refused for being slow, as with many parts or much refolding.
 
     One that has been planned before keeps its model's spectrum.
@@ -162,12 +163,12 @@ def _build_for(context: Context, run: Run, new: NewRun, cluster: Cluster) -> Sub
         return replace(slow, run=replace(slow.run, warnings=(*slow.run.warnings, str(refusal))))
 
 
-def _any_cluster(context: Context, run: Run) -> Cluster:
+def _any_cluster(context: AdmissionContext, run: Run) -> Cluster:
     """Return the workers for a pass whose result is the same on any: the present ones first."""
     return tuple(dict.fromkeys((*present_cluster(context.catalog), *accepting_cluster(run))))
 
 
-def _may_pass(context: Context, run: Run, new: NewRun, error: SkyfacetError) -> bool:
+def _may_pass(context: AdmissionContext, run: Run, new: NewRun, error: SkyfacetError) -> bool:
     """Tell whether a refusal is for want of a node, of an object, or of a parent's cycle.
 
     No absent node would help a run that does not fit the cluster which accepted it. But format 4
@@ -180,7 +181,7 @@ def _may_pass(context: Context, run: Run, new: NewRun, error: SkyfacetError) -> 
     return isinstance(error, SuspectObjectError | DamagedError)
 
 
-def _with_spare(context: Context, run: Run, ref: Ref) -> Ref:
+def _with_spare(context: AdmissionContext, run: Run, ref: Ref) -> Ref:
     order, documents = decode(SpareOrder, read(context.store, ref)), RunDocuments(run.id)
     wishes = RunOptions.model_validate(run.provenance.settings["options"])
     source = open_source(context.store, order.observation, doubles=True)
@@ -195,6 +196,6 @@ def _with_spare(context: Context, run: Run, ref: Ref) -> Ref:
     return revised
 
 
-def _store(context: Context, documents: dict[Ref, bytes]) -> None:
+def _store(context: AdmissionContext, documents: dict[Ref, bytes]) -> None:
     for ref, document in documents.items():
         write(context.store, ref.key, document)

@@ -8,7 +8,7 @@ from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.planning import WorkerResources
 from skyfacet.planning.memory import SLACK
 from skyfacet.planning.regrouping import load_bytes_for, plan_regrouping
-from skyfacet.service.context import Context
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.state import chunk_objects
 from skyfacet.state.observations import copy_id
 from skyfacet.state.records import Observation
@@ -17,7 +17,7 @@ from skyfacet.workflows.base import RunDocuments
 
 
 def regrouping_workflow(
-    context: Context,
+    context: AdmissionContext,
     new: NewRegroup,
     observation: Observation,
     resources: WorkerResources,

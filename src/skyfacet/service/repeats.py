@@ -19,7 +19,7 @@ from skyfacet.data import coverage
 from skyfacet.data.contents import Window
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
-from skyfacet.service.context import Context
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.state.chunk_table import ChunkTable
 from skyfacet.state.observations import copy_id
 from skyfacet.state.records import Observation
@@ -114,7 +114,7 @@ def require_distinct_samples(
 
 
 def require_no_shared_samples(
-    context: Context, selected: Sequence[tuple[Observation, Selection]]
+    context: AdmissionContext, selected: Sequence[tuple[Observation, Selection]]
 ) -> None:
     """Raise `BadInputError` if any two of these overlap, each with a selection of its own."""
     require_no_copies(context, [each for each, _ in selected])
@@ -214,7 +214,7 @@ def _share_most_lengths(one: NDArray[np.void], other: NDArray[np.void]) -> bool:
     return 2 * (matches(1) - matches(1 + 4 * _SAME_LENGTH)) > len(few)
 
 
-def require_no_copies(context: Context, observations: Sequence[Observation]) -> None:
+def require_no_copies(context: AdmissionContext, observations: Sequence[Observation]) -> None:
     """Raise `BadInputError` if two observations are known to overlap without comparing their times.
 
     They may have none. So this looks for a common origin, and for chunks that were pushed twice.

@@ -16,7 +16,7 @@ from skyfacet.data.run_inputs import SKY_FIELDS
 from skyfacet.errors import BadInputError
 from skyfacet.planning.parts import TooManyPartsError
 from skyfacet.planning.request import TooLittleMemoryError
-from skyfacet.service.context import Context
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.state.records import Observation
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import WholeSource
@@ -30,13 +30,13 @@ MANY_CHUNKS = 50_000
 SAMPLE_CHUNKS = 4096
 
 
-class SampledContext(Context):
+class SampledContext(AdmissionContext):
     """An API's context, in which the observations of one request have only some of their chunks.
 
     They keep their true counts of visibilities, by which workflows decide and quotas are charged.
     """
 
-    def __init__(self, context: Context, whole: list[Observation]) -> None:
+    def __init__(self, context: AdmissionContext, whole: list[Observation]) -> None:
         vars(self).update(vars(context))
         self._whole = {each.name: each for each in whole}
         self._stands_for = sum(each.accepted.chunks for each in whole) / SAMPLE_CHUNKS
@@ -83,7 +83,7 @@ class SampledContext(Context):
 
 
 def on_a_sample_if_vast(
-    context: Context, request: NewRun | PlanRequest, plan: Callable[[Context], T]
+    context: AdmissionContext, request: NewRun | PlanRequest, plan: Callable[[AdmissionContext], T]
 ) -> T:
     """Call `plan` with a `SampledContext` if the request has many chunks, and else with `context`.
 

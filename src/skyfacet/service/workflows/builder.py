@@ -46,8 +46,8 @@ from skyfacet.science.calibration.gain_sums import weight_scale_for
 from skyfacet.science.calibration.gain_table import solution_dtype
 from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.science.weighting import NATURAL
+from skyfacet.service.admission_context import AdmissionContext
 from skyfacet.service.cancelling import kernel_for
-from skyfacet.service.context import Context
 from skyfacet.service.drawn_lists import require_drawn_for
 from skyfacet.service.extents import extent_of
 from skyfacet.service.inputs import ImageData
@@ -121,7 +121,9 @@ class WorkflowBuilder:
     may_flatten = True
     """Whether a clean may do without a spectrum, if the workers have no room for one."""
 
-    def __init__(self, context: Context, run: str, planner: Planner, longer: float = 1.0) -> None:
+    def __init__(
+        self, context: AdmissionContext, run: str, planner: Planner, longer: float = 1.0
+    ) -> None:
         """`longer` is only for forecasts: it leaves room for so many times the dumps."""
         self.longer = longer
         self.model_errors = 0.0, 0.0
