@@ -4,7 +4,7 @@ BIN := .venv/bin
 PIP := $(BIN)/python -m pip install --disable-pip-version-check --quiet --constraint constraints.txt
 # Every node starts several interpreters, which may be forbidden to cache bytecode themselves.
 COMPILE := @$(BIN)/python -m compileall -q src
-NATIVE := $(wildcard src/skyfacet/transform/native/*)
+NATIVE := $(shell find src -name '*.[ch]pp')
 PEERS := $(patsubst tests/support/%-requirements.txt,.venv/%/stamp,\
 	$(wildcard tests/support/*-requirements.txt))
 

@@ -6,6 +6,7 @@ from pybind11.setup_helpers import Pybind11Extension
 from setuptools import setup
 
 NATIVE = "src/skyfacet/transform/native"
+SHARED = "src/skyfacet/native"
 
 # No -march: a module holds a version of each loop for each instruction set.
 FLAGS = [
@@ -24,26 +25,27 @@ setup(
         Pybind11Extension(
             "skyfacet.transform._native",
             [f"{NATIVE}/module.cpp"],
+            include_dirs=[SHARED],
             depends=sorted(map(str, Path(NATIVE).glob("*.hpp"))),
             cxx_std=17,
             extra_compile_args=[*FLAGS],
         ),
         Pybind11Extension(
             "skyfacet.science.calibration._loops",
-            [f"{NATIVE}/gain_loops.cpp"],
-            depends=[f"{NATIVE}/choice.hpp", f"{NATIVE}/sweep.hpp"],
+            ["src/skyfacet/science/calibration/native/gain_loops.cpp"],
+            include_dirs=[SHARED],
             cxx_std=17,
             extra_compile_args=[*FLAGS],
         ),
         Pybind11Extension(
             "skyfacet.science.deconvolution._profiles",
-            [f"{NATIVE}/profiles.cpp"],
+            ["src/skyfacet/science/deconvolution/native/profiles.cpp"],
             cxx_std=17,
             extra_compile_args=[*FLAGS],
         ),
         Pybind11Extension(
             "skyfacet.data._sums",
-            [f"{NATIVE}/weight_sums.cpp"],
+            ["src/skyfacet/data/native/weight_sums.cpp"],
             cxx_std=17,
             extra_compile_args=[*FLAGS],
         ),

@@ -16,9 +16,9 @@ from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.data.chunks import tally_of
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.chunk_objects import locate, object_keys
-from skyfacet.state.chunk_table import PAGE_ROWS, ROW, summarise, write_page
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.chunks.objects import locate, object_keys
+from skyfacet.state.chunks.table import PAGE_ROWS, ROW, summarise, write_page
 from skyfacet.state.observations import Observations
 from skyfacet.state.observations.keys import mark_key, stored_key
 from skyfacet.state.observations.rows import size_of

@@ -17,12 +17,12 @@ from threadpoolctl import threadpool_limits
 
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.science.calibration import Calibration, GainSolveSetup, _loops
-from skyfacet.science.calibration.antenna_sums import UnitAntennaSums
-from skyfacet.science.calibration.chain import BandpassBins
-from skyfacet.science.calibration.directions import Direction, PointSource, UsualLevels
-from skyfacet.science.calibration.gain_table import ChainTable, chain_dtype
+from skyfacet.science.calibration.gains.chain import BandpassBins
+from skyfacet.science.calibration.gains.directions import Direction, PointSource, UsualLevels
+from skyfacet.science.calibration.gains.gain_table import ChainTable, chain_dtype
+from skyfacet.science.calibration.residuals.subtraction import Subtraction
 from skyfacet.science.calibration.selfcal import USUAL_THRESHOLD
-from skyfacet.science.calibration.subtraction import Subtraction
+from skyfacet.science.calibration.solving.antenna_sums import UnitAntennaSums
 from skyfacet.science.thermal_noise import noise_sums
 from skyfacet.simulate import Simulation
 from skyfacet.system.allocator import reuse_buffers

@@ -17,11 +17,11 @@ import psutil
 from benchmarks import setting
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.chunk_table import PAGE_ROWS
-from skyfacet.state.identity import IdentifiedStore, identity_key
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.chunks.table import PAGE_ROWS
+from skyfacet.state.cluster.identity import IdentifiedStore, identity_key
 from skyfacet.state.observations import Observations
-from skyfacet.state.quotas import StorageUsage
+from skyfacet.state.space.quotas import StorageUsage
 from skyfacet.store.memory import MemoryStore
 from tests.support.servers import EtcdCluster
 

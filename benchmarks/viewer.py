@@ -19,7 +19,7 @@ import psutil
 from playwright.sync_api import Page
 
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.pyramids import SIDE, coarsest_level
+from skyfacet.state.images.pyramids import SIDE, coarsest_level
 from skyfacet.state.runs import Runs
 from tests.support.browser import await_sky, browsing
 from tests.support.clusters import local_cluster

@@ -20,6 +20,9 @@ from benchmarks.rehearsal.hardware import GIB, Hardware
 from benchmarks.rehearsal.observation import BRIGGS, AdmittedRun, Api, SimulatedTable, admit_to
 from benchmarks.rehearsal.timing import PassCosts
 from benchmarks.rehearsal.workload import UnitWork, Workload, only_units
+from skyfacet.admission.workflows import subtracted_sources
+from skyfacet.admission.workflows.builder import WorkflowBuilder
+from skyfacet.admission.workflows.cube_costs import reach_grid
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.sky import ImageGeometry
@@ -32,12 +35,9 @@ from skyfacet.planning.costs import CostModel
 from skyfacet.science.calibration import GainSolveSetup
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.mosaic import SkyGrid
-from skyfacet.service.workflows import subtracted_sources
-from skyfacet.service.workflows.builder import WorkflowBuilder
-from skyfacet.service.workflows.cube_costs import reach_grid
 from skyfacet.state.artifacts import StoredGains, refs_in
+from skyfacet.state.chunks.sources import simulation_of
 from skyfacet.state.records import SimulationSpec, Step, decode, encode
-from skyfacet.state.sources import simulation_of
 from skyfacet.store import read
 from skyfacet.workers.gridder import READ_THREADS
 

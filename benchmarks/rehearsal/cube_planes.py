@@ -28,10 +28,10 @@ from skyfacet.operations.scatter_planes import pieces_folder
 from skyfacet.simulate import Simulation
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.backends import open_store
-from skyfacet.state.pieces import PieceReader, PieceWriter
+from skyfacet.state.cubes.pieces import PieceReader, PieceWriter
+from skyfacet.state.cubes.scratch import Scratch
 from skyfacet.state.records import encode
 from skyfacet.state.runs import write_document
-from skyfacet.state.scratch import Scratch
 from skyfacet.store import Bytes, Ref
 from skyfacet.store.recording import RecordingStore
 from skyfacet.system import allocator

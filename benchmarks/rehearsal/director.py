@@ -26,9 +26,9 @@ from skyfacet.coordinator import fleet
 from skyfacet.coordinator.loop import Coordinator
 from skyfacet.operations import shards_of
 from skyfacet.planning import Plan
-from skyfacet.state.commits import DeposedError
 from skyfacet.state.records import Leader, Run, SimulationSpec, Step, decode, encode
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.commits import DeposedError
 from skyfacet.store import Store, read, write
 
 USERS = 40

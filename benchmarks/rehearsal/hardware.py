@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
-from skyfacet.service.workflows.cube_costs import FETCH_SECONDS, WRITE_SECONDS
+from skyfacet.admission.workflows.cube_costs import FETCH_SECONDS, WRITE_SECONDS
 from skyfacet.system.machine import memory_caps
 
 GIB = 2**30

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.rehearsal.hardware import STORED_BYTES, Hardware
+from skyfacet.admission.submission import build_submission, quick_submission
 from skyfacet.api.schemas import NewInvert, NewPredict, NewRun, NewSelfcal
 from skyfacet.catalog import Catalog
 from skyfacet.catalog.memory import MemoryCatalog
@@ -18,16 +19,15 @@ from skyfacet.client.parallel import in_processes
 from skyfacet.data.chunks import Chunk, Sampling, Tally, tally_of
 from skyfacet.data.contents import Contents
 from skyfacet.science.weighting import Weighting
-from skyfacet.service.admission import build_submission, quick_submission
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.simulate import Simulation
-from skyfacet.state import nodes
 from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.chunks.sources import OpenChunk, WholeSource, simulation_of
+from skyfacet.state.cluster import nodes
 from skyfacet.state.images import write_tile
 from skyfacet.state.records import Node, Observation, SimulationSpec, decode, derived_id, encode
 from skyfacet.state.runs import Submission
-from skyfacet.state.sources import OpenChunk, WholeSource, simulation_of
 from skyfacet.store import write
 from skyfacet.store.memory import MemoryStore
 from skyfacet.system.machine import usable_cores

@@ -11,8 +11,8 @@ from benchmarks import setting
 from benchmarks.rehearsal.observation import BRIGGS
 from benchmarks.rehearsal.results import RECORDING
 from skyfacet.science.calibration.selfcal import Strategy
+from skyfacet.state.chunks.sources import simulation_of
 from skyfacet.state.records import SimulationSpec
-from skyfacet.state.sources import simulation_of
 from tests.support.true_sky import TrueSky
 
 RECIPE = SimulationSpec(

@@ -16,9 +16,9 @@ from skyfacet.data.spectra import TaylorTerms
 from skyfacet.operations import OPERATIONS, MinorCycle
 from skyfacet.operations.base import Job, PassResults, PerFacet, Result
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
-from skyfacet.science.calibration.chain import FAST_TERMS, BandpassBins
-from skyfacet.science.calibration.directions import Chain, Direction, PointSource, UsualLevels
-from skyfacet.science.calibration.gain_table import chain_dtype
+from skyfacet.science.calibration.gains.chain import FAST_TERMS, BandpassBins
+from skyfacet.science.calibration.gains.directions import Chain, Direction, PointSource, UsualLevels
+from skyfacet.science.calibration.gains.gain_table import chain_dtype
 from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.state.artifacts import Manifest, StoredDensity, StoredGains, StoredImage
 from skyfacet.state.gains import TILE_BYTES

@@ -20,10 +20,10 @@ from skyfacet.planning import Plan
 from skyfacet.planning.boxes import UvBoundingBoxes, chunk_boxes
 from skyfacet.planning.costs import CostModel
 from skyfacet.planning.shards import WHOLE_FACET
-from skyfacet.state import packing
+from skyfacet.state.chunks.sources import ChunkSource
+from skyfacet.state.chunks.views import View
+from skyfacet.state.predictions import packing
 from skyfacet.state.records import Step
-from skyfacet.state.sources import ChunkSource
-from skyfacet.state.views import View
 from skyfacet.store import Store, read
 from skyfacet.system import allocator
 from skyfacet.system.machine import usable_cores

@@ -38,8 +38,8 @@ from skyfacet.scheduler.messages import (
 )
 from skyfacet.scheduler.offers import Deliveries, OfferedUnit, Offers, Takers
 from skyfacet.state.artifacts import ChunkIndex, Receipt
-from skyfacet.state.checkpoints import COPIES
 from skyfacet.state.records import encode
+from skyfacet.state.runs.checkpoints import COPIES
 from skyfacet.store import Ref, Store, write
 from skyfacet.workers.errands import CHECKING_THREADS, FindLosses, ReadBack
 from skyfacet.workers.facet_worker import (

@@ -19,7 +19,7 @@ from skyfacet.planning.shards import Shards
 from skyfacet.scheduler.messages import Worker
 from skyfacet.science.deconvolution.minor_cycles import boxes
 from skyfacet.state.records import VISIBILITY_BYTES, Step
-from skyfacet.state.saved_parts import SHORT_SECONDS
+from skyfacet.state.runs.saved_parts import SHORT_SECONDS
 from skyfacet.workers.model_reader import Hosts, batch_bytes
 from skyfacet.workers.peers import LARGEST_MESSAGE
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from skyfacet.science.calibration.loudness import Expected
+from skyfacet.science.calibration.residuals.loudness import Expected
 from tests.audit import nights
 
 

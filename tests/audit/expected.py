@@ -11,8 +11,8 @@ from skyfacet.data.chunks import Sampling
 from skyfacet.data.levels import row_levels
 from skyfacet.data.neighbourhoods import neighbourhoods
 from skyfacet.data.sky import Beam, ImageGeometry
-from skyfacet.science.calibration.outliers import find_limits
-from skyfacet.science.calibration.sweep import Rows
+from skyfacet.science.calibration.residuals.outliers import find_limits
+from skyfacet.science.calibration.residuals.sweep import Rows
 from skyfacet.science.deconvolution import restoring
 from tests.audit import long_nights, nights, polarised_nights
 from tests.audit.chains import Chain

@@ -17,7 +17,7 @@ from skyfacet.data.selection import Selection
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.formats.ms import MeasurementSet, swap, write_corrected_column, write_simulation
-from skyfacet.service.views import run_status
+from skyfacet.reporting.views import run_status
 from skyfacet.simulate import Simulation
 from skyfacet.state.runs import Runs
 from tests.formats.test_ms_corrected import correction

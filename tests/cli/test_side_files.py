@@ -19,7 +19,7 @@ from skyfacet.formats.h5parm import write_h5parm
 from skyfacet.formats.output import UNLABELLED, check_destination
 from skyfacet.formats.regions import regions_beside
 from skyfacet.science.calibration import SolutionIntervals
-from skyfacet.science.calibration.gain_table import SOLUTION, GainTable
+from skyfacet.science.calibration.gains.gain_table import SOLUTION, GainTable
 
 EARLIER = "skyfacet-earlier-1"
 

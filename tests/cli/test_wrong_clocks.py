@@ -9,7 +9,7 @@ import pytest
 
 from skyfacet.cli import queue
 from skyfacet.client.models import Model, upload_model
-from skyfacet.state.nodes import all_nodes, report
+from skyfacet.state.cluster.nodes import all_nodes, report
 from tests.support.service import NEW, SIMULATION, TOKEN, running_service
 
 DAY = 86400

@@ -8,7 +8,7 @@ from skyfacet.client.ingest import open_files
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.formats.ms import write_simulation
-from skyfacet.science.calibration.chain import towards
+from skyfacet.science.calibration.gains.chain import towards
 from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.simulate import Simulation

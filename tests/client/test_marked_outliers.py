@@ -9,8 +9,8 @@ import pytest
 from skyfacet.api.last_pass import LastPass
 from skyfacet.client.corrected import with_outliers_marked
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.science.calibration.directions import Spared, Transient
-from skyfacet.service.description import describe
+from skyfacet.reporting.description import describe
+from skyfacet.science.calibration.gains.directions import Spared, Transient
 from skyfacet.simulate import Simulation
 from skyfacet.state.records import Agenda, Observation, Provenance, Run, Step
 

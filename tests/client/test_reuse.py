@@ -11,6 +11,7 @@ import pytest
 from casacore.tables import msconcat, table
 from scipy.spatial.transform import Rotation
 
+from skyfacet.admission.inputs import repeats
 from skyfacet.api.schemas import RunObservation
 from skyfacet.client.primary_beam import beam_named
 from skyfacet.data.merging import FileSetDescription, SourceFile
@@ -21,16 +22,14 @@ from skyfacet.formats import coverage, sorting, survey
 from skyfacet.formats.ms import MeasurementSet, write_simulation
 from skyfacet.formats.recordings import open_chunked_file
 from skyfacet.science.calibration import Calibration, GainSolveSetup
-from skyfacet.service import repeats
 from skyfacet.simulate import Simulation
-from skyfacet.state import senders
-from skyfacet.state.migration import encodings, setup_of
-from skyfacet.state.observations import Observations
+from skyfacet.state.chunks.sources import whole_source
+from skyfacet.state.chunks.views import View
+from skyfacet.state.observations import Observations, senders
 from skyfacet.state.records import decode
-from skyfacet.state.sources import whole_source
-from skyfacet.state.views import View
 from skyfacet.store import write
 from skyfacet.store.memory import MemoryStore
+from skyfacet.upgrades.migration import encodings, setup_of
 from tests.support.measurement_sets import edit
 
 SIMULATION = Simulation("demo", 1, antennas=10, channels=4, dumps=6, size=64)

@@ -10,7 +10,7 @@ from skyfacet.coordinator import staffing
 from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.staffing import ADOPTION_LULL_SECONDS, ADOPTION_SECONDS, Staffing
 from skyfacet.scheduler.messages import WorkerHoldings
-from skyfacet.state.nodes import worker_name
+from skyfacet.state.cluster.nodes import worker_name
 from skyfacet.state.records import Roster
 
 NODES = [f"n{number:02}" for number in range(12)]

@@ -15,6 +15,7 @@ import pytest
 from scipy.ndimage import maximum_filter
 
 from skyfacet import reference
+from skyfacet.admission.workflows import subtracted_sources
 from skyfacet.client import Client, Refinement
 from skyfacet.client.models import Model
 from skyfacet.data.directions import PhaseShift, direction_at
@@ -23,10 +24,9 @@ from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.calibration import Calibration, SkyCircle
-from skyfacet.science.calibration.chain import towards
+from skyfacet.science.calibration.gains.chain import towards
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.mosaic import SkyGrid
-from skyfacet.service.workflows import subtracted_sources
 from skyfacet.simulate import Simulation
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import write_tile

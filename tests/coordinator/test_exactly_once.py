@@ -49,10 +49,10 @@ from skyfacet.scheduler.schedule import (
 )
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.checkpoints import read_checkpoint
-from skyfacet.state.commits import DeposedError, FencedRun, RunEndedError
 from skyfacet.state.records import NEARLY_COMPLETE
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.checkpoints import read_checkpoint
+from skyfacet.state.runs.commits import DeposedError, FencedRun, RunEndedError
 from skyfacet.transform import FacetAccumulator, cut_contributions
 from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.resident import ResidentFacet

@@ -4,8 +4,8 @@ import asyncio
 
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.coordinator import housekeeping
-from skyfacet.state.intents import intent_key
 from skyfacet.state.runs import Runs
+from skyfacet.state.upkeep.intents import intent_key
 from skyfacet.store.memory import MemoryStore
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import pytest
 
 from skyfacet.client import Client
-from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Observation, SimulationSpec
 from tests.support.clusters import LocalCluster, local_cluster, wait_for

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import SimulationSpec
 from skyfacet.state.runs import Runs

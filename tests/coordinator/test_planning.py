@@ -5,11 +5,12 @@ import signal
 import pytest
 
 from skyfacet import reference
+from skyfacet.admission import sampling
+from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import NewInvert
-from skyfacet.service import admission, sampling
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.cluster.users import CLUSTER
 from tests.coordinator.test_cancelling import true_image
 from tests.support.cancelling import beside_a_source, push
 from tests.support.clusters import await_end, local_cluster, tree, wait_for

@@ -6,14 +6,14 @@ import numpy as np
 import pytest
 
 from skyfacet import reference
+from skyfacet.admission.workflows import build_workflow
+from skyfacet.admission.workflows.builder import WorkflowBuilder
 from skyfacet.api.schemas import NewInvert
 from skyfacet.client import Client, Selection
 from skyfacet.client.models import Model
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.service.workflows import build_workflow
-from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_store
 from skyfacet.workflows import new_submission

@@ -14,8 +14,8 @@ from skyfacet.data.parts import ChunkPart
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.parts import SplitChunks
-from skyfacet.state.sources import whole_source
-from skyfacet.state.views import View
+from skyfacet.state.chunks.sources import whole_source
+from skyfacet.state.chunks.views import View
 from skyfacet.store import write
 from tests.support.clusters import local_cluster
 from tests.support.passes import LONG, Service, model_of

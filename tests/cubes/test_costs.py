@@ -6,10 +6,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from skyfacet.admission.workflows.cube_costs import FETCH_SECONDS, plane_seconds
 from skyfacet.api.schemas import NewInvert
 from skyfacet.data.chunks import footprints
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.service.workflows.cube_costs import FETCH_SECONDS, plane_seconds
 from tests.cubes.test_pieces import RECIPE
 from tests.cubes.truth import IMAGE
 

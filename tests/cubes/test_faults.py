@@ -6,14 +6,14 @@ import numpy as np
 import pytest
 
 from skyfacet import reference
+from skyfacet.admission import submission as admission
+from skyfacet.admission.workflows import cube
 from skyfacet.api.schemas import NewInvert, RunOptions
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.service import admission
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.service.workflows import cube
 from skyfacet.simulate import Simulation
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.cluster.users import CLUSTER
 from tests.cubes.test_frames import JULY, SEPTEMBER, push, random_blocks
 from tests.cubes.test_planes import finished, runs_of
 from tests.cubes.truth import IMAGE, OPTIONS, blocks_of, image_of, parts

@@ -20,15 +20,15 @@ from skyfacet.planning.memory import SLACK, spectrum_bytes
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
-from skyfacet.state import orphans
 from skyfacet.state.artifacts import Manifest
-from skyfacet.state.checkpoints import Ledger, read_checkpoint, write_finished_checkpoint
+from skyfacet.state.cubes.pieces import PIECE, PieceReader, PieceWriter
+from skyfacet.state.cubes.planes import read_plane, tiles_of_plane
+from skyfacet.state.cubes.scratch import LostPieceError, Scratch, ScratchObject
 from skyfacet.state.images import read_region
-from skyfacet.state.pieces import PIECE, PieceReader, PieceWriter
-from skyfacet.state.planes import read_plane, tiles_of_plane
 from skyfacet.state.records import Observation, encode
 from skyfacet.state.runs import write_document
-from skyfacet.state.scratch import LostPieceError, Scratch, ScratchObject
+from skyfacet.state.runs.checkpoints import Ledger, read_checkpoint, write_finished_checkpoint
+from skyfacet.state.upkeep import orphans
 from skyfacet.store.memory import MemoryStore
 from skyfacet.system.machine import memory_caps
 from skyfacet.workflows.cube.memory import FINENESSES, PlaneMemory

@@ -7,6 +7,8 @@ import pytest
 from astropy.io import fits
 
 from skyfacet import reference
+from skyfacet.admission.workflows import build_workflow
+from skyfacet.admission.workflows.builder import WorkflowBuilder
 from skyfacet.api.schemas import NewInvert
 from skyfacet.client import Selection
 from skyfacet.client.models import Model
@@ -17,16 +19,14 @@ from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.service.workflows import build_workflow
-from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.simulate import Simulation
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.backends import open_store
-from skyfacet.state.deletion import Deletion
-from skyfacet.state.planes import read_plane
+from skyfacet.state.cubes.planes import read_plane
+from skyfacet.state.cubes.scratch import Scratch
 from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import Runs, folder, receipt_key, write_document
-from skyfacet.state.scratch import Scratch
+from skyfacet.state.upkeep.deletion import Deletion
 from skyfacet.store import read
 from skyfacet.workflows import Cube
 from tests.cubes.truth import IMAGE, SKY, blocks_of, image_of, parts, push_blocks, weighted

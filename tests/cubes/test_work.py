@@ -13,7 +13,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import StoreFullError
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.state.planes import read_plane, tiles_of_plane
+from skyfacet.state.cubes.planes import read_plane, tiles_of_plane
 from skyfacet.workflows.cube.memory import PlaneMemory
 from skyfacet.workflows.cube.plane import _PlaneSteps
 from tests.cubes.test_pieces import RECIPE, make, pixels_of, scatter

@@ -8,7 +8,7 @@ from fractions import Fraction
 import numpy as np
 
 from skyfacet import reference
-from skyfacet.state.chunk_format import decode_chunk
+from skyfacet.state.chunks.format import decode_chunk
 from tests.faults.history import (
     Blackout,
     Damage,

@@ -13,7 +13,7 @@ from typing import Any, Literal
 import httpx
 import msgspec
 
-from skyfacet.state.chunk_format import split_chunks
+from skyfacet.state.chunks.format import split_chunks
 from skyfacet.store import checksum
 
 

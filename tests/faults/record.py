@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from skyfacet import reference
 from skyfacet.data.chunks import Chunk
-from skyfacet.state.chunk_format import decode_chunk
+from skyfacet.state.chunks.format import decode_chunk
 from tests.faults.history import Damage, Event, Exchange, History
 
 E = TypeVar("E", bound=Event)

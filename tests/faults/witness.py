@@ -15,11 +15,11 @@ from skyfacet.catalog import Catalog
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
 from skyfacet.planning import Plan
 from skyfacet.state.artifacts import ChunkIndex
-from skyfacet.state.checkpoints import read_checkpoint
-from skyfacet.state.chunk_objects import StoredChunk, locate
-from skyfacet.state.packing import unpack
+from skyfacet.state.chunks.objects import StoredChunk, locate
+from skyfacet.state.predictions.packing import unpack
 from skyfacet.state.records import VISIBILITY_BYTES, decode
 from skyfacet.state.runs import Runs, folder
+from skyfacet.state.runs.checkpoints import read_checkpoint
 from skyfacet.store import Ref, Store, checksum, read
 from tests.faults.history import History, Objects, Planned, SavedWork
 

@@ -30,7 +30,7 @@ from skyfacet.client.api import Api
 from skyfacet.client.connection import Connection
 from skyfacet.client.models import Model, upload_model
 from skyfacet.errors import ConflictError, DamagedError, SkyfacetError, UnavailableError
-from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.chunks.format import encode_chunk
 from tests.faults.data import POINTING, Shape, observe
 from tests.faults.history import ClosedError, History, Recorder, Trouble, suspensions
 from tests.faults.witness import Witness

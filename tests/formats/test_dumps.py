@@ -7,7 +7,7 @@ from skyfacet.data.selection import Selection
 from skyfacet.formats import dumps, survey
 from skyfacet.formats.ms import MeasurementSet
 from skyfacet.science.calibration import Calibration, GainSolveSetup
-from skyfacet.science.calibration.gain_sums import find_spans
+from skyfacet.science.calibration.solving.gain_sums import find_spans
 from tests.support.measurement_sets import build, edit
 
 START, LENGTH, DUMPS, PAIRS = 5e9, 40.0, 12, np.transpose(np.triu_indices(9, 1))

@@ -22,9 +22,14 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.h5parm import H5parm, write_h5parm
 from skyfacet.formats.ms import Correction
 from skyfacet.science.calibration import Calibration, GainSolveSetup
-from skyfacet.science.calibration.chain import BandpassBins
-from skyfacet.science.calibration.directions import Direction
-from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable, chain_dtype
+from skyfacet.science.calibration.gains.chain import BandpassBins
+from skyfacet.science.calibration.gains.directions import Direction
+from skyfacet.science.calibration.gains.gain_table import (
+    SOLUTION,
+    ChainTable,
+    GainTable,
+    chain_dtype,
+)
 
 CHANNELS = 1e9 + 1e6 * np.arange(4) + 2e7 * np.arange(4)[:, None]
 WINDOWS = tuple(Window(n, tuple(own.tolist()), (1e6,) * 4) for n, own in enumerate(CHANNELS))

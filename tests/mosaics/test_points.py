@@ -10,6 +10,7 @@ import pytest
 from astropy.io import fits
 from scipy.special import j1
 
+from skyfacet.admission.workflows import mosaic
 from skyfacet.api.schemas import NewObservation
 from skyfacet.client import Client
 from skyfacet.client.models import Model, SourceList
@@ -23,9 +24,8 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, Beam, ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
-from skyfacet.service import mosaic
 from skyfacet.state.artifacts import Manifest, StoredImage
-from skyfacet.state.planes import PlaneRecord
+from skyfacet.state.cubes.planes import PlaneRecord
 from tests.support.clusters import local_cluster
 
 IMAGE = ImageGeometry(192, math.radians(30 / 3600))

@@ -18,7 +18,7 @@ from skyfacet.node.local import temporary_cluster
 from skyfacet.node.processes import in_use
 from skyfacet.node.settings import reserve_port
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.drains import all_drains, request_drain
+from skyfacet.state.cluster.drains import all_drains, request_drain
 from tests.support.clusters import (
     LocalCluster,
     await_end,

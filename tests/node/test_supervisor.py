@@ -20,8 +20,8 @@ from skyfacet.node.dismissals import STUCK_SECONDS
 from skyfacet.node.membership import read_view
 from skyfacet.node.settings import ENGINE_TLS, REDIS_SERVER
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.identity import open_cluster_store
-from skyfacet.state.nodes import LEADER, LEASE, all_nodes, all_rosters
+from skyfacet.state.cluster.identity import open_cluster_store
+from skyfacet.state.cluster.nodes import LEADER, LEASE, all_nodes, all_rosters
 from skyfacet.store import checksum
 from tests.support.clusters import (
     LocalCluster,

@@ -19,11 +19,11 @@ from skyfacet.planning.parts import SplitChunks, plan_with_parts
 from skyfacet.planning.request import ExtraPassWork
 from skyfacet.planning.units import WorkUnitCutter
 from skyfacet.science.calibration import Calibration, Refinement, SolutionIntervals
-from skyfacet.science.calibration.gain_table import SOLUTION, GainTable
-from skyfacet.science.calibration.subtraction import Subtraction
+from skyfacet.science.calibration.gains.gain_table import SOLUTION, GainTable
+from skyfacet.science.calibration.residuals.subtraction import Subtraction
 from skyfacet.simulate import Simulation
+from skyfacet.state.chunks.views import open_source
 from skyfacet.state.records import SimulationSpec, Step, decode, encode
-from skyfacet.state.views import open_source
 from skyfacet.store.memory import MemoryStore
 from tests.support.encoded_chunks import noise_chunk
 from tests.support.inline import WHOLE, InlineCluster, InlineWorkers

@@ -11,13 +11,13 @@ import numpy as np
 
 from skyfacet.errors import UnavailableError
 from skyfacet.operations import OPERATIONS
-from skyfacet.runtime.simulated.world import Machine, World
 from skyfacet.service.context import Context
 from skyfacet.state.images import read_region
 from skyfacet.state.runs import Runs
 from skyfacet.workflows import WORKFLOWS, new_submission
 from skyfacet.workflows.base import RunDocuments
 from tests.simulation.cluster import Cluster
+from tests.simulation.runtime.world import Machine, World
 from tests.support.plans import observe, plan_of
 
 ROOT = Path(__file__).parents[2]

@@ -11,16 +11,10 @@ from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.operations import Invert, Psf, Residual, ResidualAndSolve, Solve, refine
-from skyfacet.science.calibration import (
-    Calibration,
-    Flag,
-    Refinement,
-    SkyCircle,
-    SolutionIntervals,
-    antenna_sums,
-)
-from skyfacet.science.calibration.chain import BandpassBins, flux_of
-from skyfacet.science.calibration.gain_table import ChainTable, chain_dtype
+from skyfacet.science.calibration import Calibration, Flag, Refinement, SkyCircle, SolutionIntervals
+from skyfacet.science.calibration.gains.chain import BandpassBins, flux_of
+from skyfacet.science.calibration.gains.gain_table import ChainTable, chain_dtype
+from skyfacet.science.calibration.solving import antenna_sums
 from skyfacet.state.gains import open_gains, read_shown_tile
 from skyfacet.state.records import SimulationSpec
 from skyfacet.system.killable import StoppedError

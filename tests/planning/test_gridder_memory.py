@@ -12,7 +12,7 @@ from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, make_
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.planning.sub_bands import between_blocks
 from skyfacet.simulate import Simulation
-from skyfacet.state.sources import _GeneratedChunkSource
+from skyfacet.state.chunks.sources import _GeneratedChunkSource
 from skyfacet.transform.sub_bands import SubBandUnit
 
 CAP = 1200 * memory.MIB

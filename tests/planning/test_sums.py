@@ -8,7 +8,7 @@ from skyfacet.operations.solve import SolvingMemory
 from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.request import LargestChunk
 from skyfacet.science.calibration import Calibration, GainSolveSetup
-from skyfacet.science.calibration.gain_sums import UnitGainSums
+from skyfacet.science.calibration.solving.gain_sums import UnitGainSums
 from skyfacet.simulate import Simulation
 
 GIB = 2**30

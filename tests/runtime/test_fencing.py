@@ -13,7 +13,13 @@ from skyfacet.runtime import (
     name_of_process,
     name_this_process,
 )
-from skyfacet.state.nodes import LEADER, all_rosters, is_dismissed, worker_name, write_rosters
+from skyfacet.state.cluster.nodes import (
+    LEADER,
+    all_rosters,
+    is_dismissed,
+    worker_name,
+    write_rosters,
+)
 from skyfacet.state.records import Roster
 
 

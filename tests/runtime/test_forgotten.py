@@ -7,8 +7,8 @@ import pytest
 
 from skyfacet.runtime import ForgottenError
 from skyfacet.runtime.ray import RayRuntime
-from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.workers.actor import WorkerActor
+from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 
 

@@ -36,7 +36,7 @@ from skyfacet.scheduler.schedule import (
 )
 from skyfacet.scheduler.stragglers import BrokenConnections
 from skyfacet.state.artifacts import Receipt
-from skyfacet.state.commits import MAX_RECEIPTS
+from skyfacet.state.runs.commits import MAX_RECEIPTS
 from skyfacet.store import Ref
 from tests.support.plans import GIB, plan_of
 

@@ -5,10 +5,10 @@ import pytest
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.operations.refine import coarse_image
-from skyfacet.science.calibration.beats import Origin, origin_of
-from skyfacet.science.calibration.chain import towards
-from skyfacet.science.calibration.pursuit import Pursuit
+from skyfacet.science.calibration.gains.chain import towards
 from skyfacet.science.calibration.samples import SAMPLE, phasors
+from skyfacet.science.calibration.sources.pursuit import Pursuit
+from skyfacet.science.transients.beats import Origin, origin_of
 
 IMAGE = ImageGeometry(128, 5e-5)
 

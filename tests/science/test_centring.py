@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from skyfacet.science.calibration import Calibration, GainSolveSetup
-from skyfacet.science.calibration.centring import gains_for_shifted_model
-from skyfacet.science.calibration.stefcal import SolveStatistics, solve
+from skyfacet.science.calibration.solving.centring import gains_for_shifted_model
+from skyfacet.science.calibration.solving.stefcal import SolveStatistics, solve
 from skyfacet.simulate import Simulation
 from tests.support.gains import ERRORS, chunks_and_models, referred, sums_of
 

@@ -5,8 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from skyfacet.science.calibration import antenna_sums
-from skyfacet.science.calibration.gain_table import chain_dtype, take_out_light_curves
+from skyfacet.science.calibration.gains.gain_table import chain_dtype, take_out_light_curves
+from skyfacet.science.calibration.solving import antenna_sums
 from skyfacet.workflows.selfcal.comparison import FLARE_IN_DOUBT
 from skyfacet.workflows.selfcal.surveying import HAS_TRANSIENTS
 from tests.science.test_no_harm import open_bug

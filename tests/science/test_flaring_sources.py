@@ -6,10 +6,12 @@ import numpy as np
 import pytest
 
 from skyfacet.errors import BadInputError
-from skyfacet.science.calibration import antenna_sums, samples, sparse_flares
-from skyfacet.science.calibration.directions import Transient
+from skyfacet.science.calibration import samples
+from skyfacet.science.calibration.gains.directions import Transient
 from skyfacet.science.calibration.selfcal import Strategy
-from skyfacet.science.calibration.transients import fluxes_of
+from skyfacet.science.calibration.solving import antenna_sums
+from skyfacet.science.transients import sparse_flares
+from skyfacet.science.transients.points import fluxes_of
 from tests.support.line_skies import LIMITS, LineSky
 from tests.support.random_skies import PIXEL
 
@@ -154,7 +156,7 @@ def test_a_flare_keeps_its_flux_under_the_least_limit_on_reads(seed, host):
 
 
 def test_a_run_says_if_its_limit_left_no_reads_to_seek_a_flare(monkeypatch):
-    monkeypatch.setattr("skyfacet.service.workflows.selfcal.least_reads", lambda _: 0)
+    monkeypatch.setattr("skyfacet.admission.workflows.selfcal.least_reads", lambda _: 0)
     sky = WideBandSky(906002, flare=True, channels=128, antennas=24, dumps=16)
     run = sky.service.selfcal(image=sky.image, strategy=Strategy(max_reads=3))
     assert run.reads <= 3 and any("may have a faint flare" in e for e in run.history.warnings)

@@ -10,7 +10,8 @@ from skyfacet.data.chunks import PLACE
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.science.calibration import Calibration, GainSolveSetup
-from skyfacet.state import gains, migration
+from skyfacet.state import gains
+from skyfacet.upgrades import migration
 
 LOW, HIGH = 1e9, 1.3e9
 

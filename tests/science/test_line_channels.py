@@ -8,10 +8,10 @@ import pytest
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Calibration, GainSolveSetup
-from skyfacet.science.calibration.chain import BandpassBins
+from skyfacet.science.calibration.gains.chain import BandpassBins
 from skyfacet.science.deconvolution import Cleaning
+from skyfacet.state.chunks.sources import whole_source
 from skyfacet.state.gains import open_gains
-from skyfacet.state.sources import whole_source
 from tests.support.random_skies import Case, Source
 
 SKY = Source(-21, 13, 2), Source(30, 8, 0.9), Source(-40, -27, 0.4)

@@ -8,12 +8,12 @@ import pytest
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import Calibration, GainSolveSetup, SolutionIntervals
-from skyfacet.science.calibration.antenna_sums import LEVELS, UnitAntennaSums
-from skyfacet.science.calibration.chain import BandpassBins
-from skyfacet.science.calibration.gain_table import ChainTable, chain_dtype
-from skyfacet.science.calibration.loudness import mean_levels, median_levels, usual_levels
+from skyfacet.science.calibration.gains.chain import BandpassBins
+from skyfacet.science.calibration.gains.gain_table import ChainTable, chain_dtype
+from skyfacet.science.calibration.residuals.loudness import mean_levels, median_levels, usual_levels
+from skyfacet.science.calibration.residuals.subtraction import Subtraction
 from skyfacet.science.calibration.selfcal import Strategy
-from skyfacet.science.calibration.subtraction import Subtraction
+from skyfacet.science.calibration.solving.antenna_sums import LEVELS, UnitAntennaSums
 from skyfacet.state.gains import open_gains
 from skyfacet.store import read, write
 from tests.operations.test_any_plan import one_dump_beside_sources

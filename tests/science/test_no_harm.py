@@ -8,13 +8,18 @@ import numpy as np
 import pytest
 
 from benchmarks.edge_points import OFFSETS, with_edge_point
+from skyfacet.admission.workflows.builder import WorkflowBuilder
 from skyfacet.api.schemas import NewSelfcal, Parent, RunOptions
 from skyfacet.client.cycles import cycles
 from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.operations import Density, Psf
 from skyfacet.planning import Plan
 from skyfacet.science.calibration import Calibration, Flag, judge
-from skyfacet.science.calibration.antenna_sums import (
+from skyfacet.science.calibration.gains.chain import BandpassBins
+from skyfacet.science.calibration.gains.gain_table import chain_dtype
+from skyfacet.science.calibration.refinement import refine_bandpass, refine_fast_terms
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, Strategy, default_cycles
+from skyfacet.science.calibration.solving.antenna_sums import (
     BINNED_IMAGINARY,
     BINNED_POWER,
     BINNED_REAL,
@@ -28,14 +33,9 @@ from skyfacet.science.calibration.antenna_sums import (
     columns_for,
     parts_of,
 )
-from skyfacet.science.calibration.centring import shift_in_phases
-from skyfacet.science.calibration.chain import BandpassBins
-from skyfacet.science.calibration.gain_table import chain_dtype
-from skyfacet.science.calibration.refinement import refine_bandpass, refine_fast_terms
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, Strategy, default_cycles
+from skyfacet.science.calibration.solving.centring import shift_in_phases
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
-from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.simulate import Simulation
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
@@ -717,7 +717,7 @@ def test_a_limit_on_reads_is_refused_for_data_that_cannot_be_thinned():
 
 @pytest.mark.parametrize(("most", "least"), [(7, 5), (5, 5.7)], ids=["a seventh", "a fifth"])
 def test_slight_errors_meet_every_aim_with_a_large_sample(monkeypatch, most, least):
-    monkeypatch.setattr("skyfacet.service.workflows.selfcal.MAX_THINNING", most)
+    monkeypatch.setattr("skyfacet.admission.workflows.selfcal.MAX_THINNING", most)
     assert not of_diffuse_sky(904102, least, antennas=32, dumps=12, gain_phase=5)[1]
 
 
@@ -760,14 +760,14 @@ def test_a_branch_copies_only_images_that_it_would_make_alike(monkeypatch, setti
     monkeypatch.setattr(Runs, "get", lambda *_: parent)
     request |= settings
     if most := request.pop("thinning", None):
-        monkeypatch.setattr("skyfacet.service.workflows.selfcal.MAX_THINNING", most)
+        monkeypatch.setattr("skyfacet.admission.workflows.selfcal.MAX_THINNING", most)
     branch = case.service.workflow(**request, parent=Parent(run=parent.id, cycle=1))
     assert branch.thinned
     assert branch.copies.keys() - {"model-1", "gains-1"} == copied
 
 
 def test_a_model_from_the_sample_is_averaged_over_the_band_as_the_image_is(monkeypatch):
-    monkeypatch.setattr("skyfacet.service.workflows.selfcal.least_reads", lambda _: 0)
+    monkeypatch.setattr("skyfacet.admission.workflows.selfcal.least_reads", lambda _: 0)
     case = Case(3, BRIGHT, **THINNED, degrees=20, weighting=Weighting("uniform"))
     run = case.service.selfcal(**case.request, strategy=Strategy(max_reads=3))
     residual = case.service.pixels(run.history.latest("image").result)
@@ -779,7 +779,7 @@ def test_a_model_from_the_sample_is_averaged_over_the_band_as_the_image_is(monke
 def test_by_default_not_even_a_large_observation_has_a_limit_on_reads(monkeypatch):
     case = Case(3, BRIGHT, antennas=5, dumps=24, channels=2048, band=THINNED["band"])
     small = case.service.workflow(**case.request)
-    monkeypatch.setattr("skyfacet.service.workflows.selfcal.SMALL_OBSERVATION", 1000)
+    monkeypatch.setattr("skyfacet.admission.workflows.selfcal.SMALL_OBSERVATION", 1000)
     large = case.service.workflow(**case.request)
     assert small.thinned and (small.max_reads, large.max_reads) == (None, None)
     assert (small.judges_sample, large.judges_sample) == (False, True)

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from skyfacet.science.calibration import outliers
-from skyfacet.science.calibration.outliers import find_limits
-from skyfacet.science.calibration.sweep import Rows
+from skyfacet.science.calibration.residuals import outliers
+from skyfacet.science.calibration.residuals.outliers import find_limits
+from skyfacet.science.calibration.residuals.sweep import Rows
 
 
 def shares_of_rows(extra, dumps=100, misplaced=0.0, model=0.0, pauses=()):

@@ -3,8 +3,8 @@ import pytest
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import MAX_OUTSIDE, MAX_VARIABLE, SkyCircle
-from skyfacet.science.calibration.directions import Direction
-from skyfacet.science.calibration.patches import (
+from skyfacet.science.calibration.gains.directions import Direction
+from skyfacet.science.calibration.sources.patches import (
     MARGIN,
     Patch,
     PatchFitter,

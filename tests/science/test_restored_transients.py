@@ -8,11 +8,11 @@ import scipy
 
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.operations.refine import coarse_image
-from skyfacet.science.calibration.directions import Strip, Transient
-from skyfacet.science.calibration.pursuit import Pursuit
+from skyfacet.science.calibration.gains.directions import Strip, Transient
 from skyfacet.science.calibration.samples import SAMPLE
-from skyfacet.science.calibration.strips import strip_of, strip_pixels
+from skyfacet.science.calibration.sources.pursuit import Pursuit
 from skyfacet.science.deconvolution.sources import SOURCE
+from skyfacet.science.transients.strips import strip_of, strip_pixels
 from skyfacet.science.weighting import Weighting
 from skyfacet.store import read
 from skyfacet.workflows.selfcal.surveying import HAS_STRIP, HAS_TRANSIENTS

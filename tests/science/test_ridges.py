@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 
-from skyfacet.science.calibration import sparse_flares
+from skyfacet.science.transients import sparse_flares
 from skyfacet.workflows.selfcal.surveying import HAS_STRIP, HAS_TRANSIENTS
 from tests.support.line_skies import LIMITS, LineSky
 from tests.support.random_skies import PIXEL, Case, Source

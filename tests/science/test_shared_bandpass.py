@@ -1,6 +1,6 @@
 import numpy as np
 
-from skyfacet.science.calibration.chain import BandpassBins
+from skyfacet.science.calibration.gains.chain import BandpassBins
 from skyfacet.science.calibration.refinement.shared_amplitudes import shared_bandpass
 
 CHANNELS = np.arange(64)

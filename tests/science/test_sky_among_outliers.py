@@ -6,12 +6,12 @@ import scipy
 
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.operations.refine import coarse_image
-from skyfacet.science.calibration.chain import towards
-from skyfacet.science.calibration.directions import Transient
-from skyfacet.science.calibration.outliers import spared_limits
+from skyfacet.science.calibration.gains.chain import towards
+from skyfacet.science.calibration.gains.directions import Transient
+from skyfacet.science.calibration.residuals.outliers import spared_limits
 from skyfacet.science.calibration.samples import SAMPLE
-from skyfacet.science.calibration.sky_among_outliers import Circumstances, find_sky, noise_of
-from skyfacet.science.calibration.transmitters import evidence
+from skyfacet.science.transients.sky_among_outliers import Circumstances, find_sky, noise_of
+from skyfacet.science.transients.transmitters import evidence
 
 IMAGE = ImageGeometry(128, 5e-5)
 SHAPE = DUMPS, BASELINES, CHANNELS = 12, 120, 16

@@ -7,7 +7,7 @@ import pytest
 
 from skyfacet.operations import SkySurvey
 from skyfacet.operations.base import Input
-from skyfacet.science.calibration.directions import SurveyedSky
+from skyfacet.science.calibration.gains.directions import SurveyedSky
 from tests.science.test_no_harm import BRIGHT, FAINT
 from tests.support.random_skies import PIXEL, Case, Source
 

@@ -9,10 +9,10 @@ from skyfacet.api.schemas import Parent
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.science.calibration.chain import flux_of
-from skyfacet.science.calibration.extrapolation import with_only_sure_terms
-from skyfacet.science.calibration.outside import on_pixels
+from skyfacet.science.calibration.gains.chain import flux_of
+from skyfacet.science.calibration.gains.extrapolation import with_only_sure_terms
 from skyfacet.science.calibration.selfcal import CONTINUUM, Strategy, default_cycles
+from skyfacet.science.calibration.sources.outside import on_pixels
 from skyfacet.state.runs import Runs
 from skyfacet.workflows.selfcal.continuum import HAS_FAINT_LINES
 from skyfacet.workflows.selfcal.surveying import HAS_TRANSIENTS

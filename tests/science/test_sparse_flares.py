@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 
 from skyfacet.operations.refine import coarse_image
-from skyfacet.science.calibration.faint_lines import find_faint_lines
-from skyfacet.science.calibration.pursuit import Pursuit
 from skyfacet.science.calibration.samples import Samples, draw_sample
-from skyfacet.science.calibration.sparse_flares import find_sparse_flares
-from skyfacet.science.calibration.transients import fluxes_of
+from skyfacet.science.calibration.sources.pursuit import Pursuit
+from skyfacet.science.transients.faint_lines import find_faint_lines
+from skyfacet.science.transients.points import fluxes_of
+from skyfacet.science.transients.sparse_flares import find_sparse_flares
 from tests.support.line_skies import LineSky
 
 

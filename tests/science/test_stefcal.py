@@ -5,10 +5,11 @@ import pytest
 
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
-from skyfacet.science.calibration import Calibration, Flag, GainSolveSetup, stefcal
-from skyfacet.science.calibration.gain_table import GainTable
+from skyfacet.science.calibration import Calibration, Flag, GainSolveSetup
+from skyfacet.science.calibration.gains.gain_table import GainTable
 from skyfacet.science.calibration.selfcal import default_cycles
-from skyfacet.science.calibration.stefcal import SolveStatistics, solve
+from skyfacet.science.calibration.solving import stefcal
+from skyfacet.science.calibration.solving.stefcal import SolveStatistics, solve
 from skyfacet.simulate import Simulation
 from tests.support.gains import ERRORS, chunks_and_models, deviations, referred, sums_of
 

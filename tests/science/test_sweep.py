@@ -9,12 +9,12 @@ import pytest
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration import SolutionIntervals, _loops
-from skyfacet.science.calibration.antenna_sums import SlowSums
-from skyfacet.science.calibration.chain import BandpassBins
-from skyfacet.science.calibration.directions import Direction, PointSource
-from skyfacet.science.calibration.gain_table import ChainTable, GainTable, chain_dtype
-from skyfacet.science.calibration.subtraction import Subtraction
-from skyfacet.science.calibration.sweep import BinnedRows, Limits, Rows, Summing, edges_of
+from skyfacet.science.calibration.gains.chain import BandpassBins
+from skyfacet.science.calibration.gains.directions import Direction, PointSource
+from skyfacet.science.calibration.gains.gain_table import ChainTable, GainTable, chain_dtype
+from skyfacet.science.calibration.residuals.subtraction import Subtraction
+from skyfacet.science.calibration.residuals.sweep import BinnedRows, Limits, Rows, Summing, edges_of
+from skyfacet.science.calibration.solving.antenna_sums import SlowSums
 from skyfacet.transform import _native
 
 ROWS, ANTENNAS, BAND = 23, 7, (1e9, 1.4e9)

@@ -7,9 +7,9 @@ import pytest
 import scipy
 
 from skyfacet.api.schemas import RunOptions
-from skyfacet.science.calibration import antenna_sums
 from skyfacet.science.calibration.refinement.sky_shift import turning_refutes, turning_shift
 from skyfacet.science.calibration.refinement.turning import likeliest_shift
+from skyfacet.science.calibration.solving import antenna_sums
 from tests.support.random_skies import Case
 
 INTERVALS, ANTENNAS = SHAPE = 60, 20

@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from skyfacet.science.calibration.chain import towards
+from skyfacet.science.calibration.gains.chain import towards
 from skyfacet.science.calibration.samples import SAMPLE, phasors
-from skyfacet.science.calibration.variables import clear_changes
+from skyfacet.science.transients.variables import clear_changes
 
 PLACES = np.array([[0.01, 0], [0.0102, 0], [-0.004, 0.006]])
 RAMP = np.linspace(-1, 1, 16)

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 from fastapi import FastAPI
 
-from skyfacet.service import connections
+from skyfacet.service.limits import connections
 from skyfacet.service.server import _listen, _make_server
 
 FLOOD = 300

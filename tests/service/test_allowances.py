@@ -12,17 +12,17 @@ from skyfacet.catalog import etcd_space
 from skyfacet.client import Client
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import UnavailableError
-from skyfacet.service import allowances, fencing
+from skyfacet.service.access import fencing
 from skyfacet.service.app import create_app
-from skyfacet.service.limits import MIB, Limits
+from skyfacet.service.limits import MIB, Limits, allowances
 from skyfacet.service.server import serving
 from skyfacet.simulate import Simulation
 from skyfacet.site.etcd import Member
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.commits import FencedRun, RunEndedError
+from skyfacet.state.cluster.users import Users
 from skyfacet.state.runs import Runs
-from skyfacet.state.users import Users
+from skyfacet.state.runs.commits import FencedRun, RunEndedError
 from skyfacet.store import Ref
 from tests.support.servers import HOST, etcd_url, make_keys, reserve_port, wait_until
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, Service, running_service

@@ -8,8 +8,8 @@ from skyfacet.catalog import MAX_KEYS
 from skyfacet.client.models import Model, upload_model
 from skyfacet.errors import ConflictError, NotFoundError, UnavailableError
 from skyfacet.state import runs
-from skyfacet.state.deletion import Deletion
 from skyfacet.state.records import Observation, decode
+from skyfacet.state.upkeep.deletion import Deletion
 from tests.support.plans import one_pass, plan_of
 from tests.support.service import SIMULATION
 

@@ -3,11 +3,11 @@ import pytest
 from skyfacet.errors import ConflictError, NotFoundError, UnavailableError
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.service.routes import drains as routes
-from skyfacet.state.commits import FencedRun
-from skyfacet.state.drains import advance_drain, all_drains, request_drain
-from skyfacet.state.nodes import report
+from skyfacet.state.cluster.drains import advance_drain, all_drains, request_drain
+from skyfacet.state.cluster.nodes import report
 from skyfacet.state.records import Drain, Leader, Node, encode
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.commits import FencedRun
 from tests.support.service import SIMULATION
 
 WORKER = Node("w", "127.0.0.1", 1, 2, 2**32, 2**32, None, seen=0.0, may_lead=False)

@@ -3,15 +3,15 @@
 import numpy as np
 import pytest
 
+from skyfacet.admission import submission as admission
 from skyfacet.client import Selection
 from skyfacet.client.models import Model
 from skyfacet.planning.faceting import FINE_KERNELS
 from skyfacet.planning.request import TooLittleMemoryError
-from skyfacet.service import admission
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.service.stored_requests import request_of
 from skyfacet.state.runs import Runs
+from skyfacet.upgrades.stored_requests import request_of
 from tests.support.service import SIMULATION
 
 PLACES = [SIMULATION.pointing.direction, (3.5, -0.87)]

@@ -16,17 +16,18 @@ from skyfacet.api.schemas import CHECKSUM_HEADER, BusyError
 from skyfacet.catalog import ABSENT
 from skyfacet.errors import ForbiddenError, UnauthorisedError, UnavailableError
 from skyfacet.node import relay
-from skyfacet.service.callers import Authenticator
+from skyfacet.service.access.callers import Authenticator
 from skyfacet.service.context import SLOT_SHARES
 from skyfacet.service.limits import MIB, REQUESTER, Budget, Limits, Requester
 from skyfacet.service.listing import SharedListing
-from skyfacet.state import chunk_table, quotas
 from skyfacet.state.artifacts import Receipt
-from skyfacet.state.deletion import Deletion
+from skyfacet.state.chunks import table as chunk_table
 from skyfacet.state.observations import Observations
-from skyfacet.state.quotas import StorageUsage
 from skyfacet.state.records import encode
 from skyfacet.state.runs import Runs
+from skyfacet.state.space import quotas
+from skyfacet.state.space.quotas import StorageUsage
+from skyfacet.state.upkeep.deletion import Deletion
 from tests.support.clusters import wait_for
 from tests.support.encoded_chunks import encoded
 from tests.support.service import NEW, SIMULATION, running_service

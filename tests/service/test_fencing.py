@@ -16,11 +16,11 @@ from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client
 from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, UnavailableError
-from skyfacet.service import fencing
+from skyfacet.service.access import fencing
 from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
-from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.fences import EXPIRY_KEY, STEPS, age_fences
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.cluster.fences import EXPIRY_KEY, STEPS, age_fences
 from skyfacet.store import checksum
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN
 

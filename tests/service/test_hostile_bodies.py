@@ -17,9 +17,9 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.residency import FacetLocations
-from skyfacet.state import views
+from skyfacet.state.chunks import views
+from skyfacet.state.chunks.sources import whole_source
 from skyfacet.state.observations import Observations
-from skyfacet.state.sources import whole_source
 from tests.support.service import NEW, SIMULATION
 
 OPENING = NEW.model_dump(mode="json")

@@ -21,11 +21,10 @@ from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ForbiddenError
 from skyfacet.service.limits import MIB, Limits
-from skyfacet.state import senders
-from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.observations import Observations
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.observations import Observations, senders
+from skyfacet.state.observations.senders import MAX_CHANNELS
 from skyfacet.state.records import encode
-from skyfacet.state.senders import MAX_CHANNELS
 from skyfacet.store import checksum, write
 from tests.support.clusters import killable_children, tree, wait_for
 from tests.support.service import NEW, SIMULATION, SMALL, running_service

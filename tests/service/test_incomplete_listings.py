@@ -8,11 +8,11 @@ from skyfacet.client.models import Model, upload_model
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError
 from skyfacet.state.artifacts import ChunkIndex, Manifest, Receipt, StoredImage
-from skyfacet.state.commits import FencedRun
-from skyfacet.state.deletion import Deletion
-from skyfacet.state.models import Models
+from skyfacet.state.images.models import Models
 from skyfacet.state.records import encode
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.upkeep.deletion import Deletion
 from skyfacet.store import find_damage, write
 from skyfacet.workflows import complete_step
 from tests.support.plans import new_epoch

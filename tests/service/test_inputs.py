@@ -5,6 +5,8 @@ import numpy as np
 import pytest
 from pydantic import ValidationError
 
+from skyfacet.admission import submission as admission
+from skyfacet.admission.workflows.builder import WorkflowBuilder
 from skyfacet.client import Selection
 from skyfacet.client.models import Model
 from skyfacet.client.wording import selection
@@ -14,10 +16,8 @@ from skyfacet.planning import Plan
 from skyfacet.planning.parts import plan_with_parts
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.service import admission
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.simulate import Simulation
 from skyfacet.state.gains import covers
 from skyfacet.state.runs import Runs

@@ -3,9 +3,9 @@
 import pytest
 
 from skyfacet.errors import ConflictError, UnavailableError
-from skyfacet.state.deletion import Deletion
-from skyfacet.state.intents import collect_idle_intents
-from skyfacet.state.scrub import scrub
+from skyfacet.state.upkeep.deletion import Deletion
+from skyfacet.state.upkeep.intents import collect_idle_intents
+from skyfacet.state.upkeep.scrub import scrub
 from tests.support.service import NEW, SIMULATION
 
 REGROUP = {"kind": "regroup", "owner": "ann", "observation": "obs", "name": "copy"}

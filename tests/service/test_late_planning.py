@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import NewInvert, NewObservation, PlanRequest
 from skyfacet.client.models import Model
 from skyfacet.coordinator import planning
@@ -16,13 +17,12 @@ from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.planning import planner
 from skyfacet.planning.faceting import FINE_KERNELS
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.service import admission
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.state import runs
-from skyfacet.state.commits import FencedRun
-from skyfacet.state.nodes import LEASE, LIVE_BEATS, RESTART_BEATS, leave, report
+from skyfacet.state.cluster.nodes import LEASE, LIVE_BEATS, RESTART_BEATS, leave, report
 from skyfacet.state.records import HeldResult, Lease, Node, Run, encode
+from skyfacet.state.runs.commits import FencedRun
 from skyfacet.system.killable import ChildCrashedError, ChildKilledError
 from skyfacet.workflows import workflow_of
 from tests.support.planning import plan_once

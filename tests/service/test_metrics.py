@@ -7,10 +7,10 @@ import pytest
 from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.commits import FencedRun
+from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.state.records import Leader, Lease, LivePassProgress, encode
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.commits import FencedRun
 from tests.support.metrics import samples
 from tests.support.service import NEW, SIMULATION, TOKEN
 

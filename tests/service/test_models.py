@@ -16,7 +16,7 @@ from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.formats.source_lists import ListedSource
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.state.models import Models
+from skyfacet.state.images.models import Models
 from skyfacet.state.runs import Runs
 from tests.support.service import NEW, SIMULATION
 

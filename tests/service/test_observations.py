@@ -5,7 +5,7 @@ import pytest
 
 from skyfacet.api.schemas import MAX_CHUNKS_AT_ONCE
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
-from skyfacet.state.chunk_format import encode_chunk, split_sections
+from skyfacet.state.chunks.format import encode_chunk, split_sections
 from tests.support.encoded_chunks import encoded, noise_chunk
 from tests.support.service import NEW, SIMULATION
 

@@ -20,7 +20,7 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.formats.fits import sky_keywords
 from skyfacet.formats.ms import write_simulation
 from skyfacet.simulate import Simulation
-from skyfacet.state.nodes import LIVE_BEATS
+from skyfacet.state.cluster.nodes import LIVE_BEATS
 from skyfacet.state.runs import Runs
 from tests.support.browser import await_sky, browsing
 from tests.support.clusters import local_cluster, wait_for

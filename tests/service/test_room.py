@@ -8,12 +8,12 @@ import pytest
 
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import StoreFullError
-from skyfacet.state import room as account
 from skyfacet.state.backends import open_store
-from skyfacet.state.charges import Charge
-from skyfacet.state.room import Room
+from skyfacet.state.cluster.users import User
 from skyfacet.state.runs import Runs
-from skyfacet.state.users import User
+from skyfacet.state.space import room as account
+from skyfacet.state.space.charges import Charge
+from skyfacet.state.space.room import Room
 from skyfacet.store import Health
 from skyfacet.store.memory import MemoryStore
 

@@ -6,6 +6,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from skyfacet.admission import sampling
+from skyfacet.admission import submission as admission
+from skyfacet.admission.inputs import repeats
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.client import Cleaning
 from skyfacet.client.models import Model
@@ -15,14 +18,14 @@ from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.recordings import open_chunked_file
 from skyfacet.planning import parts, planner
 from skyfacet.planning.request import TooLittleMemoryError
-from skyfacet.service import admission, repeats, sampling
 from skyfacet.service.context import Context
 from skyfacet.service.limits import MIB, Limits
-from skyfacet.state import chunk_table, table_sample
-from skyfacet.state.commits import FencedRun
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks import table_sample
+from skyfacet.state.chunks.table_sample import TableSample
 from skyfacet.state.records import Run, encode
-from skyfacet.state.room import granted_bytes, kept_bytes, overhead_bytes
-from skyfacet.state.table_sample import TableSample
+from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.space.room import granted_bytes, kept_bytes, overhead_bytes
 from tests.support.cancelling import BAND, push
 from tests.support.planning import plan_once
 from tests.support.plans import new_epoch

@@ -13,10 +13,10 @@ from skyfacet.service.app import create_app
 from skyfacet.service.limits import REQUESTER
 from skyfacet.service.routes import results
 from skyfacet.service.server import serving
-from skyfacet.state.deletion import Deletion
-from skyfacet.state.nodes import LEASE, LIVE_BEATS
+from skyfacet.state.cluster.nodes import LEASE, LIVE_BEATS
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.records import Lease, encode
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.upkeep.deletion import Deletion
 from tests.support.service import NEW, SIMULATION, TOKEN
 
 CHUNK = "/observations/obs/chunks/0"

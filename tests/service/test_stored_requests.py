@@ -7,10 +7,10 @@ import pytest
 
 from skyfacet.api.schemas import NewSelfcal
 from skyfacet.errors import ConflictError
-from skyfacet.service.stored_requests import request_of, require_same_request
-from skyfacet.service.views import run_status
+from skyfacet.reporting.views import run_status
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
+from skyfacet.upgrades.stored_requests import request_of, require_same_request
 from tests.support.service import SIMULATION
 
 NEW = NewSelfcal(owner="tester", observation="obs", image=SIMULATION.image)

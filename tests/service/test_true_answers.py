@@ -12,10 +12,10 @@ from skyfacet.errors import BadInputError
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.service.limits import MIB
 from skyfacet.state.artifacts import Manifest
-from skyfacet.state.commits import FencedRun
-from skyfacet.state.deletion import Deletion
 from skyfacet.state.records import encode
 from skyfacet.state.runs import Runs, write_document
+from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.upkeep.deletion import Deletion
 from skyfacet.workflows import complete_step
 from tests.support.selfcal import STEP_FIGURES
 from tests.support.service import SIMULATION

@@ -10,6 +10,9 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from skyfacet.admission import submission as admission
+from skyfacet.admission.following import room as following_room
+from skyfacet.admission.submission import submit
 from skyfacet.api.schemas import BusyError, NewDelivery, NewInvert, NewModel, NewSelfcal
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client, RunOptions
@@ -25,20 +28,19 @@ from skyfacet.errors import (
 )
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.service import admission, callers, following_room
-from skyfacet.service.admission import submit
+from skyfacet.service.access import callers
 from skyfacet.service.app import create_app
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.service.routes.observations import _upload_check
 from skyfacet.service.server import serving
-from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.commits import FencedRun
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.state.observations import Observations
-from skyfacet.state.quotas import StorageUsage
-from skyfacet.state.room import read_account
 from skyfacet.state.runs import Runs
-from skyfacet.state.users import CLUSTER, User
+from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.space.quotas import StorageUsage
+from skyfacet.state.space.room import read_account
 from skyfacet.store import Health, checksum, directory
 from skyfacet.workflows import workflow_of
 from skyfacet.workflows.least_room import least_bytes

@@ -4,9 +4,9 @@ import pytest
 from skyfacet.client.results import RemoteImage
 from skyfacet.errors import ConflictError
 from skyfacet.service import viewer
-from skyfacet.state.deletion import Deletion
 from skyfacet.state.records import encode
 from skyfacet.state.runs import Runs, folder
+from skyfacet.state.upkeep.deletion import Deletion
 from tests.support import images
 from tests.support.images import name_as_result, store_image
 

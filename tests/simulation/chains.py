@@ -14,17 +14,17 @@ from skyfacet.data.chunks import Chunk
 from skyfacet.data.parts import ChunkPart, chunk_index
 from skyfacet.planning.plan import Plan
 from skyfacet.science.calibration import GainSolveSetup
-from skyfacet.science.calibration.antenna_sums import UnitAntennaSums, columns_for
-from skyfacet.science.calibration.chain import flux_of
-from skyfacet.science.calibration.directions import Direction
-from skyfacet.science.calibration.gain_table import ChainTable, logarithms_of
+from skyfacet.science.calibration.gains.chain import flux_of
+from skyfacet.science.calibration.gains.directions import Direction
+from skyfacet.science.calibration.gains.gain_table import ChainTable, logarithms_of
 from skyfacet.science.calibration.refinement import (
     refine_bandpass,
     refine_fast_terms,
     refine_spectrum,
 )
+from skyfacet.science.calibration.residuals.subtraction import Subtraction
 from skyfacet.science.calibration.selfcal import USUAL_THRESHOLD
-from skyfacet.science.calibration.subtraction import Subtraction
+from skyfacet.science.calibration.solving.antenna_sums import UnitAntennaSums, columns_for
 from tests.simulation.data import ANTENNAS, DUMPS, Observation
 
 

@@ -16,34 +16,34 @@ from typing import TypeVar
 from unittest.mock import patch
 
 from skyfacet import runtime
+from skyfacet.admission import planning
 from skyfacet.coordinator.loop import Coordinator
 from skyfacet.errors import SkyfacetError, UnavailableError
 from skyfacet.node import dismissals, engine, membership, processes, supervisor
 from skyfacet.node.processes import LaunchSpec
 from skyfacet.node.settings import API_TOKEN, ENGINE_TLS, NodeSettings, Ports
-from skyfacet.runtime.simulated.actors import (
-    HeadState,
-    SimulatedRayHead,
-    SimulatedRelay,
-    SimulatedRuntime,
-)
-from skyfacet.runtime.simulated.backends import SimulatedCatalog, SimulatedStore
-from skyfacet.runtime.simulated.library import EventLoop, simulated_library
-from skyfacet.runtime.simulated.network import Network
-from skyfacet.runtime.simulated.world import Machine, Process, World, this_thread
 from skyfacet.scheduler import links
-from skyfacet.service import planning
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.state.commits import DeposedError
-from skyfacet.state.identity import IdentifiedStore, identity_key
+from skyfacet.state.cluster.identity import IdentifiedStore, identity_key
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.commits import DeposedError
 from skyfacet.store.hedged import HedgedStore
 from skyfacet.system import allocator
 from skyfacet.system.killable import ForkServer, StoppedError
 from skyfacet.workers import gridder, unit_log
 from skyfacet.workers.facet_worker import FacetWorker
 from tests.faults.inside.hooks import plan_as_if_large
+from tests.simulation.runtime.actors import (
+    HeadState,
+    SimulatedRayHead,
+    SimulatedRelay,
+    SimulatedRuntime,
+)
+from tests.simulation.runtime.backends import SimulatedCatalog, SimulatedStore
+from tests.simulation.runtime.library import EventLoop, simulated_library
+from tests.simulation.runtime.network import Network
+from tests.simulation.runtime.world import Machine, Process, World, this_thread
 
 T = TypeVar("T")
 

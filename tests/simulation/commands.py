@@ -19,10 +19,10 @@ from skyfacet.catalog import ABSENT
 from skyfacet.client.address import Address
 from skyfacet.client.connection import Connection
 from skyfacet.errors import ConflictError, NotFoundError, SkyfacetError, UnavailableError
+from skyfacet.service.access.fencing import SENDER, FencedCatalog, Sender
 from skyfacet.service.context import Context
-from skyfacet.service.fencing import SENDER, FencedCatalog, Sender
 from skyfacet.service.problems import problem
-from skyfacet.state.users import CLUSTER, Credential, User, Users
+from skyfacet.state.cluster.users import CLUSTER, Credential, User, Users
 from tests.simulation.cluster import Cluster
 from tests.simulation.judge import require
 

@@ -11,8 +11,8 @@ import sys
 from collections import Counter
 from copy import copy
 
-from skyfacet.runtime.simulated.backends import Write
 from tests.simulation.room import KINDS, CrampedUser, RoomJudge, cramp
+from tests.simulation.runtime.backends import Write
 from tests.simulation.scenarios import Desk, play
 
 CRASHES_IN_A_RUN = 4

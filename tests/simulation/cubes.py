@@ -13,8 +13,8 @@ import numpy as np
 from skyfacet import reference
 from skyfacet.api.schemas import NewRun, RunStatus
 from skyfacet.science.weighting import Weighting
-from skyfacet.state.pieces import PieceWriter
-from skyfacet.state.scratch import ScratchObject
+from skyfacet.state.cubes.pieces import PieceWriter
+from skyfacet.state.cubes.scratch import ScratchObject
 from skyfacet.workflows.cube import TRIES
 from tests.faults.data import FREQUENCIES
 from tests.simulation import users

@@ -9,7 +9,7 @@ from skyfacet import reference
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.science.calibration.gain_table import ChainTable
+from skyfacet.science.calibration.gains.gain_table import ChainTable
 from tests.audit import nights
 from tests.faults.data import FREQUENCIES, Shape, observe
 

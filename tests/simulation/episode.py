@@ -14,17 +14,17 @@ from dataclasses import dataclass
 from typing import Any
 from unittest.mock import patch
 
+from skyfacet.admission import sampling
 from skyfacet.coordinator.passes import map as map_pass
-from skyfacet.runtime.simulated.backends import SimulatedStore
-from skyfacet.runtime.simulated.world import Machine, World
 from skyfacet.scheduler.links import SlowLinkDetector
-from skyfacet.service import sampling
 from skyfacet.store.hedged import HedgedStore
 from tests.faults.inside.bugs import BUGS, skip_reading_back
 from tests.simulation.cluster import Cluster, LogToTrace
 from tests.simulation.commands import Commander, weaken
 from tests.simulation.faults import Faults, kind_of_object
 from tests.simulation.judge import Judge, require
+from tests.simulation.runtime.backends import SimulatedStore
+from tests.simulation.runtime.world import Machine, World
 from tests.simulation.shards import BUGS_OF_SHARDS, shard_as_if_large, work_as_if_long
 from tests.simulation.sickness import BUGS_OF_BLAME, Sickness, make_unequal
 from tests.simulation.upgrades import ignore_builds, upgrade_at_random

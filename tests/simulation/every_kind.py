@@ -10,12 +10,12 @@ from dataclasses import replace
 import numpy as np
 
 from skyfacet import reference
+from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import NewDynspec, NewMosaic, NewRun, RunStatus
 from skyfacet.data.contents import Contents
 from skyfacet.data.sky import Pointing
-from skyfacet.service import admission
 from skyfacet.service.context import Context
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.store import read
 from tests.faults.data import FREQUENCIES, POINTING
 from tests.simulation import cubes, users

@@ -24,14 +24,14 @@ from collections import Counter
 from collections.abc import Callable, Collection
 from functools import partial
 
-from skyfacet.runtime.simulated.actors import Loss
-from skyfacet.runtime.simulated.backends import Fate, Write
-from skyfacet.runtime.simulated.world import Machine, Process
-from skyfacet.state.drains import end_drain, request_drain
+from skyfacet.state.cluster.drains import end_drain, request_drain
 from tests.faults.inside.hooks import STEPS, describe_commit
 from tests.simulation.cluster import Cluster
 from tests.simulation.data import SHAPE
 from tests.simulation.judge import Judge
+from tests.simulation.runtime.actors import Loss
+from tests.simulation.runtime.backends import Fate, Write
+from tests.simulation.runtime.world import Machine, Process
 
 LONGEST_FAULT = 45.0
 """Seconds. This outlasts every timeout by which the cluster replaces a leader or a worker."""

@@ -10,12 +10,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
+from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import NewRun, RunStatus
-from skyfacet.service import admission
-from skyfacet.state import chunk_table, commits, run_results
-from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.observations import TakenChunks
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.runs import commits
+from skyfacet.state.runs import results as run_results
 from skyfacet.workflows import following
 from tests.faults.data import POINTING
 from tests.faults.inside.bugs import BUGS

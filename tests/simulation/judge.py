@@ -18,18 +18,18 @@ import numpy as np
 
 from skyfacet.errors import DamagedError
 from skyfacet.operations import shards_of
-from skyfacet.runtime.simulated.backends import Write
-from skyfacet.runtime.simulated.world import Process
-from skyfacet.service.views import run_status
-from skyfacet.state.checkpoints import read_checkpoint
-from skyfacet.state.chunk_objects import folder
+from skyfacet.reporting.views import run_status
+from skyfacet.state.chunks.objects import folder
+from skyfacet.state.cubes.planes import tiles_of_plane
 from skyfacet.state.observations import Observations
-from skyfacet.state.planes import tiles_of_plane
 from skyfacet.state.predictions import read_index
 from skyfacet.state.records import BATCH, Run
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.checkpoints import read_checkpoint
 from skyfacet.store import Ref, read
 from tests.simulation.cluster import Cluster
+from tests.simulation.runtime.backends import Write
+from tests.simulation.runtime.world import Process
 
 ROUNDING = 1e-9
 

@@ -9,13 +9,14 @@ from contextlib import suppress
 
 import numpy as np
 
+from skyfacet.admission import submission as admission
+from skyfacet.admission.workflows import regrouping
 from skyfacet.api.schemas import NewRegroup
 from skyfacet.errors import ConflictError, NotFoundError
-from skyfacet.service import admission, regrouping
 from skyfacet.service.context import Context
+from skyfacet.state.chunks.sources import whole_source
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.records import Observation
-from skyfacet.state.sources import whole_source
-from skyfacet.state.users import CLUSTER
 from tests.simulation import users
 from tests.simulation.judge import require
 from tests.support.pushes import every_sample

@@ -21,21 +21,21 @@ from dataclasses import replace
 from itertools import cycle, islice
 from typing import TypeVar
 
+from skyfacet.admission.workflows import regrouping
 from skyfacet.errors import StoreFullError, UnavailableError
-from skyfacet.runtime.simulated.backends import Write
-from skyfacet.service import regrouping
 from skyfacet.service.context import Context
 from skyfacet.service.routes.observations import _upload_check
-from skyfacet.state import room
-from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.records import Run
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.space import room
 from tests.faults.inside.bugs import BUGS
 from tests.simulation import every_kind, judge, users
 from tests.simulation.cluster import Cluster
 from tests.simulation.data import SHAPE
 from tests.simulation.following import Follower
 from tests.simulation.regrouping import LOAD_BYTES
+from tests.simulation.runtime.backends import Write
 
 T = TypeVar("T")
 

@@ -24,19 +24,20 @@ import greenlet
 import numpy as np
 
 from skyfacet import reference
+from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import NewInvert, RunOptions
 from skyfacet.errors import UnavailableError
 from skyfacet.planning import units
-from skyfacet.runtime.simulated.world import Machine, Thread, World, this_thread
-from skyfacet.service import admission, views
+from skyfacet.reporting import views
 from skyfacet.service.context import Context
-from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.chunks.sources import ChunkSource
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.images import read_region
-from skyfacet.state.sources import ChunkSource
-from skyfacet.state.users import CLUSTER
 from tests.faults.data import POINTING, Shape, observe
 from tests.simulation.cluster import Cluster
 from tests.simulation.judge import Judge, require
+from tests.simulation.runtime.world import Machine, Thread, World, this_thread
 
 T = TypeVar("T")
 

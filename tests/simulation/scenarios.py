@@ -17,14 +17,15 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import RunStatus
-from skyfacet.runtime.simulated.world import Machine, World
-from skyfacet.service import admission, views
-from skyfacet.state.nodes import leader_of
-from skyfacet.state.users import CLUSTER
+from skyfacet.reporting import views
+from skyfacet.state.cluster.nodes import leader_of
+from skyfacet.state.cluster.users import CLUSTER
 from tests.simulation.cluster import Cluster
 from tests.simulation.data import Observation
 from tests.simulation.judge import Judge
+from tests.simulation.runtime.world import Machine, World
 from tests.simulation.sickness import Sickness
 from tests.simulation.users import User
 

@@ -15,8 +15,8 @@ from skyfacet.scheduler.invert import InvertSchedule
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.scheduler.offers import Deliveries
 from skyfacet.scheduler.residency import FacetLocations
-from skyfacet.state import saved_parts
-from skyfacet.state.saved_parts import SavedParts
+from skyfacet.state.runs import saved_parts
+from skyfacet.state.runs.saved_parts import SavedParts
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.model_reader import ModelReader
 from tests.simulation import data

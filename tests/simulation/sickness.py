@@ -16,12 +16,12 @@ from skyfacet.coordinator import housing
 from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.store_watch import StoreWatch
 from skyfacet.errors import UnavailableError
-from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.scheduler.failures.verdict import Quorum
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from tests.simulation import cluster as simulated
 from tests.simulation.cluster import MIB, Cluster
+from tests.simulation.runtime.world import this_thread
 
 SICKNESSES = (
     "misreads",

@@ -2,8 +2,8 @@
 
 import pytest
 
-from skyfacet.runtime.simulated.world import World
 from tests.simulation.cluster import Cluster
+from tests.simulation.runtime.world import World
 
 
 @pytest.mark.parametrize("has_coordinator", [False, True])

@@ -5,11 +5,11 @@ from copy import copy
 
 import pytest
 
+from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import NewRegroup
-from skyfacet.service import admission
-from skyfacet.state.commits import FencedRun, RunEndedError
-from skyfacet.state.quotas import StorageUsage
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.cluster.users import CLUSTER
+from skyfacet.state.runs.commits import FencedRun, RunEndedError
+from skyfacet.state.space.quotas import StorageUsage
 from tests.simulation.every_kind import KINDS, VersatileUser
 from tests.simulation.regrouping import RegroupingUser
 from tests.simulation.scenarios import Desk, play

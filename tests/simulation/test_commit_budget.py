@@ -7,9 +7,9 @@ from typing import Any
 import pytest
 
 from skyfacet.errors import ConflictError
-from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.scheduler import commit_budget
 from skyfacet.workers.gridder import Gridder
+from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_sick_nodes import before
 

@@ -11,11 +11,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.state.records import Step
 from skyfacet.workflows.cube.plane import _PlaneSteps
 from tests.simulation.cubes import CubeUser
 from tests.simulation.judge import ViolationError
+from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_scratch import ask_for
 from tests.simulation.test_sick_nodes import before

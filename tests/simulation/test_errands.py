@@ -7,9 +7,9 @@ import pytest
 
 from skyfacet.coordinator import patrol
 from skyfacet.coordinator.passes import map as map_pass
-from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.workers.errands import FindLosses, ReadBack
 from skyfacet.workers.gridder import Gridder
+from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_lost_results import ended, lose_after_the_last_receipts
 from tests.simulation.test_sick_nodes import before

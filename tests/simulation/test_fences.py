@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from skyfacet.state.fences import EXPIRY_KEY, has_expired
+from skyfacet.state.cluster.fences import EXPIRY_KEY, has_expired
 from tests.simulation.scenarios import Desk, play
 
 

@@ -9,10 +9,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from skyfacet.admission import submission as admission
 from skyfacet.errors import NotFoundError
 from skyfacet.operations.batches import JoinBatches
-from skyfacet.service import admission
-from skyfacet.state.users import CLUSTER, User
+from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.workflows import following
 from tests.simulation.following import Follower
 from tests.simulation.scenarios import Desk, play

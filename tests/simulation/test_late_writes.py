@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.cluster.users import CLUSTER
 from tests.simulation.scenarios import Desk, play
 
 

@@ -4,15 +4,15 @@ import time
 
 import pytest
 
+from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import NewRegroup
 from skyfacet.coordinator.passes import map as map_pass
 from skyfacet.operations import MinorCycle
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.service import admission
-from skyfacet.state import copying
-from skyfacet.state.commits import FencedRun
-from skyfacet.state.scrub import scrub
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.cluster.users import CLUSTER
+from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.upkeep import copying
+from skyfacet.state.upkeep.scrub import scrub
 from skyfacet.store.memory import MemoryStore
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_sick_nodes import before

@@ -4,12 +4,12 @@ from typing import Any
 
 import pytest
 
+from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import NewRegroup
-from skyfacet.runtime.simulated.world import this_thread
-from skyfacet.service import admission
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.observations import Observations
-from skyfacet.state.users import CLUSTER
 from skyfacet.store.hedged import HedgedStore
+from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 
 

@@ -7,7 +7,7 @@ import pytest
 from skyfacet.coordinator import patrol
 from skyfacet.coordinator.patrol import ROUND_SECONDS
 from skyfacet.scheduler.failures.nodes import ABSENCE_SECONDS
-from skyfacet.state.drains import request_drain
+from skyfacet.state.cluster.drains import request_drain
 from skyfacet.workers import errands
 from skyfacet.workers.gridder import Gridder
 from tests.simulation.scenarios import Desk, play

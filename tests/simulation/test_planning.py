@@ -5,15 +5,15 @@ from collections.abc import Callable
 
 import pytest
 
+from skyfacet.admission import planning
+from skyfacet.admission.spares import SpareOrder
 from skyfacet.coordinator.run_queue import RETRY_SECONDS
 from skyfacet.errors import ConflictError, UnavailableError
 from skyfacet.operations import Invert
-from skyfacet.runtime.simulated.world import this_thread
-from skyfacet.service import planning
-from skyfacet.service.spares import SpareOrder
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.workers.errands import MakePlans
 from tests.simulation.episode import treat_as_vast
+from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_errands import before_each
 

@@ -10,22 +10,20 @@ from types import SimpleNamespace
 
 import pytest
 
+from skyfacet.admission.following import cubes as following_cubes
+from skyfacet.admission.following.room import STILL_SECONDS, _free_room
 from skyfacet.errors import StoreFullError
 from skyfacet.operations import MinorCycle
 from skyfacet.operations.base import Result
-from skyfacet.runtime.simulated.backends import Write
-from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.scheduler.messages import WorkAbandonedError
-from skyfacet.service import following_cubes
 from skyfacet.service.context import Context
-from skyfacet.service.following_room import STILL_SECONDS, _free_room
 from skyfacet.service.routes.observations import _upload_check
-from skyfacet.state.commits import FencedRun
-from skyfacet.state.pieces import PieceWriter
-from skyfacet.state.quotas import StorageUsage
-from skyfacet.state.room import Room, granted_bytes, kept_bytes, read_account
+from skyfacet.state.cluster.users import CLUSTER, User
+from skyfacet.state.cubes.pieces import PieceWriter
 from skyfacet.state.runs import Runs
-from skyfacet.state.users import CLUSTER, User
+from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.space.quotas import StorageUsage
+from skyfacet.state.space.room import Room, granted_bytes, kept_bytes, read_account
 from skyfacet.store import Health
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
@@ -34,6 +32,8 @@ from skyfacet.workflows.cube.tasks import AveragePlanes
 from tests.simulation.crashes import CRASHES_IN_A_RUN, every_kind_runs_in_its_room
 from tests.simulation.data import SHAPE
 from tests.simulation.following import Follower
+from tests.simulation.runtime.backends import Write
+from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_following import Ingest
 from tests.simulation.test_scratch import ask_for, stored

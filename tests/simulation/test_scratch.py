@@ -5,10 +5,10 @@ import time
 import pytest
 
 from skyfacet.api.schemas import NewRun
-from skyfacet.state.commits import FencedRun
-from skyfacet.state.quotas import StorageUsage
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.records import Run
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.space.quotas import StorageUsage
 from skyfacet.workflows.cube.tasks import FromPieces
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_sick_nodes import before

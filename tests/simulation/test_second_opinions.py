@@ -9,17 +9,17 @@ import pytest
 
 from skyfacet.coordinator.passes import base
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
-from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.scheduler.failures.verdict import TRIES, UNIT_FAILURES
 from skyfacet.scheduler.schedule import Schedule
-from skyfacet.state import probes
-from skyfacet.state.commits import FencedRun
-from skyfacet.state.drains import request_drain
-from skyfacet.state.nodes import leader_of
+from skyfacet.state.cluster.drains import request_drain
+from skyfacet.state.cluster.nodes import leader_of
+from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.upkeep import probes
 from skyfacet.system.killable import DeadlineError
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from tests.simulation import cluster as simulated
+from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_sick_nodes import before, hang_until, leave_room_for, use_a_folder
 

@@ -14,12 +14,11 @@ from skyfacet.coordinator.passes import base
 from skyfacet.errors import SuspectObjectError
 from skyfacet.node.outside_kills import OutsideKills
 from skyfacet.planning.memory import PROCESS_BYTES
-from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.scheduler.failures.nodes import NodeHealth
 from skyfacet.service.app import list_nodes
-from skyfacet.state.chunk_objects import StoredChunk
-from skyfacet.state.drains import request_drain
-from skyfacet.state.identity import IdentifiedStore
+from skyfacet.state.chunks.objects import StoredChunk
+from skyfacet.state.cluster.drains import request_drain
+from skyfacet.state.cluster.identity import IdentifiedStore
 from skyfacet.state.runs import Runs
 from skyfacet.system.killable import ChildDiedError, ChildKilledError
 from skyfacet.workers.actor import WorkerActor
@@ -30,6 +29,7 @@ from tests.simulation import cluster as simulated
 from tests.simulation.cluster import MIB
 from tests.simulation.episode import require_no_stall
 from tests.simulation.judge import ViolationError
+from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.sickness import die, writes_are_not_probed
 

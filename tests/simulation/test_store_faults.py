@@ -10,25 +10,25 @@ from pathlib import Path
 
 import pytest
 
+from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import NewInvert, NewRegroup, RunOptions, RunStatus
 from skyfacet.catalog import Entry
 from skyfacet.errors import UnavailableError
-from skyfacet.runtime.simulated.world import Machine, World
+from skyfacet.reporting.views import run_status
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.calibration.selfcal import Cycle
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.service import admission
-from skyfacet.service.views import run_status
-from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
-from skyfacet.state.users import CLUSTER
 from skyfacet.store import Health
 from tests.faults.data import POINTING
 from tests.simulation.cluster import Cluster
 from tests.simulation.data import SHAPE, Observation
 from tests.simulation.judge import Judge
+from tests.simulation.runtime.world import Machine, World
 from tests.simulation.users import User
 
 

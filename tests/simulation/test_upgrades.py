@@ -5,8 +5,8 @@ import time
 
 import pytest
 
-from skyfacet.state.drains import all_drains, end_drain, request_drain
-from skyfacet.state.nodes import leader_of, live_nodes
+from skyfacet.state.cluster.drains import all_drains, end_drain, request_drain
+from skyfacet.state.cluster.nodes import leader_of, live_nodes
 from skyfacet.workers.gridder import Gridder
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_sick_nodes import before

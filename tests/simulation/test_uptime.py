@@ -8,13 +8,13 @@ import pytest
 from skyfacet import reference
 from skyfacet.operations.minor_cycle import MinorCycle
 from skyfacet.planning import memory
-from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.scheduler import attention
-from skyfacet.state import saved_parts
-from skyfacet.state.nodes import all_rosters
+from skyfacet.state.cluster.nodes import all_rosters
+from skyfacet.state.runs import saved_parts
 from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
+from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.shards import reuse_boxes_of_any_round
 from tests.simulation.test_sick_nodes import before

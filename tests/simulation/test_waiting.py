@@ -11,11 +11,11 @@ from skyfacet import runtime
 from skyfacet.node import engine, supervisor
 from skyfacet.node.dismissals import STUCK_SECONDS
 from skyfacet.runtime import PendingCalls
-from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.state.records import Drain, encode
 from skyfacet.state.runs import Runs
 from skyfacet.store.memory import MemoryStore
 from skyfacet.workers.facet_worker import FacetWorker
+from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 
 GIB = 2**30

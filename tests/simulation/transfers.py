@@ -16,9 +16,9 @@ import httpx
 from skyfacet.client.address import Address
 from skyfacet.client.connection import BULK, Connection
 from skyfacet.errors import SkyfacetError, UnavailableError
-from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.service.context import Context
 from tests.simulation.cluster import Cluster
+from tests.simulation.runtime.world import this_thread
 
 Work = Callable[[Context, bytes], bytes]
 """What a node's API does with the body of a request. It returns the body of the answer."""

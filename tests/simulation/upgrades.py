@@ -6,10 +6,10 @@ from typing import Any
 
 from skyfacet.coordinator.staffing import Staffing
 from skyfacet.node.supervisor import Supervisor
-from skyfacet.runtime.simulated.world import this_thread
-from skyfacet.state.nodes import live_nodes
+from skyfacet.state.cluster.nodes import live_nodes
 from tests.simulation.cluster import Cluster
 from tests.simulation.judge import require
+from tests.simulation.runtime.world import this_thread
 
 
 def give_build(cluster: Cluster, name: str, build: str) -> None:

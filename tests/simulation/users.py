@@ -18,6 +18,7 @@ from typing import TypeVar
 import numpy as np
 
 from skyfacet import reference
+from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import (
     NewInvert,
     NewPredict,
@@ -29,19 +30,19 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import ConflictError, UnavailableError
+from skyfacet.reporting import views
 from skyfacet.science.calibration import Calibration, GainSolveSetup, Refinement
-from skyfacet.science.calibration.gain_table import ChainTable
+from skyfacet.science.calibration.gains.gain_table import ChainTable
 from skyfacet.science.calibration.selfcal import USUAL_THRESHOLD, Cycle, Strategy, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
-from skyfacet.service import admission, views
 from skyfacet.service.context import Context
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.gains import gains_of, open_gains, read_gain_tile
 from skyfacet.state.images import read_region
-from skyfacet.state.scrub import scrub
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.upkeep.scrub import scrub
 from skyfacet.store import checksum
 from tests.faults.data import POINTING
 from tests.simulation.chains import errors_of_pass

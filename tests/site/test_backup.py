@@ -17,8 +17,8 @@ from skyfacet.errors import ConflictError, DamagedError, UnavailableError
 from skyfacet.site import etcd_backup
 from skyfacet.site.disks import Disk
 from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.cluster.users import User, Users
 from skyfacet.state.runs import Runs
-from skyfacet.state.users import User, Users
 from skyfacet.store.memory import MemoryStore
 from tests.support.catalog_load import checked_load
 from tests.support.plans import observe, one_pass, plan_of

@@ -11,11 +11,11 @@ from skyfacet.science.weighting import Weighting
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.state.artifacts import Manifest, StoredImage
-from skyfacet.state.commits import DeposedError, FencedRun
-from skyfacet.state.deletion import Deletion
+from skyfacet.state.cluster.users import User
 from skyfacet.state.records import Run, Turning
 from skyfacet.state.runs import Runs, catalog_changes_for
-from skyfacet.state.users import User
+from skyfacet.state.runs.commits import DeposedError, FencedRun
+from skyfacet.state.upkeep.deletion import Deletion
 from skyfacet.store import write
 from skyfacet.workflows import complete_step
 from tests.support.planning import plan_once

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from skyfacet.errors import BadInputError
-from skyfacet.state.chunk_format import (
+from skyfacet.state.chunks.format import (
     decode_chunk,
     decode_coordinates,
     split_chunks,

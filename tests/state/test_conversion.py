@@ -15,12 +15,12 @@ from casacore.tables import table
 from skyfacet import reference
 from skyfacet.client import Client
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
-from skyfacet.state import conversion
 from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.cluster.versions import require_known_format
 from skyfacet.state.observations import Observations
-from skyfacet.state.scrub import scrub
-from skyfacet.state.versions import require_known_format
+from skyfacet.state.upkeep.scrub import scrub
 from skyfacet.store.directory import DirectoryStore
+from skyfacet.upgrades import conversion
 from tests.state.earlier.make_first_home import IMAGE
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell

@@ -4,15 +4,15 @@ import pytest
 
 from skyfacet.client.models import Model, upload_model
 from skyfacet.errors import BadInputError, NotFoundError
-from skyfacet.state import chunk_table
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.copying import copy_store
-from skyfacet.state.deletion import Deletion
-from skyfacet.state.identity import OldStoreError, establish_store, open_cluster_store
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.cluster.identity import OldStoreError, establish_store, open_cluster_store
 from skyfacet.state.observations import Observations
 from skyfacet.state.runs import Runs
-from skyfacet.state.scrub import last_scrub, scrub
+from skyfacet.state.upkeep.copying import copy_store
+from skyfacet.state.upkeep.deletion import Deletion
+from skyfacet.state.upkeep.scrub import last_scrub, scrub
 from skyfacet.store.memory import MemoryStore
 from tests.state.test_earlier_homes import unpack
 from tests.state.test_scrub import delete_when_read

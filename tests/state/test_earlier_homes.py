@@ -19,9 +19,9 @@ from skyfacet.client import Client
 from skyfacet.errors import BadInputError
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.identity import open_cluster_store
+from skyfacet.state.cluster.identity import open_cluster_store
+from skyfacet.state.cluster.versions import FORMAT_VERSION, require_known_format
 from skyfacet.state.records import RunKind
-from skyfacet.state.versions import FORMAT_VERSION, require_known_format
 from tests.state.earlier.make_home import TINY
 from tests.support.clusters import (
     kill_coordinator_and_facet_workers,

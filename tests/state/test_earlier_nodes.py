@@ -8,12 +8,13 @@ import pytest
 from skyfacet.catalog import MAX_KEYS
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import BadInputError, UnavailableError
-from skyfacet.state import earlier_nodes, nodes
-from skyfacet.state.identity import open_cluster_store
+from skyfacet.state.cluster import nodes
+from skyfacet.state.cluster.identity import open_cluster_store
+from skyfacet.state.cluster.users import User, Users
+from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.state.records import Node, encode
-from skyfacet.state.users import User, Users
-from skyfacet.state.versions import FORMAT_VERSION
 from skyfacet.store import exists, write
+from skyfacet.upgrades import earlier_nodes
 from tests.support.service import SIMULATION, running_service
 
 OF_FORMAT_4 = encode(Node("old", "host", 1, 1, 1, 1, "old/", 0.0, format=4))

@@ -8,11 +8,11 @@ import pytest
 
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
-from skyfacet.state import chunk_table
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks.views import open_source
+from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import encode
-from skyfacet.state.users import CLUSTER, User
-from skyfacet.state.views import open_source
 from skyfacet.store.memory import MemoryStore
 from tests.state.test_observations import POINTING, Watched, assert_holds, at_step
 from tests.support.encoded_chunks import encoded, noise_chunk

@@ -19,7 +19,7 @@ import skyfacet
 from skyfacet.api.schemas.requests import NewRun
 from skyfacet.operations import OPERATIONS
 from skyfacet.state import records
-from skyfacet.state.versions import FORMAT_VERSION
+from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.workflows import WORKFLOWS
 
 LISTED = Path(__file__).with_name("formats") / f"{FORMAT_VERSION}.txt"

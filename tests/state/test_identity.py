@@ -12,19 +12,19 @@ from skyfacet.client import Client
 from skyfacet.errors import MissingObjectError, NotFoundError, UnavailableError
 from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
-from skyfacet.state import identity
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.identity import (
+from skyfacet.state.cluster import identity
+from skyfacet.state.cluster.identity import (
     OldStoreError,
     WrongStoreError,
     establish_store,
     identity_key,
     open_cluster_store,
 )
-from skyfacet.state.nodes import LEASE
+from skyfacet.state.cluster.nodes import LEASE
+from skyfacet.state.cluster.users import User, Users, user_key
 from skyfacet.state.records import Lease, encode
 from skyfacet.state.runs import Runs
-from skyfacet.state.users import User, Users, user_key
 from skyfacet.store import read, write
 from skyfacet.store.directory import DirectoryStore
 from skyfacet.store.memory import MemoryStore
@@ -399,7 +399,7 @@ def test_a_backup_from_the_moment_before_a_revocation_revives_no_token(
     """The machine crashes at once, so no leader marks the store in between."""
     if not is_folder:
         remote = MemoryStore()
-        monkeypatch.setattr("skyfacet.state.identity.open_store", lambda *_, **__: remote)
+        monkeypatch.setattr("skyfacet.state.cluster.identity.open_store", lambda *_, **__: remote)
     users, root = Users(catalog), str(tmp_path / "store")
     users.add(User("eve"))
     token, text = users.issue("eve", "")

@@ -8,10 +8,10 @@ import pytest
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import DamagedError
 from skyfacet.planning.plan import HEADER_BYTES
-from skyfacet.state import chunk_table
-from skyfacet.state.chunk_table import PAGE_ROWS, ROW, ChunkTable
-from skyfacet.state.quotas import StorageUsage
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks.table import PAGE_ROWS, ROW, ChunkTable
 from skyfacet.state.runs import Runs, catalog_changes_for
+from skyfacet.state.space.quotas import StorageUsage
 from skyfacet.store.memory import MemoryStore
 from tests.support.plans import observe, one_pass, plan_of
 

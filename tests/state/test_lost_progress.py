@@ -4,12 +4,12 @@ import pytest
 
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.client import display
-from skyfacet.service.views import run_status
-from skyfacet.state.commits import FencedRun
-from skyfacet.state.identity import open_cluster_store
+from skyfacet.reporting.views import run_status
+from skyfacet.state.cluster.identity import open_cluster_store
 from skyfacet.state.records import Checkpoint
 from skyfacet.state.runs import Runs, folder, is_lost_to_restore
-from skyfacet.state.scrub import scrub
+from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.upkeep.scrub import scrub
 from skyfacet.store import write
 from tests.support.plans import observe, one_pass, plan_of
 

@@ -7,7 +7,7 @@ from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import ConflictError, SuspectObjectError
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.images import read_region
-from skyfacet.state.models import Models
+from skyfacet.state.images.models import Models
 from skyfacet.store import checksum
 
 SIZE = 32

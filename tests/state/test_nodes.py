@@ -1,7 +1,7 @@
 import time
 
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.nodes import LEASE, LIVE_BEATS, all_nodes, live_nodes, report, withdraw
+from skyfacet.state.cluster.nodes import LEASE, LIVE_BEATS, all_nodes, live_nodes, report, withdraw
 from skyfacet.state.records import Lease, Node, encode
 
 

@@ -19,16 +19,16 @@ from skyfacet.errors import (
     UnavailableError,
 )
 from skyfacet.simulate import Simulation
-from skyfacet.state import chunk_table
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.chunk_format import split_sections
-from skyfacet.state.chunk_objects import folder
-from skyfacet.state.deletion import Deletion
-from skyfacet.state.intents import collect_idle_intents
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks.format import split_sections
+from skyfacet.state.chunks.objects import folder
+from skyfacet.state.chunks.sources import ChunkSource, whole_source
+from skyfacet.state.chunks.views import open_source
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Observation, SimulationSpec
-from skyfacet.state.sources import ChunkSource, whole_source
-from skyfacet.state.views import open_source
+from skyfacet.state.upkeep.deletion import Deletion
+from skyfacet.state.upkeep.intents import collect_idle_intents
 from tests.support.encoded_chunks import encoded, noise_chunk
 
 POINTING = Pointing(0.1, -0.5, 1e9, 1e8)

@@ -6,7 +6,7 @@ import pytest
 from skyfacet import reference
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
-from skyfacet.state import packing
+from skyfacet.state.predictions import packing
 from skyfacet.transform import _native
 
 IMAGE = ImageGeometry(4096, 2e-5)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from skyfacet.errors import DamagedError
-from skyfacet.state.pixels import block_checksums, read_pixel
+from skyfacet.state.images.pixels import block_checksums, read_pixel
 from skyfacet.store import read
 from skyfacet.store.memory import MemoryStore
 from tests.support.images import store_image

@@ -2,7 +2,7 @@
 
 import pytest
 
-from skyfacet.state import probes
+from skyfacet.state.upkeep import probes
 from skyfacet.store.directory import DirectoryStore
 
 

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from skyfacet.errors import DamagedError, NotFoundError
-from skyfacet.state.pyramids import SIDE, NotReadyError, Pyramids, coarsest_level
+from skyfacet.state.images.pyramids import SIDE, NotReadyError, Pyramids, coarsest_level
 from skyfacet.store.directory import DirectoryStore
 from tests.support.images import store_image
 

@@ -21,13 +21,19 @@ from skyfacet.errors import (
 from skyfacet.planning import regrouping as planning
 from skyfacet.planning.regrouping import RegroupPlan, plan_regrouping
 from skyfacet.simulate import Simulation
-from skyfacet.state import chunk_table, regrouping
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.deletion import Deletion
+from skyfacet.state.chunks import regrouping
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks.regrouping import (
+    Regrouper,
+    SampleChecksum,
+    require_same_samples,
+    table_pages,
+)
+from skyfacet.state.chunks.sources import whole_source
 from skyfacet.state.observations import Observations
-from skyfacet.state.regrouping import Regrouper, SampleChecksum, require_same_samples, table_pages
 from skyfacet.state.runs import Runs, keys_after_end
-from skyfacet.state.sources import whole_source
+from skyfacet.state.upkeep.deletion import Deletion
 from tests.support.encoded_chunks import encoded, labelled, noise_chunk
 from tests.support.pushes import SHAPES, every_sample, pushed_chunks
 from tests.support.service import running_service

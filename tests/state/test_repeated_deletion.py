@@ -7,9 +7,9 @@ import pytest
 from skyfacet.catalog import Entry
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import NotFoundError
-from skyfacet.state.deletion import Deletion
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.runs import Runs
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.upkeep.deletion import Deletion
 from skyfacet.store.memory import MemoryStore
 from tests.support.plans import observe, one_pass, plan_of
 

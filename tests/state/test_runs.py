@@ -12,10 +12,10 @@ from skyfacet.errors import ConflictError, DamagedError, NotFoundError, Unreadab
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.state.artifacts import ChunkIndex, ChunkRange, Manifest, Receipt, StoredImage
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.commits import DeposedError, FencedRun, RunEndedError, StepEndedError
 from skyfacet.state.predictions import read_index
 from skyfacet.state.records import Agenda, Checkpoint, LivePassProgress, Run, encode
 from skyfacet.state.runs import Runs, bytes_written, catalog_changes_for, step_key
+from skyfacet.state.runs.commits import DeposedError, FencedRun, RunEndedError, StepEndedError
 from skyfacet.store import Ref, write
 from skyfacet.workflows import complete_step
 from tests.support.plans import new_epoch, observe, one_pass, plan_of

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from skyfacet.state import saved_parts
-from skyfacet.state.saved_parts import SavedParts
+from skyfacet.state.runs import saved_parts
+from skyfacet.state.runs.saved_parts import SavedParts
 from skyfacet.store.memory import MemoryStore
 
 

@@ -4,11 +4,11 @@ import pytest
 
 from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client.models import Model, upload_model
-from skyfacet.state import chunk_table
-from skyfacet.state.deletion import Deletion
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.state.runs import Runs
-from skyfacet.state.scrub import scrub
-from skyfacet.state.versions import FORMAT_VERSION
+from skyfacet.state.upkeep.deletion import Deletion
+from skyfacet.state.upkeep.scrub import scrub
 from tests.support.measurement_sets import build
 from tests.support.metrics import samples
 from tests.support.service import NEW, SIMULATION, running_service

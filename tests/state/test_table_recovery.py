@@ -7,7 +7,7 @@ import pytest
 
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
-from skyfacet.state import chunk_table
+from skyfacet.state.chunks import table as chunk_table
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import StoredPage, decode, encode
 from skyfacet.store.memory import MemoryStore

@@ -8,12 +8,12 @@ import pytest
 
 from skyfacet.errors import BadInputError, DamagedError, ForbiddenError
 from skyfacet.state.artifacts import Manifest
-from skyfacet.state.commits import FencedRun
-from skyfacet.state.drains import all_drains
-from skyfacet.state.models import Models
-from skyfacet.state.nodes import all_nodes
+from skyfacet.state.cluster.drains import all_drains
+from skyfacet.state.cluster.nodes import all_nodes
+from skyfacet.state.images.models import Models
 from skyfacet.state.records import LivePassProgress, QueueEntry, QueueState, encode
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.commits import FencedRun
 from skyfacet.workflows import complete_step
 from tests.support.plans import new_epoch, observe, one_pass, plan_of
 from tests.support.service import running_service

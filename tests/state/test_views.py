@@ -12,12 +12,14 @@ from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.ms import MeasurementSet
 from skyfacet.simulate import Simulation
-from skyfacet.state import chunk_table, records, views
+from skyfacet.state import records
 from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks import views
+from skyfacet.state.chunks.sources import whole_source
+from skyfacet.state.chunks.views import View, open_source
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import SimulationSpec
-from skyfacet.state.sources import whole_source
-from skyfacet.state.views import View, open_source
 from skyfacet.store import write
 from tests.support.encoded_chunks import encoded, labelled, noise_chunk
 from tests.support.measurement_sets import Setup, all_chunks, build

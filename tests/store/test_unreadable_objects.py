@@ -16,10 +16,10 @@ from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import DamagedError, SuspectObjectError, UnavailableError
 from skyfacet.site.ceph_watch import read_around_bad_copies
 from skyfacet.state.backends import open_store
-from skyfacet.state.chunk_objects import Section, StoredChunk
-from skyfacet.state.chunk_table import spare_key
+from skyfacet.state.chunks.objects import Section, StoredChunk
+from skyfacet.state.chunks.table import spare_key
 from skyfacet.state.observations import Observations
-from skyfacet.state.probes import is_damaged
+from skyfacet.state.upkeep.probes import is_damaged
 from skyfacet.store import Ref, find_damage, hedged, mend, read, s3, write
 from skyfacet.store.ceph import CephStore, _decode, _shard, index_pool
 from tests.faults.data import POINTING

@@ -12,8 +12,8 @@ from skyfacet import reference
 from skyfacet.client import Client
 from skyfacet.client.models import Model
 from skyfacet.science.calibration import Calibration, Refinement
-from skyfacet.science.calibration.chain import fast_basis
-from skyfacet.science.calibration.gain_table import ChainTable, logarithms_of
+from skyfacet.science.calibration.gains.chain import fast_basis
+from skyfacet.science.calibration.gains.gain_table import ChainTable, logarithms_of
 from skyfacet.science.weighting import NATURAL, Weighting
 from tests.support.cancelling import CENTRE, antennas_of, push
 from tests.support.cancelling_cases import between

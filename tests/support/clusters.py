@@ -17,7 +17,7 @@ from skyfacet.catalog import Catalog
 from skyfacet.node.local import temporary_cluster
 from skyfacet.node.membership import read_view
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.nodes import live_nodes
+from skyfacet.state.cluster.nodes import live_nodes
 from skyfacet.state.records import Leader, Node, Run
 from skyfacet.state.runs import Runs
 from tests.support.holds import Holds

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from skyfacet.data.chunks import Chunk, Sampling
-from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.chunks.format import encode_chunk
 
 
 def noise_chunk(seed: int, rows: int = 5, channels: int = 3, row_weights: bool = False) -> Chunk:

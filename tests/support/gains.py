@@ -6,7 +6,7 @@ import numpy as np
 from scipy.optimize import least_squares
 
 from skyfacet.science.calibration import GainSolveSetup
-from skyfacet.science.calibration.gain_sums import GainShard, UnitGainSums
+from skyfacet.science.calibration.solving.gain_sums import GainShard, UnitGainSums
 
 ERRORS = {"gain_phase": 30, "gain_amplitude": 0.1}
 

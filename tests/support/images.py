@@ -9,9 +9,9 @@ from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.state.artifacts import Manifest, Receipt, StoredImage
+from skyfacet.state.cubes.planes import PLANES, PlaneRecord
 from skyfacet.state.images import write_tile
-from skyfacet.state.pixels import block_checksums
-from skyfacet.state.planes import PLANES, PlaneRecord
+from skyfacet.state.images.pixels import block_checksums
 from skyfacet.state.records import Agenda, Observation, Run, Step, encode
 from skyfacet.state.runs import (
     Runs,

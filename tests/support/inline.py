@@ -11,12 +11,12 @@ from skyfacet.operations.base import Input, Job, Operation, PassResults, PerFace
 from skyfacet.operations.solve import Solver
 from skyfacet.planning import Plan
 from skyfacet.science.calibration import Calibration, GainSolveSetup
-from skyfacet.science.calibration.gain_table import GainTable
+from skyfacet.science.calibration.gains.gain_table import GainTable
 from skyfacet.state.artifacts import Manifest, StoredImage
+from skyfacet.state.chunks.views import open_source
 from skyfacet.state.gains import open_gains
 from skyfacet.state.images import read_region, write_tile
 from skyfacet.state.records import Observation, SimulationSpec, encode
-from skyfacet.state.views import open_source
 from skyfacet.store import Store, write
 from skyfacet.store.memory import MemoryStore
 from skyfacet.transform import FacetModel, Workspace, join_contributions

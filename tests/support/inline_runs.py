@@ -7,6 +7,8 @@ from typing import Any
 
 import numpy as np
 
+from skyfacet.admission.workflows import build_workflow
+from skyfacet.admission.workflows.builder import WorkflowBuilder
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.data.chunks import Chunk
@@ -19,9 +21,7 @@ from skyfacet.planning.parts import plan_with_parts
 from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.service.workflows import build_workflow
-from skyfacet.service.workflows.builder import WorkflowBuilder
-from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.state.gains import for_other_runs
 from skyfacet.state.records import Provenance, Run, Step
 from skyfacet.store import checksum

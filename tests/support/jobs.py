@@ -30,7 +30,7 @@ from skyfacet.errors import SkyfacetError
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
 from skyfacet.formats.output import MODEL
-from skyfacet.science.calibration.chain import towards
+from skyfacet.science.calibration.gains.chain import towards
 from skyfacet.simulate import Simulation
 from skyfacet.state.runs import Runs
 from tests.support.clusters import LocalCluster, local_cluster

@@ -5,10 +5,10 @@ import time
 from types import SimpleNamespace
 from unittest.mock import patch
 
+from skyfacet.admission.planning import make_plans
 from skyfacet.coordinator import planning
 from skyfacet.service.context import Context
-from skyfacet.service.planning import make_plans
-from skyfacet.state.commits import FencedRun
+from skyfacet.state.runs.commits import FencedRun
 from skyfacet.workers.errands import MakePlans
 
 

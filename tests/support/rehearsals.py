@@ -9,9 +9,9 @@ from benchmarks.rehearsal.director import SMALL_RUN, Director, Outcome, Settings
 from benchmarks.rehearsal.hardware import Hardware
 from benchmarks.rehearsal.observation import SimulatedTable, admit
 from benchmarks.rehearsal.timing import PassCosts
+from skyfacet.admission import submission as admission
 from skyfacet.planning import Plan
 from skyfacet.planning.parts import plan_with_parts
-from skyfacet.service import admission
 
 UNIT_SECONDS = 40.0
 

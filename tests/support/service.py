@@ -18,8 +18,8 @@ from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.nodes import report
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.cluster.nodes import report
 from skyfacet.state.records import Node
 from skyfacet.store import Store, checksum
 from tests.support.fences import Fences

@@ -15,7 +15,7 @@ from skyfacet.operations import Invert
 from skyfacet.operations.base import Job
 from skyfacet.state.artifacts import refs_in
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.checkpoints import read_checkpoint, write_finished_checkpoint
+from skyfacet.state.runs.checkpoints import read_checkpoint, write_finished_checkpoint
 from skyfacet.store import WRITE_ATTEMPTS, find_damage, write
 from skyfacet.transform import cut_contributions
 from skyfacet.workers.facet import WorkerFacet

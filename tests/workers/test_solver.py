@@ -9,9 +9,9 @@ from skyfacet.data.chunks import Tally
 from skyfacet.operations.base import Job
 from skyfacet.operations.solve import Solve, Solver
 from skyfacet.science.calibration import Calibration, GainSolveSetup, SolutionIntervals
-from skyfacet.science.calibration.gain_sums import UnitGainSums
-from skyfacet.science.calibration.gain_table import SOLUTION
-from skyfacet.science.calibration.stefcal import SolveStatistics
+from skyfacet.science.calibration.gains.gain_table import SOLUTION
+from skyfacet.science.calibration.solving.gain_sums import UnitGainSums
+from skyfacet.science.calibration.solving.stefcal import SolveStatistics
 from skyfacet.state import gains
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.backends import open_store

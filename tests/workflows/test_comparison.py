@@ -8,9 +8,9 @@ from typing import Any
 import pytest
 
 from skyfacet.operations.base import Input
+from skyfacet.reporting.cycles import cycle_infos
 from skyfacet.science.calibration.judge import Evidence, needs_no_comparison, objection
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, FLAGGED, UNCALIBRATED
-from skyfacet.service.cycles import cycle_infos
 from skyfacet.workflows.selfcal.surveying import HAS_STRIP, HAS_TRANSIENTS
 from tests.support.workflows import REF, THIN, Stepped
 from tests.workflows.test_refining import end, reads, workflow

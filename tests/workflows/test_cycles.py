@@ -5,8 +5,8 @@ from functools import partial
 import pytest
 
 from skyfacet.errors import ConflictError
+from skyfacet.reporting.cycles import cycle_infos
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.service.cycles import cycle_infos
 from skyfacet.workflows import Clean, SelfCalibrate
 from tests.support.workflows import REF, WHOLE, Stepped, gains_in, stage
 

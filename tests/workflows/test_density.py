@@ -4,8 +4,8 @@ import random
 
 import pytest
 
+from skyfacet.reporting.cycles import cycle_infos
 from skyfacet.science.weighting import Weighting
-from skyfacet.service.cycles import cycle_infos
 from skyfacet.workflows.candidate import gains_of
 from tests.support.workflows import Stepped
 from tests.workflows.test_comparison import FINDINGS, begun, each_kind, finished

@@ -1,4 +1,4 @@
-"""Which requests are commands, and how a sender fences them. `service.fencing` has the protocol."""
+"""Which requests are commands, and how a sender fences them. See `service.access.fencing`."""
 
 import re
 

@@ -5,7 +5,7 @@ from pydantic import Field
 from skyfacet.api.schemas import ResponseBody
 from skyfacet.data.parts import ChunkPart
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.science.calibration.directions import Spared, Transient
+from skyfacet.science.calibration.gains.directions import Spared, Transient
 
 
 class LastPass(ResponseBody):

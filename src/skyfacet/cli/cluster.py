@@ -119,9 +119,9 @@ def scrub(
     ] = False,
 ) -> None:
     """Check that the store has every object that the catalog names. Give it a node's URLs."""
-    from skyfacet.state.identity import open_cluster_store, open_store_to_read
-    from skyfacet.state.scrub import scrub
-    from skyfacet.state.versions import has_earlier_format
+    from skyfacet.state.cluster.identity import open_cluster_store, open_store_to_read
+    from skyfacet.state.cluster.versions import has_earlier_format
+    from skyfacet.state.upkeep.scrub import scrub
 
     opened = _open_used_catalog(catalog)
     if trust_store:
@@ -150,8 +150,8 @@ def copy(
 ) -> None:
     """Copy the store's objects to a backup, or back. Only what is lost or damaged is written."""
     from skyfacet.state.backends import open_store
-    from skyfacet.state.copying import copy_store
-    from skyfacet.state.identity import open_store_to_read
+    from skyfacet.state.cluster.identity import open_store_to_read
+    from skyfacet.state.upkeep.copying import copy_store
 
     os.umask(0o077)
     opened = _open_used_catalog(catalog)

@@ -262,7 +262,7 @@ def _ingest_once(files: Sequence[ChunkedFile], preferred: Sequence[str]) -> str:
     Anybody can take a name, so one that holds another owner's data, or other data, is passed over.
     """
     from skyfacet.client.ingest import fingerprint_of, version_of
-    from skyfacet.state.users import CLUSTER
+    from skyfacet.state.cluster.users import CLUSTER
     from skyfacet.store import checksum
 
     stem = re.sub(r"[^\w-]+", "_", files[0].path.stem, flags=re.ASCII).lstrip("-")[:60] or "data"

@@ -82,8 +82,8 @@ def _serve_api_locally(home: Path) -> Iterator[Address]:
     from skyfacet.service.app import create_app
     from skyfacet.service.server import serving
     from skyfacet.state.backends import open_catalog
-    from skyfacet.state.deletion import Deletion
-    from skyfacet.state.identity import open_cluster_store
+    from skyfacet.state.cluster.identity import open_cluster_store
+    from skyfacet.state.upkeep.deletion import Deletion
 
     make_private_folder(home)
     catalog = open_catalog(f"sqlite://{home / 'catalog.sqlite'}")

@@ -184,9 +184,9 @@ def convert(
 ) -> None:
     """Copy what commit 748e812 stored to a new catalog and store. The originals are only read."""
     from skyfacet.client.address import default_home
-    from skyfacet.state import conversion
     from skyfacet.state.backends import open_catalog
     from skyfacet.system.machine import make_private_folder
+    from skyfacet.upgrades import conversion
 
     os.umask(0o077)
     if old_home:

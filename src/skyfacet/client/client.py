@@ -52,7 +52,7 @@ if TYPE_CHECKING:
     from skyfacet.data.sky import Direction
     from skyfacet.formats.ms import CorrectionReport
     from skyfacet.formats.sorting import ChunkedFile
-    from skyfacet.science.calibration.gain_table import GainTable
+    from skyfacet.science.calibration.gains.gain_table import GainTable
 
 
 class RunEndedError(SkyfacetError):

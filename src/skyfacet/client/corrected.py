@@ -37,10 +37,10 @@ from skyfacet.formats.ms import (
     may_share_rows,
 )
 from skyfacet.formats.ms.correcting import check_source
-from skyfacet.science.calibration.directions import SurveyedSky
-from skyfacet.science.calibration.gain_table import ChainTable, GainTable
-from skyfacet.science.calibration.sky_survey import visibilities_of
-from skyfacet.science.calibration.subtraction import Subtraction
+from skyfacet.science.calibration.gains.directions import SurveyedSky
+from skyfacet.science.calibration.gains.gain_table import ChainTable, GainTable
+from skyfacet.science.calibration.residuals.subtraction import Subtraction
+from skyfacet.science.calibration.sources.sky_survey import visibilities_of
 from skyfacet.science.weighting import Weighting
 from skyfacet.science.weighting.weight_grid import WeightGrid
 

@@ -44,7 +44,7 @@ from skyfacet.errors import (
     SkyfacetError,
     UnavailableError,
 )
-from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.store import checksum
 
 if TYPE_CHECKING:  # each sending process would pay for importing both

@@ -22,11 +22,16 @@ from skyfacet.data.planes import PlaneAxes
 from skyfacet.errors import BadInputError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Part, Piece, image_format
 from skyfacet.science.calibration import Span
-from skyfacet.science.calibration.chain import BandpassBins
-from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable, chain_dtype
+from skyfacet.science.calibration.gains.chain import BandpassBins
+from skyfacet.science.calibration.gains.gain_table import (
+    SOLUTION,
+    ChainTable,
+    GainTable,
+    chain_dtype,
+)
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.state.images import Overlap, overlaps
-from skyfacet.state.pyramids import SIDE, digest_of
+from skyfacet.state.images.pyramids import SIDE, digest_of
 from skyfacet.store import checksum
 
 if TYPE_CHECKING:

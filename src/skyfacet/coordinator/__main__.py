@@ -11,11 +11,11 @@ from skyfacet.coordinator.loop import Coordinator
 from skyfacet.coordinator.passes.base import retry_until_available
 from skyfacet.runtime.ray import RayRuntime
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.commits import (
+from skyfacet.state.cluster.identity import establish_store, open_cluster_store
+from skyfacet.state.runs import Runs
+from skyfacet.state.runs.commits import (
     DeposedError,
 )
-from skyfacet.state.identity import establish_store, open_cluster_store
-from skyfacet.state.runs import Runs
 from skyfacet.system.logs import log_to_stderr
 
 log = logging.getLogger("skyfacet.coordinator")

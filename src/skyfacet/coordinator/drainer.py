@@ -2,7 +2,7 @@
 
 A new leader means a new epoch, in which every node's workers start afresh. So to drain the leader
 is to drain them all, until every facet is in a checkpoint and the leader can stand down.
-The same is done when most of the cores have another build: see `state.builds`.
+The same is done when most of the cores have another build: see `state.cluster.builds`.
 """
 
 import asyncio
@@ -13,8 +13,8 @@ from skyfacet.catalog import Catalog
 from skyfacet.scheduler.draining import move_work_off_nodes, occupied_nodes
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.schedule import Schedule
-from skyfacet.state.builds import build_to_lead
-from skyfacet.state.drains import advance_drain, possible_next_leaders
+from skyfacet.state.cluster.builds import build_to_lead
+from skyfacet.state.cluster.drains import advance_drain, possible_next_leaders
 from skyfacet.state.records import Drain, Node
 
 log = logging.getLogger(__name__)

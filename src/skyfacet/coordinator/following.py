@@ -7,11 +7,11 @@ from collections.abc import Callable
 from skyfacet.coordinator.granting import grant_scratch
 from skyfacet.coordinator.passes.base import retry_until_available, say_waiting
 from skyfacet.errors import ConflictError, NotFoundError
-from skyfacet.state.commits import FencedRun, RunEndedError
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Observation
-from skyfacet.state.room import Room
 from skyfacet.state.runs import Runs, abandonment
+from skyfacet.state.runs.commits import FencedRun, RunEndedError
+from skyfacet.state.space.room import Room
 
 GROWTH = 1 / 16
 """A batch is due once the data, or the run's age, have grown by this share. So an ingest of any

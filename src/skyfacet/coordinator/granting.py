@@ -10,11 +10,11 @@ from functools import partial
 
 from skyfacet.coordinator.passes.base import PassContext, retry_until_available, say_waiting
 from skyfacet.errors import ForbiddenError, StoreFullError
-from skyfacet.state.commits import FencedRun, RunEndedError
-from skyfacet.state.quotas import StorageUsage, Usage
-from skyfacet.state.room import Room, granted_bytes
+from skyfacet.state.cluster.users import CLUSTER, Users
 from skyfacet.state.runs import Runs
-from skyfacet.state.users import CLUSTER, Users
+from skyfacet.state.runs.commits import FencedRun, RunEndedError
+from skyfacet.state.space.quotas import StorageUsage, Usage
+from skyfacet.state.space.room import Room, granted_bytes
 
 POLL_SECONDS = 5.0
 PATIENCE = 600.0

@@ -11,12 +11,12 @@ from typing import Any
 
 from skyfacet.coordinator.passes.base import retry_until_available
 from skyfacet.errors import NotFoundError, UnavailableError
-from skyfacet.state.deletion import Deletion
-from skyfacet.state.intents import collect_idle_intents
-from skyfacet.state.late_writes import LateWrites
-from skyfacet.state.models import Models
-from skyfacet.state.probes import collect_probes
+from skyfacet.state.images.models import Models
 from skyfacet.state.runs import Runs
+from skyfacet.state.upkeep.deletion import Deletion
+from skyfacet.state.upkeep.intents import collect_idle_intents
+from skyfacet.state.upkeep.late_writes import LateWrites
+from skyfacet.state.upkeep.probes import collect_probes
 from skyfacet.store import Store
 
 log = logging.getLogger(__name__)

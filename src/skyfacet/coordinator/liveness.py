@@ -11,7 +11,7 @@ from skyfacet.coordinator.fleet import Spawn, WorkerFleet, WorkerLostError
 from skyfacet.scheduler.attention import Attention
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.silence import CEILING, WORKER_FLOOR
-from skyfacet.state.commits import DeposedError
+from skyfacet.state.runs.commits import DeposedError
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.facet_worker import FacetWorker
 

@@ -1,7 +1,7 @@
 """The coordinator: one for each epoch, on the leader. It admits runs and shares out the workers.
 
 It is a single event loop, and keeps nothing that matters: its successor starts from the catalog.
-What it decides is in `scheduler`, and what it commits is in `skyfacet.state.commits`.
+What it decides is in `scheduler`, and what it commits is in `skyfacet.state.runs.commits`.
 """
 
 import asyncio
@@ -44,17 +44,23 @@ from skyfacet.errors import (
 from skyfacet.runtime import Runtime
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.sharing import ClusterSharingPolicy
-from skyfacet.state.commits import (
+from skyfacet.state.cluster.drains import all_drains
+from skyfacet.state.cluster.nodes import (
+    all_nodes,
+    all_rosters,
+    leader_of,
+    live_nodes,
+    write_rosters,
+)
+from skyfacet.state.cluster.users import Users
+from skyfacet.state.records import QueueState
+from skyfacet.state.runs import Runs
+from skyfacet.state.runs.commits import (
     DeposedError,
     check_fence,
     publish_standing,
 )
-from skyfacet.state.drains import all_drains
-from skyfacet.state.nodes import all_nodes, all_rosters, leader_of, live_nodes, write_rosters
-from skyfacet.state.records import QueueState
-from skyfacet.state.room import Room
-from skyfacet.state.runs import Runs
-from skyfacet.state.users import Users
+from skyfacet.state.space.room import Room
 from skyfacet.workers.facet_worker import FacetWorker
 
 log = logging.getLogger(__name__)

@@ -12,8 +12,8 @@ from skyfacet.coordinator.passes.room import ORPHAN_SECONDS
 from skyfacet.coordinator.run_queue import RunQueue
 from skyfacet.errors import DamagedError, NotFoundError, UnreadableError
 from skyfacet.scheduler.messages import Worker
-from skyfacet.state.commits import FencedRun, RunEndedError, StepEndedError
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.commits import FencedRun, RunEndedError, StepEndedError
 from skyfacet.workers.facet_worker import FacetWorker
 
 SAVE_POLL_SECONDS = 0.25

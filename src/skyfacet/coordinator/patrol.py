@@ -11,9 +11,9 @@ from skyfacet.coordinator.passes.base import PassContext, retry_until_available
 from skyfacet.coordinator.store_watch import CALL_SECONDS, SLOWEST_READ
 from skyfacet.errors import DamagedError, NotFoundError
 from skyfacet.operations import shards_of
-from skyfacet.state.commits import FencedRun, RunEndedError, StepEndedError
-from skyfacet.state.probes import is_damaged
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.commits import FencedRun, RunEndedError, StepEndedError
+from skyfacet.state.upkeep.probes import is_damaged
 from skyfacet.store import Ref
 from skyfacet.workers.errands import ReadBack
 

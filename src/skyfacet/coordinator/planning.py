@@ -16,9 +16,9 @@ from skyfacet.coordinator.passes.base import (
 )
 from skyfacet.coordinator.run_queue import RETRY_SECONDS
 from skyfacet.scheduler.messages import describe_error
-from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Refusal, Submission
+from skyfacet.state.runs.commits import FencedRun
 from skyfacet.store import Ref
 from skyfacet.system.killable import ChildCrashedError, ChildDiedError
 from skyfacet.workers.errands import PLAN_SECONDS, MakePlans

@@ -17,7 +17,7 @@ from skyfacet.runtime import Runtime, TransportError
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.silence import CEILING, WORKER_FLOOR
 from skyfacet.scheduler.stragglers import StoreCutOffDetector
-from skyfacet.state.nodes import worker_name
+from skyfacet.state.cluster.nodes import worker_name
 from skyfacet.state.records import Leader, Node, Roster
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.facet_worker import FacetWorker

@@ -43,15 +43,15 @@ from skyfacet.scheduler.placement import (
     FacetMemoryDemand,
     Homes,
 )
-from skyfacet.state.commits import (
+from skyfacet.state.records import Run
+from skyfacet.state.runs import Runs, is_lost_to_restore, knows_of_restore
+from skyfacet.state.runs.commits import (
     DeposedError,
     FencedRun,
     RunEndedError,
     StepEndedError,
 )
-from skyfacet.state.records import Run
-from skyfacet.state.room import granted_bytes
-from skyfacet.state.runs import Runs, is_lost_to_restore, knows_of_restore
+from skyfacet.state.space.room import granted_bytes
 
 log = logging.getLogger(__name__)
 

@@ -14,7 +14,7 @@ from skyfacet.scheduler.failures.rows import Outcome, Part, Row, Rows, Weight, W
 from skyfacet.scheduler.failures.table import FailureTable
 from skyfacet.scheduler.failures.verdict import Verdict, verdict
 from skyfacet.scheduler.messages import Worker
-from skyfacet.state.probes import is_damaged, probe_store
+from skyfacet.state.upkeep.probes import is_damaged, probe_store
 from skyfacet.store import Ref, Store
 from skyfacet.workers.actor import WorkerActor
 

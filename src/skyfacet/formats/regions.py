@@ -14,7 +14,7 @@ from skyfacet.formats import marks
 from skyfacet.formats.h5parm import Floats, named_directions
 from skyfacet.formats.output import atomic_output
 from skyfacet.science.calibration import SkyCircle
-from skyfacet.science.calibration.gain_table import GainTable
+from skyfacet.science.calibration.gains.gain_table import GainTable
 
 
 def read_regions(

@@ -12,7 +12,7 @@ from contextlib import suppress
 
 from skyfacet.node.processes import children_of
 from skyfacet.runtime import name_of_process
-from skyfacet.state.nodes import is_dismissed
+from skyfacet.state.cluster.nodes import is_dismissed
 from skyfacet.state.records import Roster
 
 log = logging.getLogger(__name__)

@@ -60,12 +60,12 @@ from skyfacet.node.tls import Tls
 from skyfacet.planning import Plan
 from skyfacet.planning.memory import SLACK
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.drains import all_drains, end_drain
-from skyfacet.state.identity import IdentifiedStore, open_cluster_store
-from skyfacet.state.nodes import LEASE, all_nodes, forget_nodes
+from skyfacet.state.cluster.drains import all_drains, end_drain
+from skyfacet.state.cluster.identity import IdentifiedStore, open_cluster_store
+from skyfacet.state.cluster.nodes import LEASE, all_nodes, forget_nodes
+from skyfacet.state.cluster.versions import require_known_format
 from skyfacet.state.records import Lease, decode, encode
 from skyfacet.state.runs import Runs
-from skyfacet.state.versions import require_known_format
 from skyfacet.store import read
 from skyfacet.system.logs import log_to_stderr
 from skyfacet.system.machine import (

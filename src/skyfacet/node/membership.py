@@ -31,11 +31,16 @@ from skyfacet.node.election import (
 )
 from skyfacet.node.head_state import redis_server
 from skyfacet.node.settings import NodeSettings
-from skyfacet.state.builds import build_to_lead, own_build
-from skyfacet.state.drains import DRAINS, all_drains, possible_next_leaders
-from skyfacet.state.fences import WATCH_SECONDS, FenceWatch
-from skyfacet.state.identity import MARK_SECONDS, IdentifiedStore, OldStoreError, WrongStoreError
-from skyfacet.state.nodes import (
+from skyfacet.state.cluster.builds import build_to_lead, own_build
+from skyfacet.state.cluster.drains import DRAINS, all_drains, possible_next_leaders
+from skyfacet.state.cluster.fences import WATCH_SECONDS, FenceWatch
+from skyfacet.state.cluster.identity import (
+    MARK_SECONDS,
+    IdentifiedStore,
+    OldStoreError,
+    WrongStoreError,
+)
+from skyfacet.state.cluster.nodes import (
     LEADER,
     LEASE,
     ROSTERS,
@@ -45,6 +50,7 @@ from skyfacet.state.nodes import (
     report,
     withdraw,
 )
+from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.state.records import (
     Drain,
     Leader,
@@ -56,7 +62,6 @@ from skyfacet.state.records import (
     encode,
 )
 from skyfacet.state.runs import Runs
-from skyfacet.state.versions import FORMAT_VERSION
 from skyfacet.system.logs import identify
 
 T = TypeVar("T")

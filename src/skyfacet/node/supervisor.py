@@ -48,9 +48,9 @@ from skyfacet.node.settings import (
 )
 from skyfacet.node.tls import client_hello
 from skyfacet.state.backends import NODE_CATALOG, NODE_STORE, open_catalog
-from skyfacet.state.identity import open_cluster_store
+from skyfacet.state.cluster.identity import open_cluster_store
+from skyfacet.state.cluster.versions import require_known_format
 from skyfacet.state.records import Leader, decode
-from skyfacet.state.versions import require_known_format
 from skyfacet.store.cache import FOLDER_VARIABLE
 from skyfacet.system.logs import EPOCH, NODE, log_to_stderr
 from skyfacet.system.machine import LOOPBACK, UNIT_LOG, api_processes

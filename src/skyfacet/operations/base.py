@@ -22,9 +22,9 @@ from skyfacet.data.spectra import TaylorTerms
 from skyfacet.planning.faceting import FINEST_ACCURACY
 from skyfacet.planning.shards import Holding, Shards
 from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage
+from skyfacet.state.chunks.sources import ChunkSource
 from skyfacet.state.images import Region
 from skyfacet.state.records import Observation, decode
-from skyfacet.state.sources import ChunkSource
 from skyfacet.store import Bytes, Ref, Store, read
 from skyfacet.transform import Layout, Subgrid
 from skyfacet.transform.facets import Spread

@@ -4,7 +4,7 @@ from dataclasses import dataclass, replace
 from typing import Any, Literal
 
 from skyfacet.operations.base import Dataset, Facet, Input, Job, PassResults, PerFacet, Result
-from skyfacet.science.calibration.directions import SurveyedSky
+from skyfacet.science.calibration.gains.directions import SurveyedSky
 from skyfacet.state.artifacts import ArtifactKind, Manifest
 from skyfacet.store import Ref, Store, read
 

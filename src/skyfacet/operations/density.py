@@ -28,7 +28,7 @@ from skyfacet.operations.base import (
 )
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
-from skyfacet.science.calibration.gain_table import GainTable
+from skyfacet.science.calibration.gains.gain_table import GainTable
 from skyfacet.science.weighting import Weighting, factors
 from skyfacet.science.weighting.density import DensityShard, DensityUnit
 from skyfacet.science.weighting.weight_grid import LARGEST_TILE, WeightGrid

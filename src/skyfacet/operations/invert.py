@@ -47,10 +47,10 @@ from skyfacet.science.amplitudes import (
     with_own_error,
 )
 from skyfacet.science.calibration import Span
-from skyfacet.science.calibration.antenna_sums import weights_beside
-from skyfacet.science.calibration.directions import SubtractedTransient
-from skyfacet.science.calibration.sky_survey import visibilities_of, weighted_fluxes
-from skyfacet.science.calibration.subtraction import Subtraction
+from skyfacet.science.calibration.gains.directions import SubtractedTransient
+from skyfacet.science.calibration.residuals.subtraction import Subtraction
+from skyfacet.science.calibration.solving.antenna_sums import weights_beside
+from skyfacet.science.calibration.sources.sky_survey import visibilities_of, weighted_fluxes
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.science.weighting.factors import SMALLEST_MEAN
 from skyfacet.state.artifacts import StoredImage

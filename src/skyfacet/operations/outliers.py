@@ -27,12 +27,12 @@ from skyfacet.operations.refine import coarse_image
 from skyfacet.operations.residual import Residual
 from skyfacet.operations.sky_survey import FacetSample, with_sample
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
-from skyfacet.science.calibration.chain import Floats
-from skyfacet.science.calibration.directions import Spared
-from skyfacet.science.calibration.outliers import spared_limits
+from skyfacet.science.calibration.gains.chain import Floats
+from skyfacet.science.calibration.gains.directions import Spared
+from skyfacet.science.calibration.residuals.outliers import spared_limits
 from skyfacet.science.calibration.safeguards import coherence
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Indices, Samples, draw_sample
-from skyfacet.science.calibration.sky_among_outliers import Circumstances, find_sky, noise_of
+from skyfacet.science.transients.sky_among_outliers import Circumstances, find_sky, noise_of
 from skyfacet.state.records import decode
 from skyfacet.store import Store, read
 

@@ -35,9 +35,38 @@ from skyfacet.science.calibration import (
     Refinement,
     SkyCircle,
     Span,
-    outside,
 )
-from skyfacet.science.calibration.antenna_sums import (
+from skyfacet.science.calibration.gains.chain import BandpassBins, Floats, flux_of
+from skyfacet.science.calibration.gains.directions import (
+    Chain,
+    Direction,
+    SurveyedSky,
+    Transient,
+)
+from skyfacet.science.calibration.gains.gain_table import SOLUTION, ChainTable
+from skyfacet.science.calibration.refinement import (
+    RefinementStatistics,
+    flag_digest,
+    following_gains,
+    refine_bandpass,
+    refine_fast_terms,
+    refine_spectrum,
+)
+from skyfacet.science.calibration.refinement.pooled_track import Pools, pooled, pooled_offset
+from skyfacet.science.calibration.refinement.statistics import VARIABLE
+from skyfacet.science.calibration.residuals.loudness import median_levels, usual_levels
+from skyfacet.science.calibration.residuals.subtraction import Block, Residuals, Subtraction
+from skyfacet.science.calibration.residuals.sweep import Singles, Swept
+from skyfacet.science.calibration.samples import (
+    SAMPLE,
+    Indices,
+    Reservoir,
+    Samples,
+    averaged,
+    draw_sample,
+    lacks_most_of,
+)
+from skyfacet.science.calibration.solving.antenna_sums import (
     FastTerms,
     SlowSums,
     UnitAntennaSums,
@@ -47,21 +76,10 @@ from skyfacet.science.calibration.antenna_sums import (
     time_blocks,
     weights_beside,
 )
-from skyfacet.science.calibration.chain import BandpassBins, Floats, flux_of
-from skyfacet.science.calibration.connections import Connections, Marks
-from skyfacet.science.calibration.directions import (
-    Chain,
-    Direction,
-    SurveyedSky,
-    Transient,
-)
-from skyfacet.science.calibration.faint_flares import may_hold_a_flare, measured_again
-from skyfacet.science.calibration.faint_lines import as_figures, find_faint_lines, find_suspects
-from skyfacet.science.calibration.flare_hosts import FlareHosts, Sightings
-from skyfacet.science.calibration.gain_sums import find_spans, weights_for_solving
-from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
-from skyfacet.science.calibration.loudness import median_levels, usual_levels
-from skyfacet.science.calibration.patches import (
+from skyfacet.science.calibration.solving.connections import Connections, Marks
+from skyfacet.science.calibration.solving.gain_sums import find_spans, weights_for_solving
+from skyfacet.science.calibration.sources import outside
+from skyfacet.science.calibration.sources.patches import (
     MARGIN,
     Candidates,
     Patch,
@@ -76,31 +94,13 @@ from skyfacet.science.calibration.patches import (
     with_neighbours_apart,
     with_new_directions,
 )
-from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
-from skyfacet.science.calibration.refinement import (
-    RefinementStatistics,
-    flag_digest,
-    following_gains,
-    refine_bandpass,
-    refine_fast_terms,
-    refine_spectrum,
-)
-from skyfacet.science.calibration.refinement.light_curves import without_flares
-from skyfacet.science.calibration.refinement.pooled_track import Pools, pooled, pooled_offset
-from skyfacet.science.calibration.refinement.statistics import VARIABLE
-from skyfacet.science.calibration.samples import (
-    SAMPLE,
-    Indices,
-    Reservoir,
-    Samples,
-    averaged,
-    draw_sample,
-    lacks_most_of,
-)
-from skyfacet.science.calibration.subtraction import Block, Residuals, Subtraction
-from skyfacet.science.calibration.sweep import Singles, Swept
-from skyfacet.science.calibration.transients import share_of_power
-from skyfacet.science.calibration.variables import clear_changes
+from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES, Pursuit
+from skyfacet.science.transients.faint_flares import may_hold_a_flare, measured_again
+from skyfacet.science.transients.faint_lines import as_figures, find_faint_lines, find_suspects
+from skyfacet.science.transients.flare_hosts import FlareHosts, Sightings
+from skyfacet.science.transients.light_curves import without_flares
+from skyfacet.science.transients.points import share_of_power
+from skyfacet.science.transients.variables import clear_changes
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import TILE_BYTES, open_gains
 from skyfacet.store import Ref, Store

@@ -15,10 +15,14 @@ from skyfacet.science.calibration import (
     Refinement,
     SolutionIntervals,
 )
-from skyfacet.science.calibration.antenna_sums import blocks_of_shard, columns_for, time_blocks
-from skyfacet.science.calibration.connections import bits_per_interval
-from skyfacet.science.calibration.gain_table import BLOCK_ROWS, BLOCK_SAMPLES, chain_dtype
+from skyfacet.science.calibration.gains.gain_table import BLOCK_ROWS, BLOCK_SAMPLES, chain_dtype
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES
+from skyfacet.science.calibration.solving.antenna_sums import (
+    blocks_of_shard,
+    columns_for,
+    time_blocks,
+)
+from skyfacet.science.calibration.solving.connections import bits_per_interval
 from skyfacet.state.gains import CHAIN_CACHE_BYTES
 
 SEARCH_BYTES = 256 * MIB

@@ -1,7 +1,7 @@
 """Regroup: copy an observation into chunks that are compact on the uv plane.
 
 `Scatter` followed by `Gather` is a shuffle. `SortLoads` does without one. The work of their units
-is in `state.regrouping`, and the terms are explained in `planning.regrouping`.
+is in `state.chunks.regrouping`, and the terms are explained in `planning.regrouping`.
 """
 
 from collections.abc import Sequence
@@ -12,9 +12,7 @@ from skyfacet.errors import DamagedError
 from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, Rewrite, RewriteUnit
 from skyfacet.planning.regrouping import RegroupPlan
 from skyfacet.state.artifacts import Manifest, Receipt
-from skyfacet.state.observations import Observations
-from skyfacet.state.records import decode, encode
-from skyfacet.state.regrouping import (
+from skyfacet.state.chunks.regrouping import (
     Regrouper,
     RegroupReceipt,
     SampleChecksum,
@@ -23,6 +21,8 @@ from skyfacet.state.regrouping import (
     sorted_chunks,
     table_pages,
 )
+from skyfacet.state.observations import Observations
+from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import folder, keys_after_end, write_document
 from skyfacet.store import Ref, Store, read
 

@@ -12,7 +12,7 @@ from skyfacet.data.noise import NoiseBounds, widest
 from skyfacet.operations.base import Dataset, Gridding, Job, PassResults, Result, Unit, Visibilities
 from skyfacet.operations.invert import Invert
 from skyfacet.operations.surveyed import with_whole_model
-from skyfacet.science.calibration.subtraction import Residuals, Subtraction
+from skyfacet.science.calibration.residuals.subtraction import Residuals, Subtraction
 from skyfacet.science.thermal_noise import image_noise, noise_sums
 from skyfacet.state.records import decode
 from skyfacet.store import Store, read

@@ -22,10 +22,10 @@ from skyfacet.operations.survey import (
     box_statistics,
     residual_statistics,
 )
-from skyfacet.science.calibration.chain import flux_of
-from skyfacet.science.calibration.gain_table import Floats, GainTable
-from skyfacet.science.calibration.outside import on_pixels
+from skyfacet.science.calibration.gains.chain import flux_of
+from skyfacet.science.calibration.gains.gain_table import Floats, GainTable
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
+from skyfacet.science.calibration.sources.outside import on_pixels
 from skyfacet.science.deconvolution import median_noise
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import (
@@ -43,9 +43,9 @@ from skyfacet.science.deconvolution.restoring import (
 )
 from skyfacet.science.noise_map import LEAST_NOISE, CleaningDepth, least_noise
 from skyfacet.state.artifacts import StoredGains
+from skyfacet.state.chunks.sources import whole_source
 from skyfacet.state.gains import open_gains
 from skyfacet.state.records import Observation
-from skyfacet.state.sources import whole_source
 from skyfacet.store import Ref, Store
 
 _MOST_TIMES = 512  # at which a subtracted source's gains are read

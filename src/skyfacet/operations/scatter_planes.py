@@ -32,12 +32,12 @@ from skyfacet.operations.base import (
 from skyfacet.operations.density import gain_table
 from skyfacet.planning.memory import DOUBLES_BYTES
 from skyfacet.planning.request import LargestChunk, OperationMemory
-from skyfacet.science.calibration.subtraction import Subtraction
-from skyfacet.state.pieces import PieceWriter, sample_bytes
+from skyfacet.science.calibration.residuals.subtraction import Subtraction
+from skyfacet.state.chunks.views import is_turned
+from skyfacet.state.cubes.pieces import PieceWriter, sample_bytes
+from skyfacet.state.cubes.scratch import ROW_BYTES, Page, Scratch, ScratchTable
 from skyfacet.state.records import PIECES, VISIBILITY_BYTES, decode, encode
-from skyfacet.state.run_keys import pieces_folder, write_document
-from skyfacet.state.scratch import ROW_BYTES, Page, Scratch, ScratchTable
-from skyfacet.state.views import is_turned
+from skyfacet.state.runs.keys import pieces_folder, write_document
 from skyfacet.store import Bytes, Ref, Store, read
 from skyfacet.transform import Layout, Subgrid
 from skyfacet.transform.rows import channels_on_grid

@@ -30,18 +30,19 @@ from skyfacet.operations.invert import ImageAndOtherSums, Invert
 from skyfacet.operations.refine import as_chain, coarse_image, sample_of
 from skyfacet.operations.solve import Solver
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
-from skyfacet.science.calibration import GainSummary, transients
-from skyfacet.science.calibration.chain import FAST_TERMS, BandpassBins, Floats
-from skyfacet.science.calibration.directions import Chain, PointSource, SurveyedSky
-from skyfacet.science.calibration.faint_flares import find_flares
-from skyfacet.science.calibration.gain_table import SOLUTION, chain_dtype
-from skyfacet.science.calibration.outside import MAX_ARTEFACT, pixels_about
-from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
+from skyfacet.science.calibration import GainSummary
+from skyfacet.science.calibration.gains.chain import FAST_TERMS, BandpassBins, Floats
+from skyfacet.science.calibration.gains.directions import Chain, PointSource, SurveyedSky
+from skyfacet.science.calibration.gains.gain_table import SOLUTION, chain_dtype
+from skyfacet.science.calibration.residuals.subtraction import Block, Subtraction
+from skyfacet.science.calibration.residuals.sweep import Swept
 from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples, averaged
-from skyfacet.science.calibration.sky_survey import survey, without_made_flares
-from skyfacet.science.calibration.sparse_flares import with_sparse_flares
-from skyfacet.science.calibration.subtraction import Block, Subtraction
-from skyfacet.science.calibration.sweep import Swept
+from skyfacet.science.calibration.sources.outside import MAX_ARTEFACT, pixels_about
+from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES, Pursuit
+from skyfacet.science.calibration.sources.sky_survey import survey, without_made_flares
+from skyfacet.science.transients import points as transients
+from skyfacet.science.transients.faint_flares import find_flares
+from skyfacet.science.transients.sparse_flares import with_sparse_flares
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.gains import TILE_BYTES
 from skyfacet.state.images import read_region

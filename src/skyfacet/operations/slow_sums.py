@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration import GainSolveSetup, Refinement
-from skyfacet.science.calibration.chain import BandpassBins, Floats
+from skyfacet.science.calibration.gains.chain import BandpassBins, Floats
 
 FEW_GAINS = 2**16
 """A bandpass with no more gains is summed by the last facet, which then waits for no other."""

@@ -44,14 +44,14 @@ from skyfacet.science.calibration import (
     SolutionIntervals,
     safeguards,
 )
-from skyfacet.science.calibration.gain_sums import (
+from skyfacet.science.calibration.residuals.subtraction import Residuals, Subtraction
+from skyfacet.science.calibration.solving.gain_sums import (
     GainShard,
     UnitGainSums,
     interval_bytes,
     term_dtype,
 )
-from skyfacet.science.calibration.stefcal import SolveStatistics, solve
-from skyfacet.science.calibration.subtraction import Residuals, Subtraction
+from skyfacet.science.calibration.solving.stefcal import SolveStatistics, solve
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.gains import intervals_per_tile
 from skyfacet.state.records import decode

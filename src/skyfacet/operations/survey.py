@@ -13,10 +13,9 @@ from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import TaylorTerms, weighted_bands
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Dataset, Facet, Input, Job, PassResults, PerFacet
-from skyfacet.science.calibration.directions import SubtractedTransient, Transient
-from skyfacet.science.calibration.patches import cosines_of
+from skyfacet.science.calibration.gains.directions import SubtractedTransient, Transient
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
-from skyfacet.science.calibration.strips import strip_pixels
+from skyfacet.science.calibration.sources.patches import cosines_of
 from skyfacet.science.deconvolution import Cleaning, ResidualStatistics, median_noise
 from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import (
@@ -29,6 +28,7 @@ from skyfacet.science.deconvolution.minor_cycles import (
     relative_slices,
 )
 from skyfacet.science.deconvolution.restoring import add_far_wings, add_point, restore
+from skyfacet.science.transients.strips import strip_pixels
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store

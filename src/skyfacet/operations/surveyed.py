@@ -6,8 +6,8 @@ import numpy as np
 
 from skyfacet.data.chunks import Chunk
 from skyfacet.operations.base import Input, Job, Unit, Visibilities
-from skyfacet.science.calibration.directions import SurveyedSky
-from skyfacet.science.calibration.sky_survey import visibilities_of
+from skyfacet.science.calibration.gains.directions import SurveyedSky
+from skyfacet.science.calibration.sources.sky_survey import visibilities_of
 from skyfacet.store import Store
 
 

@@ -15,7 +15,7 @@ from skyfacet.planning.shards import Shards
 from skyfacet.scheduler.messages import MAX_WRITING, FacetIncarnation, UnitPredictedReport, Worker
 from skyfacet.scheduler.schedule import Schedule, UnitAttempt
 from skyfacet.state.artifacts import Receipt
-from skyfacet.state.commits import MAX_RECEIPTS
+from skyfacet.state.runs.commits import MAX_RECEIPTS
 
 DENSE_UNITS_END = 0.85
 """The share of a pass by which its dense units have been handed out, if the store is the limit."""

@@ -13,7 +13,7 @@ from skyfacet.service.limits import Limits
 from skyfacet.service.server import serve_in_processes
 from skyfacet.service.traffic import reset_shared_counts
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.identity import IdentifiedStore, open_cluster_store
+from skyfacet.state.cluster.identity import IdentifiedStore, open_cluster_store
 from skyfacet.system import allocator
 from skyfacet.system.logs import NODE, log_to_stderr
 

@@ -6,9 +6,9 @@ from skyfacet import __version__
 from skyfacet.api.schemas import NodeInfo, Problem
 from skyfacet.catalog import Catalog
 from skyfacet.service import viewer
-from skyfacet.service.callers import Authenticator
+from skyfacet.service.access.callers import Authenticator
+from skyfacet.service.access.gatekeeper import Gatekeeper
 from skyfacet.service.context import BackendUrls, Context, Shared
-from skyfacet.service.gatekeeper import Gatekeeper
 from skyfacet.service.limits import Limits
 from skyfacet.service.problems import answer_errors_with_problems
 from skyfacet.service.routes import (
@@ -29,8 +29,8 @@ from skyfacet.service.routes import (
 from skyfacet.service.second_opinions import SecondOpinions
 from skyfacet.service.traffic import RequestCounters, RequestMeter
 from skyfacet.service.viewer import page
-from skyfacet.state.nodes import all_nodes
-from skyfacet.state.users import Users
+from skyfacet.state.cluster.nodes import all_nodes
+from skyfacet.state.cluster.users import Users
 from skyfacet.store import Store
 
 _PROBLEM = {"model": Problem, "description": "A refusal. Retry if it carries Retry-After."}

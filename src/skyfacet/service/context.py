@@ -6,18 +6,18 @@ from typing import Annotated, Any, TypeVar
 
 from fastapi import Depends, Request
 
+from skyfacet.admission.context import AdmissionContext
 from skyfacet.catalog import Catalog
-from skyfacet.service.admission_context import AdmissionContext
-from skyfacet.service.allowances import Allowances
-from skyfacet.service.children import ChildProcessPool
-from skyfacet.service.fencing import FencedCatalog
+from skyfacet.service.access.fencing import FencedCatalog
 from skyfacet.service.limits import Budget, Limits
+from skyfacet.service.limits.allowances import Allowances
+from skyfacet.service.limits.children import ChildProcessPool
 from skyfacet.service.listing import RunListCache, SharedListing, observations_as_json
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.deletion import Deletion
-from skyfacet.state.identity import open_cluster_store
-from skyfacet.state.pyramids import Pyramids
-from skyfacet.state.versions import FormatFencedCatalog
+from skyfacet.state.cluster.identity import open_cluster_store
+from skyfacet.state.cluster.versions import FormatFencedCatalog
+from skyfacet.state.images.pyramids import Pyramids
+from skyfacet.state.upkeep.deletion import Deletion
 from skyfacet.store import Store
 
 T = TypeVar("T")

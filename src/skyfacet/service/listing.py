@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 
-from skyfacet.service.views import observation_info, queue_position, run_status
+from skyfacet.reporting.views import observation_info, queue_position, run_status
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs

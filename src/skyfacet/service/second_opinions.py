@@ -23,7 +23,7 @@ from starlette.types import Scope
 from skyfacet.catalog import Catalog
 from skyfacet.errors import DamagedError, UnauthorisedError, UnavailableError
 from skyfacet.service.limits import REQUESTER
-from skyfacet.state.nodes import all_nodes, lease_beat, live_nodes
+from skyfacet.state.cluster.nodes import all_nodes, lease_beat, live_nodes
 from skyfacet.state.records import Node, decode, encode
 from skyfacet.store import Ref
 

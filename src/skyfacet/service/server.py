@@ -15,7 +15,7 @@ from multiprocessing.connection import wait
 import uvicorn
 from fastapi import FastAPI
 
-from skyfacet.service.connections import MAX_CONNECTIONS, Server
+from skyfacet.service.limits.connections import MAX_CONNECTIONS, Server
 
 SWITCH_SECONDS = 0.0005
 """How long a thread that plans may keep the GIL from a status call, each time that it asks."""

@@ -11,7 +11,7 @@ from starlette.types import Receive, Scope, Send
 
 from skyfacet.api.schemas import CHECKSUM_HEADER, BusyError, Checksum, GarbledError
 from skyfacet.data.chunks import LARGEST_CHUNK
-from skyfacet.service.fencing import current_sender
+from skyfacet.service.access.fencing import current_sender
 from skyfacet.service.limits import Budget
 from skyfacet.store import Bytes, checksum
 

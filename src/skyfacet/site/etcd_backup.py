@@ -26,9 +26,9 @@ from skyfacet.site.disks import Disk
 from skyfacet.site.etcd import QUOTA_BYTES, Member
 from skyfacet.site.releases import ETCDCTL
 from skyfacet.site.seats import Seats
-from skyfacet.state.nodes import LEADER, LEASE, NODES, ROSTERS
+from skyfacet.state.cluster.nodes import LEADER, LEASE, NODES, ROSTERS
+from skyfacet.state.cluster.users import Users
 from skyfacet.state.runs import Runs
-from skyfacet.state.users import Users
 from skyfacet.store.memory import MemoryStore
 
 _START_SECONDS = 120.0

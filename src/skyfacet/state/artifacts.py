@@ -18,7 +18,12 @@ from skyfacet.data.listed import ListDrawing, ListedSource
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
-from skyfacet.science.calibration.directions import Chain, Spared, SubtractedTransient, SurveyedSky
+from skyfacet.science.calibration.gains.directions import (
+    Chain,
+    Spared,
+    SubtractedTransient,
+    SurveyedSky,
+)
 from skyfacet.store import Ref
 
 ArtifactKind = Literal["image", "density", "gains", "sources", "visibilities", "planes"]
@@ -121,7 +126,7 @@ class StoredGains:
 
 class ChunkRange(NamedTuple):
     """The byte range of a stored object that holds a predicted chunk, as complex64
-    [row, channel] or in the form of `skyfacet.state.packing`.
+    [row, channel] or in the form of `skyfacet.state.predictions.packing`.
     """
 
     object: int  # its place in the `refs` of its `ChunkIndex`
@@ -152,7 +157,7 @@ class Receipt:
 
 @dataclass(frozen=True)
 class StoredPlanes:
-    """The planes of a cube, each of which has a receipt too: see `state.planes`."""
+    """The planes of a cube, each of which has a receipt too: see `state.cubes.planes`."""
 
     records: Ref  # the encoded `PlaneList`
     scattered: tuple[Ref, ...] = ()  # for each Stokes parameter, the `Scratch` that they have read

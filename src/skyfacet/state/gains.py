@@ -13,10 +13,9 @@ from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import NotFoundError
 from skyfacet.science.calibration import Flag, GainSolveSetup
-from skyfacet.science.calibration.centring import gains_for_shifted_model
-from skyfacet.science.calibration.chain import BandpassBins
-from skyfacet.science.calibration.directions import Chain
-from skyfacet.science.calibration.gain_table import (
+from skyfacet.science.calibration.gains.chain import BandpassBins
+from skyfacet.science.calibration.gains.directions import Chain
+from skyfacet.science.calibration.gains.gain_table import (
     SOLUTION,
     ChainTable,
     GainTable,
@@ -24,14 +23,15 @@ from skyfacet.science.calibration.gain_table import (
     solution_dtype,
     take_out_light_curves,
 )
-from skyfacet.science.calibration.referring import referred
+from skyfacet.science.calibration.gains.referring import referred
+from skyfacet.science.calibration.solving.centring import gains_for_shifted_model
 from skyfacet.state.artifacts import StoredGains
-from skyfacet.state.migration import flag_overflowed_gains
+from skyfacet.state.chunks.sources import WholeSource
+from skyfacet.state.chunks.window_times import as_recorded
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
-from skyfacet.state.sources import WholeSource
-from skyfacet.state.window_times import as_recorded
 from skyfacet.store import Store, read
+from skyfacet.upgrades.migration import flag_overflowed_gains
 
 TILE_BYTES = 2**20
 

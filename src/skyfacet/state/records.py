@@ -26,10 +26,10 @@ recent/ID               Run          a copy, for as long as it is among the last
 grants                  (empty)      see `room`
 standing                Standing     how the cluster has been shared of late
 users/NAME              User         see `users`
-fences/NAME/SUBJECT     (a mark)     their versions fence a user's commands: see `service.fencing`
+fences/NAME/SUBJECT     (a mark)     their versions fence a user's commands: see `fencing`
 fence-ages              (numbers)    see `fences`
 expired-fences          (a word)     and fences/NAME: see `earlier_nodes`
-allowances/NAME         (a record)   what the user has committed lately: see `service.allowances`
+allowances/NAME         (a record)   what the user has committed lately: see `allowances`
 intents/FOLDER          (empty)      a request is storing objects there: see `intents`
 deleted/FOLDER          (empty)      see `deletion`, also for `used/` and `deletions`
 trash/FOLDER            (a record)   that of a deleted thing, until its objects have gone
@@ -53,8 +53,8 @@ from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Direction, Pointing
 from skyfacet.errors import BadInputError, UnreadableError
 from skyfacet.state.artifacts import ArtifactKind
-from skyfacet.state.rules import own_rules
-from skyfacet.state.versions import FORMAT_VERSION
+from skyfacet.state.cluster.rules import own_rules
+from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.store import Bytes, Ref
 
 log = logging.getLogger(__name__)
@@ -397,7 +397,7 @@ class Run:
     rules: str = ""  # likewise: see `rules`. Those before format 5 did not say.
     provisional: bool = False  # its workflow and plans are of a sample, and are never carried out
     held: HeldResult | None = None
-    accepted_by: tuple[tuple[int, ...], ...] = ()  # the workers: see `service.clusters`
+    accepted_by: tuple[tuple[int, ...], ...] = ()  # the workers: see `admission.clusters`
     lacks_objects: bool = False  # its record was restored, and names what it has since deleted
     beginnings: int = 0  # how often it has begun again
     lacks_scratch: bool = False  # some has been found lost, and it has yet to be written again
@@ -510,7 +510,7 @@ class Run:
 
     @property
     def lacks_plan(self) -> bool:
-        """Whether a worker must plan before it can go on: see `service.planning`."""
+        """Whether a worker must plan before it can go on: see `admission.planning`."""
         return self.provisional or self.must_begin_again or self.awaits_ingest or bool(self.held)
 
     @property

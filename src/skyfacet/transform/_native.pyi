@@ -88,7 +88,7 @@ def sum_of_squares(values: NDArray[np.float32]) -> float: ...
 def encode_bits(
     values: NDArray[np.float32], step: float, widths: NDArray[np.uint8], words: NDArray[np.uint64]
 ) -> int:
-    """Write the nearest multiples of `step`, as `state/packing.py` describes.
+    """Write the nearest multiples of `step`, as `state/predictions/packing.py` describes.
 
     Returns how many words that took, or -1 if they are too few or a value is too large.
     """

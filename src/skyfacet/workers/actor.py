@@ -19,7 +19,7 @@ from skyfacet.operations.base import Job
 from skyfacet.runtime import served_by_thread_pool
 from skyfacet.runtime.shared_memory import SharedBufferAddress, copy_reply_to_shared_buffer
 from skyfacet.scheduler.messages import WorkAbandonedError, WorkerHoldings
-from skyfacet.state.probes import is_damaged, probe_store
+from skyfacet.state.upkeep.probes import is_damaged, probe_store
 from skyfacet.store import Ref, Store
 from skyfacet.store.watched import WatchedStore
 from skyfacet.system import allocator

@@ -14,9 +14,9 @@ from typing import Generic, Protocol, TypeVar
 from skyfacet.errors import DamagedError
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.state.artifacts import Receipt
-from skyfacet.state.probes import is_damaged
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Refusal, Submission
+from skyfacet.state.upkeep.probes import is_damaged
 from skyfacet.store import Ref, Store, exists
 from skyfacet.system.killable import DeadlineError, ForkServer, StoppedError
 
@@ -31,7 +31,7 @@ CHECKING_THREADS = 16
 PLAN_SECONDS, PLAN_BYTES = 3600.0, 16 * 2**30
 """The most that planning one run may take. The true run takes a tenth and a third of these."""
 
-_PLANNING = "skyfacet.service.planning"  # which only a child process imports
+_PLANNING = "skyfacet.admission.planning"  # which only a child process imports
 _PLANNERS = ForkServer(_PLANNING, "skyfacet.simulate")
 
 Wanted = Callable[[], bool]
@@ -84,7 +84,7 @@ class ReadBack:
 
 @dataclass(frozen=True)
 class MakePlans:
-    """Make the plans that a run lacks, in a child process: see `service.planning.make_plans`."""
+    """Make the plans that a run lacks, in a child process: see `admission.planning.make_plans`."""
 
     run: Run
 

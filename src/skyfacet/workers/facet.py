@@ -15,7 +15,7 @@ from skyfacet.scheduler.messages import PeerUnreachableError, WorkAbandonedError
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region, Tile, assemble, padded, read_tile, write_tile
 from skyfacet.state.runs import folder
-from skyfacet.state.saved_parts import SavedParts
+from skyfacet.state.runs.saved_parts import SavedParts
 from skyfacet.store import Bytes, Ref, Store, delete_many, write_new
 from skyfacet.transform.facets import Spread
 from skyfacet.workers.peers import MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall

@@ -39,10 +39,10 @@ from skyfacet.scheduler.messages import (
 )
 from skyfacet.scheduler.offers import Deliveries, Offers
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.checkpoints import Ledger, write_finished_checkpoint
 from skyfacet.state.images import Region
 from skyfacet.state.records import encode
-from skyfacet.state.saved_parts import SavedParts
+from skyfacet.state.runs.checkpoints import Ledger, write_finished_checkpoint
+from skyfacet.state.runs.saved_parts import SavedParts
 from skyfacet.store import Ref, Store
 from skyfacet.system.killable import StoppedError
 from skyfacet.system.machine import usable_cores

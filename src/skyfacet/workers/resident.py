@@ -13,7 +13,7 @@ from skyfacet.data.chunks import Tally
 from skyfacet.errors import SkyfacetError
 from skyfacet.operations.base import Accumulator, Reduce
 from skyfacet.scheduler.messages import WorkAbandonedError
-from skyfacet.state.checkpoints import FinishedFacet, Ledger, read_checkpoint, write_checkpoint
+from skyfacet.state.runs.checkpoints import FinishedFacet, Ledger, read_checkpoint, write_checkpoint
 from skyfacet.store import Ref, Store, mend
 from skyfacet.transform import Subgrid
 from skyfacet.workers.facet import WorkerFacet

@@ -12,11 +12,11 @@ import msgspec
 
 from skyfacet.errors import ConflictError
 from skyfacet.operations.base import Map, Rewrite
-from skyfacet.state.commits import FencedRun
+from skyfacet.state.cluster.rules import own_rules
+from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.state.records import HeldResult, QueueEntry, Run, Step, decode, encode
-from skyfacet.state.rules import own_rules
 from skyfacet.state.runs import Submission
-from skyfacet.state.versions import FORMAT_VERSION
+from skyfacet.state.runs.commits import FencedRun
 from skyfacet.store import Ref, Store, read
 from skyfacet.workflows.base import RunDocuments, SpareWantedError, Workflow
 from skyfacet.workflows.calibrate import Calibrate

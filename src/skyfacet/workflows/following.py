@@ -3,7 +3,7 @@
 With natural weights, the mean of the batches' images by their sums of weights is the image of all
 the data. Its counts are the sums of theirs, and it is committed only if they equal the seal's.
 
-A worker gives the run a new version of this workflow with each batch: see `service.following`.
+A worker gives the run a new version of this workflow with each batch: see `admission.following`.
 """
 
 from collections.abc import Mapping, Sequence

@@ -33,9 +33,9 @@ from skyfacet.science.noise_map import least_noise_in
 from skyfacet.science.pixel_spectra import PixelSpectra
 from skyfacet.science.primary_beam import BeamCorrection, beam_called
 from skyfacet.state.artifacts import Manifest, Receipt, StoredImage
+from skyfacet.state.cubes.planes import TILES, PlaneRecord, read_plane
 from skyfacet.state.images import Region, overlaps, read_region
-from skyfacet.state.pixels import block_checksums
-from skyfacet.state.planes import TILES, PlaneRecord, read_plane
+from skyfacet.state.images.pixels import block_checksums
 from skyfacet.state.records import decode, encode
 from skyfacet.store import Ref, Store, find_missing, read
 from skyfacet.workflows.base import StepHistory, Workflow

@@ -11,15 +11,15 @@ import numpy as np
 from skyfacet import store as store_contract
 from skyfacet.coordinator import loop
 from skyfacet.errors import UnavailableError
+from skyfacet.reporting import views
 from skyfacet.runtime import FencedWorker
 from skyfacet.scheduler.invert import InvertSchedule
-from skyfacet.service import views
 from skyfacet.state import predictions
-from skyfacet.state.checkpoints import Ledger
-from skyfacet.state.commits import DeposedError, FencedRun
-from skyfacet.state.identity import IdentifiedStore
+from skyfacet.state.cluster.identity import IdentifiedStore
 from skyfacet.state.observations.accepting import Accepting
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.checkpoints import Ledger
+from skyfacet.state.runs.commits import DeposedError, FencedRun
 from skyfacet.store import Bytes
 from skyfacet.workers.resident import ResidentFacet
 

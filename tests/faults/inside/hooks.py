@@ -90,10 +90,10 @@ def plan_as_if_large() -> None:
 
 def work_as_if_vast() -> None:
     """Shard every pass that has planes, accept runs by a sample, and check results on workers."""
+    from skyfacet.admission import sampling
     from skyfacet.coordinator.passes import map as map_pass
     from skyfacet.operations import slow_sums
     from skyfacet.planning import memory
-    from skyfacet.service import sampling
 
     memory.is_worth_sharding = lambda _, duties, nodes: min(duties.planes, nodes.facet_workers) > 1
     memory.term_copies = lambda _, duties, *rest: 1 + (duties.by_plane and duties.subtracting)

@@ -9,7 +9,7 @@ from skyfacet.api.schemas.images import ImageInfo
 from skyfacet.api.schemas.observations import Counts
 from skyfacet.data.planes import PlaneAxes, PlaneNames
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
-from skyfacet.science.calibration.directions import Chain, Spared, SurveyedSky
+from skyfacet.science.calibration.gains.directions import Chain, Spared, SurveyedSky
 
 
 class ManifestInfo(ResponseBody):

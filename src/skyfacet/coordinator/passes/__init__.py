@@ -18,8 +18,8 @@ from skyfacet.errors import UnavailableError
 from skyfacet.operations import operation_of
 from skyfacet.operations.base import Job, Map, PerFacet, Reduce, Rewrite
 from skyfacet.scheduler.predict import PredictSchedule
-from skyfacet.state.commits import FencedRun, StepEndedError
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.commits import FencedRun, StepEndedError
 from skyfacet.store import Store
 
 

@@ -54,10 +54,10 @@ from skyfacet.scheduler.schedule import (
     Schedule,
     UnitAttempt,
 )
-from skyfacet.state.commits import DeposedError, FencedRun, StepEndedError
-from skyfacet.state.identity import IdentifiedStore
+from skyfacet.state.cluster.identity import IdentifiedStore
 from skyfacet.state.records import LivePassProgress
-from skyfacet.state.room import Room
+from skyfacet.state.runs.commits import DeposedError, FencedRun, StepEndedError
+from skyfacet.state.space.room import Room
 from skyfacet.store import Ref, Store, exists
 from skyfacet.system.killable import ChildDiedError, ChildKilledError
 from skyfacet.workers.actor import WorkerActor

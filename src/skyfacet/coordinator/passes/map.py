@@ -21,9 +21,9 @@ from skyfacet.scheduler.messages import FacetIncarnation, WorkAbandonedError
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.scheduler.schedule import UnitAttempt
 from skyfacet.state.artifacts import Receipt, StoredImage
-from skyfacet.state.commits import FencedRun
 from skyfacet.state.predictions import predicted_objects
 from skyfacet.state.runs import Runs
+from skyfacet.state.runs.commits import FencedRun
 from skyfacet.store import Ref, exists
 from skyfacet.workers.errands import FindLosses, ObjectsOf
 from skyfacet.workers.facet_worker import FacetWorker

@@ -11,7 +11,7 @@ from skyfacet.planning import Plan
 from skyfacet.scheduler.messages import FacetIncarnation
 from skyfacet.scheduler.per_facet import FacetSchedule
 from skyfacet.state.artifacts import refs_in
-from skyfacet.state.commits import FencedRun
+from skyfacet.state.runs.commits import FencedRun
 from skyfacet.workers.facet_worker import FacetWorker, FinishedResult
 
 UNPACED_FACETS = 16

@@ -39,11 +39,11 @@ from skyfacet.scheduler.messages import FacetIncarnation, Worker
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import STORE_PAUSE, UnitAttempt
 from skyfacet.state.artifacts import StoredImage, refs_in
-from skyfacet.state.checkpoints import COPIES, Ledger
-from skyfacet.state.commits import FencedRun
+from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.records import Checkpoint
-from skyfacet.state.room import overhead_bytes
-from skyfacet.state.users import CLUSTER
+from skyfacet.state.runs.checkpoints import COPIES, Ledger
+from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.space.room import overhead_bytes
 from skyfacet.store import Ref
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder

@@ -11,8 +11,8 @@ from dataclasses import dataclass
 from functools import partial
 
 from skyfacet.errors import DamagedError, UnavailableError
-from skyfacet.state.commits import FencedRun, StepEndedError
-from skyfacet.state.room import Room
+from skyfacet.state.runs.commits import FencedRun, StepEndedError
+from skyfacet.state.space.room import Room
 
 ORPHAN_SECONDS = 15.0
 """An object that nothing has named for so long is not of a write that is about to be reported."""

@@ -1,9 +1,9 @@
-"""The loops over samples that a chain of gains needs, from transform/native/gain_loops.cpp."""
+"""The loops over samples that a chain of gains needs, from native/gain_loops.cpp."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.science.calibration.sweep import BinnedRows, Limits, RowGains, Rows, Summing
+from skyfacet.science.calibration.residuals.sweep import BinnedRows, Limits, RowGains, Rows, Summing
 
 def use_instruction_set(name: str) -> None:
     """Choose one of `transform._native.instruction_sets`. The default is the widest."""

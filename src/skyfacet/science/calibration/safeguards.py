@@ -14,7 +14,7 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration import GainSummary
-from skyfacet.science.calibration.centring import FARTHEST, MAX_SHIFT
+from skyfacet.science.calibration.solving.centring import FARTHEST, MAX_SHIFT
 from skyfacet.science.deconvolution import SIDELOBE_MARGIN
 
 SIGNIFICANT = 2.0

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
-from skyfacet.science.calibration.chain import Floats, Visibilities
+from skyfacet.science.calibration.gains.chain import Floats, Visibilities
 
 SAMPLES = 2**18
 """The most samples that are kept of short baselines, and the most of long ones."""

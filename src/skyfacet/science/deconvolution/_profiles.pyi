@@ -1,4 +1,4 @@
-"""The native arithmetic of `blends`. Its source is transform/native/profiles.cpp."""
+"""The native arithmetic of `blends`. Its source is science/deconvolution/native/profiles.cpp."""
 
 import numpy as np
 from numpy.typing import NDArray

@@ -5,7 +5,7 @@ from functools import partial
 from fastapi import APIRouter
 
 from skyfacet.api.schemas import Identifier
-from skyfacet.service.callers import Caller
+from skyfacet.service.access.callers import Caller
 from skyfacet.service.context import Shared
 
 router = APIRouter(tags=["deletion"])

@@ -10,16 +10,16 @@ from skyfacet.catalog import Catalog
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError, UnavailableError
 from skyfacet.planning import Plan
 from skyfacet.planning.memory import PROCESS_BYTES
-from skyfacet.service.callers import Caller
+from skyfacet.service.access.callers import Caller
 from skyfacet.service.context import Context, Shared
-from skyfacet.state.drains import (
+from skyfacet.state.cluster.drains import (
     all_drains,
     end_drain,
     last_drain_request,
     possible_next_leaders,
     request_drain,
 )
-from skyfacet.state.nodes import all_nodes, leader_of, live_nodes
+from skyfacet.state.cluster.nodes import all_nodes, leader_of, live_nodes
 from skyfacet.state.records import Node
 
 router = APIRouter(tags=["cluster"])

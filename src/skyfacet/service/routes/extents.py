@@ -9,10 +9,10 @@ from fastapi import APIRouter
 from fastapi.exceptions import RequestValidationError
 from pydantic import TypeAdapter, ValidationError
 
+from skyfacet.admission.inputs.extents import extent_of, listed_probes
 from skyfacet.data.selection import Selection
 from skyfacet.science.suggestion import ImagingLimits
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.extents import extent_of, listed_probes
 
 router = APIRouter(prefix="/observations", tags=["observations"])
 

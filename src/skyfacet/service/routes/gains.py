@@ -14,8 +14,8 @@ from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, Download
 from skyfacet.state.gains import for_all_times, gains_of, open_gains, read_shown_tile
-from skyfacet.state.migration import setup_of
 from skyfacet.store import Bytes
+from skyfacet.upgrades.migration import setup_of
 
 _DRAWN = 128  # antennas, and times
 

@@ -12,10 +12,10 @@ from skyfacet.api.schemas import Identifier, ResponseBody
 from skyfacet.data.chunks import FOOTPRINT, Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import ConflictError, NotFoundError
+from skyfacet.reporting.description import describe
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.description import describe
+from skyfacet.state.chunks.views import open_source
 from skyfacet.state.records import Observation, Run
-from skyfacet.state.views import open_source
 
 UV_CELLS = 256
 COVERAGE_SECONDS = 4.0

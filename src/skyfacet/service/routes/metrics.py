@@ -13,10 +13,10 @@ from skyfacet.catalog import Catalog
 from skyfacet.errors import UnavailableError
 from skyfacet.service.context import Shared
 from skyfacet.service.routes.drains import ClusterSnapshot
-from skyfacet.state.nodes import all_nodes, lease_beat
+from skyfacet.state.cluster.nodes import all_nodes, lease_beat
 from skyfacet.state.records import Run
 from skyfacet.state.runs import ACTIVE, Runs
-from skyfacet.state.scrub import last_scrub
+from skyfacet.state.upkeep.scrub import last_scrub
 from skyfacet.store import Health, Store
 
 router = APIRouter(tags=["cluster"])

@@ -6,12 +6,12 @@ from typing import Annotated
 from fastapi import APIRouter, Query, Request
 
 from skyfacet.api.schemas import LARGEST_TILE, Identifier, ImageInfo, ModelInfo, NewModel, PixelType
-from skyfacet.service.callers import Caller
+from skyfacet.reporting.views import image_info
+from skyfacet.service.access.callers import Caller
 from skyfacet.service.context import Shared
 from skyfacet.service.transfers import BINARY_REQUEST, ChecksumHeader, upload
-from skyfacet.service.views import image_info
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.quotas import Usage, record_bytes
+from skyfacet.state.space.quotas import Usage, record_bytes
 
 _TILE_RECORD_BYTES = 200  # a tile's key, size and checksum in the model's record
 

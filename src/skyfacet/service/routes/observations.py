@@ -8,6 +8,7 @@ from typing import Annotated
 from fastapi import APIRouter, Query, Request, Response
 from fastapi.concurrency import run_in_threadpool
 
+from skyfacet.admission.following.room import take_room_for_upload
 from skyfacet.api.schemas import (
     MAX_CHUNKS_AT_ONCE,
     Checksum,
@@ -24,9 +25,9 @@ from skyfacet.api.schemas import (
 from skyfacet.data.contents import Contents
 from skyfacet.data.merging import SourceFile
 from skyfacet.errors import BadInputError, ForbiddenError, NotFoundError, StoreFullError
-from skyfacet.service.callers import Caller
+from skyfacet.reporting.views import observation_info
+from skyfacet.service.access.callers import Caller
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.following_room import take_room_for_upload
 from skyfacet.service.transfers import (
     BINARY_REQUEST,
     BINARY_RESPONSE,
@@ -35,14 +36,13 @@ from skyfacet.service.transfers import (
     Download,
     upload,
 )
-from skyfacet.service.views import observation_info
-from skyfacet.state.chunk_table import ROW
+from skyfacet.state.chunks.sources import require_affordable_tally
+from skyfacet.state.chunks.table import ROW
+from skyfacet.state.cluster.users import User
 from skyfacet.state.observations import streamed_observation
-from skyfacet.state.quotas import Usage, record_bytes
+from skyfacet.state.observations.senders import RECORD_BYTES
 from skyfacet.state.records import Observation, SimulationSpec, encode
-from skyfacet.state.senders import RECORD_BYTES
-from skyfacet.state.sources import require_affordable_tally
-from skyfacet.state.users import User
+from skyfacet.state.space.quotas import Usage, record_bytes
 from skyfacet.store import Bytes
 
 _REMEMBERED_WRITERS = 1000

@@ -32,17 +32,17 @@ from skyfacet.data.planes import PlaneProduct
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata
 from skyfacet.operations.base import Input
+from skyfacet.reporting.description import describe, last_pass_of
+from skyfacet.reporting.planes import Planes
+from skyfacet.reporting.views import manifest_info, run_status
 from skyfacet.science.deconvolution.sources import SOURCE, with_columns
 from skyfacet.service import second_opinions
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.description import describe, last_pass_of
 from skyfacet.service.limits import REQUESTER
-from skyfacet.service.planes import Planes
 from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
-from skyfacet.service.views import manifest_info, run_status
 from skyfacet.state.artifacts import Manifest
-from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.views import parts_of_member
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.state.chunks.views import parts_of_member
 from skyfacet.store import Bytes, certain_damage_to, read
 
 router = APIRouter(prefix="/runs/{id}", tags=["results"])

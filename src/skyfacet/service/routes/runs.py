@@ -6,6 +6,8 @@ from typing import Annotated
 from fastapi import APIRouter, Body, Response
 from fastapi.concurrency import run_in_threadpool
 
+from skyfacet.admission import submission as admission
+from skyfacet.admission.unused_options import require_every_option_used
 from skyfacet.api.schemas import (
     Identifier,
     NewInvert,
@@ -15,12 +17,10 @@ from skyfacet.api.schemas import (
     RunStatus,
     SelfcalPlanRequest,
 )
-from skyfacet.service import admission
-from skyfacet.service.callers import Caller
+from skyfacet.reporting.views import queue_position, run_status
+from skyfacet.service.access.callers import Caller
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.unused_options import require_every_option_used
-from skyfacet.service.views import queue_position, run_status
-from skyfacet.state.users import User
+from skyfacet.state.cluster.users import User
 
 router = APIRouter(tags=["runs"])
 

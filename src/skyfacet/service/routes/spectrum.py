@@ -9,10 +9,10 @@ from fastapi import APIRouter, Query
 from skyfacet.api.schemas import SPECTRUM_PLANES, Identifier, PixelSpectrum
 from skyfacet.data.planes import MAX_PLANES, PlaneProduct
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.reporting.planes import Planes
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.planes import Planes
 from skyfacet.service.routes.results import expired_as_not_found
-from skyfacet.state.pixels import read_pixel
+from skyfacet.state.images.pixels import read_pixel
 
 READING_SECONDS = 0.5
 """After so long a request begins no further plane, however slow the store or large the tiles."""

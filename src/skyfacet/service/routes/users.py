@@ -7,11 +7,11 @@ from fastapi import APIRouter, Request
 
 from skyfacet.api.schemas import Identifier
 from skyfacet.api.user_schemas import IssuedToken, NewToken, TokenInfo, UserInfo, UserSettings
-from skyfacet.service.callers import Caller
+from skyfacet.service.access.callers import Caller
+from skyfacet.service.access.fencing import current_sender
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.fencing import current_sender
-from skyfacet.state.identity import IdentifiedStore
-from skyfacet.state.users import User
+from skyfacet.state.cluster.identity import IdentifiedStore
+from skyfacet.state.cluster.users import User
 
 router = APIRouter(tags=["users"])
 

@@ -9,8 +9,8 @@ from pydantic import Field
 from skyfacet.api.schemas import CHECKSUM_HEADER, Checksum, Identifier, Index, ResponseBody
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.errors import ConflictError, NotFoundError
+from skyfacet.reporting.planes import plane_names
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.planes import plane_names
 from skyfacet.service.routes.results import (
     Product,
     expired_as_not_found,
@@ -19,7 +19,7 @@ from skyfacet.service.routes.results import (
 )
 from skyfacet.service.transfers import BINARY_RESPONSE
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.pyramids import SIDE, Keep, NotReadyError, coarsest_level, digest_of
+from skyfacet.state.images.pyramids import SIDE, Keep, NotReadyError, coarsest_level, digest_of
 from skyfacet.state.runs import folder
 from skyfacet.store import checksum
 

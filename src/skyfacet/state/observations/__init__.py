@@ -14,7 +14,7 @@ from skyfacet.state.observations.keys import check_name
 from skyfacet.state.observations.names import Names, copy_bytes, copy_id, streamed_observation
 from skyfacet.state.observations.rows import Rows
 from skyfacet.state.observations.sealing import Sealing
-from skyfacet.state.senders import Replayer, Senders
+from skyfacet.state.observations.senders import Replayer, Senders
 from skyfacet.store import Store
 
 __all__ = [

@@ -23,16 +23,16 @@ from skyfacet.errors import (
     NotFoundError,
     UnavailableError,
 )
-from skyfacet.state import chunk_table
-from skyfacet.state.chunk_format import decode_chunk, split_chunks
-from skyfacet.state.chunk_objects import StoredChunk, locate
-from skyfacet.state.chunk_table import ROW
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks.format import decode_chunk, split_chunks
+from skyfacet.state.chunks.objects import StoredChunk, locate
+from skyfacet.state.chunks.table import ROW
+from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.state.observations.damage import Damage
 from skyfacet.state.observations.names import Names
 from skyfacet.state.observations.rows import NoLongerOpenError, Rows, probed_rows
+from skyfacet.state.observations.senders import MAX_CHUNKS, Senders
 from skyfacet.state.records import Observation, decode
-from skyfacet.state.senders import MAX_CHUNKS, Senders
-from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Bytes, Store, checksum, read, write
 
 _FLOWING_INGESTS = 1024  # that a process remembers

@@ -11,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally, tally_of
-from skyfacet.state import chunk_table
-from skyfacet.state.chunk_table import ROW, ChunkTable
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks.table import ROW, ChunkTable
 from skyfacet.state.observations.names import Names
 from skyfacet.state.observations.rows import NoLongerOpenError, Rows, size_of
 from skyfacet.state.records import Observation

@@ -6,16 +6,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 from skyfacet.catalog import Catalog
 from skyfacet.errors import DamagedError, NotFoundError, SuspectObjectError
-from skyfacet.state import chunk_table, table_recovery
-from skyfacet.state.chunk_objects import StoredChunk
-from skyfacet.state.migration import encodings
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks import table_recovery
+from skyfacet.state.chunks.objects import StoredChunk
+from skyfacet.state.chunks.sources import whole_source
 from skyfacet.state.observations.keys import stored_prefix
 from skyfacet.state.observations.names import Names
 from skyfacet.state.observations.rows import Rows
+from skyfacet.state.observations.senders import Senders
 from skyfacet.state.records import Observation, StoredPage, decode
-from skyfacet.state.senders import Senders
-from skyfacet.state.sources import whole_source
 from skyfacet.store import Ref, Store, damage_to, find_damage, find_missing, mend, opens, read
+from skyfacet.upgrades.migration import encodings
 
 _CHECKERS = 8
 

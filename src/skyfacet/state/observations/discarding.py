@@ -4,9 +4,10 @@ from contextlib import suppress
 
 from skyfacet.catalog import ABSENT, Catalog, Prefix
 from skyfacet.errors import ConflictError, DamagedError
-from skyfacet.state import chunk_table
-from skyfacet.state.chunk_objects import folder, object_keys
-from skyfacet.state.chunk_table import ChunkTable, rows_of
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks.objects import folder, object_keys
+from skyfacet.state.chunks.table import ChunkTable, rows_of
+from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.state.observations.keys import (
     deleted_key,
     last_number,
@@ -18,9 +19,8 @@ from skyfacet.state.observations.keys import (
     stored_key,
 )
 from skyfacet.state.observations.names import Names
+from skyfacet.state.observations.senders import Senders
 from skyfacet.state.records import Observation, StoredPage, decode, encode
-from skyfacet.state.senders import Senders
-from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Store, delete_many
 
 

@@ -3,8 +3,8 @@
 import re
 
 from skyfacet.errors import BadInputError
-from skyfacet.state import chunk_table
-from skyfacet.state.chunk_objects import folder
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks.objects import folder
 
 _NAME = re.compile(r"\w[\w.+-]{0,99}", re.ASCII)
 

@@ -11,11 +11,12 @@ from skyfacet.data.contents import Contents
 from skyfacet.data.merging import FileSetDescription
 from skyfacet.data.sky import Pointing, stokes_sibling_names
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
-from skyfacet.state.chunk_objects import folder
-from skyfacet.state.intents import abandon_late_objects, intent_key
-from skyfacet.state.migration import encodings
-from skyfacet.state.nodes import cluster_time
+from skyfacet.state.chunks.objects import folder
+from skyfacet.state.chunks.sources import simulation_of, whole_source
+from skyfacet.state.cluster.nodes import cluster_time
+from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.state.observations.keys import deleted_key, record_key
+from skyfacet.state.observations.senders import DeclaredFiles, SenderFiles, Senders
 from skyfacet.state.observations.source_files import SourceFiles
 from skyfacet.state.records import (
     Observation,
@@ -25,10 +26,9 @@ from skyfacet.state.records import (
     derived_id,
     encode,
 )
-from skyfacet.state.senders import DeclaredFiles, SenderFiles, Senders
-from skyfacet.state.sources import simulation_of, whole_source
-from skyfacet.state.users import CLUSTER, User
+from skyfacet.state.upkeep.intents import abandon_late_objects, intent_key
 from skyfacet.store import Store, checksum, mend, write
+from skyfacet.upgrades.migration import encodings
 
 
 def copy_bytes(source: Observation) -> int:

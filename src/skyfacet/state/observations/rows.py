@@ -16,9 +16,9 @@ from numpy.typing import NDArray
 from skyfacet.catalog import ABSENT, Catalog, Entry, Prefix, get_all
 from skyfacet.data.chunks import Tally, tally_of
 from skyfacet.errors import ConflictError, NotFoundError, UnavailableError
-from skyfacet.state import chunk_table
-from skyfacet.state.chunk_objects import StoredChunk
-from skyfacet.state.chunk_table import ChunkTable, rows_of, write_page
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks.objects import StoredChunk
+from skyfacet.state.chunks.table import ChunkTable, rows_of, write_page
 from skyfacet.state.observations.keys import (
     keys_naming,
     last_number,
@@ -34,8 +34,8 @@ from skyfacet.state.observations.keys import (
 )
 from skyfacet.state.observations.meters import Meters
 from skyfacet.state.observations.names import Names
+from skyfacet.state.observations.senders import Senders
 from skyfacet.state.records import Observation, StoredPage, decode, encode
-from skyfacet.state.senders import Senders
 from skyfacet.store import Ref, Store, delete_many, read
 
 _PROBED_ROWS = 16  # of a page, before all of it is read to see whether it is full

@@ -12,10 +12,12 @@ from numpy.typing import NDArray
 from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.data.chunks import Tally, tally_of
 from skyfacet.errors import BadInputError, ConflictError, DamagedError
-from skyfacet.state import chunk_table, table_recovery
-from skyfacet.state.chunk_objects import StoredChunk, folder, object_keys, runs_of_objects
-from skyfacet.state.chunk_table import ChunkTable, write_page
-from skyfacet.state.nodes import cluster_time
+from skyfacet.state.chunks import table as chunk_table
+from skyfacet.state.chunks import table_recovery
+from skyfacet.state.chunks.objects import StoredChunk, folder, object_keys, runs_of_objects
+from skyfacet.state.chunks.table import ChunkTable, write_page
+from skyfacet.state.cluster.nodes import cluster_time
+from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.state.observations.keys import (
     deleted_key,
     last_number,
@@ -27,9 +29,8 @@ from skyfacet.state.observations.keys import (
 )
 from skyfacet.state.observations.names import Names
 from skyfacet.state.observations.rows import NoLongerOpenError, Page, Rows, size_of
+from skyfacet.state.observations.senders import Senders
 from skyfacet.state.records import Observation, StoredPage, decode, encode
-from skyfacet.state.senders import Senders
-from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Ref, Store, checksum, damage_to, find_missing
 
 

@@ -9,8 +9,8 @@ from dataclasses import replace
 from skyfacet.catalog import Catalog
 from skyfacet.data.merging import SourceFile
 from skyfacet.errors import ConflictError
+from skyfacet.state.observations.senders import Senders
 from skyfacet.state.records import CopiedFiles, Observation, Run, decode, encode
-from skyfacet.state.senders import Senders
 
 _MOST_BYTES = 4096  # of a file's description in a copy's record, which every step of a run repeats
 

@@ -1,5 +1,5 @@
 // Floats as whole multiples of a step, each block of them in as few bits as its largest needs.
-// state/packing.py has the format.
+// state/predictions/packing.py has the format.
 
 inline uint64_t raw(double value) {
   uint64_t out;

@@ -11,7 +11,7 @@ from skyfacet.operations import OPERATIONS, ScatterPlanes
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.planning.faceting import FINE_KERNELS, accuracy_on_offer
 from skyfacet.science.common_beam import common_beam
-from skyfacet.state.pieces import sample_bytes
+from skyfacet.state.cubes.pieces import sample_bytes
 from skyfacet.state.records import PIECES
 from skyfacet.store import Ref
 from skyfacet.transform import Layout

@@ -20,9 +20,9 @@ from skyfacet.operations.base import (
 )
 from skyfacet.science.dynamic_spectra import error_of_sums, sums_at_places
 from skyfacet.state.artifacts import Receipt
-from skyfacet.state.planes import PlaneRecord
+from skyfacet.state.cubes.planes import PlaneRecord
+from skyfacet.state.cubes.scratch import SampleSums
 from skyfacet.state.records import decode, encode
-from skyfacet.state.scratch import SampleSums
 from skyfacet.store import Ref, read
 from skyfacet.workflows.base import StepHistory
 from skyfacet.workflows.cube import Scattering

@@ -22,8 +22,8 @@ from skyfacet.operations.base import (
 )
 from skyfacet.science.continuum import REACH, fit_continuum, polynomials
 from skyfacet.state.artifacts import Receipt, StoredImage
+from skyfacet.state.cubes.planes import PlaneRecord, read_plane
 from skyfacet.state.images import read_region
-from skyfacet.state.planes import PlaneRecord, read_plane
 from skyfacet.state.records import decode, encode
 from skyfacet.store import Ref, Store, read
 from skyfacet.workflows.cube.tasks import ChangePlanes, DerivedPlanes, records_of

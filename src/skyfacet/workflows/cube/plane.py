@@ -22,7 +22,7 @@ from skyfacet.planning.planner import PLANE_SLABS
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.state.artifacts import Manifest, StoredImage, refs_in
-from skyfacet.state.planes import PlaneRecord
+from skyfacet.state.cubes.planes import PlaneRecord
 from skyfacet.state.records import Observation, Step, encode
 from skyfacet.state.runs import count_mismatches
 from skyfacet.store import Ref

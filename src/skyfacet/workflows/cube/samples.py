@@ -15,8 +15,8 @@ from skyfacet.operations.in_process import UnitInStrip
 from skyfacet.planning import Plan
 from skyfacet.planning.parts import halve_until_small
 from skyfacet.planning.strays import trim_outlier_rows
-from skyfacet.state.pieces import PIECE, PieceReader, joined
-from skyfacet.state.scratch import SampleSums
+from skyfacet.state.cubes.pieces import PIECE, PieceReader, joined
+from skyfacet.state.cubes.scratch import SampleSums
 from skyfacet.workflows.cube.memory import PlaneMemory
 
 Chunks = tuple[list[Chunk], NDArray[np.void]]

@@ -34,10 +34,9 @@ from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.amplitudes import error_of_mean, peak_and_squares, size_of_image
 from skyfacet.science.common_beam import common_beam, smoothed, smoothed_peak
 from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage, StoredPlanes
-from skyfacet.state.images import read_region
-from skyfacet.state.pieces import PieceReader
-from skyfacet.state.pixels import block_checksums
-from skyfacet.state.planes import (
+from skyfacet.state.cluster.rules import own_rules
+from skyfacet.state.cubes.pieces import PieceReader
+from skyfacet.state.cubes.planes import (
     MEANS,
     PLANES,
     PlaneList,
@@ -47,10 +46,11 @@ from skyfacet.state.planes import (
     sample_mismatches,
     tiles_of_plane,
 )
+from skyfacet.state.cubes.scratch import LostPieceError, SampleSums, Scratch
+from skyfacet.state.images import read_region
+from skyfacet.state.images.pixels import block_checksums
 from skyfacet.state.records import decode, encode
-from skyfacet.state.rules import own_rules
-from skyfacet.state.run_keys import folder, pieces_folder, unfinished_folder, write_document
-from skyfacet.state.scratch import LostPieceError, SampleSums, Scratch
+from skyfacet.state.runs.keys import folder, pieces_folder, unfinished_folder, write_document
 from skyfacet.store import Bytes, Ref, Store, checksum, find_damage, read, write_new
 from skyfacet.transform import Workspace
 from skyfacet.workflows.cube.memory import FINENESSES

@@ -12,10 +12,10 @@ from skyfacet.operations import Invert
 from skyfacet.operations.base import Dataset, Operation
 from skyfacet.operations.contrast import Contrast
 from skyfacet.science.calibration import Span
-from skyfacet.science.calibration.faint_flares import CLEAR
-from skyfacet.science.calibration.faint_lines import latest_lines, spans_of
 from skyfacet.science.calibration.safeguards import Figures
 from skyfacet.science.calibration.selfcal import CONTINUUM
+from skyfacet.science.transients.faint_flares import CLEAR
+from skyfacet.science.transients.faint_lines import latest_lines, spans_of
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import gains_of
 from skyfacet.workflows.clean import Cleaner

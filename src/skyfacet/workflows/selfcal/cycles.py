@@ -7,8 +7,8 @@ from itertools import takewhile
 from skyfacet.operations import SkySurvey
 from skyfacet.operations.base import Dataset
 from skyfacet.science.calibration import safeguards
-from skyfacet.science.calibration.ridges import LEAST_LEFT
 from skyfacet.science.calibration.selfcal import FINAL
+from skyfacet.science.transients.ridges import LEAST_LEFT
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of, is_empty
 from skyfacet.workflows.selfcal import solving

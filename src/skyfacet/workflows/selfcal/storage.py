@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 from skyfacet.science.calibration.selfcal import FINAL
-from skyfacet.state.checkpoints import COPIES
+from skyfacet.state.runs.checkpoints import COPIES
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.selfcal.attempt import Attempt, Verdict
 from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalSettings

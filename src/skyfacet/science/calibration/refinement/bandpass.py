@@ -6,14 +6,13 @@ from numpy.typing import NDArray
 
 from skyfacet.data.linear import lstsq, pinv
 from skyfacet.science.calibration import Span
-from skyfacet.science.calibration.antenna_sums import SlowSums
-from skyfacet.science.calibration.chain import (
+from skyfacet.science.calibration.gains.chain import (
     BandpassBins,
     Floats,
     band_position,
     fast_basis,
 )
-from skyfacet.science.calibration.gain_table import is_usable
+from skyfacet.science.calibration.gains.gain_table import is_usable
 from skyfacet.science.calibration.refinement.newton import (
     MIN_AMPLITUDE_RATIO,
     MIN_SCALE,
@@ -22,7 +21,8 @@ from skyfacet.science.calibration.refinement.newton import (
     Complex,
 )
 from skyfacet.science.calibration.refinement.shared_amplitudes import shared_bandpass
-from skyfacet.science.calibration.shrinkage import shrink, times
+from skyfacet.science.calibration.solving.antenna_sums import SlowSums
+from skyfacet.science.calibration.solving.shrinkage import shrink, times
 
 SMOOTH_TERMS = 5
 """The terms of the polynomial in frequency that belongs to the sky, and not to the bandpass."""

@@ -5,7 +5,7 @@ from itertools import compress
 
 import numpy as np
 
-from skyfacet.science.calibration.chain import (
+from skyfacet.science.calibration.gains.chain import (
     Floats,
 )
 from skyfacet.science.calibration.refinement.newton import (
@@ -13,7 +13,7 @@ from skyfacet.science.calibration.refinement.newton import (
     Complex,
     weighted_mean,
 )
-from skyfacet.science.calibration.shrinkage import times
+from skyfacet.science.calibration.solving.shrinkage import times
 
 _MIN_REST = 0.02  # of a direction's precision: a fainter rest of the sky may be mostly artefacts
 _BandMean = tuple[Floats, Floats]  # over the band, and its precision, as [interval, antenna]

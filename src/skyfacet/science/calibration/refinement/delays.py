@@ -6,14 +6,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.science.calibration import antenna_sums as columns
-from skyfacet.science.calibration.chain import (
+from skyfacet.science.calibration.gains.chain import (
     FAST_TERMS,
     Floats,
 )
 from skyfacet.science.calibration.refinement.newton import SIGNIFICANT_SIGMAS, Complex, Step
 from skyfacet.science.calibration.refinement.variable_sky import is_mostly_outliers
-from skyfacet.science.calibration.stefcal import WEAKEST
+from skyfacet.science.calibration.solving import antenna_sums as columns
+from skyfacet.science.calibration.solving.stefcal import WEAKEST
 
 _TRIAL_DELAYS = np.linspace(-20, 20, 81)  # as the phase at the band's edge, in radians
 _NEWTON_REACH = 1.5  # of those

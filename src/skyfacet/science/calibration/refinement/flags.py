@@ -7,14 +7,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration import Flag
-from skyfacet.science.calibration.chain import (
+from skyfacet.science.calibration.gains.chain import (
     FAST_TERMS,
     Floats,
 )
 from skyfacet.science.calibration.refinement.newton import SIGNIFICANT_SIGMAS, Step, chi_squares
 from skyfacet.science.calibration.refinement.silence import find_silent
-from skyfacet.science.calibration.shrinkage import times
-from skyfacet.science.calibration.stefcal import WEAKEST
+from skyfacet.science.calibration.solving.shrinkage import times
+from skyfacet.science.calibration.solving.stefcal import WEAKEST
 
 
 def new_flags(

@@ -7,12 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.linear import pinv
-from skyfacet.science.calibration import antenna_sums as columns
-from skyfacet.science.calibration.chain import (
+from skyfacet.science.calibration.gains.chain import (
     FAST_TERMS,
     Floats,
 )
-from skyfacet.science.calibration.shrinkage import times
+from skyfacet.science.calibration.solving import antenna_sums as columns
+from skyfacet.science.calibration.solving.shrinkage import times
 
 _RIDGE = 1e-5  # keeps a fit to one or two channels solvable
 RELIABLE_VARIANCE = 0.04  # of a step across the band, below which its logarithm can be taken

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration import Flag
-from skyfacet.science.calibration.chain import Floats
+from skyfacet.science.calibration.gains.chain import Floats
 from skyfacet.science.calibration.refinement.sky_shift import (
     DISPLACING_PHASE,
     antenna_places,

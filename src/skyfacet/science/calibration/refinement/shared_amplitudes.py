@@ -13,14 +13,14 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.linear import lstsq
-from skyfacet.science.calibration.chain import BandpassBins, Floats
+from skyfacet.science.calibration.gains.chain import BandpassBins, Floats
 from skyfacet.science.calibration.refinement.newton import (
     SIGNIFICANT_SIGMAS,
     Complex,
     chi_squares,
     weighted_mean,
 )
-from skyfacet.science.calibration.shrinkage import shrink
+from skyfacet.science.calibration.solving.shrinkage import shrink
 from skyfacet.science.continuum import find_lines, polynomials
 
 _LEAST_VARIANCE = 1e-12  # of a log amplitude: an exact model leaves rounding

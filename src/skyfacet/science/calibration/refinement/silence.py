@@ -8,8 +8,8 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
-from skyfacet.science.calibration.chain import Floats
-from skyfacet.science.calibration.stefcal import WEAKEST
+from skyfacet.science.calibration.gains.chain import Floats
+from skyfacet.science.calibration.solving.stefcal import WEAKEST
 
 _FREEDOM = 2  # of a complex mean, and so the chi squared of noise
 _ALIVE = 2 * WEAKEST  # of the usual amplitude: a clear signal is then silent below `WEAKEST`

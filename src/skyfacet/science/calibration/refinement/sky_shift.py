@@ -7,18 +7,18 @@ from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.data.linear import lstsq
 from skyfacet.science.calibration import Span
-from skyfacet.science.calibration import antenna_sums as columns
-from skyfacet.science.calibration.centring import (
-    FARTHEST,
-    MAX_SHIFT,
-    MIN_EXPLAINED,
-)
-from skyfacet.science.calibration.chain import (
+from skyfacet.science.calibration.gains.chain import (
     Floats,
 )
 from skyfacet.science.calibration.refinement.newton import weighted_mean
 from skyfacet.science.calibration.refinement.turning import likeliest_shift
-from skyfacet.science.calibration.shrinkage import times
+from skyfacet.science.calibration.solving import antenna_sums as columns
+from skyfacet.science.calibration.solving.centring import (
+    FARTHEST,
+    MAX_SHIFT,
+    MIN_EXPLAINED,
+)
+from skyfacet.science.calibration.solving.shrinkage import times
 
 _SHIFT_CHI_SQUARED = 25.0
 _TURNING_SIGMAS = 2.45  # which chance passes once in 20 times

@@ -7,17 +7,17 @@ import numpy as np
 
 from skyfacet.data.linear import lstsq
 from skyfacet.science.calibration import Span
-from skyfacet.science.calibration.chain import (
+from skyfacet.science.calibration.gains.chain import (
     SPECTRUM_TERMS,
     BandpassBins,
     Floats,
     band_position,
     fast_basis,
 )
-from skyfacet.science.calibration.directions import Direction
-from skyfacet.science.calibration.extrapolation import with_only_sure_terms
-from skyfacet.science.calibration.loudness import mean_levels
+from skyfacet.science.calibration.gains.directions import Direction
+from skyfacet.science.calibration.gains.extrapolation import with_only_sure_terms
 from skyfacet.science.calibration.refinement.bandpass import smooth_part
+from skyfacet.science.calibration.residuals.loudness import mean_levels
 
 
 def following_gains(

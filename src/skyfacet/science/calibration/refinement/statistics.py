@@ -8,7 +8,7 @@ import numpy as np
 
 from skyfacet.data.linear import lstsq
 from skyfacet.science.calibration import GainSummary
-from skyfacet.science.calibration.chain import (
+from skyfacet.science.calibration.gains.chain import (
     Floats,
 )
 from skyfacet.science.calibration.refinement.newton import SIGNIFICANT_SIGMAS

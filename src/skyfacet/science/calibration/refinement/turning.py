@@ -15,7 +15,7 @@ import numpy as np
 import scipy
 
 from skyfacet.data.linear import pinv
-from skyfacet.science.calibration.chain import Floats
+from skyfacet.science.calibration.gains.chain import Floats
 
 _MODES = 16
 _TURNING_MODES = 3  # mean, slope and curve: the rest of a smooth error only repeats its two ends

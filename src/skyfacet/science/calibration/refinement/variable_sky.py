@@ -6,8 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration import Flag
-from skyfacet.science.calibration import antenna_sums as columns
-from skyfacet.science.calibration.chain import (
+from skyfacet.science.calibration.gains.chain import (
     FAST_TERMS,
     Floats,
 )
@@ -18,6 +17,7 @@ from skyfacet.science.calibration.refinement.newton import (
     chi_squares,
     weighted_mean,
 )
+from skyfacet.science.calibration.solving import antenna_sums as columns
 
 _ORDERLY = 0.5  # the coherence of phases with errors of 48 degrees
 _FLARING = 1.2  # times the brightness of most intervals

@@ -1,0 +1,1 @@
+"""From a user's request to a planned run: checking it, building its workflow and queueing it."""

@@ -1,0 +1,49 @@
+"""From a user's request to its workflow, with a module for each kind."""
+
+from skyfacet.admission.inputs import InvertInputs
+from skyfacet.admission.workflows.builder import WorkflowBuilder, duties_of
+from skyfacet.admission.workflows.clean import clean_workflow
+from skyfacet.admission.workflows.cube import cube_workflow
+from skyfacet.admission.workflows.dynspec import dynspec_workflow
+from skyfacet.admission.workflows.image import image_workflow
+from skyfacet.admission.workflows.predict import predict_workflow
+from skyfacet.admission.workflows.selfcal import selfcal_workflow
+from skyfacet.admission.workflows.solve import solve_workflow
+from skyfacet.admission.workflows.subtracted_sources import heed_subtracted_sources, watching
+from skyfacet.api.schemas import (
+    NewDynspec,
+    NewInvert,
+    NewPredict,
+    NewSelfcal,
+    NewSolve,
+)
+from skyfacet.workflows.base import Workflow
+
+
+def build_workflow(
+    builder: WorkflowBuilder, new: NewDynspec | NewInvert | NewPredict | NewSolve | NewSelfcal
+) -> Workflow:
+    builder.subtracted = getattr(new, "subtract", None)
+    if isinstance(new, NewPredict):
+        return predict_workflow(builder, new)
+    if isinstance(new, NewDynspec):
+        return dynspec_workflow(builder, new)
+    if isinstance(new, NewSolve):
+        return solve_workflow(builder, new)
+    inputs = InvertInputs(builder.context, new)
+    builder.observation = inputs.whole.observation
+    builder.warnings += inputs.warnings
+    if isinstance(new, NewSelfcal):
+        return selfcal_workflow(builder, new, inputs)
+    found = builder.find_gains(new.gains, splits_times=new.intervals_out > 1)
+    found = watching(builder, found, new)
+    gains = builder.documents.gains(found) if found else None
+    duties = duties_of(new).needing(builder.chain_size(found))
+    heed_subtracted_sources(builder, found, new)
+    if cube := cube_workflow(builder, new, inputs, duties, gains):
+        return cube
+    named = new.subtract or new.continue_from
+    model = builder.find_model(named, new) if named else None
+    if new.cleaning:
+        return clean_workflow(builder, new, inputs, duties, [new.cleaning], model, gains)[0]
+    return image_workflow(builder, new, inputs, duties, model, gains)

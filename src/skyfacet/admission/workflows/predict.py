@@ -1,0 +1,51 @@
+"""From a request for a prediction to its workflow."""
+
+from dataclasses import replace
+
+from skyfacet.admission.cancelling import kernel_for
+from skyfacet.admission.inputs import ImageData
+from skyfacet.admission.workflows.builder import WorkflowBuilder, term_count
+from skyfacet.api.schemas import (
+    NewPredict,
+)
+from skyfacet.data.selection import Selection
+from skyfacet.data.sky import same_centre
+from skyfacet.planning import ExtraPassWork
+from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.chunks.views import View
+from skyfacet.workflows import Prediction
+
+
+def data_and_model(builder: WorkflowBuilder, new: NewPredict) -> tuple[ImageData, StoredImage]:
+    observation = builder.context.observations.get(new.observation)
+    source = builder.context.source(observation)
+    whole = ImageData(observation, source)
+    asked = new.centre
+    if new.as_subtracted:
+        builder.subtracted = new.model
+        given = builder.stored_image(new.model)
+        centres = given.pointing.direction, observation.pointing.direction
+        asked = None if same_centre(*centres, given.geometry) else centres[0]
+    if centre := builder.centre_for(new.model, observation, asked):
+        view = View.choose([observation], [source], Selection(centre=centre))
+        whole = ImageData(view.observation, view, view.picks)
+    builder.observation = replace(whole.observation, selection=new.needed or Selection())
+    model = builder.find_model(new.model, flagged=True)
+    builder.observation = whole.observation
+    return whole, model
+
+
+def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
+    whole, model = data_and_model(builder, new)
+    kernel = kernel_for(builder.context.store, model, whole, new.options.accuracy)
+    duties = ExtraPassWork(subtracting=True, imaging=False, terms=term_count(model))
+    duties = replace(duties, finer_accuracy=kernel.planned)
+    is_plain = not model.terms and kernel.planned == new.options.accuracy
+    plan = builder.planner(whole.source, model.geometry, None if is_plain else duties, None)[0]
+    return Prediction(
+        data=builder.imaged(new, whole, plan, duties),
+        model=builder.documents.image("model", model),
+        accuracy=new.options.accuracy,
+        error=kernel.error,
+        brightest_chunk=kernel.brightest_chunk,
+    )

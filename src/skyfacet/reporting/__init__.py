@@ -1,0 +1,1 @@
+"""What a run's record means to its readers: its description, status, planes and cycles."""

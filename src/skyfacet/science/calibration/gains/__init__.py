@@ -1,0 +1,1 @@
+"""How gains are described and tabulated, and how a table corrects data."""

@@ -1,0 +1,1 @@
+"""From stored visibilities to residuals: correcting, subtracting and rejecting outliers."""

@@ -1,0 +1,247 @@
+"""From a stored chunk to its residual: correct it, subtract the sky, and reject outliers."""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.neighbourhoods import Region, neighbourhoods
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.science.calibration.gains.chain import Visibilities
+from skyfacet.science.calibration.gains.directions import Spared
+from skyfacet.science.calibration.gains.gain_table import (
+    BLOCK_SAMPLES,
+    ChainTable,
+    GainTable,
+    row_blocks,
+    without_flagged_rows,
+)
+from skyfacet.science.calibration.residuals.outliers import (
+    find_limits,
+    spared_limits,
+    spared_shares,
+)
+from skyfacet.science.calibration.residuals.sweep import Limits, Rows, Singles, Swept, blank_model
+
+_EARLIER_BLOCK_SAMPLES = 2**17
+_LOSSES_AT_ONCE = 2**16  # a burst can make an outlier of every sample
+
+
+class Block(NamedTuple):
+    """One block of a chunk's rows, whose outliers have their limits."""
+
+    number: int | None  # among the chunk's blocks, or None if it is of a chunk that is halved
+    sampling: Sampling
+    rows: Rows  # whose weights are 0 off the grid, but not for flagged gains
+    limits: Limits | None = None
+    medians: Singles | None = None  # [row], the `median_sizes`, if they were needed for the limits
+
+    def sweep(self) -> Swept:
+        return self.rows.sweep(self.limits)
+
+
+class Losses(NamedTuple):
+    """The samples of a chunk that lose something as outliers."""
+
+    places: NDArray[np.int32]  # their flat indices
+    shares: Singles  # that they keep of their weights in a solve
+    are_outliers: NDArray[np.bool_]  # whether they lost `least_lost` of their residuals
+
+
+class Residuals(NamedTuple):
+    """A chunk's residuals, with its stored weights except where a gain is flagged."""
+
+    chunk: Chunk
+    losses: Sequence[Losses] | None = None  # if outliers were looked for
+    rejected: float = 0.0  # samples, each by the share of its residual that was taken away
+
+    @property
+    def shares(self) -> Singles | None:
+        """The share of each sample's weight that counts in a solve, as [row, channel]."""
+        return self._in_full("shares", np.float32(1))
+
+    @property
+    def outliers(self) -> NDArray[np.bool_] | None:
+        """Which samples lost `least_lost` of their residuals, as [row, channel]."""
+        return self._in_full("are_outliers", np.False_)
+
+    def _in_full(self, name: str, usual: np.generic) -> NDArray | None:
+        if self.losses is None:
+            return None
+        out = np.full(self.chunk.sampling.shape, usual)
+        for each in self.losses:
+            out.put(each.places, getattr(each, name))
+        return out
+
+
+@dataclass(frozen=True)
+class Subtraction:
+    """The steps that turn a pass's stored chunks into residuals."""
+
+    image: ImageGeometry
+    gains: GainTable | None = None
+    outliers: float = 0.0  # the threshold of `find_limits`, or 0 to keep every sample
+    spared: tuple[Spared, ...] = ()  # where outliers are sky, which only solves leave out
+    only_outliers: bool = False  # what would be taken away is kept, and nothing else
+    least_lost: float = 0.5  # of its residual, for a sample to be listed. It changes no value
+    min_uv: float = 0.0
+    """Wavelengths. A shorter sample keeps its residual, which may be sky that the model lacks."""
+    levels_hold: bool = False  # as for `find_limits`
+    by_parts: bool = False
+    """Whether to use the rule of earlier versions, so as to find again what their runs rejected.
+
+    It compared all the samples that it was given with each other, and kept long bursts."""
+    by_sizes: bool = False
+    """Likewise for the rule that came next. It judged a row that has few neighbours by its stored
+    size alone, and took their gains to be 1."""
+    by_cut: bool = False
+    """Likewise for the next. It had smaller blocks, and neighbourhoods that did not grow."""
+    doubles: bool = False  # whether what it changes is given in double precision
+
+    def residuals(
+        self,
+        stored: Chunk,
+        model: Visibilities | None,
+        sweep: Callable[[Block], Swept] = Block.sweep,
+    ) -> Residuals:
+        """Return the corrected data minus the model.
+
+        Args:
+            stored: The chunk, whose tally the result keeps.
+            model: [row, channel], Jy. It is overwritten, unless there are outliers to look for.
+            sweep: Sweeps each block of rows, if the gains are a chain or there are outliers.
+        """
+        chain = self.gains if isinstance(self.gains, ChainTable) else None
+        chunk = stored
+        if self.doubles and (self.gains or self.outliers or model is not None):
+            chunk = stored.as_type(np.complex128)
+            model = None if model is None else model.astype(complex, copy=False)
+        chunk = self.gains.correct(chunk) if self.gains and not chain else chunk
+        if not (chain or self.outliers):
+            if model is None:
+                return Residuals(chunk)
+            chunk = chunk.with_gain_factors_applied()
+            difference = np.subtract(chunk.visibilities, model, out=model)
+            return Residuals(replace(chunk, visibilities=difference))
+
+        chunk, shape, rejected = chunk.with_gain_factors_applied(), chunk.sampling.shape, 0.0
+        sky = blank_model(shape) if model is None else model
+        blocks, good, losses = list(self._blocks(stored)), np.ones((shape[0], 2), bool), []
+        out = np.empty(shape if len(blocks) > 1 else 0, complex if self.doubles else np.complex64)
+        for number, rows, channels in blocks:
+            own = chunk.take(rows, channels)
+            gains = chain.of_rows(own.sampling) if chain else None
+            good[rows] = gains.good if gains else True
+            values, singles = (
+                own.as_type(np.complex64).visibilities,
+                np.asarray(sky[rows, channels], "c8"),
+            )
+            block = Block(
+                number, own.sampling, Rows(values, self.weights_on_grid(own), singles, gains)
+            )
+            if self.outliers:
+                block = self._with_limits(block, model is not None, stored, rows)
+            swept = sweep(block)
+            if self.doubles:  # then the sweep only finds the outliers
+                swept = swept._replace(residuals=_exact_residuals(own, sky[rows, channels], chain))
+            for down, along, shares, lost in self._reject(block, swept):
+                counted = gains.are_good[down] if gains else True
+                rejected += float(lost.sum(dtype=float, where=counted))
+                down, along = np.arange(shape[0])[rows][down], channels.start + along
+                places = (down * shape[1] + along).astype(np.int32)
+                losses.append(Losses(places, shares, lost >= self.least_lost))
+            if len(blocks) > 1:
+                out[rows, channels] = swept.residuals
+            else:
+                out = swept.residuals
+        chunk = replace(without_flagged_rows(chunk, good), visibilities=out)
+        return Residuals(chunk, losses if self.outliers else None, rejected)
+
+    def _with_limits(
+        self, block: Block, has_model: bool, stored: Chunk, rows: NDArray[np.int64] | slice
+    ) -> Block:
+        sampling = block.sampling
+        limits, medians = find_limits(
+            *(block.rows, has_model, sampling.uvw, self.outliers, sampling.times),
+            None if self.by_parts else sampling.antennas,
+            None if self.by_parts else partial(self._levels, stored, rows, sampling),
+            self.gains.expected(sampling) if isinstance(self.gains, ChainTable) else None,
+            self.levels_hold,
+        )
+        return block._replace(limits=limits, medians=medians)
+
+    def _reject(self, block: Block, swept: Swept) -> Iterator[tuple[NDArray, ...]]:
+        """Take from a block's residuals what images lose.
+
+        Yields the rows and channels of some of those samples, their shares, and how much they lose.
+        """
+        if not block.limits:
+            return
+        sampling, flat = block.sampling, swept.residuals.ravel()
+        for first in range(0, len(swept.places), _LOSSES_AT_ONCE):
+            some = slice(first, first + _LOSSES_AT_ONCE)
+            places, shares = swept.places[some], swept.shares[some]
+            rows, channels = np.divmod(places, sampling.shape[1])
+            lost = 1 - np.minimum(shares, block.limits.images[rows])
+            if self.min_uv:
+                waves = sampling.frequencies / SPEED_OF_LIGHT
+                lost *= np.hypot(*sampling.uvw[:, :2].T)[rows] * waves[channels] >= self.min_uv
+            if self.spared and sampling.times is not None:
+                where = sampling.times[rows], sampling.frequencies[channels]
+                lost *= 1 - spared_shares(flat[places], spared_limits(self.spared, *where))
+            flat[places] *= lost if self.only_outliers else 1 - lost
+            yield rows, channels, shares, lost
+        if self.only_outliers:
+            taken, flat[:] = flat[swept.places], 0
+            flat[swept.places] = taken
+
+    def _blocks(self, chunk: Chunk) -> Iterator[tuple[int | None, *Region]]:
+        """Yield the blocks of rows of each neighbourhood, which no plan can change."""
+        whole: Region = slice(None), slice(0, chunk.sampling.shape[1])
+        found = neighbourhoods(chunk.sampling, self.image, grown=not self.by_cut)
+        regions = [whole] if self.by_parts else list(found)
+        most = _EARLIER_BLOCK_SAMPLES if self.by_cut else BLOCK_SAMPLES
+        is_whole = len(regions) == 1 and (chunk.whole is None or chunk.whole.chunks > 0)
+        for rows, channels in regions:
+            count = len(chunk.sampling.uvw if isinstance(rows, slice) else rows)
+            blocks = row_blocks((count, channels.stop - channels.start), most)
+            for number, block in enumerate(blocks):
+                own = block if isinstance(rows, slice) else rows[block]
+                yield number if is_whole else None, own, channels
+
+    def weights_on_grid(self, block: Chunk) -> NDArray[np.float32]:
+        """Return [row, channel] weights that are 0 off the grid, where there is no model."""
+        sampling = block.sampling
+        reach = np.abs(sampling.uvw[:, :2]).max(axis=1) * (self.image.pixel / SPEED_OF_LIGHT)
+        if reach.max() * sampling.frequencies.max() >= 0.5:
+            return block.weights * (np.outer(reach, sampling.frequencies) < 0.5)
+        return np.broadcast_to(block.weights, sampling.shape)
+
+    def _levels(
+        self, stored: Chunk, rows: NDArray[np.int64] | slice, sampling: Sampling
+    ) -> NDArray[np.float32]:
+        """Return the levels of a block's rows, as the median antenna's gain would correct them.
+
+        That is rounded to a power of two, so that the gains' last digits decide nothing.
+        """
+        levels = stored.levels[rows].copy()
+        if self.by_sizes:
+            levels[:, 2:] = 0
+        elif self.gains and sampling.times is not None:
+            middle = sampling.frequencies[[len(sampling.frequencies) // 2]]
+            for time in np.unique(sampling.times):
+                gains = np.abs(self.gains.evaluate(np.array([time]), middle))
+                if gains.any():
+                    octaves = np.round(2 * np.log2(np.median(gains[gains > 0])))
+                    levels[sampling.times == time] /= 2**octaves
+        return levels
+
+
+def _exact_residuals(block: Chunk, model: Visibilities, chain: ChainTable | None) -> Visibilities:
+    if chain:
+        return chain.exact_residuals(block, model)
+    return np.ascontiguousarray(np.where(block.weights > 0, block.visibilities, model) - model)

@@ -1,0 +1,1 @@
+"""The few bright sources that calibration predicts by direct sums."""

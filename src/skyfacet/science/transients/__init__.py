@@ -1,0 +1,1 @@
+"""Sky that no model image can hold: flares, spectral lines and variable sources."""

@@ -1,0 +1,62 @@
+"""Which of a model's fainter sources vary, by a sample of the residuals.
+
+Cleaning and the gains each take a part of such changes, unless the source is a direction and so
+has a light curve. See journal/bugs/gains-flatten-a-variable-source.md.
+"""
+
+import numpy as np
+import scipy
+
+from skyfacet.science.calibration.gains.chain import Floats, towards
+from skyfacet.science.calibration.samples import Samples, phasors
+from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES
+from skyfacet.science.transients.faint_flares import FEWEST_BINS
+from skyfacet.science.transients.light_curves import MOST_FILLED
+from skyfacet.science.transients.points import MAX_BINS, edges_of
+
+_CLEAR = 10.0  # sigmas, of all a source's changes together
+_LEAST_VARIANCE = 2.0  # beyond that of the noise, over which it is given
+_RIDGE = 1e-3  # keeps the fit solvable where a bin cannot tell two places apart
+_AT_ONCE = 2**12  # samples
+
+
+def clear_changes(residuals: Samples, places: Floats, has_flare: bool) -> Floats:
+    """Return the rms in Jy by which each place changes with time, or 0 if that is not clear.
+
+    The places are fitted together, so that none has another's sidelobes. No change of flux shows
+    in quadrature, but noise, interference and errors of phase do, so that gives each one's noise.
+
+    Args:
+        residuals: A sample that has been `averaged`.
+        places: [place, (l, m)].
+        has_flare: Whether the search for flares has seen one. Any brief rise is then left to it.
+    """
+    distinct = np.unique(residuals["time"])
+    count = min(len(distinct), MAX_BINS, len(residuals) // (FEWEST_SAMPLES + 2 * len(places)))
+    if count < FEWEST_BINS:
+        return np.zeros(len(places))
+    bins = scipy.ndimage.value_indices(edges_of(distinct, count).searchsorted(residuals["time"]))
+    vectors = np.array([towards(*each) for each in places])
+    fits = (_fluxes(residuals[own], vectors) for own in bins.values())
+    fluxes, weights = map(np.array, zip(*fits, strict=True))
+    fluxes -= np.average(fluxes, axis=0, weights=weights)
+    powers, noises = ((weights * each**2).sum(axis=0) for each in (fluxes.real, fluxes.imag))
+    noises = np.maximum(noises, np.median(noises))
+    is_clear = powers - noises > noises * max(_CLEAR**2 / (len(bins) - 1), _LEAST_VARIANCE)
+    if has_flare:
+        rises = fluxes.real - np.median(fluxes.real, axis=0)
+        is_clear &= np.abs(rises).mean(axis=0) > MOST_FILLED * rises.max(axis=0)
+    return np.asarray(np.sqrt((powers - noises) * is_clear / weights.sum(axis=0)))
+
+
+def _fluxes(samples: Samples, vectors: Floats) -> tuple[np.ndarray, Floats]:
+    """Fit points to one bin. Return their Jy, with the quadrature as imaginary, and weights."""
+    normal, pulls = np.zeros((len(vectors),) * 2), np.zeros(len(vectors), complex)
+    for first in range(0, len(samples), _AT_ONCE):
+        some = samples[first : first + _AT_ONCE]
+        waves = phasors(some["uvw"] @ vectors.T)
+        weighted = waves.conj().T * some["weight"]
+        normal += (weighted @ waves).real
+        pulls += weighted @ some["value"]
+    inverse = np.linalg.inv(normal + _RIDGE * np.diag(normal.diagonal()))
+    return inverse @ pulls, 1 / inverse.diagonal()

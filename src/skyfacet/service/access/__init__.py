@@ -1,0 +1,1 @@
+"""Who may make a request, and whether it may still take effect."""

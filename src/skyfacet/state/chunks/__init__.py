@@ -1,0 +1,1 @@
+"""Stored visibilities: their bytes, their table, and the views through which runs read them."""

@@ -1,0 +1,1 @@
+"""What the catalog says of the cluster itself: its nodes, builds, format and users."""

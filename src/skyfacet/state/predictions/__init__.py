@@ -1,0 +1,129 @@
+"""Reading a predict's chunks back, whole or not at all, through the receipts of its units."""
+
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+
+import numpy as np
+
+from skyfacet.data.chunks import Sampling
+from skyfacet.data.parts import ChunkPart
+from skyfacet.errors import DamagedError
+from skyfacet.planning import Plan
+from skyfacet.state.artifacts import ChunkIndex, Receipt
+from skyfacet.state.predictions.packing import unpack
+from skyfacet.state.records import decode
+from skyfacet.store import Ref, Store, read
+
+_READERS = 16
+
+
+def read_index(store: Store, ref: Ref) -> ChunkIndex:
+    return decode(ChunkIndex, read(store, ref))
+
+
+def predicted_objects(receipt: Receipt, store: Store) -> list[Ref]:
+    """List a unit's index, and the objects that hold its chunks."""
+    index = receipt.index
+    return [index, *read_index(store, index).refs] if index else []
+
+
+def _chunk_objects(store: Store, index: Ref) -> tuple[Ref, ...]:
+    return read_index(store, index).refs
+
+
+def indexed_objects(
+    store: Store,
+    indices: Iterable[Ref],
+    skip_damaged: bool,
+    named_by: Callable[[Store, Ref], tuple[Ref, ...]] = _chunk_objects,
+) -> Iterator[Ref]:
+    """Yield the objects that these indices name. Several indices are read at once."""
+
+    def objects(index: Ref) -> tuple[Ref, ...]:
+        try:
+            return named_by(store, index)
+        except DamagedError:
+            if skip_damaged:
+                return ()
+            raise
+
+    unread = iter(indices)
+    with ThreadPoolExecutor(_READERS, "index") as threads:
+        while batch := list(islice(unread, 8 * _READERS)):
+            for refs in threads.map(objects, batch):
+                yield from refs
+
+
+class PredictedChunks:
+    """An index of which work units hold each predicted chunk.
+
+    A chunk that is cut into parts is absent until all are written.
+    """
+
+    def __init__(self, plan: Plan) -> None:
+        self._edges = plan.edges
+        self._places = np.empty(int(plan.chunks.max()) + 1, np.uint32)
+        self._places[plan.chunks] = np.arange(len(plan.chunks), dtype=np.uint32)
+        by_chunk = np.argsort(plan.parts["chunk"], kind="stable")
+        self._parts, self._part_places = plan.parts[by_chunk], plan.part_places[by_chunk]
+
+    def __len__(self) -> int:
+        return len(self._places)
+
+    def complete(self, units: list[int]) -> list[int]:
+        """List, in order, the chunks that are whole once these units have been written."""
+        written = np.zeros(len(self._edges) - 1, bool)
+        written[units] = True
+        by_place = written.repeat(np.diff(self._edges))
+        whole = by_place[self._places]
+        whole[self._parts["chunk"][~by_place[self._part_places]]] = False
+        return np.flatnonzero(whole).tolist()
+
+    def units(self, index: int) -> list[int]:
+        """List the work units that write some part of one predicted chunk."""
+        return sorted({self._unit_at(place) for place, _ in self._places_in_plan(index)})
+
+    def read(
+        self,
+        store: Store,
+        index: int,
+        indices: dict[int, ChunkIndex],
+        sampling: Callable[[], Sampling],
+    ) -> memoryview:
+        """Read a chunk's checksummed visibilities, as the bytes of complex64 [row, channel].
+
+        Args:
+            indices: by unit, for all of `units(index)`.
+            sampling: gives the chunk's coordinates, which are needed to put parts together.
+        """
+
+        def values_at(place: int) -> memoryview:
+            unit = self._unit_at(place)
+            found = indices[unit].ranges[place - self._edges[unit]]
+            ref = Ref(indices[unit].refs[found.object].key, found.size, found.checksum)
+            data = read(store, ref, found.start)
+            return unpack(data).data.cast("B") if found.packed else data
+
+        members = self._places_in_plan(index)
+        if members[0][1] is None:
+            return values_at(members[0][0])
+        whole = sampling()
+        out = np.empty(whole.shape, "<c8")
+        for place, part in members:
+            assert part is not None
+            rows, channels = part.select(whole)
+            out[rows, channels] = np.frombuffer(values_at(place), "<c8").reshape(len(rows), -1)
+        return out.data.cast("B")
+
+    def _places_in_plan(self, index: int) -> list[tuple[int, ChunkPart | None]]:
+        """List a chunk's places in the plan, each with the part that is there, or None if it is
+        whole.
+        """
+        own = slice(*self._parts["chunk"].searchsorted([index, index + 1]))
+        parts = map(ChunkPart.from_row, self._parts[own])
+        places = self._part_places[own].tolist()
+        return list(zip(places, parts, strict=True)) or [(int(self._places[index]), None)]
+
+    def _unit_at(self, place: int) -> int:
+        return int(self._edges.searchsorted(place, side="right")) - 1

@@ -1,0 +1,1 @@
+"""Who holds how much of the store, and how much more each may take."""

@@ -1,0 +1,1 @@
+"""Keeping the store in order: deleting, sweeping, checking and backing up."""
