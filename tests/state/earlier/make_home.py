@@ -13,6 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from unittest.mock import patch
 
+from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import (
     NewDynspec,
     NewInvert,
@@ -25,11 +26,11 @@ from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client
 from skyfacet.planning import units
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.service import admission
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_store
+from skyfacet.state.cluster.users import CLUSTER
 from tests.support.clusters import local_cluster, wait_for
 from tests.support.commands import Shell
 from tests.support.holds import Holds
@@ -105,8 +106,6 @@ def fill(folder: Path) -> None:
         geometry, holds = Simulation("standin", 1, **LONG).image, Holds(home)
         options = RunOptions(checkpoint_seconds=0.2, facets=4, subgrids=256)
         model = client.wait(client.invert("long", geometry, cleaning=Cleaning(niter=20)).id).id
-        from skyfacet.state.users import CLUSTER
-
         context = Context(cluster.catalog, open_store(home / "store"), Limits(), None)
         request = {"owner": "ann", "observation": "long", "image": geometry, "options": options}
         predict = {"owner": "ann", "observation": "short", "model": model, "options": options}
