@@ -41,14 +41,14 @@ def with_edge_point(seed: int, offsets: list[float], degrees: float) -> Case:
 
 
 def main(arguments: argparse.Namespace) -> int:
-    seeds, trials = range(arguments.first, arguments.stop), []
+    seeds, outcomes = range(arguments.first, arguments.stop), []
     cases = [with_edge_point(seed, arguments.offsets, arguments.degrees) for seed in seeds]
     with ProcessPoolExecutor(arguments.jobs) as pool:
-        for text, trial in pool.map(partial(run_case, steps=arguments.steps), cases):
+        for text, outcome in pool.map(partial(run_case, steps=arguments.steps), cases):
             print(text, flush=True)
-            trials.append(trial)
-    print(rates(trials))
-    return int(any(each.own_harms for each in trials))
+            outcomes.append(outcome)
+    print(rates(outcomes))
+    return int(any(each.trial.own_harms for each in outcomes))
 
 
 if __name__ == "__main__":

@@ -60,7 +60,7 @@ class Change(NamedTuple):
 
 @dataclass(frozen=True)
 class ChangingCase(Case):
-    """A case that may also be of the layout "cored"."""
+    """A case whose sky, weather or interference changes."""
 
     transmitters: tuple[Transmitter, ...] = ()
     change: Change | None = None
@@ -212,12 +212,6 @@ class ChangingCase(Case):
         values = super()._visibilities(source, *sampling)
         changes = self.change and source == self.sources[self.change.source]
         return values * (1 + self._shares()) if changes else values
-
-    def _places(self, dice: np.random.Generator) -> np.ndarray:
-        if self.layout != "cored":
-            return super()._places(dice)
-        spreads = np.where(np.arange(self.antennas) % 3, 0.2, 1)
-        return spreads * (dice.normal(size=(self.antennas, 2)) @ [1, 1j])
 
     def _heard(self, signal: str, sampling: Sampling, dice: np.random.Generator) -> np.ndarray:
         """Return a transmitter's [row, channel] visibilities, of about unit size."""

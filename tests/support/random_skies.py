@@ -1,7 +1,7 @@
 """Seeded random observations of known skies, by direct sum, and how near an image is to the truth.
 
 They have what the product's simulator lacks: east-west and Y-shaped arrays, few antennas, sources
-on the edge and far outside, lines and flares.
+on the edge and far outside, lines and flares, and crowded fields on large arrays.
 """
 
 import math
@@ -15,6 +15,7 @@ from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.contents import Contents, Window, band_centre_and_width
 from skyfacet.data.ordering import channel_blocks, group_rows
 from skyfacet.data.sky import HALF_POWER, SPEED_OF_LIGHT, Beam, ImageGeometry, Pointing
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import NATURAL, Weighting
 from tests.support.inline_runs import Finished, InlineService
 
@@ -26,6 +27,7 @@ NEAR_IDEAL = 1.5
 """An image with more than this many times the error that the true gains give needs better gains."""
 
 EXTRAS = "edge", "far", "line", "flare", "diffuse", "interference", "max-uv", "min-uv", "taper"
+_DIVERGED = 1.3  # times the lowest rms that a run's cycles have had
 _LATITUDE = math.radians(-30.7)
 
 
@@ -95,7 +97,7 @@ class Case:
 
     seed: int
     sources: tuple[Source, ...]
-    layout: str = "compact"  # or "east-west", or "Y"
+    layout: str = "compact"  # or "east-west", "Y" or "cored"
     antennas: int = 20
     dumps: int = 16
     channels: int = 8
@@ -161,6 +163,38 @@ class Case:
             interference=10 ** dice.uniform(1, 2.5) * ("interference" in extras),
             weighting=weighting,
             extras=extras + ("thinned",) * thinned,
+        )
+
+    @classmethod
+    def crowded(cls, seed: int) -> "Case":
+        """Draw 20 to 80 steady points on 128 to 520 antennas, with as few dumps as will do.
+
+        A third of the skies have one source that outshines the rest, and a quarter have a halo.
+        """
+        dice = np.random.default_rng([seed, 4])
+        antennas = round(128 * (520 / 128) ** dice.random() ** 2)
+        size, count = int(dice.choice([128, 128, 256])), int(dice.integers(20, 81))
+        fluxes = np.geomspace(10 ** dice.uniform(-0.3, 0.5), 0.04, count)
+        extras = ("dominant",) * (dice.random() < 1 / 3) + ("halo",) * (dice.random() < 1 / 4)
+        fluxes[0] *= 5 if "dominant" in extras else 1
+        places = dice.uniform(-1, 1, (count + 1, 2)) * (size / 2 - 10)
+        sources = [Source(*place, flux) for place, flux in zip(places, fluxes, strict=False)]
+        sources += [Source(*places[-1] / 2, fluxes[1], dice.uniform(8, 20))] * ("halo" in extras)
+        return cls(
+            seed,
+            tuple(sources),
+            str(dice.choice(["compact", "Y", "cored"])),
+            antennas,
+            max(round(50_000 / math.comb(antennas, 2)), 2),
+            4,
+            (1.45e9 * (1 - dice.choice([0.01, 0.07, 0.3])), 1.45e9),
+            dice.uniform(4, 10),
+            size,
+            degrees=float(dice.choice([4, 15, 15, 30])),
+            amplitude=float(dice.choice([0, 0.05, 0.05])),
+            steady=dice.choice([0, 0.5, 0.9]),
+            weighting=Weighting("briggs", 0) if dice.random() < 0.3 else NATURAL,
+            extras=(f"{count} points on {size} pixels", *extras),
         )
 
     def __str__(self) -> str:
@@ -231,6 +265,23 @@ class Case:
             math.hypot(*shift) * PIXEL / math.sqrt(run.beam.major * run.beam.minor),
         )
 
+    def noise_over_thermal(self, run: Finished) -> float:
+        """Return the rms of a restored image's empty sky, over that of a dirty image of the noise.
+
+        If sources fill the image, its faintest tenth counts as empty.
+        """
+        truth = self._image(self.sources, run.beam)
+        empty = truth <= max(NOISE / 3, np.quantile(truth, 0.1))
+        thermal = NOISE
+        if self.weighting != NATURAL or self.missing:
+            noise = replace(self, sources=(Source(0, 0, 0),), interference=0)
+            thermal = math.sqrt(np.mean(noise._dirty_image() ** 2))
+        return math.sqrt(np.mean((run.image - truth)[empty] ** 2)) / thermal
+
+    def _dirty_image(self) -> np.ndarray:
+        request = self.request | {"cleaning": Cleaning(niter=1, threshold=1e3)}
+        return self.service.clean(**request).image
+
     def _places(self, dice: np.random.Generator) -> np.ndarray:
         """Return the antennas' places, as east + i north."""
         numbers = np.arange(self.antennas)
@@ -238,6 +289,8 @@ class Case:
             return numbers + dice.choice([0.0, 0.4]) * dice.normal(size=self.antennas) + 0j
         if self.layout == "Y":
             return (1 + numbers // 3) ** 1.7 * np.exp(1j * (0.1 + math.tau * numbers / 3))
+        if self.layout == "cored":
+            return np.where(numbers % 3, 0.2, 1) * (dice.normal(size=(self.antennas, 2)) @ [1, 1j])
         radii = dice.uniform(0.02, 1, self.antennas) ** dice.uniform(0.5, 2)
         return radii * np.exp(2j * np.pi * dice.random(self.antennas))
 
@@ -280,6 +333,19 @@ def tracked_uvw(baselines: np.ndarray, seconds: np.ndarray, declination: float) 
     sine, cosine = math.sin(declination), math.cos(declination)
     u = x * np.sin(angles) + y * np.cos(angles)
     return np.stack([u, z * cosine - along * sine, z * sine + along * cosine], axis=-1)
+
+
+def has_diverged(run: Finished) -> bool:
+    """Return whether a run says that it diverged, or its cycles ended well above their best.
+
+    A residual below the thermal noise counts as at it, since cleaning can take it there.
+    """
+    steps = run.history.outcomes
+    cycles = [e for e in steps if e.name.startswith("model-") and e.series.isdigit()]
+    levels = [each.statistics["rms"] for each in cycles if each.data == cycles[-1].data]
+    thermal = [each.statistics.get("thermal_noise", 0) for each in steps if each.kind == "image"]
+    has_risen = bool(levels) and levels[-1] > _DIVERGED * max(min(levels), thermal[-1], NOISE)
+    return has_risen or any("diverged" in each for each in run.history.warnings)
 
 
 def harms(calibrated: Errors, cleaned: Errors) -> list[str]:
