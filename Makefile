@@ -2,8 +2,11 @@
 
 BIN := .venv/bin
 PIP := $(BIN)/python -m pip install --disable-pip-version-check --quiet --constraint constraints.txt
+CORES := $(shell env -u OMP_NUM_THREADS nproc)
+# Makes the targets that follow side by side.
+AT_ONCE = $(MAKE) --no-print-directory --jobs SIDE_BY_SIDE=yes
 # Every node starts several interpreters, which may be forbidden to cache bytecode themselves.
-COMPILE := @$(BIN)/python -m compileall -q src
+COMPILE := @$(BIN)/python -m compileall -q -j $(CORES) src
 NATIVE := $(shell find src -name '*.[ch]pp')
 PEERS := $(patsubst tests/support/%-requirements.txt,.venv/%/stamp,\
 	$(wildcard tests/support/*-requirements.txt))
@@ -22,8 +25,11 @@ FEATURES := --users 1 --imagers 1 --astronomers 2 --calibrators 1 --pushers 1 --
 	--no-operators --cubers 3 --followers 1 --mosaickers 1 --polarimetrists 1 --continuers 1
 SIMULATION ?= --faults 1000000 --jobs $(shell nproc)
 
-.PHONY: install wheel demo docs lint check test chaos simulation pins clean build-tools test-tools
+.PHONY: install wheel demo docs lint check test chaos simulation pins clean
+.PHONY: build-tools test-tools native suite
+ifndef SIDE_BY_SIDE
 .NOTPARALLEL:
+endif
 
 install: .venv/plain.stamp
 	$(COMPILE)
@@ -48,12 +54,16 @@ lint: build-tools .venv/dev.stamp
 
 check: test-tools lint
 	$(COMPILE)
-	$(BIN)/pytest --numprocesses $(shell env -u OMP_NUM_THREADS nproc) --dist worksteal --fast -q
+	$(BIN)/pytest --numprocesses $(CORES) --dist worksteal --fast -q
 	$(BIN)/python -m tests.simulation --seed 1 --faults 2000 --jobs 8
 
 # `make test TESTS=--record-slow` also rewrites tests/slow.txt, which `make check` leaves out.
-test: test-tools lint docs $(PEERS)
+test: build-tools
+	@$(AT_ONCE) test-tools .venv/dev.stamp $(PEERS)
 	$(COMPILE)
+	@$(AT_ONCE) suite lint docs
+
+suite:
 	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal --durations 10 $(TESTS)
 
 chaos: test-tools .venv/dev.stamp
@@ -98,11 +108,23 @@ $(BIN)/pip:
 	$(BIN)/python -m pip --python $(@D) install --disable-pip-version-check --quiet --requirement $<
 	@touch $@
 
-# A stamp records that the package is installed with an extra, and its native module built.
-.venv/plain.stamp: EXTRA := [zarr]
-.venv/dev.stamp: EXTRA := [dev]
-.venv/check.stamp: EXTRA := [check,zarr]
+# A stamp records that the package is installed with an extra, and its native modules built.
 .venv/%.stamp: pyproject.toml constraints.txt setup.py $(NATIVE) | $(BIN)/pip
-	$(PIP) setuptools pybind11
-	$(PIP) --no-build-isolation --editable '.$(EXTRA)'
+	@$(AT_ONCE) .venv/$*.packages native
 	@touch $@ .venv/plain.stamp
+
+.venv/plain.packages: EXTRA := [zarr]
+.venv/dev.packages: EXTRA := [dev]
+.venv/check.packages: EXTRA := [check,zarr]
+# pip would make bytecode on one core. A few packages hold files that are not meant to compile.
+.venv/%.packages: pyproject.toml .venv/builders
+	SKYFACET_WITHOUT_NATIVE=1 $(PIP) --no-compile --no-build-isolation --editable '.$(EXTRA)'
+	@$(BIN)/python -W ignore -m compileall -qq -j $(CORES) .venv/lib || true
+	@touch $@ .venv/plain.packages
+
+native: .venv/builders
+	$(BIN)/python setup.py --quiet build_ext --inplace
+
+.venv/builders: constraints.txt | $(BIN)/pip
+	$(PIP) --no-compile setuptools pybind11
+	@touch $@

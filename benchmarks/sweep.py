@@ -16,7 +16,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from skyfacet.data.chunks import Chunk, Tally
-from skyfacet.science.calibration import Calibration, GainSolveSetup, _loops
+from skyfacet.science.calibration import Calibration, GainSolveSetup, _native
 from skyfacet.science.calibration.gains.chain import BandpassBins
 from skyfacet.science.calibration.gains.directions import Direction, PointSource, UsualLevels
 from skyfacet.science.calibration.gains.gain_table import ChainTable, chain_dtype
@@ -26,7 +26,6 @@ from skyfacet.science.calibration.solving.antenna_sums import UnitAntennaSums
 from skyfacet.science.thermal_noise import noise_sums
 from skyfacet.simulate import Simulation
 from skyfacet.system.allocator import reuse_buffers
-from skyfacet.transform import _native
 from skyfacet.workers.reserve import HEAP_BYTES
 
 random = np.random.default_rng(1)
@@ -63,7 +62,7 @@ def main() -> None:
     arguments = parser.parse_args()
     threadpool_limits(1)
     reuse_buffers(HEAP_BYTES)
-    _loops.use_instruction_set(arguments.instructions or _native.instruction_sets()[-1])
+    _native.use_instruction_set(arguments.instructions or _native.instruction_sets()[-1])
     options = {name: float(value) for name, value in (each.split("=") for each in arguments.set)}
     simulation = Simulation(arguments.preset, 1, **options)
     calibration, image = Calibration("amplitude", balanced=True), simulation.image

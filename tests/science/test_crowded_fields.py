@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import scipy
 
-from skyfacet.science.deconvolution import Cleaning, _profiles, choose_minor_cycle_limits
+from skyfacet.science.deconvolution import Cleaning, _native, choose_minor_cycle_limits
 from skyfacet.science.deconvolution.blends import local_peaks
 from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import CleaningBox, convolve_with_psf
@@ -47,12 +47,12 @@ def test_the_normal_equations_are_those_of_the_drawn_profiles():
     def misfits(flat: np.ndarray) -> np.ndarray:
         image = np.zeros((16, 20))
         for shape, sign, edges in zip(flat.reshape(2, 8), signs, windows, strict=True):
-            image[slice(*edges[:2]), slice(*edges[2:])] += sign * _profiles.draw(shape, *edges)
+            image[slice(*edges[:2]), slice(*edges[2:])] += sign * _native.draw(shape, *edges)
         return (image.ravel() - values) / allowed
 
     left, slopes = misfits(shapes), scipy.optimize.approx_fprime(shapes.ravel(), misfits)
     places = np.indices((16, 20)).reshape(2, -1)
-    found = _profiles.normal_equations(shapes, signs, windows, places, values, allowed)
+    found = _native.normal_equations(shapes, signs, windows, places, values, allowed)
     assert found[0] == pytest.approx(left @ left)
     assert np.triu(found[1]) == pytest.approx(np.triu(slopes.T @ slopes), abs=0.01)
     assert found[2] == pytest.approx(left @ slopes, abs=0.05)

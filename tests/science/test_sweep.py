@@ -8,14 +8,13 @@ import pytest
 
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
-from skyfacet.science.calibration import SolutionIntervals, _loops
+from skyfacet.science.calibration import SolutionIntervals, _native
 from skyfacet.science.calibration.gains.chain import BandpassBins
 from skyfacet.science.calibration.gains.directions import Direction, PointSource
 from skyfacet.science.calibration.gains.gain_table import ChainTable, GainTable, chain_dtype
 from skyfacet.science.calibration.residuals.subtraction import Subtraction
 from skyfacet.science.calibration.residuals.sweep import BinnedRows, Limits, Rows, Summing, edges_of
 from skyfacet.science.calibration.solving.antenna_sums import SlowSums
-from skyfacet.transform import _native
 
 ROWS, ANTENNAS, BAND = 23, 7, (1e9, 1.4e9)
 RANDOM = np.random.default_rng(0)
@@ -32,9 +31,9 @@ CHANNELS = {
 
 @pytest.fixture(autouse=True, params=_native.instruction_sets())
 def _instruction_set(request):
-    _loops.use_instruction_set(request.param)
+    _native.use_instruction_set(request.param)
     yield
-    _loops.use_instruction_set(_native.instruction_sets()[-1])
+    _native.use_instruction_set(_native.instruction_sets()[-1])
 
 
 class Case:
@@ -196,7 +195,7 @@ def test_rows_may_have_any_strides_and_one_weight():
     np.testing.assert_array_equal(odd.residuals, plain.residuals)
     for each in (weights, rows.weights, rows.weights[:, ::2]):
         totals = each.sum(axis=1, dtype=float), np.count_nonzero(each, axis=1)
-        np.testing.assert_allclose(_loops.total_weights(each), totals)
+        np.testing.assert_allclose(_native.total_weights(each), totals)
 
 
 def test_the_sums_for_a_bandpass():
@@ -204,7 +203,7 @@ def test_the_sums_for_a_bandpass():
     cross, power = case.noise(ROWS, 4).astype(complex), case.rows.weights[:, :4].astype(float)
     cross, factors = cross * (power > 0), case.random.uniform(-0.2, 1, ROWS).clip(0)
     rows = BinnedRows(np.stack([cross.real, cross.imag, power], axis=-1), factors, case.pairs, bins)
-    scatter = _loops.add_to_bandpass(rows, slow.cross.view(float), slow.power, slow.misfits)
+    scatter = _native.add_to_bandpass(rows, slow.cross.view(float), slow.power, slow.misfits)
     (first, second), in_bin = np.eye(ANTENNAS)[:, case.pairs.T].swapaxes(0, 1), np.eye(9)[bins]
     wanted = (first * factors) @ cross + (second * factors) @ cross.conj()
     assert_close(slow.cross, wanted @ in_bin, 1e-12)

@@ -6,8 +6,7 @@ import pytest
 from skyfacet import reference
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
-from skyfacet.state.predictions import packing
-from skyfacet.transform import _native
+from skyfacet.state.predictions import _native, packing
 
 IMAGE = ImageGeometry(4096, 2e-5)
 CORNER = [0], [0], [1.0]

@@ -12,7 +12,7 @@ from typing import Any, Self
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from skyfacet.data._sums import sum_by_channel
+from skyfacet.data._native import sum_by_channel
 from skyfacet.data.amplitudes import Amplitudes
 from skyfacet.data.contents import MAX_ANTENNAS, Contents
 from skyfacet.data.levels import row_levels

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from skyfacet.data.contents import Window
 from skyfacet.data.sky import TOPOCENTRIC, Stokes
 from skyfacet.errors import BadInputError
-from skyfacet.transform import _native
+from skyfacet.formats import _native
 
 Samples = tuple[NDArray[np.complex64], NDArray[np.float32]]
 """Visibilities and weights, as [row, channel]. Both are 0 wherever a sample is unusable."""

@@ -14,10 +14,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data._native import sum_of_squares
 from skyfacet.data.amplitudes import Amplitudes, Evidence, ImageError, PredictedSums
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
-from skyfacet.transform._native import sum_of_squares
 from skyfacet.transform.kernel import Kernel
 
 _CHUNKS = 128  # that a pass measures, however many it has

@@ -1,4 +1,4 @@
-"""The hot loops, in C++ (see native/). Every call releases the GIL."""
+"""The transform's hot loops, in C++ (see native/). Every call releases the GIL."""
 
 from collections.abc import Sequence
 
@@ -12,13 +12,10 @@ TILE: int
 MAX_NODES: int  # samples of one track
 BLOCK: int  # steps of a ray that are stored and spread together
 MAX_DENSITY: int  # steps of a ray in one tile
-BITS_BLOCK: int  # packed numbers that share a width
-MAX_WINDOW: int  # channels that are packed together; more would save little, and cost arithmetic
 PIECES: int  # of a slab, in each of which a tap of the kernel along w is a cubic
 PHASE_TAPS: int  # of the filter along a ray, for its even and its odd inputs each
 MOST_TAPS: int  # from a node of a lattice to the cells of one axis
 LATTICE_LAYERS: int  # the most that a lattice adds to each end of a tower
-PATCH: int  # cells across the least part of the weight grid that a gridder sums or sends
 ROW_TERMS: int  # of the polynomial that gives a tap of the kernel along a ray
 
 def instruction_sets() -> list[str]:
@@ -28,98 +25,7 @@ def use_instruction_set(name: str) -> None: ...
 def phasors(turns: NDArray[np.floating], scale: float = 1.0) -> NDArray[np.complex128]:
     """exp(2 pi i scale turns)."""
 
-def read_stretches(
-    file: int, offsets: NDArray[np.int64], sizes: NDArray[np.int64], out: NDArray[np.uint8]
-) -> int:
-    """Fill the start of each row of `out` with `sizes[row]` bytes from `offsets[row]` in a file.
-
-    Returns 0, or an `errno`, or -1 if the file ends too soon.
-    """
-
-def form_stokes(
-    data: NDArray[np.complex64],
-    weights: NDArray[np.float32],
-    flags: NDArray[np.bool_],
-    excluded: NDArray[np.bool_],
-    first: int,
-    second: int,
-    sign: float,
-    turned: bool,
-    stokes: NDArray[np.complex64],
-    weight: NDArray[np.float32],
-) -> None:
-    """Do the work of `formats.correlations.CorrelationPair.reduce`, in one sweep.
-
-    `turned` says that the factor is -i, and not 1.
-    """
-
-def clean_peaks(
-    residual: NDArray[np.float32],
-    psf: NDArray[np.float32],
-    allowed: NDArray[np.bool_],
-    level: float,
-    gain: float,
-    iterations: int,
-    negative: bool,
-    slope_weight: float,
-    components: NDArray[np.float32],
-) -> int:
-    """Move peaks above `level` from `residual` to `components`, and return how many were moved.
-
-    Both are [term, y, x], and `psf` is [term, term, y, x]. A pixel's squared height is that of its
-    first term, plus `slope_weight` times those of the others.
-    """
-
-def pack(
-    values: NDArray[np.complex64],
-    basis: NDArray[np.float32],
-    step: float,
-    out: NDArray[np.complex64],
-) -> tuple[float, float, float, float]:
-    """Project [row, channel] values on a [channel, term] basis, into [window, term, row].
-
-    The coefficients are rounded to multiples of `step`, which is a power of two.
-
-    Returns the sum and the greatest of the values' squared moduli, and then the same two of the
-    differences between the values and what `unpack` would give.
-    """
-
-def sum_of_squares(values: NDArray[np.float32]) -> float: ...
-def encode_bits(
-    values: NDArray[np.float32], step: float, widths: NDArray[np.uint8], words: NDArray[np.uint64]
-) -> int:
-    """Write the nearest multiples of `step`, as `state/predictions/packing.py` describes.
-
-    Returns how many words that took, or -1 if they are too few or a value is too large.
-    """
-
-def decode_bits(
-    widths: NDArray[np.uint8], words: NDArray[np.uint64], step: float, out: NDArray[np.float32]
-) -> None: ...
-def unpack(
-    coefficients: NDArray[np.complex64], basis: NDArray[np.float32], out: NDArray[np.complex64]
-) -> None: ...
 def all_finite(values: NDArray[np.float32]) -> bool: ...
-def add_weights(
-    uvw: NDArray[np.float64],
-    per_metre: NDArray[np.float64],
-    weights: NDArray[np.float32],
-    cells: int,
-    slots: NDArray[np.int32],
-    numbers: NDArray[np.int32],
-    sums: NDArray[np.float64],
-    used: int,
-    first: int,
-) -> list[int]:
-    """Add each weight to its cell of a `PagedGrid` whose pages are patches, from sample `first` on.
-
-    Patch (y, x) has the number 1 + y * (patches along u) + x, and is sums[slots[number]]. One that
-    is new takes the slot `used`, and its number goes to `numbers`. Slot 0 is scratch.
-
-    Returns how many slots are now used, and the sample at which it stopped. That is before the
-    last only if it wants more slots.
-    """
-
 def widen(
     visibilities: NDArray[np.complex64],
     weights: NDArray[np.float32],
@@ -157,32 +63,6 @@ def scratch_bytes(
     slabs: int,
 ) -> int:
     """What `Tracks.grid` and `Tracks.degrid` need, for an image of this width and height."""
-
-class PagedGrid:
-    """A grid over v >= 0, `cells` wide and half as high, in square pages of `side` cells.
-
-    A sample is mirrored into v >= 0, and lies at x = u per_metre + cells / 2, y = v per_metre.
-    Its page has the number by_y[y // side] + by_x[x // side], and its cells are in rows.
-    Samples outside the grid are passed over. Weights are [row, channel] or [row, 1].
-    Page p is pool[slots[p] - 1], or is absent if slots[p] is 0. For one thread at a time.
-    """
-
-    def __init__(
-        self, by_y: NDArray[np.intp], by_x: NDArray[np.intp], side: int, cells: int
-    ) -> None: ...
-    def scale(
-        self,
-        uvw: NDArray[np.float64],
-        per_metre: NDArray[np.float64],
-        weights: NDArray[np.float32],
-        slots: NDArray[np.int32],
-        pool: NDArray[np.float32],
-        out: NDArray[np.float32],
-    ) -> NDArray[np.int64]:
-        """Set out[row, channel] to its weight times its cell, where that is present.
-
-        It returns what `pages` would.
-        """
 
 class Screen:
     """z[y, x] = scale (1 - n) - offset, where n = sqrt(1 - y_squared[y] - x_squared[x])."""

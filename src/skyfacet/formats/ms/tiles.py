@@ -19,9 +19,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
+from skyfacet.formats import _native
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.ms.tables import Table
-from skyfacet.transform import _native
 
 MIN_CHANNELS = 128
 """The fewest contiguous channels for which reading a file directly is quicker than casacore."""

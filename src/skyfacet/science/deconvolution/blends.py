@@ -15,7 +15,7 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
-from skyfacet.science.deconvolution import _profiles
+from skyfacet.science.deconvolution import _native
 from skyfacet.science.deconvolution.minor_cycles import Region
 
 Floats = NDArray[np.float64]
@@ -63,7 +63,7 @@ class _Profile(NamedTuple):
 
     def drawn(self) -> Floats:
         """Return its heights in its window, without their sign."""
-        return _profiles.draw(self.shape, *self.edges)
+        return _native.draw(self.shape, *self.edges)
 
 
 def fit_group(
@@ -237,13 +237,13 @@ def _fit(
     )
     given = signs, windows, places, values, allowed
     shapes, damping = np.array([each.shape for each in start]), 1.0
-    cost, curvature, gradient = _profiles.normal_equations(shapes, *given)
+    cost, curvature, gradient = _native.normal_equations(shapes, *given)
     for _ in range(_MAX_STEPS):
         damped = curvature.copy()
         damped.flat[:: shapes.size + 1] += damping
         step = scipy.linalg.lapack.dposv(damped.T, gradient, lower=True, overwrite_a=True)[1]
         trial = shapes - step.reshape(shapes.shape)
-        found = _profiles.normal_equations(trial, *given)
+        found = _native.normal_equations(trial, *given)
         gained = 1 - found[0] / (cost or math.nan)
         damping *= 0.2 if gained > 0 else 10
         if gained > 0:

@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.science.weighting import Weighting
+from skyfacet.science.weighting._native import PATCH, add_weights
 from skyfacet.science.weighting.weight_grid import WeightGrid, selected_weights
-from skyfacet.transform._native import PATCH, add_weights
 
 _MORE_PATCHES = 256  # beyond a quarter more, whenever a unit has too few
 

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.weighting import Weighting
-from skyfacet.transform._native import PATCH, PagedGrid
+from skyfacet.science.weighting._native import PATCH, PagedGrid
 
 PADDING = 1.2
 

@@ -32,9 +32,10 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data._native import sum_of_squares
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
-from skyfacet.transform import _native
+from skyfacet.state.predictions import _native
 
 ERROR_SHARE = 0.4
 """Of a run's accuracy, that packing may use. Every plan keeps half of it as a margin."""
@@ -74,7 +75,7 @@ def pack(values: NDArray[np.complex64], cycles: float, accuracy: float) -> NDArr
         accuracy: The run's relative error, in the L2 norm and at the peak.
     """
     values, tolerance = np.ascontiguousarray(values), ERROR_SHARE * accuracy
-    power = _native.sum_of_squares(values.view(np.float32))
+    power = sum_of_squares(values.view(np.float32))
     if not (values.size and power < _LARGEST_POWER):  # which also catches what is not a number
         return None
     # Rounding moves a visibility by less than a step, which is within the tolerance of any norm.

@@ -2,14 +2,6 @@
 // algorithm, with no shuffles. Stores are what limits it, so it takes few passes of large radices,
 // and the first and last passes read and write the caller's arrays directly.
 
-// Calls `visit` with each of 0 to Count - 1, as a constant.
-template <int Count, int First = 0, typename Visit>
-inline __attribute__((always_inline)) void each_constant(Visit visit) {
-  if constexpr (First < Count) visit(std::integral_constant<int, First>()), each_constant<Count, First + 1>(visit);
-}
-
-#define INLINE_LAMBDA __attribute__((always_inline))
-
 // x[k] becomes sum_j x[j] exp(2 pi i j k / Radix).
 template <int Radix>
 inline __attribute__((always_inline)) void butterfly(Part (&x)[Radix]) {

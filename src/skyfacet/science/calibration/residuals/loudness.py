@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.levels import row_medians
-from skyfacet.science.calibration import _loops
+from skyfacet.science.calibration import _native
 from skyfacet.science.calibration.gains.chain import Floats, Visibilities
 from skyfacet.science.calibration.gains.directions import UsualLevels
 
@@ -47,7 +47,7 @@ def median_sizes(residuals: Visibilities, weights: NDArray[np.float32]) -> NDArr
 
 def levels_of(medians: NDArray[np.float32], weights: NDArray[np.float32]) -> Floats:
     """Return the [row, 2] levels of rows that have these `median_sizes` and weights."""
-    totals, counts = _loops.total_weights(weights)
+    totals, counts = _native.total_weights(weights)
     mean = totals / counts.clip(1)
     return np.column_stack([medians, medians / np.sqrt(mean.clip(1e-300))])
 

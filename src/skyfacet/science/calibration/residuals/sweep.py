@@ -5,7 +5,7 @@
 as in `chain`. It then weighs each residual against its row's limit, and makes the sums of
 `antenna_sums`. The limits come from the medians of all the rows, which need only every so-manieth
 channel. So a `glimpse` of those comes first, and nothing else is worked out twice. The loops are in
-science/calibration/native/sweep.hpp, and read the fields of these records by name.
+science/calibration/native/loops.hpp, and read the fields of these records by name.
 """
 
 from dataclasses import dataclass
@@ -15,7 +15,7 @@ from typing import NamedTuple, Self
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.science.calibration import _loops
+from skyfacet.science.calibration import _native
 from skyfacet.science.calibration.gains.chain import Floats, Visibilities
 from skyfacet.science.calibration.residuals.loudness import median_step
 
@@ -132,7 +132,7 @@ class Rows:
     gains: RowGains | None = None
 
     def sweep(self, limits: Limits | None = None, summing: Summing | None = None) -> Swept:
-        residuals, places, shares, sums = _loops.sweep(self, self.gains, limits, summing)
+        residuals, places, shares, sums = _native.sweep(self, self.gains, limits, summing)
         return Swept(residuals, places, shares, RowSums(*sums) if summing else None)
 
     @cached_property

@@ -20,7 +20,7 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
-from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals, Span, _loops
+from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals, Span, _native
 from skyfacet.science.calibration.gains.chain import (
     FAST_TERMS,
     SPECTRUM_TERMS,
@@ -298,7 +298,7 @@ class UnitAntennaSums:
         else:
             binned = np.zeros((len(shared), 2, DELAY_BINS), np.float32)
             own = rows.gains.good, parts, shared.astype(float), binned
-            self._open[place] = _OpenRows(sampling, *own, _loops.total_weights(heard)[0], levels)
+            self._open[place] = _OpenRows(sampling, *own, _native.total_weights(heard)[0], levels)
         by_delay[..., 0] += by_delay[..., 2]
         for run, delay in enumerate(channels.delays):
             self._open[place].binned[..., delay] += by_delay[:, run, :2]
@@ -309,7 +309,7 @@ class UnitAntennaSums:
             factors = used * self._balance(shared)
             in_bins = BinnedRows(by_bin, factors, rows.gains.antennas, channels.bins)
             bandpass = slow.cross.view(float), slow.power, slow.misfits
-            slow.scatter += _loops.add_to_bandpass(in_bins, *bandpass)
+            slow.scatter += _native.add_to_bandpass(in_bins, *bandpass)
         self._add_spectra(rows.gains, by_channel, channels.powers)
         return swept
 

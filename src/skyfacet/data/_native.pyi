@@ -1,6 +1,13 @@
+"""Sums over a chunk's weights and values, in C++ (see native/)."""
+
 import numpy as np
 from numpy.typing import NDArray
 
+def instruction_sets() -> list[str]:
+    """Those that this processor can run. The last is used unless another is chosen."""
+
+def use_instruction_set(name: str) -> None: ...
+def sum_of_squares(values: NDArray[np.float32]) -> float: ...
 def sum_by_channel(
     weights: NDArray[np.float32], counts: NDArray[np.int64] | None = None
 ) -> tuple[NDArray[np.float64], float]:

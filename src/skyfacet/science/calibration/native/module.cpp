@@ -1,113 +1,9 @@
-// Python's view of the loops over samples that a chain of gains needs: checks shapes, releases the GIL,
-// picks the instruction set. science/calibration/_loops.pyi documents each call.
-#include <pybind11/complex.h>
-#include <pybind11/numpy.h>
-#include <pybind11/pybind11.h>
-#include <pybind11/stl.h>
-
-#include <algorithm>
-#include <cmath>
-#include <cstdint>
-#include <cstring>
-#include <memory>
-#include <string>
-#include <vector>
-
-#if defined(__x86_64__)
-#include <immintrin.h>
-#endif
-
-namespace py = pybind11;
-
-#define INLINE inline __attribute__((always_inline))
+// Python's view of the loops over samples that a chain of gains needs. _native.pyi documents each call.
+#include "arrays.hpp"
+#include "choice.hpp"
+#include "data.hpp"
 
 namespace {
-
-using Index = py::ssize_t;
-using Single = std::complex<float>;
-using Double = std::complex<double>;
-constexpr int TERMS = 3, COLUMNS = 12;
-
-// A [row, channel] array, with its strides in floats.
-struct Samples {
-  const float* start;
-  Index row_step, step;
-};
-
-// Consecutive ranges, of channels or of points.
-struct Runs {
-  const int32_t* edges;
-  Index count;
-};
-
-// These three follow the records of sweep.py. Each is left out if its first pointer is null.
-struct Gains {
-  const double *logarithms, *basis, *offsets, *spectra, *paths, *waves;
-  const float* bandpass;
-  const int32_t *antennas, *bins;
-  const bool* inside;
-  Runs runs, points_of;
-  Index bin_count, directions, points;
-};
-struct Limits {
-  const float *scales, *caps, *factors;
-  const bool* whole_rows;
-  float kept, gone;
-};
-struct Sums {
-  float *parts, *totals, *by_bin, *by_delay, *by_channel;
-  Samples weights;
-  const float* used;
-  Runs bins, delays;
-  float scale;
-  bool with_added;
-};
-
-struct Job {
-  Index rows, channels;
-  Samples data, model, weights;
-  Gains gains;
-  Limits limits;
-  Sums sums;
-  float* residuals;
-  std::vector<int32_t>* places;
-  std::vector<float>* shares;
-};
-
-struct Loops {
-  const char* name;
-  void (*sweep)(const Job&);
-  void (*total_weights)(Samples, Index, Index, double*, double*);
-};
-
-namespace portable {
-constexpr int WIDTH = 4;
-template <typename Mask>
-INLINE bool any(Mask mask) { return mask[0] | mask[1] | mask[2] | mask[3]; }
-#include "sweep.hpp"
-constexpr Loops LOOPS{"portable", sweep, total_weights};
-}  // namespace portable
-
-#if defined(__x86_64__) && !defined(__clang__)
-#pragma GCC push_options
-#pragma GCC target("avx2,fma")
-namespace avx2 {
-constexpr int WIDTH = 8;
-INLINE bool any(__v8si mask) { return _mm256_movemask_ps((__m256)mask); }
-#include "sweep.hpp"
-constexpr Loops LOOPS{"avx2", sweep, total_weights};
-}  // namespace avx2
-#pragma GCC target("avx512f,avx512dq,avx512vl")
-namespace avx512 {
-constexpr int WIDTH = 16;
-INLINE bool any(__v16si mask) { return _mm512_movepi32_mask((__m512i)mask); }
-#include "sweep.hpp"
-constexpr Loops LOOPS{"avx512", sweep, total_weights};
-}  // namespace avx512
-#pragma GCC pop_options
-#endif
-
-#include "choice.hpp"
 
 constexpr Index ANY = -1;
 
@@ -132,7 +28,7 @@ class Fields {
   Index last_size(int axis) const { return held.back().shape(axis); }
 
   template <typename T>
-  Samples samples(const char* name, Index rows, Index channels) {
+  Plane samples(const char* name, Index rows, Index channels) {
     const T* start = array<T, py::detail::npy_api::NPY_ARRAY_ALIGNED_>(name, {rows, channels});
     return {(const float*)start, held.back().strides(0) / 4, held.back().strides(1) / 4};
   }
@@ -225,7 +121,7 @@ py::tuple sweep(py::object given_rows, py::object given_gains, py::object given_
 py::array_t<double> total_weights(py::array_t<float, py::array::forcecast | py::detail::npy_api::NPY_ARRAY_ALIGNED_> weights) {
   require_shape(weights, {ANY, ANY});
   const Index rows = weights.shape(0), n = weights.shape(1);
-  const Samples samples{weights.data(), weights.strides(0) / 4, n ? weights.strides(1) / 4 : 1};
+  const Plane samples{weights.data(), weights.strides(0) / 4, n ? weights.strides(1) / 4 : 1};
   py::array_t<double> out({Index(2), rows});
   loops->total_weights(samples, rows, n, out.mutable_data(), out.mutable_data() + rows);
   return out;
@@ -261,13 +157,10 @@ py::tuple add_to_bandpass(py::object given, Totals cross, Totals power, Totals m
 
 }  // namespace
 
-PYBIND11_MODULE(_loops, module) {
-  using namespace py::literals;
-  loops = usable().back();
-  module.def("use_instruction_set", use_instruction_set);
+PYBIND11_MODULE(_native, module) {
+  choose_loops(module);
   module.def("sweep", sweep);
   module.def("total_weights", total_weights);
-  // The totals are written, so they must never be swapped for converted copies.
   module.def("add_to_bandpass", add_to_bandpass, "rows"_a, "cross"_a.noconvert(), "power"_a.noconvert(),
              "misfits"_a.noconvert());
 }

@@ -1,10 +1,12 @@
 // One sweep along each row of a block: it applies the gains, subtracts the sky, weighs the outliers and
-// makes a refinement's sums, all while the row is in the cache. gain_loops.cpp includes this once for
-// each instruction set, in a namespace that defines WIDTH and `any`.
+// makes a refinement's sums, all while the row is in the cache.
 //
 // Gains and the directions' sky are worked out and applied in double precision. Their errors would be
 // alike in all of a baseline's samples, and not average down as the one rounding of each result does.
 
+#define INLINE inline __attribute__((always_inline))
+
+constexpr int WIDTH = VECTOR_BYTES / 4;
 typedef float Vector __attribute__((vector_size(4 * WIDTH), aligned(4)));
 typedef int32_t Integers __attribute__((vector_size(4 * WIDTH)));
 typedef double Doubles __attribute__((vector_size(4 * WIDTH), aligned(8)));
@@ -16,6 +18,16 @@ INLINE Vector& at(float* values, Index first) { return *(Vector*)(values + first
 INLINE Vector at(const float* values, Index first) { return *(const Vector*)(values + first); }
 INLINE Doubles& at(double* values, Index first) { return *(Doubles*)(values + first); }
 INLINE Doubles at(const double* values, Index first) { return *(const Doubles*)(values + first); }
+
+INLINE bool any(Integers mask) {
+#if VECTOR_BYTES == 64
+  return _mm512_movepi32_mask((__m512i)mask);
+#elif VECTOR_BYTES == 32
+  return _mm256_movemask_ps((__m256)mask);
+#else
+  return mask[0] | mask[1] | mask[2] | mask[3];
+#endif
+}
 
 INLINE float total(Vector values) {
   typedef float Four __attribute__((vector_size(16)));
@@ -194,14 +206,14 @@ class Sweep {
 
   double* copy(const double* values) { return std::copy_n(values, n, blank<double>(n)) - n; }
 
-  void load(const Samples& samples, float* __restrict out) const {
+  void load(const Plane& samples, float* __restrict out) const {
     const float* __restrict from = samples.start + row * samples.row_step;
     const Index step = samples.step, count = n;
     if (step == 1) std::copy_n(from, count, out);
     else for (Index c = 0; c < count; ++c) out[c] = from[step * c];
   }
 
-  void load(const Samples& samples, Line out) const {
+  void load(const Plane& samples, Line out) const {
     const float* __restrict from = samples.start + row * samples.row_step;
     const Index count = n;
     const auto with_step = [&](auto step) {
@@ -222,7 +234,7 @@ class Sweep {
     const auto fetch = [=](const float* start, Index step) {
       for (Index k = 0; k < HALF; k += 8) __builtin_prefetch(start + (c + k) * step, 0, 2);
     };
-    for (const Samples* each : {&job.data, &job.model, &job.weights})
+    for (const Plane* each : {&job.data, &job.model, &job.weights})
       fetch(each->start + (row + 1) * each->row_step, each->step);
     fetch(job.residuals + 2 * n * row, 2);
   }
@@ -430,7 +442,7 @@ class Sweep {
 
 void sweep(const Job& job) { Sweep(job).run(); }
 
-void total_weights(Samples weights, Index rows, Index channels, double* totals, double* counts) {
+void total_weights(Plane weights, Index rows, Index channels, double* totals, double* counts) {
   for (Index row = 0; row < rows; ++row) {
     const float* own = weights.start + row * weights.row_step;
     Doubles sums[2] = {};
@@ -447,3 +459,5 @@ void total_weights(Samples weights, Index rows, Index channels, double* totals, 
     totals[row] = sum, counts[row] = count;
   }
 }
+
+constexpr Loops LOOPS{sweep, total_weights};

@@ -1,13 +1,14 @@
-"""The loops over samples that a chain of gains needs, from native/gain_loops.cpp."""
+"""The loops over samples that a chain of gains needs, in C++ (see native/)."""
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration.residuals.sweep import BinnedRows, Limits, RowGains, Rows, Summing
 
-def use_instruction_set(name: str) -> None:
-    """Choose one of `transform._native.instruction_sets`. The default is the widest."""
+def instruction_sets() -> list[str]:
+    """Those that this processor can run. The last is used unless another is chosen."""
 
+def use_instruction_set(name: str) -> None: ...
 def sweep(
     rows: Rows, gains: RowGains | None, limits: Limits | None, summing: Summing | None, /
 ) -> tuple[

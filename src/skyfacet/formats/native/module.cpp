@@ -1,4 +1,11 @@
-// The two hot loops of reading a Measurement Set. formats/ has the rest.
+// The two hot loops of reading a Measurement Set. _native.pyi documents each call.
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "arrays.hpp"
+
+namespace {
 
 // Fills each row of `out` from the file, with its own number of bytes from its own offset.
 // Returns 0, or an errno, or -1 if the file ends too soon.
@@ -57,4 +64,12 @@ void form_stokes(Packed<std::complex<float>> data, Packed<float> weights, Packed
       out_weight[at] = kept_if(usable, least);
     }
   }
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  module.def("read_stretches", read_stretches, "file"_a, "offsets"_a, "sizes"_a, "out"_a.noconvert());
+  module.def("form_stokes", form_stokes, "data"_a, "weights"_a, "flags"_a, "excluded"_a, "first"_a, "second"_a,
+             "sign"_a, "turned"_a, "stokes"_a.noconvert(), "weight"_a.noconvert());
 }

@@ -1,8 +1,13 @@
 // Walks samples over the cells of the weight grid, of which only some square pages are in memory.
-// Included by module.cpp, after its array types.
+// _native.pyi documents each call.
 //
 // A row's channels lie on a line, so they come in runs that share a page, and only the ends of each
 // run need to be looked up.
+#include "arrays.hpp"
+#include "choice.hpp"
+#include "data.hpp"
+
+namespace {
 
 class PagedGrid {
  public:
@@ -120,4 +125,17 @@ std::array<int64_t, 2> add_weights(Packed<double> uvw, Packed<double> per_metre,
   py::gil_scoped_release release;
   const int64_t stop = loops->add_weights(patches, uvw.data(), scales.data(), channels, rows, first);
   return {patches.used, stop};
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  choose_loops(module);
+  module.attr("PATCH") = Patches::SIDE;
+  module.def("add_weights", add_weights, "uvw"_a, "per_metre"_a, "weights"_a, "cells"_a, "slots"_a.noconvert(),
+             "numbers"_a.noconvert(), "sums"_a.noconvert(), "used"_a, "first"_a);
+  py::class_<PagedGrid>(module, "PagedGrid")
+      .def(py::init<Packed<int64_t>, Packed<int64_t>, int, int>())
+      .def("scale", &PagedGrid::scale, "uvw"_a, "per_metre"_a, "weights"_a, "slots"_a, "pool"_a,
+           "out"_a.noconvert());
 }

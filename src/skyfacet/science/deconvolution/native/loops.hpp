@@ -152,3 +152,5 @@ int64_t clean_peaks(const CleanTask& task) {
   }
   return done;
 }
+
+constexpr Loops LOOPS{clean_peaks};

@@ -1,9 +1,30 @@
-"""The native arithmetic of `blends`. Its source is science/deconvolution/native/profiles.cpp."""
+"""The inner loop of `clark`, and the arithmetic of `blends`, in C++ (see native/)."""
 
 import numpy as np
 from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
+
+def instruction_sets() -> list[str]:
+    """Those that this processor can run. The last is used unless another is chosen."""
+
+def use_instruction_set(name: str) -> None: ...
+def clean_peaks(
+    residual: NDArray[np.float32],
+    psf: NDArray[np.float32],
+    allowed: NDArray[np.bool_],
+    level: float,
+    gain: float,
+    iterations: int,
+    negative: bool,
+    slope_weight: float,
+    components: NDArray[np.float32],
+) -> int:
+    """Move peaks above `level` from `residual` to `components`, and return how many were moved.
+
+    Both are [term, y, x], and `psf` is [term, term, y, x]. A pixel's squared height is that of its
+    first term, plus `slope_weight` times those of the others.
+    """
 
 def draw(shape: Floats, top: int, bottom: int, left: int, right: int) -> Floats:
     """Return the heights, as [y, x], of the profile with these parameters in a window."""

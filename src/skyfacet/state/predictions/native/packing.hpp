@@ -1,4 +1,4 @@
-// From a chunk's visibilities to their coefficients in a basis, and back. state/predictions/packing.py has the format.
+// From a chunk's visibilities to their coefficients in a basis, and back. packing.py has the format.
 //
 // Each lane takes one part of one row, so both directions are plain matrix products. The basis is
 // symmetric about its middle channel in its even terms and antisymmetric in its odd ones. So the

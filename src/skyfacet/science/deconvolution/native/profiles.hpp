@@ -1,21 +1,9 @@
 // The profiles by which blended sources are told apart. science/deconvolution/blends.py defines
 // them and fits them, and this gives it their heights and the normal equations of each step.
-
-#include <pybind11/numpy.h>
-#include <pybind11/pybind11.h>
-
-#include <algorithm>
-#include <cmath>
-#include <cstdint>
-#include <vector>
-
-namespace py = pybind11;
-using namespace pybind11::literals;
-
-namespace {
+// Included by module.cpp.
 
 template <class T>
-using Packed = py::array_t<T, py::array::c_style | py::array::forcecast>;
+using Cast = py::array_t<T, py::array::c_style | py::array::forcecast>;
 
 constexpr int PARAMETERS = 8;
 constexpr double FARTHEST_LOG = 3;   // of p and of c
@@ -53,9 +41,9 @@ class Profile {
   bool power_is_free, core_is_free;
 };
 
-Packed<double> draw(Packed<double> shape, int top, int bottom, int left, int right) {
+Cast<double> draw(Cast<double> shape, int top, int bottom, int left, int right) {
   if (shape.size() != PARAMETERS || bottom < top || right < left) throw py::value_error("bad shapes");
-  Packed<double> heights({bottom - top, right - left});
+  Cast<double> heights({bottom - top, right - left});
   const Profile profile(shape.data());
   double *out = heights.mutable_data(), unused[PARAMETERS];
   for (int y = top; y < bottom; ++y)
@@ -81,13 +69,13 @@ void add_sample(const std::vector<Slopes>& seen, double misfit, int size, double
     }
 }
 
-py::tuple normal_equations(Packed<double> shapes, Packed<double> signs, Packed<int64_t> windows, Packed<int64_t> places,
-                           Packed<double> values, Packed<double> allowed) {
+py::tuple normal_equations(Cast<double> shapes, Cast<double> signs, Cast<int64_t> windows, Cast<int64_t> places,
+                           Cast<double> values, Cast<double> allowed) {
   const int count = signs.size(), size = count * PARAMETERS;
   const py::ssize_t samples = values.size();
   if (shapes.size() != size || windows.size() != 4 * count || places.size() != 2 * samples || allowed.size() != samples)
     throw py::value_error("bad shapes");
-  Packed<double> curvature({size, size}), gradient(size);
+  Cast<double> curvature({size, size}), gradient(size);
   double *const matrix = curvature.mutable_data(), *const vector = gradient.mutable_data(), cost = 0;
   {
     py::gil_scoped_release release;
@@ -116,12 +104,4 @@ py::tuple normal_equations(Packed<double> shapes, Packed<double> signs, Packed<i
     }
   }
   return py::make_tuple(cost, curvature, gradient);
-}
-
-}  // namespace
-
-PYBIND11_MODULE(_profiles, module) {
-  module.def("draw", draw, "shape"_a, "top"_a, "bottom"_a, "left"_a, "right"_a);
-  module.def("normal_equations", normal_equations, "shapes"_a, "signs"_a, "windows"_a, "places"_a, "values"_a,
-             "allowed"_a);
 }

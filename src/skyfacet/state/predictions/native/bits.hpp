@@ -1,22 +1,10 @@
 // Floats as whole multiples of a step, each block of them in as few bits as its largest needs.
-// state/predictions/packing.py has the format.
+// packing.py has the format.
 
 inline uint64_t raw(double value) {
   uint64_t out;
   std::memcpy(&out, &value, sizeof out);
   return out;
-}
-
-double sum_of_squares(const float* values, ptrdiff_t count) {
-  constexpr int SUMS = 32;  // on every processor, so that the order of the additions is the same
-  Vector sums[SUMS / WIDTH] = {};
-  double total = 0;
-  ptrdiff_t first = 0;
-  for (; first + SUMS <= count; first += SUMS)
-    for (int i = 0; i < SUMS / WIDTH; ++i) sums[i] += widened(values + first + i * WIDTH) * widened(values + first + i * WIDTH);
-  for (; first < count; ++first) total += double(values[first]) * values[first];
-  for (int i = 0; i < SUMS; ++i) total += sums[i / WIDTH][i % WIDTH];
-  return total;
 }
 
 // Lays a block's codes end to end. With a constant width, every shift is a constant and there is no branch.
@@ -27,7 +15,7 @@ void join_codes(const uint64_t* __restrict codes, uint64_t* __restrict words) {
   for (int i = 0; i < BITS_BLOCK; ++i) {
     const int filled = i * Width % 64;
     word |= codes[i] << filled;
-    if (filled + Width >= 64) *words++ = word, word = codes[i] >> (64 - filled);
+    if (filled + Width >= 64) *words++ = word, word = codes[i] >> (64 - filled) % 64;
   }
 }
 

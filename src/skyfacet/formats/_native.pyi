@@ -1,0 +1,29 @@
+"""The hot loops of reading a Measurement Set, in C++ (see native/)."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+def read_stretches(
+    file: int, offsets: NDArray[np.int64], sizes: NDArray[np.int64], out: NDArray[np.uint8]
+) -> int:
+    """Fill the start of each row of `out` with `sizes[row]` bytes from `offsets[row]` in a file.
+
+    Returns 0, or an `errno`, or -1 if the file ends too soon.
+    """
+
+def form_stokes(
+    data: NDArray[np.complex64],
+    weights: NDArray[np.float32],
+    flags: NDArray[np.bool_],
+    excluded: NDArray[np.bool_],
+    first: int,
+    second: int,
+    sign: float,
+    turned: bool,
+    stokes: NDArray[np.complex64],
+    weight: NDArray[np.float32],
+) -> None:
+    """Do the work of `formats.correlations.CorrelationPair.reduce`, in one sweep.
+
+    `turned` says that the factor is -i, and not 1.
+    """
