@@ -1,7 +1,7 @@
 """The format's number must change whenever a stored record or a request does.
 
 A node drops the fields that it does not know, and only the number keeps it from such records.
-After raising `FORMAT_VERSION`, list the new format with `python -m tests.state.test_format`.
+List a format that is not yet released with `python -m tests.state.test_format`.
 """
 
 import ast
@@ -23,6 +23,7 @@ from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.workflows import WORKFLOWS
 
 LISTED = Path(__file__).with_name("formats") / f"{FORMAT_VERSION}.txt"
+LAST_RELEASED = 5
 
 
 def decoded_types() -> Iterator[object]:
@@ -104,6 +105,6 @@ def test_a_field_is_listed_however_deep_it_lies():
 
 
 if __name__ == "__main__":
-    text = "".join(f"{line}\n" for line in present_format())
-    with LISTED.open("x") as out:  # a released format's list must never be written again
-        out.write(text)
+    if FORMAT_VERSION <= LAST_RELEASED:
+        raise SystemExit("This format has been released: raise FORMAT_VERSION first.")
+    LISTED.write_text("".join(f"{line}\n" for line in present_format()))
