@@ -21,10 +21,11 @@ from skyfacet.data.parts import mirror_to_positive_v
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.operations import minor_cycle
-from skyfacet.operations.base import Input, Job, Result, RewriteUnit
+from skyfacet.operations.base import Input, Job, Result
 from skyfacet.operations.in_process import InProcess, OverlayStore, UnitInStrip
 from skyfacet.operations.minor_cycle import in_child
 from skyfacet.operations.scatter_planes import pieces_folder
+from skyfacet.operations.unit import RewriteUnit
 from skyfacet.simulate import Simulation
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.backends import open_store
@@ -101,7 +102,8 @@ class PlaneSampler:
                 patch.object(InProcess, "reduce", reduce_patches_too),
                 patch.object(minor_cycle, "in_child", self._time_child),
             ):
-                operation.rewrite(RewriteUnit(self._job, 0, store, None, self._threads, bool, {}))
+                rest = {"source": None, "threads": self._threads, "check": bool, "cache": {}}
+                operation.rewrite(RewriteUnit(job=self._job, index=0, store=store, **rest))
         fixed = time.process_time() - began - self._patch_seconds + self._child_seconds
         peak = allocator.peak_memory()
         return PlaneCosts(fixed, self._row_seconds, self._reads, store.size, peak, rows)

@@ -14,7 +14,8 @@ import numpy as np
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.operations import OPERATIONS, MinorCycle
-from skyfacet.operations.base import Job, PassResults, PerFacet, Result
+from skyfacet.operations.base import Job, PassResults, Result
+from skyfacet.operations.shapes import PerFacet
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
 from skyfacet.science.calibration.gains.chain import FAST_TERMS, BandpassBins
 from skyfacet.science.calibration.gains.directions import Chain, Direction, PointSource, UsualLevels

@@ -12,10 +12,14 @@ from numpy.typing import NDArray
 
 from benchmarks.rehearsal.observation import SimulatedTable
 from benchmarks.unit_costs import spread_by_cost
+from skyfacet import transform
 from skyfacet.data.chunks import Chunk, footprints
 from skyfacet.data.parts import ChunkOrPart
 from skyfacet.operations import operation_of
-from skyfacet.operations.base import Gridding, Job, Map, Reduce, Visibilities
+from skyfacet.operations.base import Job, Visibilities
+from skyfacet.operations.contributions import Gridding, bytes_in
+from skyfacet.operations.shapes import Map, Reduce
+from skyfacet.operations.unit import Unit
 from skyfacet.planning import Plan
 from skyfacet.planning.boxes import UvBoundingBoxes, chunk_boxes
 from skyfacet.planning.costs import CostModel
@@ -27,11 +31,10 @@ from skyfacet.state.records import Step
 from skyfacet.store import Store, read
 from skyfacet.system import allocator
 from skyfacet.system.machine import usable_cores
-from skyfacet.transform import FacetModel, Unit, Workspace, join_contributions
-from skyfacet.transform.sub_bands import SubBandUnit
+from skyfacet.transform import FacetModel, Layout, Subgrid, Workspace, join_contributions
 from skyfacet.transform.towers import scratch_bytes
+from skyfacet.workers.peers import MESSAGE_BYTES
 from skyfacet.workers.reserve import HEAP_BYTES
-from skyfacet.workers.unit import GridderUnit
 
 T = TypeVar("T")
 
@@ -89,54 +92,44 @@ class _Stopwatch:
 
 
 @dataclass
-class _TimedUnit(GridderUnit):
-    """A gridder's unit that times its transform, and whose facets send it a constant model."""
+class _ConstantModel:
+    """Stands in for the facets, and counts what they would send."""
 
-    in_transform: _Stopwatch = field(default_factory=_Stopwatch)
-    image_bytes: int = 0
-    model_bytes: int = 0
-    model_subgrids: int = 0
+    layout: Layout
+    nbytes: int = 0
+    subgrids: int = 0
 
-    def predictions(self, transform: Unit) -> Iterator[Visibilities]:
-        layout, subgrids = self.job.layout, transform.model_subgrids
-        self.model_bytes = layout.facet_count * sum(map(layout.contribution_bytes, subgrids))
-        self.model_subgrids = len(subgrids)
-        images = (
-            join_contributions(
-                layout, e, [np.full((e.y.bins, e.x.bins), 1e-9j)] * layout.facet_count
-            )
+    def images(self, subgrids: list[Subgrid]) -> Iterator[NDArray[np.complex128]]:
+        layout, facets = self.layout, self.layout.facet_count
+        self.nbytes = facets * sum(map(layout.contribution_bytes, subgrids))
+        self.subgrids = len(subgrids)
+        return (
+            join_contributions(layout, e, [np.full((e.y.bins, e.x.bins), 1e-9j)] * facets)
             for e in subgrids
         )
-        return self.in_transform.timing(transform.predict(images))
+
+
+@dataclass(frozen=True, kw_only=True)
+class _TimedUnit(Unit):
+    """A unit that times its transform, and whose facets send it a constant model."""
+
+    model: _ConstantModel
+    in_transform: _Stopwatch = field(default_factory=_Stopwatch)
+    message_bytes: list[int] = field(default_factory=list)
 
     def with_model(self) -> Iterator[tuple[Chunk, Visibilities]]:
-        [whole] = self.in_transform.timing(self._transform for _ in range(1))
-        predictions = self.predictions(whole.model if isinstance(whole, SubBandUnit) else whole)
-        for predicted, chunk in zip(predictions, self.chunks, strict=True):
-            yield chunk, predicted
+        return self.in_transform.timing(super().with_model())
 
     def invert(self, chunks: Iterable[Chunk]) -> Gridding:
         preparing, began = _Stopwatch(), time.thread_time()
         gridding = super().invert(preparing.timing(chunks))
-        self.image_bytes = sum(map(_bytes_in, _contributions(gridding, self.job)))
+        facets, start = range(self.job.layout.facet_count), 0
+        while start < len(gridding.subgrids):  # as the facets would pull it
+            message = gridding.cut(facets, start, WHOLE_FACET, MESSAGE_BYTES)
+            self.message_bytes.append(bytes_in(tuple(message.contributions)))
+            start += len(message.subgrids)
         self.in_transform.seconds += time.thread_time() - began - preparing.seconds
-        return Gridding.empty(gridding.tally)
-
-
-def _contributions(gridding: Gridding, job: Job) -> Iterator[Any]:
-    """Cut a unit's result as the facets would pull it."""
-    start = 0
-    while True:
-        message = gridding.cut(range(job.layout.facet_count), start, WHOLE_FACET)
-        start += len(message.subgrids)
-        yield from (each for stack in message.contributions for each in stack)
-        if message.last:
-            return
-
-
-def _bytes_in(value: Any) -> int:
-    is_nested = isinstance(value, tuple | list)
-    return sum(map(_bytes_in, value)) if is_nested else getattr(value, "nbytes", 0)
+        return Gridding(gridding.layout, gridding.tally)
 
 
 class _Sampler:
@@ -180,7 +173,7 @@ class _Sampler:
             np.concatenate([footprints(e.uvw, [e.frequencies]) for e in unit.samplings])
         )
         whole = self._box(np.array([self._footprint(each) for each in plan.unit(number).tolist()]))
-        slow = [each.slow for each in terms if hasattr(each, "slow")]
+        slow = tuple(each.slow for each in terms if hasattr(each, "slow"))
         in_full = sum(65 * each.present.size for each in slow)  # as if none were zero
         return _Sample(
             visibilities=float(own.visibilities[0]),
@@ -189,24 +182,33 @@ class _Sampler:
             planned_bytes=estimates.exchange_bytes(own)[0],
             transform_seconds=unit.in_transform.seconds,
             other_seconds=seconds - unit.in_transform.seconds,
-            image_bytes=unit.image_bytes,
-            model_bytes=unit.model_bytes,
-            model_subgrids=unit.model_subgrids,
-            term_bytes=_bytes_in(terms) - _bytes_in(slow),
-            slow_bytes=min(_bytes_in(slow) * len(members) / count, in_full),
+            image_bytes=sum(unit.message_bytes),
+            model_bytes=unit.model.nbytes,
+            model_subgrids=unit.model.subgrids,
+            term_bytes=bytes_in(terms) - bytes_in(slow),
+            slow_bytes=min(bytes_in(slow) * len(members) / count, in_full),
             written_bytes=written,
         )
 
-    def _run(self, members: list[ChunkOrPart]) -> tuple[_TimedUnit, float, list[Any], int]:
+    def _run(self, members: list[ChunkOrPart]) -> tuple[_TimedUnit, float, tuple[Any, ...], int]:
         """Return the unit, its seconds, its terms for the facets, and the bytes to write."""
         job, operation = self._job, self._operation
-        chunks = list(map(self._source.chunk, members))
-        samplings, hosts = [each.sampling for each in chunks], {None: []} if operation.model else {}
-        means = self._workspace, lambda: None, self._store, self._cache
-        unit = _TimedUnit(job, iter(chunks), samplings, hosts, *means)
-        terms, written, began = [], 0, time.thread_time()
+        chunks, model = list(map(self._source.chunk, members)), _ConstantModel(job.layout)
+        unit = _TimedUnit(
+            job=job,
+            store=self._store,
+            check=lambda: None,
+            cache=self._cache,
+            chunks=iter(chunks),
+            samplings=[each.sampling for each in chunks],
+            workspace=self._workspace,
+            model_images=model.images if operation.model else None,
+            band_edges=operation.band_edges if isinstance(operation, Reduce) else (),
+            model=model,
+        )
+        terms, written, began = (), 0, time.thread_time()
         if isinstance(operation, Reduce):
-            terms = list(_contributions(operation.grid(unit), job))
+            terms = tuple(operation.grid(unit).sums)
         else:
             written = self._predict(unit, operation)
         return unit, time.thread_time() - began, terms, written
@@ -214,9 +216,10 @@ class _Sampler:
     def _predict(self, unit: _TimedUnit, operation: Map) -> int:
         job, written, began = self._job, 0, time.thread_time()
         means = self._workspace, job.sample_bytes, unit.check, job.terms
-        transform = Unit(job.layout, unit.samplings, "predict", *means)
+        degridder = transform.Unit(job.layout, unit.samplings, "predict", *means)
         unit.in_transform.seconds += time.thread_time() - began
-        produced = operation.produce(unit.predictions(transform))
+        predicted = degridder.predict(unit.model.images(degridder.model_subgrids))
+        produced = operation.produce(unit.in_transform.timing(predicted))
         for sampling, values in zip(unit.samplings, produced, strict=True):
             if self._store.remote:
                 cycles = packing.bandwidth(job.layout.image, sampling)

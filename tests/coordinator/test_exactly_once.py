@@ -24,6 +24,7 @@ from skyfacet.data.chunks import Tally
 from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.operations import Invert
 from skyfacet.operations.base import Job
+from skyfacet.operations.contributions import FacetShare
 from skyfacet.scheduler.dispatch import choose_run_and_unit
 from skyfacet.scheduler.failures.rows import Part
 from skyfacet.scheduler.invert import (
@@ -69,13 +70,13 @@ picks = st.integers(0, 10_000)
 
 
 @cache
-def gridded(unit: int, facet: int) -> tuple[Tally, list, list]:
+def gridded(unit: int, facet: int) -> tuple[Tally, FacetShare]:
     made, images = inverted(PLAN.layout, map(simulation_of(RECIPE).chunk, PLAN.unit(unit).tolist()))
     cuts = [
         cut_contributions(PLAN.layout, subgrid, images[index], [facet])[0]
         for index, subgrid in enumerate(made.subgrids)
     ]
-    return made.tally, made.subgrids, cuts
+    return made.tally, FacetShare(made.subgrids, cuts)
 
 
 @cache
@@ -83,7 +84,8 @@ def summed(facet: int, units: tuple[int, ...]) -> FacetAccumulator:
     """The facet with each of these units exactly once."""
     accumulator = FacetAccumulator(PLAN.layout, facet, PLAN.slots)
     for unit in units:
-        accumulator.add(*gridded(unit, facet)[1:])
+        _, share = gridded(unit, facet)
+        accumulator.add(share.subgrids, share.contributions)
     return accumulator
 
 

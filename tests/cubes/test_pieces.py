@@ -13,7 +13,8 @@ from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.operations import in_process, scatter_planes
-from skyfacet.operations.base import Input, Job, Precision, RewriteUnit
+from skyfacet.operations.base import Input, Job, Precision
+from skyfacet.operations.unit import RewriteUnit
 from skyfacet.planning import task_plan
 from skyfacet.planning.faceting import FINE_KERNELS
 from skyfacet.planning.memory import SLACK, spectrum_bytes
@@ -102,7 +103,8 @@ def make(store, table, plane, is_last_try=False, recipe=RECIPE, job_id="job"):
     layout = task_plan(np.ones(5, int), np.ones(5), 0).layout
     job = Job(job_id, "a", observation, layout, 1, 5, 0, 0, operation)
     with ThreadPoolExecutor(2) as threads:
-        return operation.rewrite(RewriteUnit(job, plane, store, None, threads, lambda: None, {}))
+        rest = {"source": None, "threads": threads, "check": lambda: None, "cache": {}}
+        return operation.rewrite(RewriteUnit(job=job, index=plane, store=store, **rest))
 
 
 def pixels_of(store, receipt, product="image"):

@@ -9,6 +9,7 @@ from skyfacet.data.chunks import Tally
 from skyfacet.errors import SkyfacetError
 from skyfacet.operations import Invert, MeasureOutliers, Psf, ResidualAndSolve, slow_sums
 from skyfacet.operations.base import Input
+from skyfacet.operations.contributions import FacetShare
 from skyfacet.operations.refine import _UnitSums
 from skyfacet.science.calibration import Calibration, Refinement
 from skyfacet.state.images import read_region
@@ -67,7 +68,7 @@ def test_a_sub_band_that_lacks_a_unit_fails_the_step(monkeypatch) -> None:
 
     def lossy(self: ResidentFacet, unit: int, tally: Tally, *rest) -> None:
         is_lost = unit == 1 and not self._facet.holding.is_main
-        apply(self, unit, *((Tally(), [], []) if is_lost else (tally, *rest)))
+        apply(self, unit, *((Tally(), FacetShare()) if is_lost else (tally, *rest)))
 
     monkeypatch.setattr(ResidentFacet, "apply", lossy)
     cluster = cluster_of(by_plane=True)
@@ -76,14 +77,14 @@ def test_a_sub_band_that_lacks_a_unit_fails_the_step(monkeypatch) -> None:
 
 
 def test_a_solvers_sums_are_shared_evenly_and_give_the_same_bandpass(monkeypatch) -> None:
-    terms, sent, found = _UnitSums.terms, [], []
+    terms, sent, found = _UnitSums.by_facet, [], []
 
     def recording(self: _UnitSums):
-        of_facet, sizes = terms(self)
-        sent.append([of_facet(facet).slow.values.size for facet in range(4)])
-        return of_facet, sizes
+        by_facet = terms(self)
+        sent.append([each.slow.values.size for each in by_facet])
+        return by_facet
 
-    monkeypatch.setattr(_UnitSums, "terms", recording)
+    monkeypatch.setattr(_UnitSums, "by_facet", recording)
     for is_shared in (False, True):
         monkeypatch.setattr(slow_sums, "FEW_GAINS", 0 if is_shared else 2**16)
         cluster = cluster_of(by_plane=is_shared)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 import numpy as np
 import pytest
 
+from skyfacet.operations.contributions import Gridding
 from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, make_plan, memory
 from skyfacet.science.weighting import Weighting
 from skyfacet.science.weighting.density import DensityUnit
@@ -74,8 +75,9 @@ def test_the_density_fits_where_the_images_and_facets_would(planned):
     assert 2 * 8 * np.prod(grid.shard_shape) <= plan.facet_bytes
     for index in range(plan.unit_count):
         unit = DensityUnit(grid, Weighting("uniform"), map(simulation.chunk, plan.unit(index)))
-        assert 0 < unit.nbytes <= plan.unit_image_bytes
-        assert unit.largest_cut_bytes <= plan.credit_bytes
+        gridding = Gridding(plan.layout, unit.tally, sums=unit.by_shard)
+        assert 0 < gridding.nbytes <= plan.unit_image_bytes
+        assert gridding.facet_bytes <= plan.credit_bytes
 
 
 def test_a_facet_that_subtracts_stays_within_its_figure():

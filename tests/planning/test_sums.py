@@ -24,7 +24,7 @@ def test_a_rows_terms_stay_within_their_figure(bands):
     for chunk in map(simulation.chunk, range(simulation.chunk_count)):
         sums = UnitGainSums(solving, 4)
         sums.add(chunk, np.ones_like(chunk.visibilities))
-        found.append(sum(sums.cut_bytes) / chunk.sampling.shape[0])
+        found.append(sum(each.nbytes for each in sums.by_shard()) / chunk.sampling.shape[0])
     assert figure / 2 <= max(found) <= figure
 
 

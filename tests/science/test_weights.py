@@ -30,7 +30,7 @@ def summed(grid: WeightGrid, weighting: Weighting, chunks: list) -> Density:
     shards = [DensityShard(grid) for _ in range(grid.shards_per_axis**2)]
     for unit in (DensityUnit(grid, weighting, chunks[first::2]) for first in range(2)):
         for index, shard in enumerate(shards):
-            shard.add([], [unit.cut(index)])
+            shard.add(unit.by_shard[index])
     tiles = np.concatenate([shard.current_sums() for shard in shards])
     return Density((tiles**2).sum() / tiles.sum(), tiles.astype(np.float32).__getitem__)
 

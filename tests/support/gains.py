@@ -25,7 +25,7 @@ def sums_of(pairs, solving: GainSolveSetup, shards=3):
     sums = []
     for index, own in enumerate(intervals.ranges_for_shards(shards)):
         shard = GainShard(solving, len(own))
-        shard.add(unit.cut(index))
+        shard.add(unit.by_shard()[index])
         sums += [shard.interval(each) for each in range(len(own))]
     return sums
 

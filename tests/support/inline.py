@@ -1,14 +1,19 @@
 """Real operations, one after another in this process: a cluster's steps without its messages."""
 
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import Sequence
+from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.data.chunks import Chunk
-from skyfacet.operations.base import Input, Job, Operation, PassResults, PerFacet, Reduce
+from skyfacet.operations.base import Input, Job, Operation, PassResults
+from skyfacet.operations.contributions import FacetShare
+from skyfacet.operations.in_process import images_of_model
+from skyfacet.operations.shapes import PerFacet, Reduce
 from skyfacet.operations.solve import Solver
+from skyfacet.operations.unit import Unit
 from skyfacet.planning import Plan
 from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.science.calibration.gains.gain_table import GainTable
@@ -19,32 +24,14 @@ from skyfacet.state.images import read_region, write_tile
 from skyfacet.state.records import Observation, SimulationSpec, encode
 from skyfacet.store import Store, write
 from skyfacet.store.memory import MemoryStore
-from skyfacet.transform import FacetModel, Workspace, join_contributions
-from skyfacet.transform.sub_bands import SubBandUnit
+from skyfacet.transform import FacetModel, Workspace
 from skyfacet.workers.facet import WorkerFacet
+from skyfacet.workers.peers import MESSAGE_BYTES
 from skyfacet.workers.resident import ResidentFacet
 from skyfacet.workers.tile_cache import TileCache
-from skyfacet.workers.unit import GridderUnit
 from tests.support.plans import observe, plan_of, simulation_of
 
 WHOLE = slice(None), slice(None)
-
-
-@dataclass
-class _Unit(GridderUnit):
-    models: list[list[FacetModel]] = field(default_factory=list)  # [term][facet]
-
-    def with_model(self) -> Iterator[tuple[Chunk, np.ndarray]]:
-        whole = self._transform
-        transform = whole.model if isinstance(whole, SubBandUnit) else whole
-        images = (
-            join_contributions(
-                self.job.layout, each, [f.extract([each])[0] for f in self.models[each.image_plane]]
-            )
-            for each in transform.model_subgrids
-        )
-        for predicted, chunk in zip(transform.predict(images), self.chunks, strict=True):
-            yield chunk, predicted
 
 
 class InlineWorkers:
@@ -118,20 +105,25 @@ class InlineWorkers:
         resident = [ResidentFacet(each, None) for each in shards]
         for index in range(job.unit_count):
             chunks = self._chunks_of(index, job.operation.rejects_outliers)
-            samplings, hosts = [each.sampling for each in chunks], {None: []} if models else {}
-            means = self._workspace, lambda: None, self.store, cache
-            bundles = self.plan.unit_bundles(index)
-            gridding = job.operation.grid(
-                _Unit(job, iter(chunks), samplings, hosts, *means, bundles, models=models)
+            unit = Unit(
+                job=job,
+                store=self.store,
+                check=lambda: None,
+                cache=cache,
+                chunks=iter(chunks),
+                samplings=[each.sampling for each in chunks],
+                workspace=self._workspace,
+                model_images=partial(images_of_model, job.layout, models) if models else None,
+                band_edges=job.operation.band_edges,
+                bundles=self.plan.unit_bundles(index),
             )
+            gridding = job.operation.grid(unit)
             for number, (shard, own) in enumerate(zip(shards, resident, strict=True)):
                 pieces = []
                 while not (pieces and pieces[-1].last):
                     start = sum(len(each.subgrids) for each in pieces)
-                    pieces.append(gridding.cut([shard.index], start, shard.holding))
-                subgrids = [each for piece in pieces for each in piece.subgrids]
-                terms = [each[0] for piece in pieces for each in piece.contributions]
-                own.apply(index, gridding.tally, subgrids, terms)
+                    pieces.append(gridding.cut([shard.index], start, shard.holding, MESSAGE_BYTES))
+                own.apply(index, gridding.tally, FacetShare.of(pieces, 0))
                 if restarts:
                     resident[number] = ResidentFacet(shard, own.snapshot().save()[0][0])
         awaited, finished = job.operation.awaited_by(job, self.store), {}

@@ -33,7 +33,8 @@ def reading(monkeypatch: pytest.MonkeyPatch) -> SimpleNamespace:
     job = SimpleNamespace(id="job", shards=SHARDS, layout=layout, by_plane=True, credit_bytes=1)
     hosts = {host: [FacetIncarnation(shard, 0, host)] for shard, host in enumerate(HOSTS)}
     subgrids = [SimpleNamespace(image_plane=term) for term in (0, 0, 0, 1, 1, 1)]
-    reader = model_reader.ModelReader(job, hosts, subgrids)
+    reader = model_reader.ModelReader(job, hosts)
+    reader.images(subgrids)
     return SimpleNamespace(reader=reader, asked=asked, lost=lost)
 
 

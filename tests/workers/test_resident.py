@@ -13,6 +13,7 @@ from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.operations import Invert
 from skyfacet.operations.base import Job
+from skyfacet.operations.contributions import FacetShare
 from skyfacet.state.artifacts import refs_in
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.runs.checkpoints import read_checkpoint, write_finished_checkpoint
@@ -37,18 +38,19 @@ def facet(tmp_path: Path, store) -> ResidentFacet:
     return ResidentFacet(WorkerFacet(store, job, 0), None)
 
 
-def unit() -> tuple[Tally, list, list]:
+def unit() -> tuple[Tally, FacetShare]:
     layout = plan_of().layout
     made, grids = inverted(layout, [simulation_of(TINY).chunk(0)])
     images = zip(made.subgrids, grids, strict=True)
-    return made.tally, made.subgrids, [cut_contributions(layout, *each, [0])[0] for each in images]
+    cuts = [cut_contributions(layout, *each, [0])[0] for each in images]
+    return made.tally, FacetShare(made.subgrids, cuts)
 
 
 def test_half_a_unit_poisons_the_facet(facet: ResidentFacet) -> None:
-    tally, subgrids, contributions = unit()
-    facet.apply(0, tally, subgrids, contributions)
+    tally, share = unit()
+    facet.apply(0, tally, share)
     with pytest.raises(IndexError):
-        facet.apply(1, tally, subgrids * 2, contributions)
+        facet.apply(1, tally, share._replace(subgrids=share.subgrids * 2))
     for use in (facet.snapshot, facet.finish, lambda: facet.apply(2, *unit())):
         with pytest.raises(RuntimeError, match="half changed"):
             use()
@@ -90,14 +92,14 @@ def test_a_checkpoint_holds_only_plain_values(facet, store, value) -> None:
 
 
 def test_no_weight_on_the_grid_is_a_plain_error(facet: ResidentFacet) -> None:
-    facet.apply(0, replace(unit()[0], gridded_weight=Fraction(0)), [], [])
+    facet.apply(0, replace(unit()[0], gridded_weight=Fraction(0)), FacetShare())
     with pytest.raises(BadInputError, match="smaller pixel scale"):
         facet.finish()
 
 
 def test_an_image_that_is_not_finite_is_not_written(facet: ResidentFacet, store) -> None:
-    tally, subgrids, contributions = unit()
-    facet.apply(0, tally, subgrids, [each * np.nan for each in contributions])
+    tally, share = unit()
+    facet.apply(0, tally, FacetShare(share.subgrids, [e * np.nan for e in share.contributions]))
     with pytest.raises(BadInputError, match="overflows"):
         facet.finish()
     assert not list(store.keys("runs/"))

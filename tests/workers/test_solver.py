@@ -7,6 +7,7 @@ import numpy as np
 
 from skyfacet.data.chunks import Tally
 from skyfacet.operations.base import Job
+from skyfacet.operations.contributions import FacetShare
 from skyfacet.operations.solve import Solve, Solver
 from skyfacet.science.calibration import Calibration, GainSolveSetup, SolutionIntervals
 from skyfacet.science.calibration.gains.gain_table import SOLUTION
@@ -40,10 +41,10 @@ def test_uneven_shards_and_tiles_keep_the_order_and_count_a_unit_once(tmp_path, 
     tiles = []
     for facet in range(4):
         first = ResidentFacet(WorkerFacet(store, job, facet), None)
-        first.apply(0, Tally(), [], [halves[0].cut(facet)])
+        first.apply(0, Tally(), FacetShare(sums=halves[0].by_shard()[facet]))
         second = ResidentFacet(WorkerFacet(store, job, facet), first.snapshot().save()[0][0])
         for unit, half in enumerate(halves):
-            second.apply(unit, Tally(), [], [half.cut(facet)])
+            second.apply(unit, Tally(), FacetShare(sums=half.by_shard()[facet]))
         tiles += second.finish()[0].tiles
     assert len(tiles) == 3 + 3 + 3 + 1
     table = gains.open_gains(store, StoredGains(solving, SolveStatistics().summary(), tuple(tiles)))

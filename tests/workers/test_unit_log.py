@@ -5,6 +5,7 @@ import os
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
@@ -13,23 +14,25 @@ import numpy as np
 import psutil
 import pytest
 
-from skyfacet.operations.base import SubgridImages
+from skyfacet.operations.contributions import Gridding
+from skyfacet.operations.slow_sums import SparseFloats
+from skyfacet.planning.shards import WHOLE_FACET, Shards
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.system.machine import UNIT_LOG
 from skyfacet.transform import Unit, Workspace
 from skyfacet.workers import unit_log
-from skyfacet.workers.unit import extract_contributions
+from skyfacet.workers.peers import MESSAGE_BYTES
 from skyfacet.workers.unit_log import UnitLog
 from tests.support.clusters import wait_for
 from tests.support.plans import TINY, plan_of, simulation_of
 
 
 @pytest.fixture(scope="module")
-def unit() -> SubgridImages:
+def unit() -> Gridding:
     plan, chunk = plan_of(TINY), simulation_of(TINY).chunk(0)
     transform = Unit(plan.layout, [chunk.sampling], "invert", Workspace(), plan.sample_bytes)
     images = transform.invert([chunk])
-    return SubgridImages(plan.layout, transform.subgrids, images, transform.tally)
+    return Gridding(plan.layout, transform.tally, transform.subgrids, images)
 
 
 @pytest.fixture
@@ -61,7 +64,7 @@ def test_a_logged_unit_is_cut_as_it_was_in_memory_until_it_is_removed(log, write
     log.free_memory(5)
     logged, fresh = (
         log.cut(5, [1, 2], 0),
-        extract_contributions(unit, unit.images.__getitem__, [1, 2], 0),
+        unit.cut([1, 2], 0, WHOLE_FACET, MESSAGE_BYTES),
     )
     assert (logged.subgrids, logged.tally, logged.last) == (fresh.subgrids, fresh.tally, fresh.last)
     assert all(map(np.array_equal, logged.contributions, fresh.contributions))
@@ -71,6 +74,31 @@ def test_a_logged_unit_is_cut_as_it_was_in_memory_until_it_is_removed(log, write
     wait_for(lambda: not files_in(tmp_path), "the file to be closed")
     with pytest.raises(WorkAbandonedError):
         log.cut(5, [1], 0)
+
+
+@pytest.mark.parametrize("has_images", [True, False])
+def test_each_facet_gets_its_own_sums_from_the_log_once(log, writer, unit, has_images):
+    records = np.ones(3, [("place", "<u4"), ("value", "<c8")])
+    sums = [None, SparseFloats.of(np.arange(9.0)), (records, np.empty((0, 2))), np.eye(4)[::2]]
+    unit = replace(unit, sums=sums) if has_images else Gridding(unit.layout, unit.tally, sums=sums)
+    assert log.add(5, unit, 1.0)
+    settle(writer)
+    message = log.cut(5, [3, 1, 0, 2], 0)
+    assert message.last and message.subgrids == list(unit.subgrids)
+    np.testing.assert_equal(message.sums, [sums[3], sums[1], None, sums[2]])
+    assert isinstance(message.sums[1], SparseFloats)
+    shards = Shards(facets=4, sub_bands=1)
+    assert not log.cut(5, [1], 0, shards.holding(5)).sums
+
+
+def test_a_unit_whose_sums_are_damaged_is_gone(log, writer, unit, tmp_path):
+    log.add(5, Gridding(unit.layout, unit.tally, sums=[np.ones(1000)]), 1.0)
+    settle(writer)
+    with files_in(tmp_path)[0].open("r+b") as file:
+        file.seek(4000)
+        file.write(b"other sums")
+    with pytest.raises(WorkAbandonedError):
+        log.cut(5, [0], 0)
 
 
 @pytest.mark.parametrize("damage", ["overwritten", "truncated"])
@@ -115,7 +143,7 @@ def test_blocks_that_the_disk_reserves_do_not_count_against_the_log(monkeypatch)
 
 def test_images_that_straddle_the_staging_buffer_come_back_whole(log, writer, unit, monkeypatch):
     monkeypatch.setattr(unit_log, "STAGING_BYTES", 3 * mmap.PAGESIZE)
-    fresh = extract_contributions(unit, unit.images.__getitem__, [0], 0)
+    fresh = unit.cut([0], 0, WHOLE_FACET, MESSAGE_BYTES)
     for attempt in range(3):
         assert log.add(attempt, unit, 100.0)
         settle(writer)
@@ -136,7 +164,7 @@ def test_only_the_rows_under_the_facets_are_read(log, writer, unit, monkeypatch)
     last = unit.layout.facet_count - 1
     for facets in [last, 0], *([facet] for facet in range(last + 1)):
         sizes.clear()
-        fresh = extract_contributions(unit, unit.images.__getitem__, facets, 0)
+        fresh = unit.cut(facets, 0, WHOLE_FACET, MESSAGE_BYTES)
         assert all(map(np.array_equal, log.cut(5, facets, 0).contributions, fresh.contributions))
         whole = sum(image.nbytes for image in unit.images[: len(fresh.subgrids)])
         assert sum(sizes) == whole if len(facets) > 1 else sum(sizes) < 0.8 * whole

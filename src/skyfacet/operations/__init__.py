@@ -1,6 +1,6 @@
 """Operations: the things that one step of a run can do. Each is a module of this package.
 
-`base` describes the shapes of operation, which are all that the coordinator and the workers
+`shapes` describes the shapes of operation, which are all that the coordinator and the workers
 know. To add an operation, write its module and list its class below: see CONTRIBUTING.md.
 """
 
@@ -10,7 +10,7 @@ import msgspec
 
 from skyfacet.errors import UnreadableError
 from skyfacet.operations.average import Average
-from skyfacet.operations.base import Map, Operation, Reduce
+from skyfacet.operations.base import Operation
 from skyfacet.operations.batches import InvertBatch, JoinBatches
 from skyfacet.operations.contrast import Contrast
 from skyfacet.operations.copy import Copy
@@ -24,6 +24,7 @@ from skyfacet.operations.regroup import Gather, Scatter, SortLoads
 from skyfacet.operations.residual import Residual
 from skyfacet.operations.restore import Restore
 from skyfacet.operations.scatter_planes import ScatterPlanes
+from skyfacet.operations.shapes import Map, Reduce
 from skyfacet.operations.sky_survey import AddSources, InvertAndSurvey, SkySurvey
 from skyfacet.operations.solve import ResidualAndSolve, Solve
 from skyfacet.planning import Plan

@@ -7,9 +7,10 @@ import numpy as np
 from skyfacet.data.amplitudes import ImageError
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import Dataset, Facet, Input, PassResults, PerFacet, Precision, Result
+from skyfacet.operations.base import Dataset, Input, PassResults, Precision, Result
 from skyfacet.operations.density import NOTHING_TO_IMAGE
 from skyfacet.operations.invert import fitted_beam, seen_size
+from skyfacet.operations.shapes import Facet, PerFacet
 from skyfacet.science.amplitudes import error_of_mean, size_of_image
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store

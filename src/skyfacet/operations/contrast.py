@@ -4,7 +4,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from skyfacet.operations.base import Dataset, Facet, Input, PassResults, PerFacet, Result
+from skyfacet.operations.base import Dataset, Input, PassResults, Result
+from skyfacet.operations.shapes import Facet, PerFacet
 from skyfacet.state.images import read_region
 
 

@@ -3,7 +3,8 @@
 from dataclasses import dataclass, replace
 from typing import Any, Literal
 
-from skyfacet.operations.base import Dataset, Facet, Input, Job, PassResults, PerFacet, Result
+from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result
+from skyfacet.operations.shapes import Facet, PerFacet
 from skyfacet.science.calibration.gains.directions import SurveyedSky
 from skyfacet.state.artifacts import ArtifactKind, Manifest
 from skyfacet.store import Ref, Store, read

@@ -14,18 +14,10 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import (
-    Accumulator,
-    Dataset,
-    Facet,
-    Gridding,
-    Input,
-    Job,
-    PassResults,
-    Reduce,
-    Result,
-    Unit,
-)
+from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result
+from skyfacet.operations.contributions import FacetShare, Gridding
+from skyfacet.operations.shapes import Accumulator, Facet, Reduce
+from skyfacet.operations.unit import Unit
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration.gains.gain_table import GainTable
@@ -35,7 +27,6 @@ from skyfacet.science.weighting.weight_grid import LARGEST_TILE, WeightGrid
 from skyfacet.state.artifacts import StoredDensity
 from skyfacet.state.gains import open_gains
 from skyfacet.store import Ref, Store, read
-from skyfacet.transform import Subgrid
 
 TILE_WRITERS = 8
 _TILE_SCRATCH = 4 * MIB
@@ -73,7 +64,7 @@ class Density(Reduce):
     def grid(self, unit: Unit) -> Gridding:
         chunks = map(unit.cached(self._gain_flags), unit.chunks)
         sums = DensityUnit(_grid_of(unit.job), self.weighting, chunks)
-        return Gridding.empty(sums.tally).with_terms(sums.cut, sums.nbytes, sums.largest_cut_bytes)
+        return Gridding(unit.job.layout, sums.tally, sums=sums.by_shard)
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         return _ShardSums(facet, DensityShard(_grid_of(facet.job), sums))
@@ -119,8 +110,8 @@ class _ShardSums:
     facet: Facet
     shard: DensityShard
 
-    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
-        self.shard.add(subgrids, contributions)
+    def add(self, share: FacetShare) -> None:
+        self.shard.add(share.sums)
 
     def snapshot(self) -> NDArray[np.float64]:
         return self.shard.current_sums().copy()

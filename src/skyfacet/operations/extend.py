@@ -7,7 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.spectra import weighted_bands
-from skyfacet.operations.base import Facet, Input, PassResults, PerFacet, Result
+from skyfacet.operations.base import Input, PassResults, Result
+from skyfacet.operations.shapes import Facet, PerFacet
 from skyfacet.science.power_laws import MARGIN, extended, extended_count
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import read_region

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from threading import Lock
 from weakref import WeakValueDictionary
 
-from skyfacet.operations.base import Facet
+from skyfacet.operations.shapes import Facet
 from skyfacet.system.killable import StoppedError
 
 _TURNS: "WeakValueDictionary[str, Lock]" = WeakValueDictionary()  # by run

@@ -5,28 +5,20 @@ It gives an operation what the workers do, with function calls for their message
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from functools import cached_property
+from functools import partial
 from itertools import count
-from typing import Any, Literal, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Chunk, Sampling, Tally
+from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import (
-    Accumulator,
-    CachedAs,
-    ContributionMessage,
-    Gridding,
-    Job,
-    PassResults,
-    PerFacet,
-    Pixels,
-    Reduce,
-    Result,
-    Visibilities,
-)
-from skyfacet.planning.shards import WHOLE_FACET, Holding
+from skyfacet.operations.base import CachedAs, Job, PassResults, Pixels, Result
+from skyfacet.operations.contributions import FacetShare
+from skyfacet.operations.shapes import Accumulator, PerFacet, Reduce
+from skyfacet.operations.unit import Unit
+from skyfacet.planning.shards import WHOLE_FACET
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region, padded, read_region
 from skyfacet.store import Bytes, Ref, Store, ref_to
@@ -34,9 +26,8 @@ from skyfacet.store.memory import MemoryStore
 from skyfacet.transform import (
     FacetModel,
     Layout,
-    Unit,
+    Subgrid,
     Workspace,
-    cut_contributions,
     join_contributions,
 )
 from skyfacet.transform.facets import Spread
@@ -104,12 +95,23 @@ class InProcess:
                     for facet in self._facets(job)
                 ]
                 model = self._model(job, operation)
-            gridding = operation.grid(_Unit(self, job, chunks, model, cache))
+            unit = Unit(
+                job=job,
+                store=self.store,
+                check=self.check,
+                cache=cache,
+                chunks=iter(chunks),
+                samplings=[each.sampling for each in chunks],
+                workspace=self.workspace,
+                model_images=partial(images_of_model, layout, [model]) if model else None,
+            )
+            gridding = operation.grid(unit)
+            del unit
             tally, start, is_last = tally + gridding.tally, 0, False
             while not is_last:
-                message = gridding.cut(everyone, start, WHOLE_FACET)
+                message = gridding.cut(everyone, start, WHOLE_FACET, message_bytes=1)
                 for place, each in enumerate(sums):
-                    each.add(message.subgrids, [stack[place] for stack in message.contributions])
+                    each.add(FacetShare.of([message], place))
                 start, is_last = start + len(message.subgrids), message.last
             del gridding, chunks
         del model
@@ -139,6 +141,15 @@ class InProcess:
             FacetModel(layout, facet, read_region(self.store, image, *region), job.slots)
             for facet, region in regions
         ]
+
+
+def images_of_model(
+    layout: Layout, terms: Sequence[Sequence[FacetModel]], subgrids: list[Subgrid]
+) -> Iterator[NDArray[np.complex128]]:
+    """Yield the `ModelImages` of a model whose facets are all at hand, as [term][facet]."""
+    for each in subgrids:
+        facets = terms[each.image_plane]
+        yield join_contributions(layout, each, [facet.extract([each])[0] for facet in facets])
 
 
 @dataclass
@@ -184,54 +195,3 @@ class _Facet:
     def wanted(self) -> bool:
         self.means.check()
         return True
-
-
-@dataclass
-class _Unit:
-    means: InProcess
-    job: Job
-    members: Sequence[Chunk]
-    model: Sequence[FacetModel]
-    cache: dict[str, Any]
-    bundles: Sequence[int] = ()
-    chunks: Iterator[Chunk] = field(init=False)
-    samplings: list[Sampling] = field(init=False)
-
-    def __post_init__(self) -> None:
-        self.chunks, self.samplings = iter(self.members), [each.sampling for each in self.members]
-
-    def cached(self, make: Callable[[Job, Store], T]) -> T:
-        if (name := make.__qualname__) not in self.cache:
-            self.cache[name] = make(self.job, self.means.store)
-        value: T = self.cache[name]
-        return value
-
-    def with_model(self) -> Iterator[tuple[Chunk, Visibilities]]:
-        layout, transform = self.job.layout, self._transform
-        images = (
-            join_contributions(layout, each, [facet.extract([each])[0] for facet in self.model])
-            for each in transform.model_subgrids
-        )
-        predictions = transform.predict(images, self.job.new_model_array)
-        for predicted, chunk in zip(predictions, self.chunks, strict=True):
-            yield chunk, predicted
-
-    def invert(self, chunks: Iterable[Chunk]) -> Gridding:
-        images, transform = self._transform.invert(chunks), self._transform
-        layout, subgrids, tally = self.job.layout, transform.subgrids, transform.tally
-
-        def cut(facets: Sequence[int], start: int, _: Holding) -> ContributionMessage:
-            own = slice(start, start + 1)
-            pairs = zip(subgrids[own], images[own], strict=True)
-            stacks = [cut_contributions(layout, *pair, facets) for pair in pairs]
-            return ContributionMessage(subgrids[own], stacks, tally, own.stop >= len(subgrids))
-
-        return replace(Gridding.empty(tally), cut=cut)
-
-    @cached_property
-    def _transform(self) -> Unit:
-        direction: Literal["both", "invert"] = "both" if self.model else "invert"
-        samplings, job, means = self.samplings, self.job, self.means
-        return Unit(
-            job.layout, samplings, direction, means.workspace, job.sample_bytes, means.check
-        )

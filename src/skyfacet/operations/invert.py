@@ -1,7 +1,7 @@
 """Invert: the dirty image of weighted visibilities, or of a point source, which is the PSF."""
 
 import math
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from fractions import Fraction
 from functools import partial
@@ -14,20 +14,8 @@ from skyfacet.data.chunks import Chunk, Tally, with_single_weights
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import imaged_bands, piece_edges, weight_shares
 from skyfacet.errors import BadInputError, SkyfacetError
-from skyfacet.operations.base import (
-    Accumulator,
-    CachedAs,
-    Facet,
-    Gridding,
-    Input,
-    Job,
-    PassResults,
-    Pixels,
-    Precision,
-    Reduce,
-    Result,
-    Unit,
-)
+from skyfacet.operations.base import CachedAs, Input, Job, PassResults, Pixels, Precision, Result
+from skyfacet.operations.contributions import FacetShare, Gridding
 from skyfacet.operations.density import (
     NOTHING_TO_IMAGE,
     BandDensity,
@@ -36,7 +24,9 @@ from skyfacet.operations.density import (
     gain_table,
     open_weigher,
 )
+from skyfacet.operations.shapes import Accumulator, Facet, Reduce
 from skyfacet.operations.surveyed import surveyed_sky
+from skyfacet.operations.unit import Unit
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.amplitudes import (
@@ -57,7 +47,7 @@ from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.gains import GAIN_CACHE_BYTES
 from skyfacet.state.images import read_region, read_tile
 from skyfacet.store import Ref, Store
-from skyfacet.transform import FacetAccumulator, Layout, Subgrid
+from skyfacet.transform import FacetAccumulator, Layout
 from skyfacet.transform.facets import by_image_plane
 from skyfacet.transform.sub_bands import band_sums_of
 
@@ -332,7 +322,8 @@ class ImageSums:
             for own in ([None] * count if sums is None else sums.reshape(count, *shape))
         ]
 
-    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
+    def add(self, share: FacetShare) -> None:
+        subgrids, contributions = share.subgrids, share.contributions
         for band, own in by_image_plane(subgrids).items():
             self._bands[band].add([subgrids[i] for i in own], [contributions[i] for i in own])
 
@@ -404,8 +395,8 @@ class _SubBandSums:
         self._facet, self._invert, self._band, job = facet, invert, band, facet.job
         self._sums = FacetAccumulator(job.layout, facet.index, job.slots, sums, facet.spread)
 
-    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
-        self._sums.add(subgrids, contributions)
+    def add(self, share: FacetShare) -> None:
+        self._sums.add(share.subgrids, share.contributions)
 
     def snapshot(self) -> NDArray[np.float64]:
         return self._sums.current_pixels().copy()
@@ -442,9 +433,9 @@ class ImageAndOtherSums:
         pixels, other = np.split(saved.ravel(), [own * rows * columns])
         return pixels.reshape(-1, columns), other
 
-    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
-        self.image.add(subgrids, contributions[:-1])
-        self.other.add(subgrids, contributions)
+    def add(self, share: FacetShare) -> None:
+        self.image.add(share)
+        self.other.add(share)
 
     def snapshot(self) -> NDArray[np.float64]:
         return np.concatenate([self.image.snapshot().ravel(), self.other.snapshot().ravel()])[None]

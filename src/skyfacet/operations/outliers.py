@@ -10,23 +10,15 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.data.contents import Contents
 from skyfacet.data.neighbourhoods import neighbourhoods
-from skyfacet.operations.base import (
-    Accumulator,
-    Dataset,
-    Facet,
-    Gridding,
-    Input,
-    Job,
-    PassResults,
-    Result,
-    Unit,
-    Visibilities,
-)
+from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, Visibilities
+from skyfacet.operations.contributions import Gridding
 from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.refine import coarse_image
 from skyfacet.operations.residual import Residual
-from skyfacet.operations.sky_survey import FacetSample, with_sample
+from skyfacet.operations.shapes import Accumulator, Facet
+from skyfacet.operations.sky_survey import FacetSample, for_last_facet
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
+from skyfacet.operations.unit import Unit
 from skyfacet.science.calibration.gains.chain import Floats
 from skyfacet.science.calibration.gains.directions import Spared
 from skyfacet.science.calibration.residuals.outliers import spared_limits
@@ -74,7 +66,7 @@ class MeasureOutliers(Residual):
             for region in neighbourhoods(chunk.sampling, image):
                 drawn.append(_sample_of(chunk.take(*region), model[region], unit.job))
             tally += chunk.tally
-        return with_sample(Gridding.empty(tally), drawn, unit.job)
+        return Gridding(unit.job.layout, tally, sums=for_last_facet(drawn, unit.job))
 
     def accumulator(self, facet: Facet, sums: Floats | None) -> Accumulator:
         return FacetSample(facet, sums, self._measure)

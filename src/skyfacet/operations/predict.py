@@ -5,7 +5,8 @@ from dataclasses import dataclass
 
 from skyfacet.data.amplitudes import PredictedSums, PredictionError
 from skyfacet.data.chunks import Tally
-from skyfacet.operations.base import Dataset, Job, Map, PassResults, Result, Visibilities
+from skyfacet.operations.base import Dataset, Job, PassResults, Result, Visibilities
+from skyfacet.operations.shapes import Map
 from skyfacet.state.records import VISIBILITY_BYTES
 from skyfacet.store import Ref
 

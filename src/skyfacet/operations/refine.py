@@ -7,7 +7,7 @@ also fits the bright patches of its own part of the model. See docs/calibration.
 """
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from typing import Any, NamedTuple
@@ -20,9 +20,11 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.imaging import invert
-from skyfacet.operations.base import Facet, Job, Visibilities
+from skyfacet.operations.base import Job, Visibilities
+from skyfacet.operations.contributions import FacetShare
 from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.refine_memory import SEARCH_BYTES
+from skyfacet.operations.shapes import Facet
 from skyfacet.operations.slow_sums import SparseFloats, shares_of, shares_slow_sums
 from skyfacet.planning import PlanOptions
 from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES
@@ -104,7 +106,6 @@ from skyfacet.science.transients.variables import clear_changes
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import TILE_BYTES, open_gains
 from skyfacet.store import Ref, Store
-from skyfacet.transform import Subgrid
 
 MIN_DIRECTION_SNR = 3.0
 """A source is chosen as a direction only if one antenna sees it this well in one interval."""
@@ -417,7 +418,7 @@ class _UnitSums:
             self._samples.append(sample_of(block, swept, solving, job, True, scale, lines))
         return swept
 
-    def terms(self) -> tuple[Callable[[int], Any], list[int]]:
+    def by_facet(self) -> list[_Terms]:
         fast, intervals = self._sums.fast_terms(), self._refinement.solving.intervals
         count, terms, slow = self._refinement.job.layout.facet_count, [], self._sums.slow.flat
         marks = self._sums.marks()
@@ -428,11 +429,8 @@ class _UnitSums:
             own_fast = FastTerms(fast.solutions[part] - first, fast.sums[part])
             own_marks = Connections.within(marks, own, len(intervals.antennas))
             terms.append(_Terms(own_fast, SparseFloats.of(slow[share]), marks=own_marks))
-        sample = np.concatenate(self._samples)
-        terms[-1] = terms[-1]._replace(sample=sample)
-        sizes = [sum(array.nbytes for array in (*e.fast, *e.slow, e.marks)) for e in terms]
-        sizes[-1] += sample.nbytes
-        return terms.__getitem__, sizes
+        terms[-1] = terms[-1]._replace(sample=np.concatenate(self._samples))
+        return terms
 
 
 def sample_of(
@@ -490,8 +488,8 @@ class _FacetSums:
             self._fast[:] = fast.reshape(self._fast.shape)
         self._reservoir = Reservoir(facet.job.layout.image, sample)
 
-    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
-        terms: _Terms = contributions[-1]
+    def add(self, share: FacetShare) -> None:
+        terms: _Terms = share.sums
         self._fast.reshape(-1, self._fast.shape[-1])[terms.fast.solutions] += terms.fast.in_full()
         terms.slow.add_to(self._share)
         self._connections.add(terms.marks)

@@ -9,7 +9,9 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 from skyfacet.errors import DamagedError
-from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, Rewrite, RewriteUnit
+from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result
+from skyfacet.operations.shapes import Rewrite
+from skyfacet.operations.unit import RewriteUnit
 from skyfacet.planning.regrouping import RegroupPlan
 from skyfacet.state.artifacts import Manifest, Receipt
 from skyfacet.state.chunks.regrouping import (

@@ -9,9 +9,11 @@ import numpy as np
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.contents import Contents
 from skyfacet.data.noise import NoiseBounds, widest
-from skyfacet.operations.base import Dataset, Gridding, Job, PassResults, Result, Unit, Visibilities
+from skyfacet.operations.base import Dataset, Job, PassResults, Result, Visibilities
+from skyfacet.operations.contributions import Gridding
 from skyfacet.operations.invert import Invert
 from skyfacet.operations.surveyed import with_whole_model
+from skyfacet.operations.unit import Unit
 from skyfacet.science.calibration.residuals.subtraction import Residuals, Subtraction
 from skyfacet.science.thermal_noise import image_noise, noise_sums
 from skyfacet.state.records import decode

@@ -11,9 +11,10 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.data.spectra import weight_shares, weighted_bands
-from skyfacet.operations.base import Facet, Input, Job, PassResults, Result
+from skyfacet.operations.base import Input, Job, PassResults, Result
 from skyfacet.operations.invert import fitted_beam
 from skyfacet.operations.minor_cycle import in_child
+from skyfacet.operations.shapes import Facet
 from skyfacet.operations.survey import (
     CleaningInputs,
     FacetBoxes,

@@ -4,11 +4,10 @@ It is a reduction, so that facets can hold a model of any size, and their ledger
 once. What each adds up is its share of the list of scratch objects that the gridders have written.
 """
 
-from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import reduce
 from itertools import chain
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,19 +16,11 @@ from skyfacet.data.chunks import Sampling, Tally
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.planes import MAX_PLANES, PlaneAxes
 from skyfacet.data.sky import SPEED_OF_LIGHT, Direction, ImageGeometry
-from skyfacet.operations.base import (
-    Accumulator,
-    Dataset,
-    Facet,
-    Gridding,
-    Input,
-    Job,
-    PassResults,
-    Reduce,
-    Result,
-    Unit,
-)
+from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result
+from skyfacet.operations.contributions import FacetShare, Gridding
 from skyfacet.operations.density import gain_table
+from skyfacet.operations.shapes import Accumulator, Facet, Reduce
+from skyfacet.operations.unit import Unit
 from skyfacet.planning.memory import DOUBLES_BYTES
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration.residuals.subtraction import Subtraction
@@ -39,7 +30,7 @@ from skyfacet.state.cubes.scratch import ROW_BYTES, Page, Scratch, ScratchTable
 from skyfacet.state.records import PIECES, VISIBILITY_BYTES, decode, encode
 from skyfacet.state.runs.keys import pieces_folder, write_document
 from skyfacet.store import Bytes, Ref, Store, read
-from skyfacet.transform import Layout, Subgrid
+from skyfacet.transform import Layout
 from skyfacet.transform.rows import channels_on_grid
 
 _SECONDS_PER_VISIBILITY = 2e-8
@@ -91,8 +82,8 @@ class ScatterPlanes(Reduce):
                 writer.count_off_grid(stored)
         # Every attempt at a unit must choose the same facet, whose ledger then takes only one.
         table, keeper = writer.finish(), int(unit.samplings[0].lot * unit.job.layout.facet_count)
-        size = table.sums.nbytes + len(table.objects)
-        return Gridding.empty(tally).with_terms({keeper: table}.get, size, size)
+        sums = [table if each == keeper else None for each in range(unit.job.layout.facet_count)]
+        return Gridding(unit.job.layout, tally, sums=sums)
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         _, axes = self._store_and_axes(facet.job, facet.store)
@@ -170,9 +161,9 @@ class _ScratchList:
     band_count: int
     table: ScratchTable
 
-    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
-        for each in filter(None, contributions):
-            self.table.add(each)
+    def add(self, share: FacetShare) -> None:
+        if share.sums:
+            self.table.add(share.sums)
 
     def snapshot(self) -> NDArray[np.float64]:
         return self.table.as_array()

@@ -11,25 +11,15 @@ from typing import Any
 import numpy as np
 
 from skyfacet.data.chunks import Chunk, Tally
-from skyfacet.operations.base import (
-    Accumulator,
-    Dataset,
-    Facet,
-    Gridding,
-    Input,
-    Job,
-    PassResults,
-    PerFacet,
-    Reduce,
-    Result,
-    Unit,
-    Visibilities,
-)
+from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, Visibilities
+from skyfacet.operations.contributions import FacetShare, Gridding
 from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.invert import ImageAndOtherSums, Invert
 from skyfacet.operations.refine import as_chain, coarse_image, sample_of
+from skyfacet.operations.shapes import Accumulator, Facet, PerFacet, Reduce
 from skyfacet.operations.solve import Solver
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
+from skyfacet.operations.unit import Unit
 from skyfacet.science.calibration import GainSummary
 from skyfacet.science.calibration.gains.chain import FAST_TERMS, BandpassBins, Floats
 from skyfacet.science.calibration.gains.directions import Chain, PointSource, SurveyedSky
@@ -47,7 +37,6 @@ from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.gains import TILE_BYTES
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store
-from skyfacet.transform import Subgrid
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -75,7 +64,7 @@ class SkySurvey(Reduce):
         sample, tally = _UnitSample(self, unit), Tally()
         for chunk, model in with_whole_model(unit, self.model, self.survey):
             tally += sample.add(chunk, model).tally
-        return sample.sent_with(Gridding.empty(tally))
+        return Gridding(unit.job.layout, tally, sums=sample.by_facet())
 
     def accumulator(self, facet: Facet, sums: Floats | None) -> Accumulator:
         return FacetSample(facet, sums, self._search)
@@ -129,7 +118,7 @@ class InvertAndSurvey(Invert):
     def grid(self, unit: Unit) -> Gridding:
         sample, prepare = _UnitSample(self._survey, unit), unit.cached(self.chunk_preparer)
         chunks = (sample.add(*each) for each in with_whole_model(unit, None, None))
-        return sample.sent_with(unit.invert(map(prepare, chunks)))
+        return replace(unit.invert(map(prepare, chunks)), sums=sample.by_facet())
 
     def accumulator(self, facet: Facet, sums: Floats | None) -> Accumulator:
         pixels, sample = ImageAndOtherSums.split(facet, sums, self.sub_band_count)
@@ -161,8 +150,8 @@ class _UnitSample:
         self._subtraction.residuals(stored, model, self._draw)
         return stored
 
-    def sent_with(self, gridding: Gridding) -> Gridding:
-        return with_sample(gridding, self._drawn, self._job)
+    def by_facet(self) -> list[Samples]:
+        return for_last_facet(self._drawn, self._job)
 
     def _draw(self, block: Block) -> Swept:
         swept = block.sweep()
@@ -170,14 +159,13 @@ class _UnitSample:
         return swept
 
 
-def with_sample(gridding: Gridding, drawn: Sequence[Samples], job: Job) -> Gridding:
-    """Send the samples that a work unit has drawn to the last facet, and none to the others."""
-    terms = [np.empty(0, SAMPLE)] * (job.layout.facet_count - 1) + [np.concatenate(drawn)]
-    return gridding.with_terms(terms.__getitem__, terms[-1].nbytes, terms[-1].nbytes)
+def for_last_facet(drawn: Sequence[Samples], job: Job) -> list[Samples]:
+    """Return `Gridding.sums` that send a unit's samples to the last facet, and none to the rest."""
+    return [np.empty(0, SAMPLE)] * (job.layout.facet_count - 1) + [np.concatenate(drawn)]
 
 
 class FacetSample:
-    """Gathers what `with_sample` sends, and in the end gives it to `search`."""
+    """Gathers what `for_last_facet` sends, and in the end gives it to `search`."""
 
     def __init__(
         self, facet: Facet, sums: Floats | None, search: Callable[[Facet, Samples], Any]
@@ -186,8 +174,8 @@ class FacetSample:
         self._facet, self._search = facet, search
         self._reservoir = Reservoir(facet.job.layout.image, saved)
 
-    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
-        self._reservoir.add(contributions[-1])
+    def add(self, share: FacetShare) -> None:
+        self._reservoir.add(share.sums)
 
     def snapshot(self) -> Floats:
         return np.concatenate([[0.0], self._reservoir.saved()])[None]  # which is never empty

@@ -5,7 +5,7 @@ facets, each of which solves its own. `refine` has the other way to solve. See d
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
@@ -14,26 +14,17 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.operations.base import (
-    Accumulator,
-    Dataset,
-    Facet,
-    Gridding,
-    Input,
-    Job,
-    PassResults,
-    Reduce,
-    Result,
-    Unit,
-    Visibilities,
-)
+from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, Visibilities
+from skyfacet.operations.contributions import FacetShare, Gridding
 from skyfacet.operations.density import gain_table
 from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.invert import INTERVAL_AXES_BYTES, ImageAndOtherSums
 from skyfacet.operations.refine import ChainRefinement
 from skyfacet.operations.residual import Residual
+from skyfacet.operations.shapes import Accumulator, Facet, Reduce
 from skyfacet.operations.slow_sums import shares_slow_sums
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
+from skyfacet.operations.unit import Unit
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration import (
@@ -56,7 +47,6 @@ from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.gains import intervals_per_tile
 from skyfacet.state.records import decode
 from skyfacet.store import Ref, Store, read
-from skyfacet.transform import Subgrid
 
 
 @dataclass(frozen=True)
@@ -143,7 +133,7 @@ class Solve(Reduce):
         for chunk, model in with_whole_model(unit, self.model, self.survey):
             sums.add(chunk, model)
             tally += chunk.tally
-        return _with_terms(Gridding.empty(tally), *sums.terms())
+        return Gridding(unit.job.layout, tally, sums=sums.by_facet())
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         return self._method(facet.job, facet.store).accumulator(facet, sums)
@@ -179,7 +169,7 @@ class ResidualAndSolve(Residual):
 
     def grid(self, unit: Unit) -> Gridding:
         sums = unit.cached(self._method).unit_sums(unit.cached(self.subtraction), unit.bundles)
-        return _with_terms(self.grid_data_minus_model(unit, sums.residuals), *sums.terms())
+        return replace(self.grid_data_minus_model(unit, sums.residuals), sums=sums.by_facet())
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         pixels, sums = ImageAndOtherSums.split(facet, sums, self.sub_band_count)
@@ -289,13 +279,8 @@ class _UnitSums:
             self.sums.add(replace(stored, weights=stored.weights * shares), model)
         return found
 
-    def terms(self) -> tuple[Callable[[int], Any], list[int]]:
-        """Return a function that gives each facet's terms, and their sizes in bytes."""
-        return self.sums.cut, self.sums.cut_bytes
-
-
-def _with_terms(gridding: Gridding, terms: Callable[[int], Any], sizes: list[int]) -> Gridding:
-    return gridding.with_terms(terms, sum(sizes), max(sizes))
+    def by_facet(self) -> Sequence[Any]:
+        return self.sums.by_shard()
 
 
 # On a facet worker
@@ -316,8 +301,8 @@ class _GainSums:
         own = self._solving.intervals.ranges_for_shards(facet.job.layout.facet_count)[facet.index]
         self._shard = GainShard(self._solving, len(own), sums)
 
-    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
-        self._shard.add(contributions[-1])
+    def add(self, share: FacetShare) -> None:
+        self._shard.add(share.sums)
 
     def snapshot(self) -> NDArray[np.float64]:
         return self._shard.current_sums()[None].copy()

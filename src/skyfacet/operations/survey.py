@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import TaylorTerms, weighted_bands
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import CachedAs, Dataset, Facet, Input, Job, PassResults, PerFacet
+from skyfacet.operations.base import CachedAs, Dataset, Input, Job, PassResults
+from skyfacet.operations.shapes import Facet, PerFacet
 from skyfacet.science.calibration.gains.directions import SubtractedTransient, Transient
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.calibration.sources.patches import cosines_of

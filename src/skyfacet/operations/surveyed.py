@@ -5,7 +5,8 @@ from collections.abc import Iterator
 import numpy as np
 
 from skyfacet.data.chunks import Chunk
-from skyfacet.operations.base import Input, Job, Unit, Visibilities
+from skyfacet.operations.base import Input, Job, Visibilities
+from skyfacet.operations.unit import Unit
 from skyfacet.science.calibration.gains.directions import SurveyedSky
 from skyfacet.science.calibration.sources.sky_survey import visibilities_of
 from skyfacet.store import Store

@@ -9,7 +9,8 @@ from typing import Any, Self
 import numpy as np
 
 from skyfacet.errors import BadInputError, UnavailableError
-from skyfacet.operations.base import CachedAs, Job, Pixels, T, U
+from skyfacet.operations.base import CachedAs, Job, Pixels
+from skyfacet.operations.shapes import T, U
 from skyfacet.planning.shards import Holding
 from skyfacet.scheduler.messages import PeerUnreachableError, WorkAbandonedError, Worker
 from skyfacet.state.artifacts import StoredImage
@@ -24,7 +25,7 @@ from skyfacet.workers.tile_cache import TileCache
 
 @dataclass
 class WorkerFacet:
-    """A facet worker's implementation of `operations.base.Facet`, which documents its methods."""
+    """A facet worker's implementation of `operations.shapes.Facet`, which documents its methods."""
 
     store: Store
     job: Job

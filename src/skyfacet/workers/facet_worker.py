@@ -23,8 +23,10 @@ from numpy.typing import NDArray
 
 from skyfacet import runtime
 from skyfacet.data.chunks import Tally
-from skyfacet.operations.base import ContributionMessage, Job, PerFacet, Pixels
+from skyfacet.operations.base import Job, Pixels
+from skyfacet.operations.contributions import ContributionMessage, FacetShare
 from skyfacet.operations.minor_cycle import MINOR_CYCLE_PROCESSES
+from skyfacet.operations.shapes import PerFacet
 from skyfacet.planning.memory import FOLD_THREADS
 from skyfacet.runtime import served_by_thread_pool
 from skyfacet.scheduler.messages import (
@@ -475,12 +477,10 @@ def _apply(
     group: list[FacetIncarnation],
     pieces: list[ContributionMessage],
 ) -> None:
-    subgrids = [subgrid for piece in pieces for subgrid in piece.subgrids]
     for index, incarnation in _shuffled(list(enumerate(group))):
         if facet := state.facets.get(incarnation):
-            contributions = [each[index] for piece in pieces for each in piece.contributions]
             try:
-                facet.apply(delivery.offer.unit, pieces[0].tally, subgrids, contributions)
+                facet.apply(delivery.offer.unit, pieces[0].tally, FacetShare.of(pieces, index))
             except Exception as error:
                 about = {"run": state.job.run}
                 log.exception("Adding unit %d failed", delivery.offer.unit, extra=about)

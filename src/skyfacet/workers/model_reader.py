@@ -38,25 +38,26 @@ class ModelReader:
     Where the hosts have several copies of a term, it reads any one, and another if that fails.
     """
 
-    def __init__(self, job: Job, hosts: Hosts, subgrids: list[Subgrid]) -> None:
+    def __init__(self, job: Job, hosts: Hosts) -> None:
         self.pulls: dict[Worker, tuple[float, int]] = {}
         """The seconds and bytes of all reads so far, by facet worker."""
         self.waited = 0.0
         self.missed: dict[Worker, bool] = {}
         """See `MissedHosts`."""
-        self._job, self._shards, self._subgrids = job, job.shards, subgrids
+        self._job, self._shards = job, job.shards
         self._usable = [each for own in hosts.values() for each in own]
         if self._shards.copies > 1:
             random.shuffle(self._usable)
         self._servers = cache(partial(_servers_of, self._shards, self._usable))
-        self._batches = self._cut_batches(subgrids)
+        self._batches: Iterator[list[Subgrid]] = iter(())
+        self._requests: deque[_Request] = deque()
         self._ready: deque[Contributions] = deque()
-        self._requests = self._request_next_batch()
 
-    def images(self) -> Iterator[NDArray[np.complex128]]:
-        """Yield the model's [y, x] image in each subgrid."""
-        for subgrid in self._subgrids:
-            yield join_contributions(self._job.layout, subgrid, self.next())
+    def images(self, subgrids: list[Subgrid]) -> Iterator[NDArray[np.complex128]]:
+        """Ask for the first of these subgrids at once, and yield the [y, x] image of each."""
+        self._batches = self._cut_batches(subgrids)
+        self._requests = self._request_next_batch()
+        return (join_contributions(self._job.layout, each, self.next()) for each in subgrids)
 
     def next(self) -> Contributions:
         """Return the next subgrid's contribution from every facet, in order of facet."""

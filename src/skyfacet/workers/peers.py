@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet import runtime
-from skyfacet.operations.base import ContributionMessage
+from skyfacet.operations.contributions import ContributionMessage
 from skyfacet.runtime import ForgottenError, Method, P, T, TransportError
 from skyfacet.runtime.shared_memory import SharedMemoryReply
 from skyfacet.scheduler.messages import FacetIncarnation, PeerUnreachableError, Worker

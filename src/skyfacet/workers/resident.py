@@ -1,7 +1,7 @@
 """A facet in memory while a pass sums into it: an accumulator, and the ledger of what is in it."""
 
 import threading
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
@@ -11,11 +11,11 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import SkyfacetError
-from skyfacet.operations.base import Accumulator, Reduce
+from skyfacet.operations.contributions import FacetShare
+from skyfacet.operations.shapes import Accumulator, Reduce
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.state.runs.checkpoints import FinishedFacet, Ledger, read_checkpoint, write_checkpoint
 from skyfacet.store import Ref, Store, mend
-from skyfacet.transform import Subgrid
 from skyfacet.workers.facet import WorkerFacet
 
 
@@ -41,7 +41,7 @@ class _FinishedSums:
 
     result: Any
 
-    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
+    def add(self, share: FacetShare) -> None:
         raise RuntimeError("A finished facet takes no more units.")
 
     def snapshot(self) -> NDArray[np.float64]:
@@ -77,15 +77,11 @@ class ResidentFacet:
         self._lock = threading.Lock()
         self._poisoned = False
 
-    def apply(
-        self, unit: int, tally: Tally, subgrids: Sequence[Subgrid], contributions: Sequence[Any]
-    ) -> None:
-        """Add a unit's contributions to the facet, unless its ledger shows that it has them
-        already.
-        """
+    def apply(self, unit: int, tally: Tally, share: FacetShare) -> None:
+        """Add the facet's share of a unit, unless its ledger shows that it has that already."""
         with self._locked_for_change():
             if unit not in self.ledger:
-                self._accumulator.add(subgrids, contributions)
+                self._accumulator.add(share)
                 self.ledger.add(unit, tally)
 
     def snapshot(self) -> FacetSnapshot:

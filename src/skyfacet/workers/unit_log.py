@@ -1,4 +1,4 @@
-"""A gridder's log: the subgrid images of its units, on its own disk, until checkpoints cover them.
+"""A gridder's log: the results of its units, on its own disk, until checkpoints cover them.
 
 A lost facet goes back to its last checkpoint, and must be sent every unit since then. Cutting its
 share from the log is far quicker than reading and gridding those units again.
@@ -12,28 +12,29 @@ import _thread
 import logging
 import mmap
 import os
+import pickle
 import shutil
 import tempfile
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field, replace
 from functools import cache, cached_property, partial
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, Self
 
 import numpy as np
 import psutil
 from numpy.typing import NDArray
 
-from skyfacet.operations.base import ContributionMessage, SubgridImages
+from skyfacet.operations.contributions import ContributionMessage, Gridding
 from skyfacet.planning.shards import WHOLE_FACET, Holding
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.store import checksum
 from skyfacet.system.machine import UNIT_LOG
 from skyfacet.transform.contributions import rows_under_facets
-from skyfacet.workers.unit import extract_contributions
+from skyfacet.workers.peers import MESSAGE_BYTES
 
 log = logging.getLogger(__name__)
 
@@ -110,9 +111,14 @@ class _StoredArray:
     dtype: np.dtype[Any]
     checksums: list[str]  # of each block
 
-    def read(self, rows: slice) -> NDArray[Any]:
-        """Return the array, of which only these rows are certain to have been filled in."""
-        array = np.empty(self.shape, self.dtype)
+    @classmethod
+    def write(cls, segment: LogSegment, array: NDArray[Any]) -> Self:
+        data = _bytes_of(np.ascontiguousarray(array))
+        return cls(segment, segment.append(data), array.shape, array.dtype, _checksums(data))
+
+    def read(self, rows: slice | None = None) -> NDArray[Any]:
+        """Return the array. If `rows` are given, only those are certain to have been filled in."""
+        array, rows = np.empty(self.shape, self.dtype), rows or slice(0, self.shape[0])
         first = rows.start * array.strides[0] // BLOCK_BYTES
         stop = -(-rows.stop * array.strides[0] // BLOCK_BYTES)
         blocks = _bytes_of(array)[first * BLOCK_BYTES : stop * BLOCK_BYTES]
@@ -122,20 +128,48 @@ class _StoredArray:
         return array
 
 
+def _write_sums(segment: LogSegment, sums: Any) -> list[_StoredArray]:
+    """Write one facet's sums as a pickle and then its arrays, which are not copied."""
+    arrays: list[pickle.PickleBuffer] = []
+    outline = pickle.dumps(sums, protocol=5, buffer_callback=arrays.append)
+    parts = memoryview(outline), *(each.raw() for each in arrays)
+    return [_StoredArray.write(segment, np.frombuffer(each, np.uint8)) for each in parts]
+
+
+def _read_sums(stored: list[_StoredArray]) -> Any:
+    outline, *arrays = (each.read().data for each in stored)
+    return pickle.loads(outline, buffers=arrays)
+
+
+@dataclass(frozen=True)
+class _ReadOnDemand(Sequence[Any]):
+    """A sequence that reads each item when it is asked for, and keeps none."""
+
+    length: int
+    read: Callable[[int], Any]
+
+    def __len__(self) -> int:
+        return self.length
+
+    def __getitem__(self, index: Any) -> Any:
+        return self.read(index)
+
+
 @dataclass
 class _Entry:
-    outline: SubgridImages  # with no images
+    outline: Gridding  # with no images or sums
     size: int
-    unwritten: list[NDArray[Any]]
-    written: list[_StoredArray] = field(default_factory=list)
+    count: int  # of its values: the images, and then each facet's sums
+    unwritten: list[Any]
+    written: list[Any] = field(default_factory=list)
 
     @property
     def is_whole(self) -> bool:
-        return len(self.written) == len(self.outline.subgrids)
+        return len(self.written) == self.count
 
 
 class UnitLog:
-    """A gridder's cache on disk of the subgrid images of one pass, for rebuilding a lost facet.
+    """A gridder's cache on disk of the results of one pass, for rebuilding a lost facet.
 
     Safe to share between threads.
     """
@@ -149,30 +183,27 @@ class UnitLog:
             None
         )  # a weak reference to the last
 
-    def add(self, attempt: int, unit: SubgridImages, seconds: float) -> bool:
-        """Begin to write a unit's images, which took `seconds` to make.
+    def add(self, attempt: int, unit: Gridding, seconds: float) -> bool:
+        """Begin to write a unit's result, which took `seconds` to make.
 
-        Returns False if there is no room for them, or if logging has had its share of the time.
+        Returns False if there is no room for it, or if logging has had its share of the time.
         """
         self._allowed += MAX_SHARE * seconds
-        size = sum(image.nbytes for image in unit.images)
+        size = unit.nbytes
         held = sum(entry.size for entry in list(self._entries.values()))
         if self._folder is None or held + size > MAX_BYTES or self._spent > self._allowed:
             return False
-        self._entries[attempt] = _Entry(replace(unit, images=[]), size, list(unit.images))
+        outline, values = replace(unit, images=(), sums=()), [*unit.images, *unit.sums]
+        self._entries[attempt] = _Entry(outline, size, len(values), values)
         self._writer.submit(self._write, attempt, self._folder)
         return True
 
     def holds(self, attempt: int) -> bool:
-        """Return whether an attempt's subgrid images are in the log, or are waiting to be written
-        to it.
-        """
+        """Return whether an attempt is in the log, or is waiting to be written to it."""
         return attempt in self._entries
 
     def free_memory(self, attempt: int) -> None:
-        """Drop an attempt from the log if it is not written yet, since its images' memory is
-        needed.
-        """
+        """Drop an attempt from the log if it is not written yet, since its memory is needed."""
         if (entry := self._entries.get(attempt)) and not entry.is_whole:
             self.remove(attempt)
 
@@ -187,13 +218,16 @@ class UnitLog:
         entry = self._entries.get(attempt)
         if entry is None or not entry.is_whole:
             raise WorkAbandonedError
-        unit, arrays = entry.outline, entry.written
+        unit, written, count = entry.outline, entry.written, len(entry.outline.subgrids)
 
         def image(index: int) -> NDArray[Any]:
-            return arrays[index].read(rows_under_facets(unit.layout, unit.subgrids[index], facets))
+            stored: _StoredArray = written[index]
+            return stored.read(rows_under_facets(unit.layout, unit.subgrids[index], facets))
 
+        sums = _ReadOnDemand(len(written) - count, lambda facet: _read_sums(written[count + facet]))
         try:
-            return extract_contributions(unit, image, facets, start, holding)
+            logged = replace(unit, images=_ReadOnDemand(count, image), sums=sums)
+            return logged.cut(facets, start, holding, MESSAGE_BYTES)
         except OSError as error:
             log.warning("A unit cannot be read from the log, and will be gridded again: %s", error)
             self.remove(attempt)
@@ -213,12 +247,12 @@ class UnitLog:
             segment = self._segment()
             if segment is None or segment.size >= SEGMENT_BYTES:
                 self._segment = weakref.ref(segment := LogSegment(folder, self._staging))
-            written = []
+            written: list[Any] = []
             while unwritten := entry.unwritten:
-                image = np.ascontiguousarray(unwritten.pop(0))
-                del unwritten  # so that a write which hangs holds on to one image only
-                place = segment, segment.append(_bytes_of(image)), image.shape, image.dtype
-                written.append(_StoredArray(*place, _checksums(_bytes_of(image))))
+                value = unwritten.pop(0)
+                del unwritten  # so that a write which hangs holds on to one value only
+                is_image = len(written) < len(entry.outline.subgrids)
+                written.append((_StoredArray.write if is_image else _write_sums)(segment, value))
             segment.flush()
             entry.written = written
         except OSError:

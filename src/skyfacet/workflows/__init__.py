@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from skyfacet.errors import ConflictError
-from skyfacet.operations.base import Map, Rewrite
+from skyfacet.operations.shapes import Map, Rewrite
 from skyfacet.state.cluster.rules import own_rules
 from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.state.records import HeldResult, QueueEntry, Run, Step, decode, encode

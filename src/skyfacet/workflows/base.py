@@ -18,16 +18,8 @@ from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneNames
 from skyfacet.errors import ConflictError
 from skyfacet.operations import Average, Invert, describe
-from skyfacet.operations.base import (
-    PIXEL_BYTES,
-    Dataset,
-    Input,
-    Map,
-    Operation,
-    PerFacet,
-    Reduce,
-    Rewrite,
-)
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Operation
+from skyfacet.operations.shapes import Map, PerFacet, Reduce, Rewrite
 from skyfacet.planning import Plan
 from skyfacet.state.artifacts import Manifest, StoredGains, StoredImage, refs_in
 from skyfacet.state.records import Agenda, Forecast, Observation, Step, encode

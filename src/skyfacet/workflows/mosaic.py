@@ -18,15 +18,8 @@ from skyfacet.data.planes import PlaneNames, PlaneProduct
 from skyfacet.data.sky import Beam, Direction, ImageGeometry, Pointing
 from skyfacet.errors import BadInputError, MissingObjectError
 from skyfacet.operations import OPERATIONS
-from skyfacet.operations.base import (
-    PIXEL_BYTES,
-    Dataset,
-    Input,
-    Job,
-    PassResults,
-    Result,
-    RewriteUnit,
-)
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, PassResults, Result
+from skyfacet.operations.unit import RewriteUnit
 from skyfacet.science.common_beam import common_beam, smoothed_peak, transformed
 from skyfacet.science.mosaic import MosaicTile, Pixels, PointingImages, SkyGrid
 from skyfacet.science.noise_map import least_noise_in

@@ -16,7 +16,8 @@ from skyfacet.coordinator.passes.rewrite import RewritePass
 from skyfacet.coordinator.passes.room import ORPHAN_SECONDS
 from skyfacet.errors import UnavailableError
 from skyfacet.operations import operation_of
-from skyfacet.operations.base import Job, Map, PerFacet, Reduce, Rewrite
+from skyfacet.operations.base import Job
+from skyfacet.operations.shapes import Map, PerFacet, Reduce, Rewrite
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.state.runs import Runs
 from skyfacet.state.runs.commits import FencedRun, StepEndedError

@@ -15,7 +15,8 @@ from skyfacet.coordinator.passes.base import (
     retry_until_available,
 )
 from skyfacet.errors import DamagedError, MissingObjectError
-from skyfacet.operations.base import Job, Map, PassResults
+from skyfacet.operations.base import Job, PassResults
+from skyfacet.operations.shapes import Map
 from skyfacet.planning.memory import IO_BYTES
 from skyfacet.scheduler.messages import FacetIncarnation, WorkAbandonedError
 from skyfacet.scheduler.predict import PredictSchedule

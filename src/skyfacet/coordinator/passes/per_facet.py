@@ -6,7 +6,8 @@ from collections.abc import Callable
 from typing import Any
 
 from skyfacet.coordinator.passes.base import Pass, PassContext
-from skyfacet.operations.base import Job, PassResults, PerFacet
+from skyfacet.operations.base import Job, PassResults
+from skyfacet.operations.shapes import PerFacet
 from skyfacet.planning import Plan
 from skyfacet.scheduler.messages import FacetIncarnation
 from skyfacet.scheduler.per_facet import FacetSchedule

@@ -23,7 +23,8 @@ from skyfacet.coordinator.passes.base import (
     retry_until_available,
 )
 from skyfacet.errors import DamagedError, StoreFullError, SuspectObjectError, UnavailableError
-from skyfacet.operations.base import Dataset, Job, PassResults, Reduce
+from skyfacet.operations.base import Dataset, Job, PassResults
+from skyfacet.operations.shapes import Reduce
 from skyfacet.planning import Plan
 from skyfacet.planning.units import UNHURRIED_GRIDDERS
 from skyfacet.scheduler.invert import (

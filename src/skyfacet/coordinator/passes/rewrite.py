@@ -3,7 +3,8 @@
 from skyfacet.coordinator.passes.base import LostUnitsError
 from skyfacet.coordinator.passes.map import ReceiptPass
 from skyfacet.errors import DamagedError
-from skyfacet.operations.base import PassResults, Rewrite, RewriteResults
+from skyfacet.operations.base import PassResults
+from skyfacet.operations.shapes import Rewrite, RewriteResults
 from skyfacet.scheduler.messages import FacetIncarnation, UnitPredictedReport
 from skyfacet.scheduler.schedule import UnitAttempt
 from skyfacet.state.artifacts import Receipt

@@ -1,6 +1,7 @@
 """Summing the density: a gridder sums a unit's patches, and each shard adds those that it owns."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +13,7 @@ from skyfacet.science.weighting._native import PATCH, add_weights
 from skyfacet.science.weighting.weight_grid import WeightGrid, selected_weights
 
 _MORE_PATCHES = 256  # beyond a quarter more, whenever a unit has too few
+_CELLS_AT_ONCE = 32
 
 
 class DensityPatches(NamedTuple):
@@ -27,7 +29,6 @@ class DensityUnit:
     """
 
     def __init__(self, grid: WeightGrid, weighting: Weighting, chunks: Iterable[Chunk]) -> None:
-        self._grid = grid
         self.tally = Tally()
         by_y, by_x = grid.page_terms(PATCH)
         slots, used = np.zeros(1 + len(by_y) * len(by_x), np.int32), 1
@@ -48,23 +49,15 @@ class DensityUnit:
         y, x = np.divmod(numbers[1:used] - 1, len(by_x))
         patches = by_y[y] + by_x[x]
         order = patches.argsort()
-        self._patches, self._rows = patches[order], 1 + order
-        firsts = np.arange(grid.shards_per_axis**2 + 1) * grid.shard_patches
-        self._edges = np.searchsorted(self._patches, firsts)
-
-    @property
-    def nbytes(self) -> int:
-        return self._sums[1:].nbytes
-
-    @property
-    def largest_cut_bytes(self) -> int:
-        return int(np.diff(self._edges).max()) * PATCH**2 * self._sums.itemsize
-
-    def cut(self, shard: int) -> DensityPatches:
-        own = slice(*self._edges[shard : shard + 2])
-        return DensityPatches(
-            self._patches[own] % self._grid.shard_patches, self._sums[self._rows[own]]
-        )
+        patches, in_order = patches[order], self._sums[1:]
+        for first in range(0, PATCH**2, _CELLS_AT_ONCE):  # a plan has no memory for a copy
+            some = slice(first, first + _CELLS_AT_ONCE)
+            in_order[:, some] = in_order[order, some]
+        edges = patches.searchsorted(np.arange(grid.shards_per_axis**2 + 1) * grid.shard_patches)
+        self.by_shard = [
+            DensityPatches(patches[start:stop] % grid.shard_patches, in_order[start:stop])
+            for start, stop in pairwise(edges)
+        ]
 
 
 class DensityShard:
@@ -76,9 +69,8 @@ class DensityShard:
     def __init__(self, grid: WeightGrid, sums: NDArray[np.float64] | None = None) -> None:
         self._sums = np.zeros(grid.shard_shape) if sums is None else sums.copy()
 
-    def add(self, _: object, contributions: Sequence[DensityPatches]) -> None:
-        for places, sums in contributions:
-            self._sums.reshape(-1, PATCH**2)[places] += sums
+    def add(self, patches: DensityPatches) -> None:
+        self._sums.reshape(-1, PATCH**2)[patches.places] += patches.sums
 
     def current_sums(self) -> NDArray[np.float64]:
         """Return the weights that have been summed so far, as [tile, cell].

@@ -117,6 +117,10 @@ class ScratchTable:
     def from_array(cls, planes: int, array: NDArray[np.float64]) -> Self:
         return cls(array[:planes].copy(), bytearray(array[planes:].tobytes()))
 
+    @property
+    def nbytes(self) -> int:
+        return self.sums.nbytes + len(self.objects)
+
     def as_array(self) -> NDArray[np.float64]:
         return np.concatenate([self.sums, _rows(self.objects)])
 

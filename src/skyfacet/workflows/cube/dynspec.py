@@ -10,14 +10,8 @@ from skyfacet.data.directions import direction_cosines
 from skyfacet.data.planes import PlaneNames
 from skyfacet.data.sky import Direction
 from skyfacet.operations import OPERATIONS
-from skyfacet.operations.base import (
-    PIXEL_BYTES,
-    Dataset,
-    PassResults,
-    Precision,
-    Result,
-    RewriteUnit,
-)
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, PassResults, Precision, Result
+from skyfacet.operations.unit import RewriteUnit
 from skyfacet.science.dynamic_spectra import error_of_sums, sums_at_places
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.cubes.planes import PlaneRecord

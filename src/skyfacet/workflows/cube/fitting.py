@@ -11,15 +11,8 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import (
-    PIXEL_BYTES,
-    Dataset,
-    Input,
-    Job,
-    PassResults,
-    Result,
-    RewriteUnit,
-)
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, PassResults, Result
+from skyfacet.operations.unit import RewriteUnit
 from skyfacet.science.continuum import REACH, fit_continuum, polynomials
 from skyfacet.state.artifacts import Receipt, StoredImage
 from skyfacet.state.cubes.planes import PlaneRecord, read_plane

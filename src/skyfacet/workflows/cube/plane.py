@@ -12,10 +12,11 @@ from skyfacet.data.chunks import Tally
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.operations import Invert, MinorCycle, Restore, describe
-from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, Operation, Precision, Reduce
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, Operation, Precision
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.operations.density import NOTHING_TO_IMAGE, WeighingMemory
 from skyfacet.operations.in_process import InProcess
+from skyfacet.operations.shapes import Reduce
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, make_plan
 from skyfacet.planning.faceting import FINE_KERNELS
 from skyfacet.planning.planner import PLANE_SLABS

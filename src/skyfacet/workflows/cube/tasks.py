@@ -17,19 +17,12 @@ from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.sky import Beam, Stokes
 from skyfacet.errors import BadInputError, ConflictError, DamagedError, SuspectObjectError
-from skyfacet.operations.base import (
-    PIXEL_BYTES,
-    Dataset,
-    Input,
-    Job,
-    PassResults,
-    Result,
-    Rewrite,
-    RewriteUnit,
-)
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, PassResults, Result
 from skyfacet.operations.density import NOTHING_TO_IMAGE
 from skyfacet.operations.in_process import InProcess, OverlayStore
 from skyfacet.operations.invert import fitted_beam
+from skyfacet.operations.shapes import Rewrite
+from skyfacet.operations.unit import RewriteUnit
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.amplitudes import error_of_mean, peak_and_squares, size_of_image
 from skyfacet.science.common_beam import common_beam, smoothed, smoothed_peak

@@ -155,12 +155,11 @@ class UnitGainSums:
         self._type = term_dtype(solving.centred)
         self._terms: list[list[Terms]] = [[] for _ in range(shards)]
 
-    @property
-    def cut_bytes(self) -> list[int]:
-        return [sum(part.nbytes for part in parts) for parts in self._terms]
-
-    def cut(self, shard: int) -> Terms:
-        return np.concatenate([np.empty(0, self._type), *self._terms[shard]])
+    def by_shard(self) -> list[Terms]:
+        """Return each shard's terms. Their pieces are freed as they are joined."""
+        for parts in self._terms:
+            parts[:] = [np.concatenate([np.empty(0, self._type), *parts])]
+        return [parts[0] for parts in self._terms]
 
     def add(self, chunk: Chunk, model: NDArray[np.complex64]) -> None:
         sampling = chunk.sampling
