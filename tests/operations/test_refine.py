@@ -10,7 +10,8 @@ from skyfacet import reference
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
-from skyfacet.operations import Invert, Psf, Residual, ResidualAndSolve, Solve, refine
+from skyfacet.operations import Invert, Psf, Residual, ResidualAndSolve, Solve
+from skyfacet.operations.refine import facet_sums
 from skyfacet.science.calibration import Calibration, Flag, Refinement, SkyCircle, SolutionIntervals
 from skyfacet.science.calibration.gains.chain import BandpassBins, flux_of
 from skyfacet.science.calibration.gains.gain_table import ChainTable, chain_dtype
@@ -345,14 +346,14 @@ def test_a_table_with_bands_cannot_be_refined() -> None:
 
 
 def test_a_search_that_lacks_memory_uses_a_coarser_image(monkeypatch) -> None:
-    whole = refine.coarse_image
+    whole = facet_sums.coarse_image
 
     def small_only(uvw, values, weights, image):
         if image.size > 120:
             raise BadInputError("Too large.")
         return whole(uvw, values, weights, image)
 
-    monkeypatch.setattr(refine, "coarse_image", small_only)
+    monkeypatch.setattr(facet_sums, "coarse_image", small_only)
     cluster, places, _ = with_own_gains()
     found = cluster.gains(refined(cluster, Refinement(search=True))).directions[0]
     assert np.hypot(*(places[1] - (found.l, found.m))) < 0.1 * cluster.simulation.image.pixel
@@ -370,7 +371,7 @@ def test_a_direction_whose_source_is_gone_is_dropped() -> None:
 
 def test_no_fit_is_begun_for_a_run_that_has_ended(monkeypatch):
     monkeypatch.setattr(WorkerFacet, "wanted", lambda _: False)
-    monkeypatch.setattr(refine, "refine_fast_terms", None)
+    monkeypatch.setattr(facet_sums, "refine_fast_terms", None)
     with pytest.raises(StoppedError):
         refined(cluster_of(), CHAIN)
 

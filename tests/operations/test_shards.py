@@ -7,10 +7,11 @@ import pytest
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import SkyfacetError
-from skyfacet.operations import Invert, MeasureOutliers, Psf, ResidualAndSolve, slow_sums
+from skyfacet.operations import Invert, MeasureOutliers, Psf, ResidualAndSolve
 from skyfacet.operations.base import Input
 from skyfacet.operations.contributions import FacetShare
-from skyfacet.operations.refine import _UnitSums
+from skyfacet.operations.refine import slow_sums
+from skyfacet.operations.refine.unit_sums import ChainUnitSums
 from skyfacet.science.calibration import Calibration, Refinement
 from skyfacet.state.images import read_region
 from skyfacet.state.records import SimulationSpec
@@ -77,14 +78,14 @@ def test_a_sub_band_that_lacks_a_unit_fails_the_step(monkeypatch) -> None:
 
 
 def test_a_solvers_sums_are_shared_evenly_and_give_the_same_bandpass(monkeypatch) -> None:
-    terms, sent, found = _UnitSums.by_facet, [], []
+    terms, sent, found = ChainUnitSums.by_facet, [], []
 
-    def recording(self: _UnitSums):
+    def recording(self: ChainUnitSums):
         by_facet = terms(self)
         sent.append([each.slow.values.size for each in by_facet])
         return by_facet
 
-    monkeypatch.setattr(_UnitSums, "by_facet", recording)
+    monkeypatch.setattr(ChainUnitSums, "by_facet", recording)
     for is_shared in (False, True):
         monkeypatch.setattr(slow_sums, "FEW_GAINS", 0 if is_shared else 2**16)
         cluster = cluster_of(by_plane=is_shared)

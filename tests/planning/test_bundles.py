@@ -7,7 +7,7 @@ import pytest
 
 from skyfacet.operations.density import WeighingMemory
 from skyfacet.operations.invert import CorrectingMemory
-from skyfacet.operations.refine_memory import ChainSize, RefiningMemory
+from skyfacet.operations.refine.memory import ChainSize, RefiningMemory
 from skyfacet.operations.solve import SolvingMemory
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, bundles, groups
 from skyfacet.planning.memory import MIB

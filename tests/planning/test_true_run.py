@@ -11,7 +11,7 @@ from skyfacet.data.spectra import even_band_edges
 from skyfacet.errors import BadInputError
 from skyfacet.operations.density import WeighingMemory
 from skyfacet.operations.invert import CorrectingMemory
-from skyfacet.operations.refine_memory import ChainSize, RefiningMemory
+from skyfacet.operations.refine.memory import ChainSize, RefiningMemory
 from skyfacet.planning import (
     ExtraPassWork,
     PlanOptions,

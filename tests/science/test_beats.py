@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.operations.refine import coarse_image
+from skyfacet.operations.fitting import coarse_image
 from skyfacet.science.calibration.gains.chain import towards
 from skyfacet.science.calibration.samples import SAMPLE, phasors
 from skyfacet.science.calibration.sources.pursuit import Pursuit

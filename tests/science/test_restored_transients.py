@@ -7,7 +7,7 @@ import pytest
 import scipy
 
 from skyfacet.data.sky import Beam, ImageGeometry
-from skyfacet.operations.refine import coarse_image
+from skyfacet.operations.fitting import coarse_image
 from skyfacet.science.calibration.gains.directions import Strip, Transient
 from skyfacet.science.calibration.samples import SAMPLE
 from skyfacet.science.calibration.sources.pursuit import Pursuit

@@ -5,7 +5,7 @@ import pytest
 import scipy
 
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
-from skyfacet.operations.refine import coarse_image
+from skyfacet.operations.fitting import coarse_image
 from skyfacet.science.calibration.gains.chain import towards
 from skyfacet.science.calibration.gains.directions import Transient
 from skyfacet.science.calibration.residuals.outliers import spared_limits

@@ -9,7 +9,8 @@ from typing import Any
 import numpy as np
 
 from skyfacet.data.chunks import Chunk
-from skyfacet.operations import invert, slow_sums
+from skyfacet.operations import invert
+from skyfacet.operations.refine import slow_sums
 from skyfacet.planning import memory
 from skyfacet.scheduler.invert import InvertSchedule
 from skyfacet.scheduler.messages import WorkAbandonedError

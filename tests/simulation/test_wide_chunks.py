@@ -46,7 +46,7 @@ def test_bandpasses_and_spectra_count_each_part_once() -> None:
 
 
 def test_a_bandpass_whose_sums_all_the_facets_share_counts_each_part_once() -> None:
-    shared = "from skyfacet.operations import slow_sums; slow_sums.FEW_GAINS = 0"
+    shared = "from skyfacet.operations.refine import slow_sums; slow_sums.FEW_GAINS = 0"
     outcome = simulate(40, 100, ONLY_REFINEMENTS + shared)
     assert outcome.returncode == 0, outcome.stdout + outcome.stderr
     assert re.search(r"[1-9]\d* new bandpasses checked", outcome.stdout), outcome.stdout

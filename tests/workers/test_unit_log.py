@@ -15,7 +15,7 @@ import psutil
 import pytest
 
 from skyfacet.operations.contributions import Gridding
-from skyfacet.operations.slow_sums import SparseFloats
+from skyfacet.operations.refine.slow_sums import SparseFloats
 from skyfacet.planning.shards import WHOLE_FACET, Shards
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.system.machine import UNIT_LOG

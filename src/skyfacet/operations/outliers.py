@@ -12,8 +12,7 @@ from skyfacet.data.contents import Contents
 from skyfacet.data.neighbourhoods import neighbourhoods
 from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, Visibilities
 from skyfacet.operations.contributions import Gridding
-from skyfacet.operations.fitting import turn_to_fit
-from skyfacet.operations.refine import coarse_image
+from skyfacet.operations.fitting import coarse_image, turn_to_fit
 from skyfacet.operations.residual import Residual
 from skyfacet.operations.shapes import Accumulator, Facet
 from skyfacet.operations.sky_survey import FacetSample, for_last_facet

@@ -13,9 +13,10 @@ import numpy as np
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, Visibilities
 from skyfacet.operations.contributions import FacetShare, Gridding
-from skyfacet.operations.fitting import turn_to_fit
+from skyfacet.operations.fitting import coarse_image, turn_to_fit
 from skyfacet.operations.invert import ImageAndOtherSums, Invert
-from skyfacet.operations.refine import as_chain, coarse_image, sample_of
+from skyfacet.operations.refine.chain import as_chain
+from skyfacet.operations.refine.unit_sums import sample_of
 from skyfacet.operations.shapes import Accumulator, Facet, PerFacet, Reduce
 from skyfacet.operations.solve import Solver
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model

@@ -19,10 +19,13 @@ from skyfacet.operations.contributions import FacetShare, Gridding
 from skyfacet.operations.density import gain_table
 from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.invert import INTERVAL_AXES_BYTES, ImageAndOtherSums
-from skyfacet.operations.refine import ChainRefinement
+from skyfacet.operations.refine.assembly import new_gains, varying_sky
+from skyfacet.operations.refine.chain import ChainRefinement
+from skyfacet.operations.refine.facet_sums import ChainFacetSums
+from skyfacet.operations.refine.slow_sums import shares_slow_sums
+from skyfacet.operations.refine.unit_sums import ChainUnitSums
 from skyfacet.operations.residual import Residual
 from skyfacet.operations.shapes import Accumulator, Facet, Reduce
-from skyfacet.operations.slow_sums import shares_slow_sums
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
 from skyfacet.operations.unit import Unit
 from skyfacet.planning.memory import MIB
@@ -73,7 +76,7 @@ class Solver:
 
     def method(
         self, job: Job, store: Store, model: Input | None, gains: Input | None, survey: Input | None
-    ) -> "_BaselineSolve | ChainRefinement":
+    ) -> "_Method":
         """Return the parts of this solve that run on gridders, on facets and on the coordinator."""
         solving = self.read(job, store)
         if not self.refinement:
@@ -85,9 +88,8 @@ class Solver:
         imaging = "image" in job.operation.makes or self.refinement.model_moves
         sky, known = model.image(store), (self.scale, self.only_measures)
         surveyed = surveyed_sky(survey, store) if survey else None
-        return ChainRefinement(
-            job, store, self.refinement, solving, old, sky, amplitudes, imaging, *known, surveyed
-        )
+        settings = self.refinement, solving, old, sky, amplitudes, imaging
+        return _ChainSolve(ChainRefinement(job, store, *settings, *known, surveyed))
 
     def with_awaited(
         self, awaited: dict[int, list[int]], job: Job, store: Store
@@ -142,7 +144,7 @@ class Solve(Reduce):
         method = self._method(gathered.job, gathered.store)
         return _with_solved(Result(gathered.manifest(), {}), method, gathered.parts)
 
-    def _method(self, job: Job, store: Store) -> "_BaselineSolve | ChainRefinement":
+    def _method(self, job: Job, store: Store) -> "_Method":
         return self.solver.method(job, store, self.model, self.gains, self.survey)
 
     def _subtraction(self, job: Job, store: Store) -> Subtraction:
@@ -181,16 +183,14 @@ class ResidualAndSolve(Residual):
         method = self._method(gathered.job, gathered.store)
         return _with_solved(imaged, method, [shard for _, shard in gathered.parts])
 
-    def _method(self, job: Job, store: Store) -> "_BaselineSolve | ChainRefinement":
+    def _method(self, job: Job, store: Store) -> "_Method":
         return self.solver.method(job, store, self.model, self.gains, self.survey)
 
 
-def _with_solved(
-    result: Result, method: "_BaselineSolve | ChainRefinement", shards: list[Any]
-) -> Result:
+def _with_solved(result: Result, method: "_Method", shards: list[Any]) -> Result:
     """Add the new gains to a pass's result, and its sky if the solve has measured a flare."""
     gains, more = method.gains(shards)
-    sky = method.varying_sky(shards) if isinstance(method, ChainRefinement) else None
+    sky = varying_sky(method.refinement, shards) if isinstance(method, _ChainSolve) else None
     figures = result.statistics | _statistics(gains) | more | (sky.counts if sky else {})
     return Result(replace(result.manifest, gains=gains, surveyed=sky), figures)
 
@@ -218,6 +218,26 @@ class _BaselineSolve:
         scale = 1.0 if amplitudes and not self.solving.calibration.normalise else total.scale
         figures = {"scale": scale, "brightness": scale}
         return StoredGains(self.solving, summary, tiles, amplitudes), figures
+
+
+@dataclass(frozen=True)
+class _ChainSolve:
+    """One step that improves a chain of gains, from sums for each antenna."""
+
+    refinement: ChainRefinement
+
+    def unit_sums(self, subtraction: Subtraction, bundles: Sequence[int]) -> ChainUnitSums:
+        gains = self.refinement.table
+        return ChainUnitSums(self.refinement, replace(subtraction, gains=gains), bundles)
+
+    def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
+        return ChainFacetSums(self.refinement, facet, sums)
+
+    def gains(self, shards: list[Any]) -> tuple[StoredGains, dict[str, float]]:
+        return new_gains(self.refinement, shards)
+
+
+_Method = _BaselineSolve | _ChainSolve
 
 
 @dataclass(frozen=True)

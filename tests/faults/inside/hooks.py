@@ -92,7 +92,7 @@ def work_as_if_vast() -> None:
     """Shard every pass that has planes, accept runs by a sample, and check results on workers."""
     from skyfacet.admission import sampling
     from skyfacet.coordinator.passes import map as map_pass
-    from skyfacet.operations import slow_sums
+    from skyfacet.operations.refine import slow_sums
     from skyfacet.planning import memory
 
     memory.is_worth_sharding = lambda _, duties, nodes: min(duties.planes, nodes.facet_workers) > 1

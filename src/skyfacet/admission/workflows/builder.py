@@ -40,7 +40,7 @@ from skyfacet.operations.base import Dataset, Input, Precision
 from skyfacet.operations.density import WeighingMemory
 from skyfacet.operations.extend import EXTENDED
 from skyfacet.operations.invert import CorrectingMemory
-from skyfacet.operations.refine_memory import ChainSize
+from skyfacet.operations.refine.memory import ChainSize
 from skyfacet.operations.solve import Solver
 from skyfacet.planning import ExtraPassWork, Plan, WorkerResources
 from skyfacet.science.calibration import (

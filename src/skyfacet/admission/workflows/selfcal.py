@@ -22,7 +22,7 @@ from skyfacet.api.schemas import (
 from skyfacet.data.contents import MAX_DUMPS
 from skyfacet.errors import BadInputError
 from skyfacet.operations.invert import CorrectingMemory
-from skyfacet.operations.refine_memory import ChainSize, RefiningMemory, SearchingMemory
+from skyfacet.operations.refine.memory import ChainSize, RefiningMemory, SearchingMemory
 from skyfacet.operations.solve import SolvingMemory
 from skyfacet.planning import ExtraPassWork, Plan
 from skyfacet.planning.sub_bands import is_vast

@@ -10,7 +10,7 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.errors import BadInputError
 from skyfacet.operations.invert import CorrectingMemory
-from skyfacet.operations.refine_memory import ChainSize, RefiningMemory
+from skyfacet.operations.refine.memory import ChainSize, RefiningMemory
 from skyfacet.operations.solve import SolvingMemory
 from skyfacet.planning import ExtraPassWork
 from skyfacet.workflows import Calibrate

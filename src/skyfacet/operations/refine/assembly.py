@@ -1,0 +1,175 @@
+"""The coordinator's part in a refinement: the new table, from what the facets have found."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from skyfacet.operations.refine.chain import ChainRefinement
+from skyfacet.operations.refine.facet_sums import RefinedShard
+from skyfacet.science.calibration import (
+    BRIGHT_PREFIX,
+    OUTSIDE_PREFIX,
+)
+from skyfacet.science.calibration.gains.chain import Floats, flux_of
+from skyfacet.science.calibration.gains.directions import (
+    Chain,
+    Direction,
+    SurveyedSky,
+)
+from skyfacet.science.calibration.refinement import (
+    RefinementStatistics,
+    following_gains,
+)
+from skyfacet.science.calibration.refinement.pooled_track import pooled_offset
+from skyfacet.science.calibration.residuals.loudness import median_levels, usual_levels
+from skyfacet.science.calibration.sources import outside
+from skyfacet.science.calibration.sources.patches import (
+    brightest_of,
+    runners_up,
+    variable_directions,
+    with_neighbours_apart,
+    with_new_directions,
+)
+from skyfacet.science.transients.faint_lines import as_figures
+from skyfacet.state.artifacts import StoredGains
+
+MIN_DIRECTION_SNR = 3.0
+"""A source is chosen as a direction only if one antenna sees it this well in one interval."""
+
+DOMINANT_SHARE = 0.7
+"""A source rules the common gains if it has this share of the model's typical amplitude."""
+
+MIN_SOURCE_SNR = 5.0
+"""A direction is dropped if all the data together see it less well: it was an artefact."""
+
+
+def new_gains(
+    refinement: ChainRefinement, shards: list[RefinedShard]
+) -> tuple[StoredGains, dict[str, float]]:
+    """Assemble the new table from what the facets have found, with some statistics."""
+    total = RefinementStatistics.total(each for shard in shards for each in shard.statistics)
+    good, last = total.good or 1, shards[-1]
+    amplitudes, scale = refinement.amplitudes or refinement.had_amplitudes, 1.0
+    # The data as the new gains correct them are `unit` times as bright as with the old ones.
+    if refinement.solving.calibration.normalise:
+        unit = refinement.old_amplitude**2
+    else:  # which puts them on the scale of the model as it was given
+        unit = 1 / refinement.scale if refinement.amplitudes else 1.0
+    if refinement.finds_scale and (
+        refinement.solving.calibration.normalise or not refinement.amplitudes
+    ):
+        scale = refinement.scale * total.scale * unit
+    power = total.typical_power * (scale / refinement.scale) ** 2
+    refitted = {p.place: p.scaled(scale).points for shard in shards for p in shard.refitted}
+    offsets, summary = total.offsets, total.summary()
+    if not refinement.solving.calibration.normalise:
+        offsets[0] = 0
+        offsets[0, 0] += math.log(unit) / 2
+        summary = replace(summary, mean_amplitude=summary.mean_amplitude / unit**0.5)
+    common = total.amplitude_changes / (total.kept or 1) - offsets[0]
+    from_outside = iter(_outside_sources(refinement, last, total, common))
+    directions = [
+        replace(each, points=sum((refitted[place] for place in each.patches), ()))
+        if each.inside
+        else next(from_outside)
+        for each in refinement.table.directions
+    ]
+    columns = [
+        column
+        for column, each in enumerate(directions, 1)
+        if total.precisions[column] > MIN_SOURCE_SNR**2
+        or not each.name.startswith((BRIGHT_PREFIX, OUTSIDE_PREFIX))
+    ]
+    directions = [directions[column - 1] for column in columns]
+    image, wanted = refinement.job.layout.image, refinement.settings.directions
+    offered = brightest_of([shard.candidates for shard in shards], refinement.lacking, image)
+    offered += [patch for shard in shards for patch in shard.in_regions]
+    offered, found = outside.with_one_name_each(
+        [patch.scaled(scale) for patch in offered],
+        [*from_outside],
+        directions,
+        refinement.table.band,
+    )
+    faintest = unit * MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
+    antennas = total.good / len(refinement.solving.intervals.times) or 1
+    may_vary = refinement.follows_any_point(antennas)
+    dominant = math.inf if may_vary else DOMINANT_SHARE * power**0.5
+    directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
+    if may_vary and not any(shard.has_fan_beam for shard in shards):
+        directions = with_neighbours_apart(directions, offered, wanted, image)
+        directions += variable_directions(last.variables, [*directions, *found], image)
+    directions += found
+    chain = Chain(tuple(directions), tuple(columns), tuple(map(tuple, offsets.tolist())), power)
+    medians = np.array([each.median_levels for shard in shards for each in shard.statistics])
+    levels = usual_levels(
+        last.levels,
+        median_levels(medians),
+        math.exp(-2 * common[0]),
+        refinement.solving.weight_scale,
+    )
+    pools = (each for shard in shards for each in shard.pools)
+    offset = (
+        None
+        if refinement.settings.is_late
+        else pooled_offset(pools, refinement.settings.first_model)
+    )
+    settled = (0.0, 0.0) if refinement.sky_offset else None
+    chain = replace(chain, levels=levels, sky_offset=offset or settled)
+    chain = replace(chain, has_light_curves=refinement.solving.calibration.cautious)
+    chain = replace(chain, rest_varies=total.rest_varies(antennas))
+    if refinement.seeks_variables:
+        offers = [shard.candidates for shard in shards]
+        chain = replace(chain, runners_up=runners_up(offers, directions))
+    faint_variables = sum(each.is_variable for each in directions)
+    bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
+    tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
+    least_shift, possible_shift = total.possible_shifts(antennas)
+    return StoredGains(refinement.solving, summary, tiles, amplitudes, chain), {
+        "scale": scale,
+        "brightness": refinement.scale * total.brightness,
+        "change": total.change,
+        "shift": total.shift,
+        "least_shift": least_shift,
+        "possible_shift": possible_shift,
+        "antennas": antennas,
+        "moved_sky": float(bool(total.recentred or offset)),
+        "change_significance": total.change_chi_squares / good / len(offsets),
+        "flag_digest": float(total.flag_digest),
+        "varying_sources": total.varying,
+        "variable_sources": max(total.variable_sources, faint_variables),
+        "directions": len(directions),
+        "new_directions": len(directions) - chain.solved,
+        "outside_sources": sum(not each.inside for each in directions),
+        "outside_flux": sum(
+            float(flux_of(each, refinement.table.band, np.linspace(*refinement.table.band)).mean())
+            for each in directions
+            if not each.inside
+        ),
+        **({"may_flare": 1.0} if last.may_flare else {}),
+        **({} if last.lines is None else as_figures(last.lines)),
+        **(as_figures([*last.suspects], "suspect") if last.suspects else {}),
+    }
+
+
+def varying_sky(refinement: ChainRefinement, shards: list[RefinedShard]) -> SurveyedSky | None:
+    """Return the lines and flares, if the facets have found or measured a faint one."""
+    shares = np.hstack([each for shard in shards for each in shard.flares])
+    return refinement.hosts.sky_with(shares, shards[-1].sightings or {}, shards[-1].measured)
+
+
+def _outside_sources(
+    refinement: ChainRefinement, last: RefinedShard, total: RefinementStatistics, fast: Floats
+) -> Sequence[Direction]:
+    """Return the sources outside the image, which the old gains measured, as the new ones will.
+
+    Unless both are normalised, they differ in the flux scale and the spectrum that they leave.
+    `fast` is the change that all the antennas' log amplitudes share, as [term].
+    """
+    if refinement.solving.calibration.normalise and not refinement.was_absolute:
+        return last.outside
+    slow = last.bandpass_change * (not total.spoils_bandpass)
+    return [
+        following_gains(e, refinement.table.band, fast, refinement.bins, slow) for e in last.outside
+    ]

@@ -1,0 +1,286 @@
+"""A facet's part in a refinement: its running sums, and the fits that it makes of them."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Tally
+from skyfacet.operations.contributions import FacetShare
+from skyfacet.operations.fitting import coarse_image, turn_to_fit
+from skyfacet.operations.refine.bright_patches import BrightPatches
+from skyfacet.operations.refine.chain import ChainRefinement
+from skyfacet.operations.refine.slow_sums import shares_of
+from skyfacet.operations.refine.unit_sums import FacetTerms, times_of
+from skyfacet.operations.shapes import Facet
+from skyfacet.science.calibration import (
+    OUTSIDE_PREFIX,
+    Span,
+)
+from skyfacet.science.calibration.gains.chain import Floats, flux_of
+from skyfacet.science.calibration.gains.directions import (
+    Direction,
+    Transient,
+)
+from skyfacet.science.calibration.refinement import (
+    RefinementStatistics,
+    flag_digest,
+    refine_bandpass,
+    refine_fast_terms,
+    refine_spectrum,
+)
+from skyfacet.science.calibration.refinement.pooled_track import Pools, pooled
+from skyfacet.science.calibration.refinement.statistics import VARIABLE
+from skyfacet.science.calibration.samples import (
+    Reservoir,
+    averaged,
+    lacks_most_of,
+)
+from skyfacet.science.calibration.solving.antenna_sums import (
+    SlowSums,
+    blocks_of_shard,
+    columns_for,
+    has_fan_beam,
+    time_blocks,
+)
+from skyfacet.science.calibration.solving.connections import Connections
+from skyfacet.science.calibration.solving.gain_sums import find_spans
+from skyfacet.science.calibration.sources import outside
+from skyfacet.science.calibration.sources.patches import (
+    Candidates,
+    Patch,
+    cosines_of,
+    sharing_gains,
+)
+from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES, Pursuit
+from skyfacet.science.transients.faint_flares import may_hold_a_flare, measured_again
+from skyfacet.science.transients.faint_lines import find_faint_lines, find_suspects
+from skyfacet.science.transients.flare_hosts import Sightings
+from skyfacet.science.transients.light_curves import without_flares
+from skyfacet.science.transients.points import share_of_power
+from skyfacet.science.transients.variables import clear_changes
+from skyfacet.state.gains import TILE_BYTES
+from skyfacet.store import Ref
+
+_EDGE_REACH = 8  # pixels, which are two or three beams
+_MAX_REMNANT = 0.25  # of a source's model: what the first round of cleaning leaves, by its `mgain`
+
+
+class RefinedShard(NamedTuple):
+    """What one facet has found."""
+
+    tiles: list[Ref]
+    statistics: list[RefinementStatistics]
+    refitted: list[Patch]  # of the directions that there were
+    in_regions: list[Patch]  # these two are for new ones
+    candidates: Candidates
+    bandpasses: tuple[Ref, ...] = ()  # the old and the new; these five come from the last facet
+    outside: tuple[Direction, ...] = ()
+    bandpass_change: Floats = np.zeros(0)  # [bin], of the antennas' mean log amplitude
+    levels: Floats = np.zeros(0)  # as in `SlowSums`
+    may_flare: bool = False  # by the sample of a solve that searches
+    lines: list[Span] | None = None  # likewise
+    suspects: Sequence[Span] = ()  # that may be lines, by the sums of all the data
+    slow: Floats = np.zeros(0)  # its share of the slow sums, for the last facet
+    pools: Sequence[tuple[int, Floats]] = ()  # see `pooled_track`
+    flares: Sequence[Floats] = ()  # of each of its blocks: see `without_flares`
+    sightings: Sightings | None = None  # from the last facet's sample
+    measured: Mapping[Transient, Transient | None] = {}  # likewise: what each faint flare is now
+    variables: Sequence[Patch] = ()  # likewise: the runners-up that vary, by falling change
+    has_fan_beam: bool = False  # in which neighbours overlap, so that their curves would swing
+
+
+class ChainFacetSums:
+    """One facet's running sums. A checkpoint holds them all, and then the sample."""
+
+    def __init__(self, refinement: ChainRefinement, facet: Facet, sums: Floats | None) -> None:
+        self._refinement, self._facet, self._table = refinement, facet, refinement.table
+        self._patches = BrightPatches(refinement, facet)
+        intervals, count = refinement.solving.intervals, facet.job.layout.facet_count
+        self._blocks = blocks_of_shard(intervals, facet.index, count)
+        self._is_last = facet.index == count - 1
+        antennas, directions = len(intervals.antennas), len(self._table.directions)
+        self._fast = np.zeros((len(times_of(self._blocks)), antennas, columns_for(directions)))
+        self._slow_shape = antennas, len(refinement.solved_bins), directions
+        shares = shares_of(SlowSums(*self._slow_shape).flat.size, count, refinement.shares_sums)
+        self._share = np.zeros(shares[facet.index].stop - shares[facet.index].start)
+        self._fewest = refinement.solving.calibration.min_baselines
+        self._connections = Connections(times_of(self._blocks if self._fewest else []), antennas)
+        sample = None
+        if sums is not None:
+            ends = np.cumsum([self._fast.size, self._share.size, self._connections.saved_size])
+            fast, self._share[:], connections, sample = np.split(sums.ravel(), ends)
+            self._connections.load(connections)
+            self._fast[:] = fast.reshape(self._fast.shape)
+        self._reservoir = Reservoir(facet.job.layout.image, sample)
+
+    def add(self, share: FacetShare) -> None:
+        terms: FacetTerms = share.sums
+        self._fast.reshape(-1, self._fast.shape[-1])[terms.fast.solutions] += terms.fast.in_full()
+        terms.slow.add_to(self._share)
+        self._connections.add(terms.marks)
+        if terms.sample is not None:
+            self._reservoir.add(terms.sample)
+
+    def snapshot(self) -> Floats:
+        parts = self._fast.ravel(), self._share, self._connections.saved(), self._reservoir.saved()
+        return np.concatenate(parts)[None]
+
+    def finish(self, tally: Tally) -> RefinedShard:
+        tiles, statistics, flares, pools = [], [], [], Pools()
+        times = self._refinement.solving.intervals.times
+        for block in self._blocks:
+            solutions, found, shares = self._refine_block(block)
+            flares.append(shares)
+            step = max(TILE_BYTES // solutions[0].nbytes, 1)
+            for first in range(0, len(block), step):
+                tiles.append(self._facet.write("gains", solutions[first : first + step].tobytes()))
+            if self._refinement.pools_track:
+                pools += pooled(solutions, self._sums_of(block), block, len(times))
+            spans = np.array(times[block.start : block.stop])
+            statistics.append(found._replace(flag_digest=flag_digest(spans, solutions["flag"])))
+        shard = RefinedShard(
+            tiles, statistics, *self._patches.for_directions(), pools=pools, flares=flares
+        )
+        shard = shard._replace(has_fan_beam=has_fan_beam(self._fast))
+        if not self._is_last:
+            return shard._replace(slow=self._share)
+        slow = self._whole_slow_sums()
+        with turn_to_fit(self._facet):
+            bandpasses, sources = self._bandpasses(slow), self._outside_sources(slow)
+            shard = self._with_lines(self._with_flares(shard), slow)
+            shard = shard._replace(variables=self._variables(shard.may_flare))
+        written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
+        changes = (bandpasses[-1] - bandpasses[0]).real
+        change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
+        shard = shard._replace(bandpasses=tuple(written), bandpass_change=change)
+        return shard._replace(outside=sources, levels=slow.levels)
+
+    def _with_flares(self, shard: RefinedShard) -> RefinedShard:
+        """Add what the sample tells of faint flares."""
+        refinement, image = self._refinement, self._facet.job.layout.image
+        if len(sample := averaged(self._reservoir.kept())) < FEWEST_SAMPLES:
+            return shard
+        if flares := refinement.faint_flares:
+            sky = Pursuit(sample, image, self._table.band, coarse_image)
+            shard = shard._replace(measured={each: measured_again(sky, each) for each in flares})
+        may_flare = not refinement.faint_flares and may_hold_a_flare(sample, image)
+        return shard._replace(may_flare=may_flare, sightings=refinement.hosts.sightings(sample))
+
+    def _with_lines(self, shard: RefinedShard, slow: SlowSums) -> RefinedShard:
+        if lacks_most_of(self._facet.job.observation.accepted.visibilities):
+            middles = self._refinement.solved_bins.middles
+            shard = shard._replace(suspects=find_suspects(middles, *slow.misfits))
+        if not len(sample := self._reservoir.kept()):
+            return shard
+        return shard._replace(lines=find_faint_lines(sample, self._facet.job.layout.image))
+
+    def _variables(self, may_flare: bool) -> list[Patch]:
+        """Fit the runners-up that vary in the sample."""
+        refinement, image = self._refinement, self._refinement.model.geometry
+        places = [each for each in refinement.chain.runners_up if max(each) < image.size]
+        if not (places and refinement.settings.search and refinement.seeks_variables):
+            return []
+        pixels = np.transpose([*places, *self._patches.known])
+        cosines = np.transpose(cosines_of(image, *pixels))
+        has_flare = may_flare or bool(refinement.faint_flares or refinement.flares)
+        changes = clear_changes(averaged(self._reservoir.kept()), cosines, has_flare)[: len(places)]
+        clear = np.argsort(-changes, kind="stable")[: np.count_nonzero(changes)]
+        patches = {each: self._patches.fitter().point_at(places[each]) for each in clear.tolist()}
+        return [e for n, e in patches.items() if e and 0 < VARIABLE * e.flux < changes[n] < e.flux]
+
+    def _whole_slow_sums(self) -> SlowSums:
+        """Join the other facets' shares to our own. A result may have an image's part first."""
+        facets = range(self._facet.index if self._refinement.shares_sums else 0)
+        results = (self._facet.awaited[facet] for facet in facets)
+        shares = ((each if isinstance(each, RefinedShard) else each[-1]).slow for each in results)
+        return SlowSums(*self._slow_shape, np.concatenate([*shares, self._share]))
+
+    def _sums_of(self, block: range) -> Floats:
+        return self._fast[block.start - self._blocks[0].start :][: len(block)]
+
+    def _refine_block(self, block: range) -> tuple[NDArray[np.void], RefinementStatistics, Floats]:
+        table, settings = self._table, self._refinement.settings
+        times = np.array(self._refinement.solving.intervals.times[block.start : block.stop])
+        places = find_spans(np.transpose(table.intervals.times), times.mean(axis=1))
+        old = np.stack([table.row(place) for place in places.clip(0).tolist()])
+        inside, sums = [each.inside for each in table.directions], self._sums_of(block)
+        freedoms = self._refinement.amplitudes, self._refinement.imaging
+        holds_sky = settings.holds_sky and not self._refinement.pools_track
+        calibration = self._refinement.solving.calibration
+        cautious = calibration.cautious
+        power = self._refinement.chain.typical_power
+        with turn_to_fit(self._facet):
+            known, elsewhere = self._refinement.hosts.subtracted(block)
+            flares = np.zeros_like(known)
+            if cautious:
+                sums, flares = without_flares(sums, old, inside, known, elsewhere)
+            refined = refine_fast_terms(
+                sums,
+                old,
+                table.band,
+                inside,
+                *freedoms,
+                settings.step,
+                holds_sky,
+                cautious,
+                settings.sky_has_moved,
+                self._refinement.sky_offset,
+                share_of_power(self._refinement.flares, times.mean(axis=1), power),
+                settings.first_model,
+                settings.is_late,
+                calibration.normalise and len(time_blocks(self._refinement.solving.intervals)) > 1,
+                lacking=self._connections.lacking(block, self._fewest) if self._fewest else False,
+                min_snr=self._refinement.solving.calibration.min_snr_in_chain,
+                groups=sharing_gains(table.directions),
+            )
+        return *refined, flares
+
+    def _bandpasses(self, slow: SlowSums) -> list[NDArray[np.complex64]]:
+        """Return the old bandpass, and then the new one if it is being solved."""
+        refinement, table = self._refinement, self._table
+        shape = len(table.intervals.antennas), len(refinement.bins)
+        old = np.zeros(shape, np.complex64) if table.bandpass is None else table.bandpass
+        if not refinement.settings.bandpass:
+            return [old]
+        calibration = refinement.solving.calibration
+        freedoms = refinement.amplitudes, calibration.normalise, calibration.cautious
+        new = refine_bandpass(slow, old, refinement.bins, table.band, *freedoms)
+        return [old, old + np.float32(refinement.settings.step) * (new - old)]
+
+    def _outside_sources(self, slow: SlowSums) -> tuple[Direction, ...]:
+        """Return the known sources outside the image with better spectra, and then any new ones."""
+        refinement, known = self._refinement, self._table.directions
+        pairs = zip(known, slow.spectra, strict=True)
+        sources = [refine_spectrum(e, sums, slow.levels) for e, sums in pairs if not e.inside]
+        if refinement.searches:
+            image, band = self._facet.job.layout.image, self._table.band
+            wanted = known, refinement.chain.solved, refinement.new_regions
+            new = outside.find_outside_sources(
+                self._reservoir.kept(), image, band, *wanted, coarse_image
+            )
+            sources += [each for each in new if not self._is_remnant(each)]
+        return tuple(sources)
+
+    def _is_remnant(self, source: Direction) -> bool:
+        """Return whether a new source may only be what cleaning has left of one on the edge.
+
+        It would take flux from that one, since the data can hardly tell the two apart. A source
+        that the beam does tell apart gets little of the other's flux, and so is no remnant.
+        Beside a finished model, from which cleaning has taken all that it can, only a faint one is.
+        """
+        image, band = self._facet.job.layout.image, self._table.band
+        y, x = (round(image.size // 2 + each / image.pixel) for each in (source.m, -source.l))
+        is_near = all(-_EDGE_REACH <= each < image.size + _EDGE_REACH for each in (y, x))
+        if not (is_near and source.name.startswith(OUTSIDE_PREFIX)):
+            return False
+        pixels = self._patches.read_model((y, x), _EDGE_REACH)[0]
+        rows, columns = np.nonzero(pixels)
+        places = cosines_of(image, rows + y - _EDGE_REACH, columns + x - _EDGE_REACH)
+        points = np.column_stack([*places, pixels[rows, columns]])
+        beside = outside.apparent_flux(self._reservoir.kept(), image, points, source.l, source.m)
+        most = _MAX_REMNANT * beside * self._refinement.settings.model_moves
+        most = max(most, outside.MAX_ARTEFACT * pixels.sum())
+        # The artefact of a wrong spectrum is far brighter at the band's edges than in its mean.
+        return bool(flux_of(source, band, np.linspace(*band)).mean() < most)

@@ -1,0 +1,124 @@
+"""A gridder's part in a refinement: the sums of one work unit, for each facet."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from skyfacet.data.chunks import Chunk
+from skyfacet.operations.base import Job, Visibilities
+from skyfacet.operations.refine.chain import ChainRefinement
+from skyfacet.operations.refine.slow_sums import SparseFloats, shares_of
+from skyfacet.science.calibration import (
+    GainSolveSetup,
+    Span,
+)
+from skyfacet.science.calibration.residuals.subtraction import Block, Residuals, Subtraction
+from skyfacet.science.calibration.residuals.sweep import Singles, Swept
+from skyfacet.science.calibration.samples import (
+    SAMPLE,
+    Indices,
+    Samples,
+    draw_sample,
+)
+from skyfacet.science.calibration.solving.antenna_sums import (
+    FastTerms,
+    UnitAntennaSums,
+    blocks_of_shard,
+    weights_beside,
+)
+from skyfacet.science.calibration.solving.connections import Connections, Marks
+from skyfacet.science.calibration.solving.gain_sums import weights_for_solving
+
+
+class FacetTerms(NamedTuple):
+    """What one unit adds to one facet."""
+
+    fast: FastTerms
+    slow: SparseFloats  # its share of them
+    sample: Samples | None = None
+    marks: Marks = np.empty(0, np.int64)
+
+
+class ChainUnitSums:
+    """The sums of one work unit, which it makes while it subtracts the model."""
+
+    def __init__(
+        self, refinement: ChainRefinement, subtraction: Subtraction, bundles: Sequence[int]
+    ) -> None:
+        self._refinement, self._subtraction = refinement, subtraction
+        self._bundles = iter(bundles)
+        power, bins = refinement.chain.typical_power, refinement.solved_bins
+        self._sums = UnitAntennaSums(refinement.solving, refinement.table, bins, power)
+        self._samples = [np.empty(0, SAMPLE)]
+
+    def residuals(self, stored: Chunk, model: Visibilities) -> Residuals:
+        """Add a chunk to the sums, and return its residuals against the model as it was given."""
+        refinement = self._refinement
+        found = self._subtract(stored, model, refinement.scale)
+        if refinement.table is refinement.given:
+            return found
+        del found  # an image is corrected by the gains as they were given
+        return replace(self._subtraction, gains=refinement.given).residuals(stored, model)
+
+    def add(self, stored: Chunk, model: Visibilities) -> None:
+        model *= self._refinement.scale  # first, so that outliers stand out
+        self._subtract(stored, model, 1.0)
+
+    def _subtract(self, stored: Chunk, model: Visibilities, scale: float) -> Residuals:
+        self._sums.begin_chunk(next(self._bundles, None))
+        return self._subtraction.residuals(stored, model, partial(self._add, scale))
+
+    def _add(self, scale: float, block: Block) -> Swept:
+        refinement, lines = self._refinement, self._refinement.lines
+        # When it only measures, what the directions add is on the data's scale already.
+        swept = self._sums.add(block, scale, lines, with_added=not refinement.only_measures)
+        if refinement.searches or refinement.faint_flares:
+            solving, job = refinement.solving, refinement.job
+            self._samples.append(sample_of(block, swept, solving, job, True, scale, lines))
+        return swept
+
+    def by_facet(self) -> list[FacetTerms]:
+        fast, intervals = self._sums.fast_terms(), self._refinement.solving.intervals
+        count, terms, slow = self._refinement.job.layout.facet_count, [], self._sums.slow.flat
+        marks = self._sums.marks()
+        for facet, share in enumerate(shares_of(len(slow), count, self._refinement.shares_sums)):
+            own = times_of(blocks_of_shard(intervals, facet, count))
+            first, stop = np.multiply([own.start, own.stop], len(intervals.antennas))
+            part = slice(*fast.solutions.searchsorted([first, stop]))
+            own_fast = FastTerms(fast.solutions[part] - first, fast.sums[part])
+            own_marks = Connections.within(marks, own, len(intervals.antennas))
+            terms.append(FacetTerms(own_fast, SparseFloats.of(slow[share]), marks=own_marks))
+        terms[-1] = terms[-1]._replace(sample=np.concatenate(self._samples))
+        return terms
+
+
+def sample_of(
+    block: Block,
+    swept: Swept,
+    solving: GainSolveSetup,
+    job: Job,
+    has_model: bool,
+    scale: float = 1.0,
+    lines: Sequence[Span] = (),
+) -> Samples:
+    """Draw a block's share of the sample, from what a solve would use."""
+    sampling, model, gains = block.sampling, block.rows.model, block.rows.gains
+    weights = weights_for_solving(
+        solving, weights_beside(lines, block.rows.weights, sampling), sampling
+    )
+
+    def look_up(rows: Indices, channels: Indices) -> tuple[Visibilities, Singles]:
+        assert gains
+        shares = swept.shares_at(rows * sampling.shape[1] + channels) * gains.are_good[rows]
+        residuals = swept.residuals[rows, channels] + (1 - scale) * model[rows, channels]
+        return residuals, weights[rows, channels] * shares
+
+    count = job.observation.accepted.visibilities
+    return draw_sample(sampling, look_up, job.layout.image, count, model if has_model else None)
+
+
+def times_of(blocks: list[range]) -> range:
+    return range(blocks[0].start, blocks[-1].stop) if blocks else range(0)
