@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass, replace
+from fractions import Fraction
 from functools import cached_property
 from typing import Any
 
@@ -12,6 +13,7 @@ from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, Direction
 
 _SAMPLES_IN_CACHE = 2**14
+_ONE = 2**192  # in fixed point
 _STEPS = 2**12  # of a turn, whose phasors are listed
 _PHASORS = np.exp(2j * np.pi * np.fft.fftfreq(_STEPS))
 
@@ -44,8 +46,21 @@ def direction_at(l: float, m: float, centre: Direction) -> Direction:
 
 
 def rotation_between(old: Direction, new: Direction) -> NDArray[np.float64]:
-    """Return the matrix that turns (l, m, n) or (u, v, w) about one centre to about another."""
-    return uvw_axes(new) @ uvw_axes(old).T
+    """Return the matrix that turns (l, m, n) or (u, v, w) about one centre to about another.
+
+    Every machine gets the same bits, which neither BLAS nor libm would give. That matters, since
+    shifted baselines decide which part, cell of weights and neighbourhood a row is in.
+    """
+    columns = uvw_axes(old).tolist()
+    return np.array([[_fused_dot(a, b) for b in columns] for a in uvw_axes(new).tolist()])
+
+
+def _fused_dot(left: list[float], right: list[float]) -> float:
+    """Round once for each term, as the BLAS did with which most stored plans were made."""
+    total = 0.0
+    for a, b in zip(left, right, strict=True):
+        total = float(Fraction(a) * Fraction(b) + Fraction(total))
+    return total
 
 
 @dataclass(frozen=True)
@@ -124,7 +139,7 @@ def _phasors(turns: NDArray[np.float64]) -> NDArray[np.complex128]:
 
 def uvw_axes(centre: Direction) -> NDArray[np.float64]:
     """Return the unit vectors east, north and towards a direction, as the rows of a matrix."""
-    (sin_ra, sin_dec), (cos_ra, cos_dec) = np.sin(centre), np.cos(centre)
+    (sin_ra, cos_ra), (sin_dec, cos_dec) = map(_sine_and_cosine, centre)
     return np.array(
         [
             [-sin_ra, cos_ra, 0],
@@ -132,3 +147,14 @@ def uvw_axes(centre: Direction) -> NDArray[np.float64]:
             [cos_dec * cos_ra, cos_dec * sin_ra, sin_dec],
         ]
     )
+
+
+def _sine_and_cosine(radians: float) -> tuple[float, float]:
+    """Sum their Taylor series in whole numbers, so that they are correctly rounded everywhere."""
+    numerator, denominator = math.fmod(radians, 2 * math.tau).as_integer_ratio()
+    sums, term, power = [0] * 4, _ONE, 0  # by the power of i in exp(i radians)
+    while abs(term) > 1:
+        sums[power % 4] += term
+        power += 1
+        term = term * numerator // (denominator * power)
+    return (sums[1] - sums[3]) / _ONE, (sums[0] - sums[2]) / _ONE

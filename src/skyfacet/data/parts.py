@@ -1,8 +1,9 @@
 """Parts of a chunk that is too wide or too long for one unit.
 
 A part is a range of channels, in those rows of a range whose uvw lie in a box. Membership takes
-only comparisons of stored numbers, so the planner and every gridder agree on it exactly. The parts
-of a chunk never overlap, and together they hold all of it: see `planning.parts`.
+only comparisons of numbers that are stored, or that every machine derives to the same bits, so the
+planner and every gridder agree on it. The parts of a chunk never overlap, and together they hold
+all of it: see `planning.parts`.
 """
 
 from dataclasses import dataclass, replace
@@ -26,6 +27,7 @@ PART = np.dtype(
 """The fields of a `ChunkPart`, for a table of many."""
 
 _ROWS_AT_ONCE = 2**16
+_ROUNDING = 2.0**-48  # of a shifted baseline, as a share of its largest coordinate
 
 
 class HeldBytes(NamedTuple):
@@ -55,13 +57,29 @@ class ChunkPart:
         return cls(int(row["chunk"]), bool(row["leading"]), rows, channels, low, high)
 
     def select(self, whole: Sampling) -> tuple[NDArray[np.int64], slice]:
-        """Find the part's rows and channels within its chunk."""
-        (start, stop), found = self.rows, []
+        """Find the part's rows and channels within its chunk.
+
+        Some row lies on each side of the box. If none does, the plan is of format 5 or before,
+        whose shifted baselines had the last digits of the planner's own processor.
+        """
+        rows, is_tight = self._rows_within(whole.uvw, 0.0)
+        if not is_tight:
+            rows, _ = self._rows_within(whole.uvw, _ROUNDING)
+        return rows, slice(*self.channels)
+
+    def _rows_within(
+        self, uvw: NDArray[np.float64], slack: float
+    ) -> tuple[NDArray[np.int64], bool]:
+        """Find the rows in the box, give or take a share of each, and whether they touch it."""
+        (start, stop), found, touched = self.rows, [], np.zeros((2, 3), bool)
+        sides = np.array([self.low, self.high])
         for first in range(start, stop, _ROWS_AT_ONCE):
-            points = mirror_to_positive_v(whole.uvw[first : min(first + _ROWS_AT_ONCE, stop)])
-            inside = ((self.low <= points) & (points <= self.high)).all(axis=1)
+            points = mirror_to_positive_v(uvw[first : min(first + _ROWS_AT_ONCE, stop)])
+            margin = slack and slack * np.abs(points).max(axis=1, keepdims=True)
+            inside = ((sides[0] - margin <= points) & (points <= sides[1] + margin)).all(axis=1)
             found.append(first + np.flatnonzero(inside))
-        return np.concatenate(found), slice(*self.channels)
+            touched |= (points[inside, None] == sides).any(axis=0)
+        return np.concatenate(found), bool(touched.all())
 
     def sampling(self, whole: Sampling) -> Sampling:
         return whole.take(*self.select(whole))

@@ -198,7 +198,9 @@ def piece_edges(pointing: Pointing) -> tuple[float, ...]:
     middle = max(pointing.frequency, 1.0)
     half = min(abs(pointing.bandwidth) / 2, 0.99 * middle)
     ratio = (middle + half) / (middle - half)
-    count = max(math.ceil(math.log(ratio, _WIDEST_PIECE)), 1)
+    count, reach = 1, _WIDEST_PIECE
+    while reach < ratio:  # no logarithm, by whose last digit gridders might count differently
+        count, reach = count + 1, reach * _WIDEST_PIECE
     return tuple((middle - half) * ratio ** (k / count) for k in range(count + 1))
 
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.parts import ChunkPart
-from skyfacet.errors import DamagedError
+from skyfacet.errors import ConflictError, DamagedError
 from skyfacet.planning import Plan
 from skyfacet.state.artifacts import ChunkIndex, Receipt
 from skyfacet.state.predictions.packing import unpack
@@ -96,6 +96,9 @@ class PredictedChunks:
         Args:
             indices: by unit, for all of `units(index)`.
             sampling: gives the chunk's coordinates, which are needed to put parts together.
+
+        Raises:
+            ConflictError: unless the parts that were written hold each sample exactly once.
         """
 
         def values_at(place: int) -> memoryview:
@@ -109,11 +112,15 @@ class PredictedChunks:
         if members[0][1] is None:
             return values_at(members[0][0])
         whole = sampling()
-        out = np.empty(whole.shape, "<c8")
+        out, filled = np.empty(whole.shape, "<c8"), np.zeros(whole.shape, bool)
         for place, part in members:
             assert part is not None
-            rows, channels = part.select(whole)
-            out[rows, channels] = np.frombuffer(values_at(place), "<c8").reshape(len(rows), -1)
+            region, values = part.select(whole), np.frombuffer(values_at(place), "<c8")
+            if (taken := filled[region]).any() or taken.size != values.size:
+                raise _ill_fitting(index)
+            out[region], filled[region] = values.reshape(taken.shape), True
+        if not filled.all():
+            raise _ill_fitting(index)
         return out.data.cast("B")
 
     def _places_in_plan(self, index: int) -> list[tuple[int, ChunkPart | None]]:
@@ -127,3 +134,10 @@ class PredictedChunks:
 
     def _unit_at(self, place: int) -> int:
         return int(self._edges.searchsorted(place, side="right")) - 1
+
+
+def _ill_fitting(index: int) -> ConflictError:
+    return ConflictError(
+        f"The parts of predicted chunk {index} do not hold each of its samples once: "
+        "run the predict again."
+    )
