@@ -62,13 +62,13 @@ def smoothed(
     return np.ascontiguousarray(scipy.fft.irfft2(spectrum, (side, side))[:size, :size], np.float32)
 
 
-def smoothing_kernel(own: Beam, wanted: Beam, pixel: float) -> NDArray[np.float32]:
+def smoothing_kernel(own: Beam, wanted: Beam, pixel: float) -> NDArray[np.float64]:
     """Return a small, odd [y, x] kernel that does what `smoothed` does, for parts of an image.
 
     A smoothing of under two pixels rings far out, which would leave seams, so that is tapered off.
     """
     reach = math.ceil(_REACH * max(smoothing_width(own, wanted) / pixel, 2)) + _TAPER
-    inside = reach + 1 - np.abs(np.arange(-reach, reach + 1, dtype=np.float32))
+    inside = reach + 1 - np.abs(np.arange(-reach, reach + 1))
     taper = np.sin(np.pi / 2 * np.minimum(inside / _TAPER, 1)) ** 2
     point = np.pad(np.ones((1, 1)), reach)
     return smoothed(point, own, wanted, pixel) * np.outer(taper, taper)

@@ -19,6 +19,7 @@ import scipy
 from numpy.typing import ArrayLike, NDArray
 from scipy import fft
 
+from skyfacet.data.directions import rotation_between, uvw_axes
 from skyfacet.data.sky import SMALLEST_IMAGE, Beam, Direction, ImageGeometry
 from skyfacet.science.common_beam import (
     smoothed_noise,
@@ -29,7 +30,7 @@ from skyfacet.science.common_beam import (
 from skyfacet.science.deconvolution.minor_cycles import relative_slices
 from skyfacet.science.noise_map import NoiseMap
 from skyfacet.science.pixel_spectra import PixelSpectra
-from skyfacet.science.primary_beam import BeamCorrection, sky_axes
+from skyfacet.science.primary_beam import BeamCorrection
 
 Floats = NDArray[np.float64]
 Pixels = NDArray[np.floating]
@@ -42,6 +43,7 @@ _SPLINE_ORDER = 5  # a cubic loses too much of a peak: see journal/mosaics.md
 _SPLINE_REACH = 16  # pixels, over which a quintic spline forgets an edge to 1e-6
 _WIDEST_CELL_BEAM = 12  # pixels: cells of noise grow no further, which bounds a tile's margin
 _OUTLINE = 33  # points along each side
+_ROUNDING = 2e-7  # pixels
 
 
 @dataclass(frozen=True)
@@ -52,15 +54,18 @@ class SkyGrid:
     centre: Direction
 
     def places_in(self, other: "SkyGrid", y: ArrayLike, x: ArrayLike) -> Floats:
-        """Return where pixels of this grid lie in another, as [(y, x), ...]. It is exact.
+        """Return where pixels of this grid lie in another, as [(y, x), ...].
 
-        A place beyond the other's horizon is NaN.
+        A place beyond the other's horizon is NaN. One that only rounding keeps from a pixel's
+        middle or edge is put there, so that no last digit decides which pixels are its neighbours.
         """
         own, to = self.geometry, other.geometry
         l, m = np.subtract(own.size / 2, x) * own.pixel, np.subtract(y, own.size / 2) * own.pixel
-        n, turn = np.sqrt(1 - l**2 - m**2), sky_axes(*other.centre) @ sky_axes(*self.centre).T
+        n, turn = np.sqrt(1 - l**2 - m**2), rotation_between(self.centre, other.centre)
         east, north, towards = (a * l + b * m + c * n for a, b, c in turn)
         places = to.size / 2 + np.array([north, -east]) / to.pixel
+        nearest = np.rint(2 * places) / 2
+        np.copyto(places, nearest, where=np.abs(places - nearest) < _ROUNDING)
         places[:, towards <= 0] = np.nan
         return places
 
@@ -85,7 +90,7 @@ class SkyGrid:
 
 
 def middle_of(directions: Iterable[Direction]) -> Direction:
-    x, y, z = np.sum([sky_axes(*each)[2] for each in directions], axis=0)
+    x, y, z = np.sum([uvw_axes(each)[2] for each in directions], axis=0)
     return math.atan2(y, x) % math.tau, math.atan2(z, math.hypot(x, y))
 
 
@@ -223,10 +228,15 @@ def _smoothed_region(
     return _convolved(read(*wider), kernel)[relative_slices(region, wider)]
 
 
-def _convolved(pixels: Pixels, kernel: Pixels) -> Pixels:
+def _convolved(pixels: Pixels, kernel: Floats) -> Floats:
+    """Convolve in double precision. In single, a bright source's rounding would change the noise
+    that is measured beside it, and so the weights, and differently on each kind of processor.
+    """
     reach = len(kernel) // 2
     sides = [fft.next_fast_len(side + 2 * reach, real=True) for side in pixels.shape]
-    return fft.irfft2(fft.rfft2(pixels, sides) * fft.rfft2(kernel, sides), sides)[reach:, reach:]
+    spectrum = fft.rfft2(kernel, sides)
+    spectrum *= fft.rfft2(pixels.astype(float), sides)
+    return fft.irfft2(spectrum, sides, overwrite_x=True)[reach:, reach:]
 
 
 def _grown(region: Region, margin: int, geometry: ImageGeometry) -> Region:
