@@ -1,6 +1,7 @@
 import tracemalloc
 from collections import Counter
 from dataclasses import replace
+from unittest.mock import create_autospec
 
 import numpy as np
 import pytest
@@ -233,3 +234,49 @@ def test_parts_of_long_chunks_are_read_in_the_memory_that_is_planned(stores, rec
     assert all(each.visibilities.size for each in parts)
     assert peak < rows * (45 + 12 + bool(centre) * 32) + 2**23
     assert sum(source.held_bytes) == 45 + 12 + bool(centre) * 32
+
+
+def assert_shifted_footprints_are_exact(stores, member, selection):
+    view, source = stores.view([member], replace(selection, centre=(0.1, 0.2)))
+    samplings = map(source.sampling, range(view.accepted.chunks))
+    exact = [footprints(each.uvw, [each.frequencies]) for each in samplings]
+    assert np.array_equal(source.footprints(), np.concatenate(exact))
+
+
+@pytest.mark.parametrize("declared", [True, False])
+@pytest.mark.parametrize("layout", ["a line", "the same outline", "the same rows"])
+def test_shifted_chunks_share_a_footprint_only_if_they_have_the_same_rows(
+    stores, recording, layout, declared
+):
+    outline = np.array([[100.0, 10, 10], [10, 100, -10], [900, 900, 0]])
+    first, second = {
+        "a line": (np.outer([9, 8, 7], [50, 50, 100]), np.outer([3, 2, 1], [50, 50, 100])),
+        "the same outline": ([*outline, [800, 200, 0]], [*outline, [500, 500, 0]]),
+        "the same rows": (outline, outline),
+    }[layout]
+    chunks, band = [], np.array(recording.contents.window(0).frequencies)
+    for start, uvw in (0, first), (3, second):
+        chunk, rows = noise_chunk(0, len(uvw)), len(uvw)
+        labels = np.full(rows, recording.contents.dumps[0]), np.tile([0, 1], (rows, 1))
+        place = np.array(uvw, float), band[start : start + 3], np.arange(rows), start, 0
+        chunks.append(replace(chunk, sampling=Sampling(*place, *labels)))
+    member = stores.ingest("a", recording, chunks, declared)
+    assert_shifted_footprints_are_exact(stores, member, EVERYTHING)
+
+
+@pytest.mark.parametrize("selection", [EVERYTHING, Selection(channels=(10, 80))])
+@pytest.mark.parametrize("streamed", [False, True])
+def test_the_sub_bands_of_shifted_rows_are_read_once(stores, monkeypatch, streamed, selection):
+    options = {"antennas": 12, "dumps": 3, "channels": 100, "size": 4096, "flagged": 0.2}
+    made = Simulation("standin", 1, **options)
+    if streamed:
+        member = stores.observations.add_streamed("a", "ann", SimulationSpec("standin", 1, options))
+    else:
+        member = stores.ingest("a", made, list(map(made.chunk, range(made.chunk_count))))
+    assert_shifted_footprints_are_exact(stores, member, selection)
+
+    _, source = stores.view([member], replace(selection, centre=(0.1, 0.2)))
+    kind = type(whole_source(stores.store, member))
+    monkeypatch.setattr(kind, "open", opened := create_autospec(kind.open, side_effect=kind.open))
+    source.footprints()
+    assert made.band_count == 3 and opened.call_count == made.chunk_count // 3

@@ -1,6 +1,5 @@
 """Applying a user's selection of times and channels to chunks, and to their summaries."""
 
-from collections.abc import Sequence
 from dataclasses import replace
 from functools import cache
 from typing import NamedTuple
@@ -90,9 +89,9 @@ class ChunkSelector:
             weights = weights * in_time[:, None]
         return Chunk(self.sampling(sampling), chunk.visibilities[:, kept], weights, chunk.tally)
 
-    def kept_channels(self, window: int, first: int, frequencies: Sequence[float]) -> slice:
-        """Return which of a selected chunk's channels are not cut from its ends."""
-        return _span_of_true(np.array(self._selection.continuum(window, first, frequencies)))
+    def kept_frequencies(self, sampling: Sampling) -> NDArray[np.float64]:
+        """Return those of a selected chunk's frequencies that are not cut from its ends."""
+        return sampling.frequencies[_span_of_true(self._wanted_channels(sampling))]
 
     def _wanted_channels(self, sampling: Sampling) -> NDArray[np.bool_]:
         frequencies = sampling.frequencies.tolist()

@@ -34,6 +34,10 @@ class ChannelBlocks:
         blocks = np.column_stack([self._numbers[windows], firsts, counts])
         return list(map(tuple, blocks.tolist())), distinct.searchsorted(keys)
 
+    @property
+    def has_frequencies(self) -> bool:
+        return self._contents is not None
+
     def frequencies(self, number: int, first: int, count: int) -> tuple[float, ...]:
         window = self._contents and self._contents.window(number)
         assert window, "ingest checks every chunk against the contents"

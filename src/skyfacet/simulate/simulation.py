@@ -131,6 +131,11 @@ class Simulation:
         return self._blocks.working_bytes
 
     @property
+    def band_count(self) -> int:
+        """The number of consecutive chunks that share each group of rows."""
+        return len(self._bands)
+
+    @property
     def chunk_count(self) -> int:
         return self._blocks.group_count * len(self._bands)
 

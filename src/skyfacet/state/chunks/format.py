@@ -25,6 +25,7 @@ Decoding checks the layout and copies no samples. `Chunk.check` judges the value
 
 import math
 import struct
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -71,27 +72,32 @@ LARGEST_ENCODED = sum(_Header(LARGEST_CHUNK, 1, 1, 1).section_sizes)
 
 def encode_chunk(chunk: Chunk) -> list[Bytes]:
     """Encode a chunk as parts to be written in turn. They share its memory where they can."""
-    sampling = chunk.sampling
-    sampling.check_labels()
+    chunk.sampling.check_labels()
+    sampling = replace(chunk.sampling, weighted_rows=chunk.weighted_rows)
+    parts: list[Bytes] = [encode_coordinates(sampling, chunk.weights.shape[1])]
+    for section in _bytes_of(chunk.weights, "<f4"), _bytes_of(chunk.visibilities, "<c8"):
+        parts.append(section)
+        if padding := -len(section) % ALIGNMENT:
+            parts.append(bytes(padding))
+    return parts
+
+
+def encode_coordinates(sampling: Sampling, weight_columns: int) -> bytes:
+    """Encode a chunk's first section, with its padding. The `weighted_rows` must be known."""
+    assert sampling.weighted_rows is not None
     labels = list[Bytes]()
     if sampling.times is not None and sampling.antennas is not None:
         labels = [_bytes_of(sampling.times, "<f8"), _bytes_of(sampling.antennas, "<u2")]
-    shape = *sampling.shape, chunk.weights.shape[1]
-    coordinates = [
+    shape = *sampling.shape, weight_columns
+    parts: list[Bytes] = [
         _HEADER.pack(_MAGIC, *shape, bool(labels), sampling.first_channel, sampling.window),
         _bytes_of(sampling.frequencies, "<f8"),
         _bytes_of(sampling.uvw, "<f8"),
         _bytes_of(sampling.rows, "<i8"),
         *labels,
-        np.packbits(chunk.weighted_rows, bitorder="little").tobytes(),
+        np.packbits(sampling.weighted_rows, bitorder="little").tobytes(),
     ]
-    weights, visibilities = _bytes_of(chunk.weights, "<f4"), _bytes_of(chunk.visibilities, "<c8")
-    parts = list[Bytes]()
-    for section in (b"".join(coordinates), weights, visibilities):
-        parts.append(section)
-        if padding := -len(section) % ALIGNMENT:
-            parts.append(bytes(padding))
-    return parts
+    return b"".join([*parts, bytes(-sum(map(len, parts)) % ALIGNMENT)])
 
 
 def split_chunks(data: Bytes, count: int | None = None) -> list[Bytes]:

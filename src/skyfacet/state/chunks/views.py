@@ -302,16 +302,17 @@ class View(ChunkSource):
     def _shifted_footprints(
         self, member: int, first: int, summaries: NDArray[np.void]
     ) -> NDArray[np.void]:
-        """Find the footprints of chunks that have the same rows, from the chunk `first` on."""
-        sampling, cut = self.sampling(first), self._cuts[member]
-        bands = [sampling.frequencies]
-        for each in summaries[1:]:
-            place = int(each["window"]), int(each["first_channel"])
-            window = self._sources[member].contents.window(place[0])
-            assert window is not None, "ingest checks every chunk against the contents"
-            band = window.frequencies[place[1] : place[1] + int(each["footprint"]["channels"])]
-            bands.append(np.array(band[cut.kept_channels(*place, band)] if cut else band))
-        return footprints(sampling.uvw, bands)
+        """Find the footprints of chunks that may have the same rows, from the chunk `first` on."""
+        indices = [self.locate(first + place)[1] for place in range(len(summaries))]
+        source, cut, shift = self._sources[member], self._cuts[member], self._shifts[member]
+        assert shift
+        found = []
+        while indices:
+            alike = source.bands_of_first_rows(indices, summaries)
+            bands = [cut.kept_frequencies(each) if cut else each.frequencies for each in alike]
+            found.append(footprints(shift.uvw(alike[0].uvw), bands))
+            indices, summaries = indices[len(alike) :], summaries[len(alike) :]
+        return np.concatenate(found)
 
     def _selected_summaries(self) -> Iterator[tuple[int, NDArray[np.void]]]:
         """Yield the selected chunks' summaries in batches, each with its observation's number."""
@@ -446,7 +447,10 @@ class _SetBitIndex:
 
 
 def _starts_of_row_groups(summaries: NDArray[np.void]) -> NDArray[np.intp]:
-    """Return where each run of chunks begins that are consecutive sub-bands of the same rows."""
+    """Return where each run of chunks begins that look like sub-bands of the same rows.
+
+    They need not be: on a line of antennas, all baselines of a dump have one direction and slope.
+    """
     before, after = summaries[:-1], summaries[1:]
     same = after["first_channel"] == before["first_channel"] + before["footprint"]["channels"]
     same &= (after["window"] == before["window"]) & (after["times"] == before["times"]).all(axis=1)
