@@ -21,12 +21,12 @@ In each, safety rested on somebody remembering to raise a number.
 | raise the format with every change of a threshold | What the docstring asked for, and nobody did. It would also stop the whole site for each small fix |
 | a number for the rules, which a test ties to their sources | Not built. It can be renewed without thought |
 | each run records a digest of the five packages that compute | Chosen. Nothing can be forgotten, and the site need not stop |
-| the same, but of the syntax tree without comments | Not built. Each process would parse a third of the source as it starts |
+| the same, but of the syntax tree without comments | Not built. Each process would parse a third of the source as it starts. [A later fix](bugs/rules-miss-native-code.md) strips comments without parsing |
 
 A run whose digest is not the leader's begins again from its request, by the code that [format 4](format-4.md) brought. That now covers cubes, dynamic spectra and mosaics.
 Their receipts are named by step, and would have passed for the new steps' own, so one commit drops them. Their objects are listed before that commit and deleted after it, so a deposed coordinator cannot delete its successor's.
 
-**Cost.** A rolling upgrade that changes even a comment in those packages restarts every run but predicts, regroupings and the batches of an ingest. A plane that had been read is made again.
+**Cost.** A rolling upgrade that changes the code of those packages restarts every run but predicts, regroupings and the batches of an ingest. A plane that had been read is made again.
 
 **Review.** Plain inverts were exempt at first. An independent review changed a constant of Briggs's weights in a second build, and got an image that was 0.18 from either build's. They now begin again too.
 Those of format 4 and before still go on, unless they apply gains, since their weights have not changed. The review also found that a waiting `-o` kept the planes of the first beginning. A status now counts `beginnings`, and an export starts afresh when that changes.
@@ -43,4 +43,4 @@ Format 4 left a woken node able to pause a run, and called that a choice. Waitin
 
 Format 5 uses other keys for its fences. It needs no such trick itself: every commit of its API expects the version of `format`.
 
-**What is left.** A woken node can still open an empty ingest or declare a streamed simulation, which harms no record. Native code is not in the digest. One of 111f88ec can serve a user who was added after the upgrade, or a command whose sender has waited all through it.
+**What is left.** A woken node can still open an empty ingest or declare a streamed simulation, which harms no record. One of 111f88ec can serve a user who was added after the upgrade, or a command whose sender has waited all through it.

@@ -21,7 +21,7 @@ REUSE_SECONDS = 10.0
 """The longest call after which a child process is reused. After a longer one it may hold much
 memory."""
 
-_FORK_SERVER = ForkServer("skyfacet.service.app", "skyfacet.simulate")
+_FORK_SERVER = ForkServer("skyfacet.service.limits.preloaded")
 
 
 class ChildProcessPool:

@@ -5,25 +5,26 @@ under a leader of its own build, and otherwise only serves the API. Builds share
 catalog and the store, whose format `versions` guards, and runs, whose `rules` may differ.
 """
 
+import hashlib
 import sys
 from collections import Counter
 from collections.abc import Collection
 from functools import cache
 from importlib.metadata import version
-from pathlib import Path
 
 import skyfacet
 from skyfacet.state.cluster.drains import possible_next_leaders
-from skyfacet.state.cluster.rules import digest_of_sources
+from skyfacet.state.cluster.rules import PACKAGE, sources_in
 from skyfacet.state.records import Node
 
 
 @cache
 def own_build() -> str:
-    """Return the version, with a digest of its Python sources and of the Ray and Python it uses."""
-    platform = f"{version('ray')} {sys.version_info[:2]}"
-    digest = digest_of_sources(Path(skyfacet.__file__).parent, seed=platform)
-    return f"{skyfacet.__version__}+{digest}"
+    """Return the version, with a digest of all its sources and of the Ray and Python it uses."""
+    digest = hashlib.sha256(f"{version('ray')} {sys.version_info[:2]}".encode())
+    for source in sources_in(PACKAGE):
+        digest.update(source.read_bytes())
+    return f"{skyfacet.__version__}+{digest.hexdigest()[:12]}"
 
 
 def build_to_lead(live: Collection[Node], drained: Collection[str], present: str) -> str:
