@@ -76,6 +76,20 @@ def test_only_the_plane_without_data_is_blank_in_the_cube_of_models(written):
     assert not fits.getdata(written[1] / "b-0001-model.fits").any()
 
 
+@pytest.mark.parametrize("product", ["0000-model", "0001-model"])
+def test_the_api_gives_the_header_that_an_export_writes(client, written, product):
+    run, folder = written
+    header = client._request("GET", f"/runs/{run}/fits-header?product={product}").json()["header"]
+    assert (folder / f"b-{product}.fits").read_bytes().startswith(header.encode())
+    assert ("has_data = false" in header) == (product == "0001-model") and "border.1" in header
+
+
+@pytest.mark.parametrize("product", ["image", "model"])
+def test_the_frame_of_a_cube_lists_the_plane_without_data(client, written, product):
+    frame = client._request("GET", f"/runs/{written[0]}/cube-frame?product={product}").json()
+    assert frame["blank_planes"] == [1]
+
+
 def test_a_series_must_be_whole_and_of_one_run(client, written, tmp_path):
     for each in written[1].glob("b-*"):
         shutil.copy(each, tmp_path)

@@ -14,6 +14,7 @@ from typing import ParamSpec, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.api.labels import described_cube, require_cube
 from skyfacet.api.schemas import SPECTRUM_PLANES, RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import Progress, in_threads
@@ -195,11 +196,8 @@ def export_cube(
     from skyfacet.formats.fits_cube import FitsCube, PlaneWriter  # astropy is slow to load
 
     status = api.status(run)
-    rest_frequency = status.description.rest_frequency
     names, products = names_of(status), _products(status, kinds)
-    (axes := api.planes(run).axes).require_one_file()
-    if not names.called("psf") and status.kind != "mosaic":
-        raise BadInputError(f"Run {run} fitted no beams, which a cube lists: invert with --cube.")
+    require_cube(status, axes := api.planes(run).axes)
     paths = cube_paths(path, products)
     writing: Callable[[FitsCube, Path], AbstractContextManager[PlaneWriter]] = FitsCube.writing
     if image_format(path) == "zarr":
@@ -212,12 +210,10 @@ def export_cube(
         image = RemoteImage(api, run, names.name(which))
         with opening:
             if which.product not in writers:
-                info, labels = image.info, {"run": run, "product": f"cube-{which.product}"}
-                label = ImageMetadata(None, labels | status.provenance.model_dump(), info.unit)
-                cube = FitsCube(info.geometry, info.pointing, axes, label, rest_frequency)
+                cube = described_cube(status, which.product, image.info, axes)
                 writers[which.product] = files.enter_context(writing(cube, paths[which.product]))
         pieces = image.pieces()
-        if image.is_model_without_data():
+        if image.lacks_data():
             pieces = ((y, x, np.full_like(pixels, np.nan)) for y, x, pixels in pieces)
         writers[which.product](which.plane, pieces, image.info.beam)
 

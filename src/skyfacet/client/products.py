@@ -11,6 +11,7 @@ from astropy.coordinates import SkyCoord
 from astropy.nddata.utils import NoOverlapError, overlap_slices
 from astropy.wcs import WCS
 
+from skyfacet.api.labels import has_one_restored_image
 from skyfacet.client.api import Api
 from skyfacet.client.inputs import protect
 from skyfacet.client.primary_beam import BeamCorrected
@@ -95,9 +96,8 @@ class Products:
         status = api.status(run)
         if status.state != "complete":
             raise ConflictError(f"Run {run} is {status.state}: name one that is complete.")
-        self._stored, last = dict[str, str](), status.steps[-1]
-        self._planes = status.planes
-        self._is_cleaned = last.kind == "restored" and not status.planes
+        self._stored, self._planes = dict[str, str](), status.planes
+        self._is_cleaned = has_one_restored_image(status)
         if self._is_cleaned:
             self._stored = spectral_products(api, run) | {"psf": status.description.psf}
         self._least_noise = least_noise_in(each.statistics for each in status.steps)
@@ -158,8 +158,6 @@ class Products:
         if name == "catalogue":
             return partial(self._write_catalogue, image, part, self._corrected())
         pieces, label = self._pixels(name, image, part)
-        if self._is_cleaned and not label.beam:  # source finders refuse an image that has none
-            label = replace(label, beam=RemoteImage(self._api, self._run).info.beam)
         if name in ("noise", "beam"):
             label = replace(label, provenance=label.provenance | {"product": name})
         return lambda path: image.write(path, pieces(), label, part)

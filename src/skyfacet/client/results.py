@@ -12,7 +12,8 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.api.schemas import GainsInfo, RunStatus
+from skyfacet.api.labels import image_label, lacks_data
+from skyfacet.api.schemas import GainsInfo, ImageInfo, RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.inputs import h5parms_of_run, protect_h5parms
 from skyfacet.client.parallel import in_threads
@@ -68,23 +69,16 @@ class RemoteImage:
         self, status: RunStatus | None = None, axes: PlaneAxes | None = None
     ) -> ImageMetadata:
         """Return what a file of this image says of it. The run's status and axes save requests."""
-        from skyfacet.formats.fits import NO_DATA, borders_of  # astropy is slow to load
-
         status = status or self._api.status(self._run)
-        said = {"run": self._run, "product": self.product} | status.provenance.model_dump()
-        names = status.planes if self.product.endswith("model") else None
-        if names and (which := names.find(self.product)):
-            said |= NO_DATA if self.is_model_without_data() else {}
-            axes = axes or self._api.planes(self._run).axes
-            said |= borders_of(axes, [which.plane % names.channels])
-        return ImageMetadata(self.info.beam, said, self.info.unit)
+        planes = (lambda: axes) if axes else lambda: self._api.planes(self._run).axes
+        return image_label(status, self.product, self.info, self._image_named, planes)
 
-    def is_model_without_data(self) -> bool:
-        """Tell the model of a cube's plane that had no data, and so no beam, from an empty one."""
-        if not self.product.endswith("model") or any(self.info.tiles):
-            return False
-        psf = RemoteImage(self._api, self._run, self.product.removesuffix("model") + "psf")
-        return psf.info.beam is None
+    def lacks_data(self) -> bool:
+        """Tell whether this is an image of a cube's plane that had no data."""
+        return lacks_data(self.product, self.info, self._image_named)
+
+    def _image_named(self, product: str) -> ImageInfo:
+        return RemoteImage(self._api, self._run, product).info
 
     def tile(self, row: int, column: int) -> NDArray[np.floating]:
         """Download and check one tile of the image, padded with zeros beyond the image's edge."""

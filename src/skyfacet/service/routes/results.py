@@ -15,10 +15,12 @@ import numpy as np
 from fastapi import APIRouter, Query, Request, Response
 from pydantic import Field, TypeAdapter
 
+from skyfacet.api.labels import described_cube, image_label, lacks_data, require_cube
 from skyfacet.api.last_pass import LastPass
 from skyfacet.api.schemas import (
     AbsentError,
     Identifier,
+    ImageInfo,
     Index,
     ManifestInfo,
     PlanesInfo,
@@ -30,11 +32,10 @@ from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
 from skyfacet.data.planes import PlaneProduct
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
-from skyfacet.formats.output import ImageMetadata
 from skyfacet.operations.base import Input
 from skyfacet.reporting.description import describe, last_pass_of
 from skyfacet.reporting.planes import Planes
-from skyfacet.reporting.views import manifest_info, run_status
+from skyfacet.reporting.views import image_info, manifest_info, run_status
 from skyfacet.science.deconvolution.sources import SOURCE, with_columns
 from skyfacet.service import second_opinions
 from skyfacet.service.context import Context, Shared
@@ -43,6 +44,7 @@ from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.state.chunks.views import parts_of_member
+from skyfacet.state.records import Run
 from skyfacet.store import Bytes, certain_damage_to, read
 
 router = APIRouter(prefix="/runs/{id}", tags=["results"])
@@ -61,10 +63,13 @@ def step_named(context: Context, id: str, product: str) -> str:
 
 
 def unexpired_manifest(context: Context, id: str, product: str) -> Manifest:
-    run = context.runs.get(id)
-    if run.has_expired(run.resolve_product(product).partition(":")[0]):
-        raise NotFoundError(f"Run {id} no longer keeps {product}: choose from its products.")
+    _require_kept(run := context.runs.get(id), product)
     return context.runs.manifest(run, product)
+
+
+def _require_kept(run: Run, product: str) -> None:
+    if run.has_expired(run.resolve_product(product).partition(":")[0]):
+        raise NotFoundError(f"Run {run.id} no longer keeps {product}: choose from its products.")
 
 
 @contextmanager
@@ -109,21 +114,27 @@ def get_fits_header(context: Shared, id: Identifier, product: Product = "image")
     """Get the header that `skyfacet export` would write for an image."""
     from skyfacet.formats.fits import image_header  # astropy is slow to load
 
-    name = step_named(context, id, product)
-    image = manifest_info(name, unexpired_manifest(context, id, name)).image
-    if image is None:
-        raise NotFoundError(f"Run {id} has no image {product}: see its products.")
-    provenance = run_status(context.runs.get(id)).provenance.model_dump()
-    label = ImageMetadata(image.beam, {"run": id, "product": name} | provenance, image.unit)
+    run = context.runs.get(id)
+    name, named = run.resolve_product(product), partial(_image_named, context, run)
+    _require_kept(run, name)
+    image = named(name)
+    label = image_label(run_status(run), name, image, named, lambda: get_planes(context, id).axes)
     header = image_header(image.geometry, image.pointing, image.dtype, label)
     rows, columns = ((each.start, each.stop) for each in image.geometry.window)
     return FitsHeader(header=header.tostring(), rows=rows, columns=columns)
+
+
+def _image_named(context: Context, run: Run, product: str) -> ImageInfo:
+    if image := context.runs.manifest(run, product).image:
+        return image_info(image)
+    raise NotFoundError(f"Run {run.id} has no image {product}: see its products.")
 
 
 class CubeFrame(FitsHeader):
     """All that one FITS file of a cube needs beside its planes, as big-endian float32 in order."""
 
     tables: str = Field(description="In base 64: all that follows the last pixel.")
+    blank_planes: list[int] = Field(description="Those that had no data, to be written as NaN.")
 
 
 @router.get("/cube-frame")
@@ -134,19 +145,17 @@ async def get_cube_frame(context: Shared, id: Identifier, product: Product = "im
 
 
 def _cube_frame(context: Context, id: str, product: str) -> CubeFrame:
-    from skyfacet.formats.fits_cube import FitsCube  # astropy is slow to load
-
     run, planes = context.runs.complete(id), get_planes(context, id)
-    planes.axes.require_one_file()
-    names = (planes.names.name(PlaneProduct(each, product)) for each in range(planes.names.count))
-    images = [each for name in names if (each := context.runs.manifest(run, name).image)]
-    first, provenance = images[0], run_status(run).provenance.model_dump()
-    label = ImageMetadata(None, {"run": id, "product": f"cube-{product}"} | provenance, first.unit)
-    hertz = describe(run).rest_frequency
-    cube = FitsCube(first.geometry, first.pointing, planes.axes, label, hertz)
-    rows, columns = ((each.start, each.stop) for each in first.geometry.window)
-    tables = b64encode(cube.tables([each.beam for each in images])).decode()
-    return CubeFrame(header=cube.header().tostring(), rows=rows, columns=columns, tables=tables)
+    require_cube(status := run_status(run), planes.axes)
+    named, beams, blank = partial(_image_named, context, run), [], []
+    for plane in range(planes.names.count):
+        image = named(name := planes.names.name(PlaneProduct(plane, product)))
+        beams.append(image.beam)
+        blank += [plane] * lacks_data(name, image, named)
+    cube = described_cube(status, product, image, planes.axes)
+    rows, columns = ((each.start, each.stop) for each in cube.geometry.window)
+    header, tables = cube.header().tostring(), b64encode(cube.tables(beams)).decode()
+    return CubeFrame(header=header, rows=rows, columns=columns, tables=tables, blank_planes=blank)
 
 
 @router.get("/last-pass")
