@@ -6,11 +6,11 @@ from collections.abc import Iterator
 import httpx
 import pytest
 
-from skyfacet.catalog import ABSENT
+from skyfacet.catalog import ABSENT, tentatively
 from skyfacet.errors import UnavailableError
 from skyfacet.state.backends import open_catalog
 from tests.support.catalog_load import checked_load
-from tests.support.servers import EtcdCluster
+from tests.support.servers import EtcdCluster, etcd_url
 
 
 @pytest.fixture
@@ -82,3 +82,12 @@ def test_an_emptied_member_cannot_help_a_lagging_one_to_forget(cluster):
         with pytest.raises(UnavailableError):
             open_catalog(cluster.url).get("counter")
         informed.start()
+
+
+def test_a_member_that_is_cut_off_confirms_no_comparison(cluster):
+    """For a second or two, it does not know that the others may have gone on without it."""
+    catalog = open_catalog(etcd_url(cluster.members[:1], ""))
+    version = catalog.commit({}, {"a": b"1"})
+    _, second, third = cluster.servers
+    with second.paused(), third.paused(), tentatively(), pytest.raises(UnavailableError):
+        catalog.commit({"a": version}, {})

@@ -106,7 +106,10 @@ class EtcdCatalog:
             self._same_restore = self._find_restore()
         elif not IS_TENTATIVE.get():
             self._find_working_member()
-        transaction = {"compare": [*compare, self._same_restore], "success": puts + deletes}
+        # A member would answer comparisons alone from its own state, which may be stale. With a
+        # read among them, it first catches up with the leader.
+        requests = puts + deletes or [{"request_range": {"key": self._key("")}}]
+        transaction = {"compare": [*compare, self._same_restore], "success": requests}
         timeout = GET_SECONDS if IS_TENTATIVE.get() else WORK_SECONDS
         reply = self._members.once(partial(self._post, "txn", transaction, timeout))
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
