@@ -14,7 +14,6 @@ In case the server does not take that, the parts are hashed as they are handed o
 **Test.** `tests/store/test_store.py::test_bytes_that_change_in_a_slow_writers_memory_replace_nothing`, on each real backend;
 `tests/store/test_s3_store.py::test_a_slow_upload_in_parts_that_is_spoilt_before_it_is_hashed_replaces_nothing` and `test_an_upload_in_parts_is_checked_on_a_server_that_takes_no_condition`.
 
-**Cost.** An object is hashed once more on Ceph and S3, and twice more if it is uploaded in parts, which also opens a new connection. Every request of such an upload carries the header, since the library cannot add it to the last alone.
-A server must accept it, ignore it or answer `NotImplemented`. Only SeaweedFS was tried.
+**Cost.** An object is hashed once more on Ceph and S3, and twice more if it is uploaded in parts, which also opens a new connection. Every request of such an upload carried the header at first, which [not every server accepts](large-s3-puts-carry-an-undefined-header.md).
 
 **What is left.** No store can know of a change before the put began. Nor is a change inside the S3 library's own buffer caught before the reading back, if the server takes no condition.

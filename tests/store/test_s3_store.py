@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from http.client import HTTPSConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, urlsplit
 
 import pytest
 from obstore.exceptions import GenericError
@@ -16,6 +17,7 @@ from skyfacet.errors import UnavailableError
 from skyfacet.state.backends import open_store
 from skyfacet.store import Ref, Store, exists, read, s3, write
 from skyfacet.store.s3 import S3Store
+from skyfacet.store.s3_parts import MultipartUpload
 from tests.support.servers import S3Service
 
 OBJECTS = 20
@@ -102,12 +104,12 @@ def test_a_slow_upload_in_parts_that_is_spoilt_before_it_is_hashed_replaces_noth
     store, key, data, named = open_store(s3_service.url), uuid.uuid4().hex, os.urandom(100), []
     store.put(uuid.uuid4().hex, data)  # the first put also tries the server's conditions
 
-    def put_zeros(bucket, key, _, **options):
+    def send_zeros(upload, _, if_absent):
         monkeypatch.undo()
         named.append(write(store, key, data))
-        bucket.put(key, iter([bytes(len(data))]), **options)
+        upload.send([bytes(len(data))], if_absent)
 
-    monkeypatch.setattr(s3.Bucket, "put", put_zeros)
+    monkeypatch.setattr(MultipartUpload, "send", send_zeros)
     store.put(key, data)
     assert read(store, named[0]) == data
 
@@ -115,14 +117,14 @@ def test_a_slow_upload_in_parts_that_is_spoilt_before_it_is_hashed_replaces_noth
 def test_an_upload_in_parts_that_changes_in_memory_is_not_completed(s3_service, monkeypatch):
     monkeypatch.setattr(s3, "LARGEST_SINGLE_PUT", 0)
     store = S3Store("skyfacet", "", s3_service.endpoints, ca=s3_service.keys.ca)
-    key, memory, real = uuid.uuid4().hex, bytearray(s3.PART_BYTES + 1), s3.Bucket.put
+    key, memory, real = uuid.uuid4().hex, bytearray(s3.PART_BYTES + 1), MultipartUpload.send
     store.put(uuid.uuid4().hex, b"first")
 
-    def put(bucket, *args, **options):
+    def send(*args):
         memory[-1] = 1
-        return real(bucket, *args, **options)
+        return real(*args)
 
-    monkeypatch.setattr(s3.Bucket, "put", put)
+    monkeypatch.setattr(MultipartUpload, "send", send)
     with pytest.raises(UnavailableError):
         store.put(key, memory)
     assert not exists(store, key)
@@ -145,8 +147,78 @@ def test_a_server_that_takes_no_condition_is_only_read(s3_service, monkeypatch, 
             raise GenericError("501 Not Implemented: NotImplemented")
         real(plain, key, b"wrong")
 
+    def send(upload, _, if_absent):
+        if server == "says so":
+            raise OSError("501 <Error><Code>NotImplemented</Code></Error>")
+        real_send(upload, [b"wrong"], False)
+
+    real_send = MultipartUpload.send
     monkeypatch.setattr(s3.Bucket, "put", put)
+    monkeypatch.setattr(MultipartUpload, "send", send)
     monkeypatch.setattr(s3, "holds", lambda *_: False)  # it looked before the first put ended
     with pytest.raises(UnavailableError, match="If-None-Match"):
         store.put(named.key, b"sound")
     assert read(store, named) == b"sound"
+
+
+class StrictS3(BaseHTTPRequestHandler):
+    """Uploads in parts as S3 defines them. The server's `failing` request gets its `error`."""
+
+    def serve(self):
+        body, url = self.rfile.read(int(self.headers.get("Content-Length", 0))), urlsplit(self.path)
+        query, server = parse_qs(url.query, keep_blank_values=True), self.server
+        names = {"PUT": "part", "POST": "complete", "DELETE": "abort"}
+        call = names[self.command] if "uploadId" in query else "uploads" in query and "begin"
+        is_conditional, answer = "If-None-Match" in self.headers, (200, "<R><ETag>e</ETag></R>")
+        if is_conditional and call != "complete":
+            answer = 501, "<Error><Code>NotImplemented</Code></Error>"
+        elif call == server.failing and "probes" not in url.path:
+            answer = server.error
+        elif call == "begin":
+            server.parts[url.path], answer = {}, (200, "<R><UploadId>a/b+=</UploadId></R>")
+        elif call == "part":
+            server.parts[url.path][int(query["partNumber"][0])] = body
+        elif call == "abort":
+            del server.parts[url.path]
+        elif call == "complete" and is_conditional and url.path in server.objects:
+            answer = 412, "<Error><Code>PreconditionFailed</Code></Error>"
+        elif call == "complete":
+            server.objects[url.path] = [x for _, x in sorted(server.parts.pop(url.path).items())]
+        elif self.command == "GET":
+            answer = 404, "<Error><Code>NoSuchKey</Code></Error>"
+        else:
+            answer = 200, "<DeleteResult><Deleted><Key>k</Key></Deleted></DeleteResult>"
+        self.send_response(answer[0])
+        self.send_header("ETag", '"e"')
+        self.end_headers()
+        self.wfile.write(answer[1].encode())
+
+    do_GET = do_PUT = do_POST = do_DELETE = serve
+
+
+@pytest.fixture
+def strict(monkeypatch):
+    monkeypatch.setattr(s3, "LARGEST_SINGLE_PUT", 0)
+    monkeypatch.setattr(s3, "PART_BYTES", 4)
+    for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
+        monkeypatch.setenv(name, "mock")
+    with ThreadingHTTPServer(("127.0.0.1", 0), StrictS3) as server:
+        server.parts, server.objects, server.failing = {}, {}, None
+        server.store = S3Store("b", "p", [f"http://127.0.0.1:{server.server_port}"], timeout=1)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+def test_only_the_request_that_completes_an_upload_has_the_condition(strict):
+    strict.store.put("a", b"0", b"", b"123", b"456789", b"ab")
+    assert strict.objects["/b/p/a"] == [b"0123", b"4567", b"89ab"]
+    assert not strict.parts  # of the upload that tried the condition, and was refused
+
+
+@pytest.mark.parametrize(("failing", "status"), [("part", 500), ("complete", 200)])
+def test_a_failed_upload_is_not_taken_for_stored(strict, failing, status):
+    strict.failing, strict.error = failing, (status, "<Error><Code>InternalError</Code></Error>")
+    with pytest.raises(UnavailableError):
+        strict.store.put("a", b"0123456789")
+    assert bool(strict.parts) == (failing == "complete")

@@ -28,6 +28,7 @@ from skyfacet.store import (
 from skyfacet.store.memory import MemoryStore
 from skyfacet.store.rados import Pool
 from skyfacet.store.s3 import LARGEST_SINGLE_PUT
+from skyfacet.store.s3_parts import MultipartUpload
 from tests.support.stores import SpoilingStore
 
 
@@ -206,7 +207,12 @@ def test_bytes_that_change_in_a_slow_writers_memory_replace_nothing(store, monke
 
     if isinstance(store, MemoryStore):
         pytest.skip("it is never slow")
-    for owner, name in ((Bucket, "put"), (Pool, "write"), (Path, "open")):
+    for owner, name in (
+        (Bucket, "put"),
+        (MultipartUpload, "send"),
+        (Pool, "write"),
+        (Path, "open"),
+    ):
         monkeypatch.setattr(owner, name, overtaken(getattr(owner, name)))
     with suppress(UnavailableError):
         write(store, "a/b", memory)

@@ -26,6 +26,7 @@ from skyfacet.store import (
     read_or_suspect,
     ref_to,
 )
+from skyfacet.store.s3_parts import MultipartUpload
 
 T = TypeVar("T")
 _Mode = Literal["create", "overwrite"]
@@ -60,6 +61,7 @@ class S3Store:
             _connect(bucket, prefix, endpoint, timeout, ca) for endpoint in endpoints or [""]
         ]
         self._gateways = Failover(buckets, patience=timeout / 2)
+        self._upload_in_parts: _Upload = partial(_upload_in_parts, timeout, ca)
         self._is_alternative = False
         self._proved = set[_Upload]()  # the kinds of upload whose condition the server honours
 
@@ -73,8 +75,8 @@ class S3Store:
 
     def put(self, key: str, *parts: Bytes) -> None:
         ref = ref_to(check_key(key), *parts)
-        send = _upload if ref.size <= LARGEST_SINGLE_PUT else _upload_in_parts
-        if send is _upload_in_parts and holds(self, ref):  # the server would say so only at the end
+        send = _upload if ref.size <= LARGEST_SINGLE_PUT else self._upload_in_parts
+        if send is not _upload and holds(self, ref):  # the server would say so only at the end
             return
         if send not in self._proved:
             self._require_condition(send)
@@ -162,16 +164,10 @@ def _upload(ref: Ref, parts: Sequence[Bytes], mode: _Mode, bucket: Bucket) -> No
     bucket.put(ref.key, b"".join(parts), mode=mode, use_multipart=False)
 
 
-def _upload_in_parts(ref: Ref, parts: Sequence[Bytes], mode: _Mode, bucket: Bucket) -> None:
-    if mode == "create":  # which the library offers only for a single request
-        options: Any = {**(bucket.client_options or {}), "default_headers": {"If-None-Match": "*"}}
-        bucket = Bucket(
-            prefix=bucket.prefix,
-            config=bucket.config,
-            client_options=options,
-            retry_config=bucket.retry_config,
-        )
-    bucket.put(ref.key, _pieces(ref, parts), chunk_size=PART_BYTES, max_concurrency=3)
+def _upload_in_parts(
+    timeout: float, ca: Path | None, ref: Ref, parts: Sequence[Bytes], mode: _Mode, bucket: Bucket
+) -> None:
+    MultipartUpload(bucket, ref.key, timeout, ca).send(_pieces(ref, parts), mode == "create")
 
 
 def _create(upload: Callable[[_Mode, Bucket], None], bucket: Bucket) -> bool:
@@ -189,7 +185,7 @@ def _ignores_condition(send: _Upload, bucket: Bucket) -> bool:
     upload = partial(send, ref, [b"x"])
     try:
         is_ignored = _create(upload, bucket) and _create(upload, bucket)
-    except exceptions.BaseError as error:
+    except (exceptions.BaseError, OSError) as error:
         if "NotImplemented" not in str(error):
             raise
         return True
@@ -225,11 +221,20 @@ def _probe(bucket: Bucket) -> None:
 
 
 def _pieces(ref: Ref, parts: Sequence[Bytes]) -> Iterator[bytes]:
-    """Yield copies of the parts, and raise before the upload is completed if they have changed."""
-    digest = xxhash.xxh3_128()
-    for view in (memoryview(part).cast("B") for part in parts if len(part)):
-        for start in range(0, len(view), PART_BYTES):
-            digest.update(piece := bytes(view[start : start + PART_BYTES]))
-            yield piece
+    """Yield copies of `PART_BYTES` each, and raise at the end if the parts have changed."""
+    digest, views, room = xxhash.xxh3_128(), list[memoryview](), PART_BYTES
+
+    def joined() -> bytes:
+        digest.update(piece := b"".join(views))
+        return piece
+
+    for rest in (memoryview(part).cast("B") for part in parts if len(part)):
+        while len(rest) > room:
+            views.append(rest[:room])
+            yield joined()
+            rest, views, room = rest[room:], [], PART_BYTES
+        views.append(rest)
+        room -= len(rest)
+    yield joined()
     if digest.hexdigest() != ref.checksum:
         raise SpoiltWriteError(f"{ref.key} changed in memory: check this machine.", 5.0)
