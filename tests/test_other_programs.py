@@ -97,9 +97,14 @@ def test_dp3_applies_our_h5parm_as_we_do(shell, solved):
     assert reference.error(column(ms, "CORRECTED_DATA"), column(ms, "DATA")) > 0.1
 
     shell.run(f"invert failing {IMAGE} --gains {solved} -o by-run.fits")
+    shell.run("ingest failing.ms --name unscaled --gains ours.h5 --no-scale-weights")
+    shell.run(f"invert unscaled {IMAGE} -o unscaled.fits")
     shell.run(f"invert failing.ms {IMAGE} --gains ours.h5 -o by-file.fits")
-    images = (fits.getdata(shell.folder / name) for name in ("by-file.fits", "by-run.fits"))
-    assert reference.error(*images) < 1e-6
+    shell.run(f"invert dp3.ms {IMAGE} -o by-dp3.fits")
+    for pair in ("unscaled.fits", "by-run.fits"), ("by-file.fits", "by-dp3.fits"):
+        assert reference.error(*(fits.getdata(shell.folder / name) for name in pair)) < 1e-6
+    said = fits.getval(shell.folder / "by-file.fits", "H5PARM1")
+    assert said == "ours.h5:sol000,amplitude000,phase000,POINTING"
     assert "as data are ingested" in shell.refusal(f"invert failing {IMAGE} --gains ours.h5")
 
 
@@ -348,12 +353,13 @@ def test_a_chain_of_gains_with_directions_reaches_dp3_and_wsclean(shell):
 
 def assert_we_apply_it_as_dp3_does(shell, gains, *steps, ms="sky.ms"):
     table, output = f"apply.parmdb={gains.partition(':')[0]}", "msout.overwrite=true"
+    steps += ("apply.updateweights=true",)
     dp3(shell.folder, f"msin={ms}", "msout=by-dp3.ms", output, *APPLY, table, *steps)
     ours = open_chunked_file(shell.folder / ms, stokes="IQUV", gains=shell.folder / gains)
     theirs = open_chunked_file(shell.folder / "by-dp3.ms", stokes="IQUV")
     for stokes in STOKES:
         for here, there in zip(all_chunks(ours, stokes), all_chunks(theirs, stokes), strict=True):
-            np.testing.assert_array_equal(here.weights, there.weights)
+            np.testing.assert_allclose(here.weights, there.weights, rtol=1e-6)
             scale = np.abs(column(shell.folder / "by-dp3.ms", "DATA")).max()
             assert np.abs(here.visibilities - there.visibilities).max() < 1e-6 * scale
 
@@ -362,7 +368,10 @@ def test_we_apply_dp3s_gains_for_each_feed_as_it_does(shell, solved):
     solving = ["caltype=diagonal", "sourcedb=first-sources.txt", "parmdb=theirs.h5"]
     settings = [f"solve.{each}" for each in ("type=gaincal", "solint=3", "nchan=4", *solving)]
     dp3(shell.folder, "msin=sky.ms", "msout=", "steps=[solve]", *settings)
-    assert_we_apply_it_as_dp3_does(shell, "theirs.h5", *BOTH)
+    with edit(copy(shell, "unlike.ms")) as main:  # so that either hand may have the lesser weight
+        weights = main.getcol("WEIGHT_SPECTRUM")
+        main.putcol("WEIGHT_SPECTRUM", weights * np.random.default_rng(0).uniform(1, 1.2, 4))
+    assert_we_apply_it_as_dp3_does(shell, "theirs.h5", *BOTH, ms="unlike.ms")
 
 
 @pytest.mark.parametrize("nudge", [-1, 0, 1])
@@ -432,8 +441,10 @@ def test_we_apply_losotos_clocks_and_ionosphere_as_dp3_does(shell):
     file.close()
     assert "name the tables" in shell.refusal("ingest sky.ms --name delayed --gains delays.h5")
     steps = ["apply.steps=[c,t]", "apply.c.correction=clock000", "apply.t.correction=tec000"]
-    for choice, direction in (("", "near"), (",far", "far")):
-        gains = f"delays.h5:clock000,tec000{choice}"
+    unnamed = "ingest sky.ms --name delayed --gains delays.h5:clock000,tec000"
+    assert "2 directions, near, far" in shell.refusal(unnamed)
+    for direction in "near", "far":
+        gains = f"delays.h5:clock000,tec000,{direction}"
         assert_we_apply_it_as_dp3_does(shell, gains, *steps, f"apply.direction={direction}")
 
 

@@ -1,6 +1,6 @@
 # An export took the first of two observations that had a set's rows
 
-Script: `f1_two_ingests`. State: partly fixed.
+Script: `f1_two_ingests`. State: fixed.
 
 Found by: an independent review of commit 81e25314.
 
@@ -16,6 +16,7 @@ Writing each window by its own ingest was tried. But such ingests hold every win
 
 **Cost.** Such a set needs one H5parm that covers it.
 
-**Not covered.** Two sets with the same rows and the same name, in two folders and each with its own H5parm, are both refused as changed. Before this fix the first was written. An independent review found that.
-An ingest records only a set's name, so they look like one set that was ingested twice and then edited. Passing over the second ingest of such a set would blank its samples, so the refusal stays.
-`tests/client/test_exports.py::test_namesakes_with_their_own_h5parms_are_told_apart` shows it, as an expected failure.
+**Namesakes.** Two sets with the same rows and the same name, in two folders and each with its own H5parm, were then both refused as changed. An independent review found that.
+An ingest recorded only a set's name, so they looked like one set that was ingested twice and then edited. It now records the path too, and an observation is passed over if its set is still there and is another one.
+If that path is gone, or format 5 did not record it, the name decides as before, since passing over the second ingest of one set would blank its samples.
+`tests/client/test_exports.py::test_namesakes_with_their_own_h5parms_are_told_apart` shows it.

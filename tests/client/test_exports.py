@@ -3,6 +3,7 @@
 import shutil
 from dataclasses import replace
 from itertools import count
+from pathlib import Path
 from unittest import mock
 
 import h5py
@@ -14,7 +15,7 @@ from skyfacet.cli import app
 from skyfacet.client import Client
 from skyfacet.client.corrected import destinations
 from skyfacet.client.ingest import open_files
-from skyfacet.client.models import Model
+from skyfacet.client.models import Model, SourceList
 from skyfacet.data.selection import Selection
 from skyfacet.data.spectra import ModelPlanes
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
@@ -241,6 +242,11 @@ def test_a_set_that_was_ingested_with_an_h5parm_is_exported_with_it(client, path
     np.testing.assert_allclose(column(new, "DATA")[good], true[good], atol=1e-5)
     scaled = before * np.abs(products[:, 0]) ** 2
     np.testing.assert_allclose(column(new, "WEIGHT")[good], scaled[good], rtol=1e-5)
+    kept = path.with_name("kept.ms")  # whose weights are those that the run had
+    client.export_corrected(run, path, residual=True, copy_to=kept, scale_weights=False)
+    np.testing.assert_array_equal(column(kept, "WEIGHT"), column(new, "WEIGHT"))
+    again = done(client, client.invert(ingested(client, kept), IMAGE))
+    np.testing.assert_allclose(client.image(again), client.image(run), atol=2e-6)
     original = h5parm.read_bytes()
     for antennas in 5, slice(None):  # the second changes only the cross hands
         with h5py.File(h5parm, "r+") as file:
@@ -248,7 +254,7 @@ def test_a_set_that_was_ingested_with_an_h5parm_is_exported_with_it(client, path
         with pytest.raises(BadInputError, match=r"by way of .*g\.h5"):
             client.export_corrected(run, path, residual=True)
         h5parm.write_bytes(original)
-    client.export_corrected(run, path, residual=True)
+    assert client.export_corrected(run, path, residual=True)[path].ingest_scaled_weights
     h5parm.unlink()
     with pytest.raises(BadInputError, match=r"H5parm .*g\.h5.*put it back"):
         client.export_corrected(run, path, residual=True)
@@ -337,11 +343,6 @@ def test_a_set_that_was_ingested_with_two_h5parms_is_not_written_by_one(client, 
     np.testing.assert_array_equal(column(path, "FLAG"), flags)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/export-takes-the-first-of-two-ingests.md",
-)
 def test_namesakes_with_their_own_h5parms_are_told_apart(client, path):
     other, names = shutil.copytree(path, path.parent / "other" / path.name), []
     with edit(other) as main:
@@ -351,11 +352,46 @@ def test_namesakes_with_their_own_h5parms_are_told_apart(client, path):
         client.export_gains(solved, each.with_name("g.h5"))
         names.append(ingested(client, each, gains=each.with_name("g.h5")))
     run = client.invert(names, IMAGE, selection=Selection(independent=True), gains=solved)
-    try:
-        client.export_corrected(done(client, run), path)
-    except BadInputError as refusal:
-        assert "does not hold the visibilities" not in str(refusal)
-        raise
+    client.export_corrected(done(client, run), [path, other])
+    corrected = column(path, "CORRECTED_DATA")
+    assert np.isfinite(corrected).mean() > 0.9
+    np.testing.assert_allclose(column(other, "CORRECTED_DATA"), 3 * corrected, atol=1e-4)
+
+
+def test_what_format_5_ingested_in_the_nearest_direction_is_exported_so(client, path):
+    names, centre = np.array(SIMULATION.contents.antennas, "S"), SIMULATION.pointing.direction
+    with h5py.File(h5parm := path.with_name("g.h5"), "w") as file:
+        places = [("far", (1, 1)), ("near", centre)]
+        file["sol000/source"] = sources = np.array(places, [("name", "S9"), ("dir", "f4", 2)])
+        table = file.create_group("sol000/amplitude000")
+        table.attrs["TITLE"] = np.bytes_("amplitude")
+        table.update(ant=names, dir=sources["name"], val=[[3, 2]] * 12, weight=np.ones((12, 2)))
+        table["val"].attrs["AXES"] = np.bytes_("ant,dir")
+    [file] = open_files([path], gains=f"{h5parm}:near", scale_weights=False)
+    file._archive.gains = str(h5parm)  # as it was recorded then
+    name = client.ingest(file, new_name()).name
+    run = done(client, client.invert(name, IMAGE, subtract=sky(factor=0)))
+    client.export_corrected(run, path, residual=True)
+    np.testing.assert_allclose(column(path, "CORRECTED_DATA"), column(path, "DATA") / 4)
+
+
+def test_a_polarised_list_is_predicted_only_if_stokes_i_is_asked_for(
+    cluster, client, path, monkeypatch
+):
+    place = "{!r}rad, {!r}rad".format(*SIMULATION.pointing.direction)
+    monkeypatch.chdir(path.parent)
+    name, line = ingested(client, path), "predict obs.ms --model cal.txt --to-ms obs.ms"
+    for fluxes in "1, 0, 0", "0, 1, 0", "0, 0, 1":
+        Path("cal.txt").write_text(f"Format = Name, Ra, Dec, I, Q, U, V\nc, {place}, 15, {fluxes}")
+        with pytest.raises(BadInputError, match=r"c has Q, U or V.*--stokes I"):
+            client.predict(name, SourceList.from_text("cal.txt"))
+    monkeypatch.setenv("SKYFACET_HOME", str(cluster.home))
+    count = len(client.observations())
+    with pytest.raises(BadInputError, match="--stokes I"):
+        app(line.split(), standalone_mode=False)
+    assert len(client.observations()) == count
+    app(f"{line} --stokes I".split(), standalone_mode=False)
+    np.testing.assert_allclose(column(path, "MODEL_DATA")[0, 0], [15, 0, 0, 15], atol=1e-5)
 
 
 def test_a_residual_lacks_only_the_continuum_of_a_run_that_has_one(cluster, client, path):

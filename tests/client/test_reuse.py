@@ -287,7 +287,7 @@ def test_sparse_dumps_that_an_earlier_version_ingested_can_be_declared_independe
 def test_a_file_that_was_ingested_without_its_pointing_gets_its_beam(
     service, whole, monkeypatch, is_shifted
 ):
-    monkeypatch.setattr(sorting, "SourceFile", lambda *given: SourceFile(*given[:3]))
+    monkeypatch.setattr(sorting, "SourceFile", lambda *given, **_: SourceFile(*given))
     monkeypatch.setattr(survey, "_aim_of", lambda _, centre: centre)
     found = service.client.ingest(shifted(whole) if is_shifted else whole, "earlier")
     earlier = RunObservation.model_validate(found).model_copy(update={"dish": 13.5})
@@ -417,6 +417,7 @@ def test_what_an_earlier_version_accepted_is_still_read_and_can_be_mended(whole)
     store, declarations = MemoryStore(), []
     for sender, path in enumerate(paths):
         *_, earlier, released = encodings(MeasurementSet(path).description_among(2))
+        assert b"h5parms" not in earlier and b"path" not in earlier
         assert b"interval" not in earlier and b"spectral_frame" not in earlier
         assert encodings(decode(FileSetDescription, earlier))[-2] == earlier
         assert not any(each in released for each in (b"coverage", b"column", b"frame", b"mixed"))

@@ -18,12 +18,15 @@ def path(tmp_path):
     return build(tmp_path / "a.ms", rows=40, blemished=False)
 
 
-def write_gains(path, band=BAND, antennas=9, directions=("[A]",), **kinds):
+def write_gains(path, band=BAND, antennas=9, directions=("[A]",), places=(), **kinds):
     """Write tables beside a set, by default of amplitudes of 2."""
     names = np.array(open_chunked_file(path).contents.antennas[:antennas], "S")
     axes = {"time": [5e9], "freq": band, "ant": names, "dir": np.array(directions, "S")}
     shape = tuple(map(len, axes.values()))
     with h5py.File(path.with_name("g.h5"), "w") as file:
+        if len(places):
+            sources = [*zip(directions, places, strict=True)]  # DP3 keeps 127 bytes of these names
+            file["sol000/source"] = np.array(sources, [("name", "S127"), ("dir", "f4", 2)])
         for kind, values in ({"amplitude": 2} | kinds).items():
             table = file.create_group(f"sol000/{kind}000")
             table.attrs["TITLE"] = np.bytes_(kind)
@@ -74,6 +77,66 @@ def test_tables_that_are_not_gains_are_passed_over_but_unknown_gains_are_not(pat
 def test_a_direction_of_two_patches_can_be_named(path, names):
     gains = write_gains(path, directions=("[A]", "[A,B]"), amplitude=[2, 4])
     assert factors(path, f"{gains}:{names}") == pytest.approx(1 / 16)
+
+
+@pytest.mark.parametrize("far", [0.0, 0.1, None])
+def test_a_file_of_several_directions_needs_one_to_be_named(path, far):
+    centre = np.array(open_chunked_file(path).pointing.direction)
+    places = () if far is None else [centre + far, centre]
+    gains = write_gains(path, directions=("[PEEL]", "[FIELD]"), places=places, amplitude=[2, 4])
+    with pytest.raises(BadInputError, match=r"2 directions, (?=.*PEEL)(?=.*FIELD).*g\.h5:NAME"):
+        factors(path, gains)
+    assert factors(path, f"{gains}:FIELD") == pytest.approx(1 / 16)
+    found = open_chunked_file(path, gains=f"{gains}:FIELD").pointing.h5parms
+    assert found == ("g.h5:sol000,amplitude000,[FIELD]",)
+    for names, complaint in ("FIELD,PEEL", "only one"), ("FEILD", "nothing named FEILD.*FIELD"):
+        with pytest.raises(BadInputError, match=complaint):
+            factors(path, f"{gains}:{names}")
+
+
+def test_our_own_file_needs_a_name_once_it_has_lost_its_first_direction(path):
+    gains = write_gains(path, directions=("s1", "s2"))
+    with h5py.File(gains, "r+") as file:
+        file.attrs[RUN_ATTRIBUTE] = np.bytes_("run")
+    with pytest.raises(BadInputError, match="2 directions"):
+        factors(path, gains)
+
+
+def test_a_direction_whose_name_dp3_has_cut_is_named_whole_or_cut_or_by_a_patch(path):
+    whole = [f"[{','.join(f'Patch_{n}' for n in range(k, k + 20))}]" for k in (20, 0)]
+    cut = [each[:128] for each in whole]
+    gains = write_gains(path, directions=cut, places=np.zeros((2, 2)), amplitude=[2, 4])
+    with pytest.raises(BadInputError, match="2 directions, Patch_20, Patch_0:"):
+        factors(path, gains)
+    for name in whole[1], cut[1], "Patch_0", "Patch_2":
+        assert factors(path, f"{gains}:amplitude000,{name}") == pytest.approx(1 / 16)
+
+
+def test_the_offset_of_a_tec_is_applied_with_it_and_so_is_a_delay(path):
+    gains = write_gains(path, band=[BAND.mean()], tec=0.1, phase=1, delay=1e-9, error=1)
+    [label] = open_chunked_file(path, gains=gains).pointing.h5parms
+    assert label == "g.h5:sol000,amplitude000,delay000,phase000,tec000,[A]"
+
+
+def test_the_example_for_tables_that_may_be_fits_to_others_is_accepted(path):
+    gains = write_gains(path, directions=("[A]", "[B]"), tec=0.1, phase=1, chi2=1)
+    with pytest.raises(BadInputError, match=r"as in g\.h5:B,amplitude000,phase000\.$"):
+        factors(path, f"{gains}:B")
+    assert factors(path, f"{gains}:B,amplitude000,phase000") == pytest.approx(0.25)
+
+
+@pytest.mark.parametrize("dead", [1e-4, 1e-12, 1e-30])
+def test_a_dead_antennas_noise_is_weighted_down_as_it_is_amplified(path, dead):
+    amplitudes = np.r_[dead, dead, np.linspace(0.5, 2, 7)]
+    gains = write_gains(path, amplitude=amplitudes[:, None])
+    choices = {}, {"gains": gains}, {"gains": gains, "scale_weights": False}
+    files = (all_chunks(open_chunked_file(path, **each)) for each in choices)
+    for raw, scaled, unscaled in zip(*files, strict=True):
+        products = amplitudes[raw.sampling.antennas].prod(axis=1, keepdims=True)
+        assert products.min() <= 2 * dead and np.isfinite(scaled.visibilities).all()
+        np.testing.assert_allclose(scaled.weights, raw.weights * products**2, 1e-6, 1e-37)
+        usable = products[:, 0] > 1e-35
+        np.testing.assert_array_equal(unscaled.weights[usable], raw.weights[usable])
 
 
 @pytest.mark.parametrize("channels", [4, 5])

@@ -133,7 +133,8 @@ def dynspec_gains(case):
 
 def h5parm_applied(case):
     name = f"by-{case.run}"
-    command("ingest", case.path, "--name", name, "--gains", case.exported("g.h5", "--gains"))
+    gains = case.exported("g.h5", "--gains")  # a run's own gains leave the weights as they are
+    command("ingest", case.path, "--name", name, "--gains", gains, "--no-scale-weights")
     run = case.client.wait(case.client.invert(name, IMAGE).id).id
     return case.client.image(run), case.image_of(case.corrected)
 

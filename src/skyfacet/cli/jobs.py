@@ -36,7 +36,7 @@ from skyfacet.client.options import (
 )
 from skyfacet.client.parallel import in_daemon_thread
 from skyfacet.data import quantities
-from skyfacet.data.sky import stokes_read
+from skyfacet.data.sky import one_stokes, stokes_read
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Refinement
 
@@ -222,6 +222,9 @@ def predict(
     name: NameOrFile,
     model: Sky,
     *,
+    stokes: Annotated[
+        str | None, typer.Option(help="The one to predict. A list that has Q, U or V needs it.")
+    ] = None,
     centre: Centred,
     column: files.Column = None,
     field: files.Field = None,
@@ -232,18 +235,24 @@ def predict(
     _file: settings.File = None,
 ) -> None:
     """Predict the visibilities that a model image would give in an observation."""
+    from skyfacet.client.models import SourceList  # which loads NumPy
+
     outputs.require_a_set(to_ms, to_column)
     if to_ms:
         require_waiting(detach, "--to-ms")
     sky = model_named(model)
-    [name] = files.observation_names([name], column, field, template=True)
+    if stokes is not None:
+        stokes = one_stokes(stokes)
+    elif isinstance(sky, SourceList) and Path(name).exists() and files.files_among([name]):
+        sky.require_unpolarised()  # before the file is ingested
+    [name] = files.observation_names([name], column, field, stokes, template=True)
     with connect_with_workers() as (client, ensure_workers):
-        client.observation(name)
+        name = client.find(name, stokes)[0].name
         if to_ms:
             outputs.check_ms_output(client, name, to_ms, to_column)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
-            run = client.predict(name, sky, options, update, centre=centre).id
+            run = client.predict(name, sky, options, update, stokes=stokes, centre=centre).id
         if detach:
             leave(run)
             return

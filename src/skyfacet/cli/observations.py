@@ -54,6 +54,9 @@ def ingest(
     gains: Annotated[
         str | None, typer.Option(metavar="GAINS.h5", help="Correct the data by this H5parm first.")
     ] = None,
+    scale_weights: Annotated[
+        bool, typer.Option(help="Multiply the weights by the H5parm's |g_p g_q|^2.")
+    ] = True,
     sender: Annotated[
         str,
         typer.Option(
@@ -87,6 +90,7 @@ def ingest(
         weights_from,
         processes=processes,
         gains=gains,
+        scale_weights=scale_weights,
         pointing=aim,
         wanted=wording.selection(spw, independent=independent),
         template=template or own[1] > 1,

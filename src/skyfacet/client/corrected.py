@@ -119,17 +119,23 @@ def _ingest_of(api: Api, path: Path, alike: Sequence[Destination]) -> Destinatio
         except BadInputError as error:
             refusals.append((each, error))
 
-    def file_name(one: Destination) -> str | None:
-        file = source_files(api, one.observation).get(one.chunks)
-        return file.name if file else None
+    def may_be_this_set(one: Destination) -> bool:
+        """Rule it out by its name, or because it is still where it was, and that is elsewhere."""
+        file, ours = (source_files(api, e.observation).get(e.chunks) for e in (one, holders[0]))
+        if not (file and ours):
+            return file == ours
+        if file.path and Path(file.path).exists():
+            return path.samefile(file.path) or file.path == ours.path
+        return file.name == ours.name
 
     def is_read_alike(one: Destination) -> bool:
         ours, theirs = holders[0].correction.origin, one.correction.origin
         is_one_column = len({ours.column, theirs.column} - {None}) < 2
-        return is_one_column and (ours.gains, ours.left_out) == (theirs.gains, theirs.left_out)
+        ways = {(each.gains, each.scaled_weights, each.left_out) for each in (ours, theirs)}
+        return is_one_column and len(ways) == 1
 
     for each, refusal in refusals:  # the set, or its H5parm, may have changed since
-        if not holders or (file_name(each) == file_name(holders[0]) and not is_read_alike(each)):
+        if not holders or (may_be_this_set(each) and not is_read_alike(each)):
             raise refusal
     if not all(map(is_read_alike, holders)):
         raise BadInputError(
@@ -250,6 +256,11 @@ def print_reports(
             f"outliers, and are now {'0' if copy_to else 'NaN'}"
             f"{' and flagged' if copy_to or report.flag_version else ''}."
         )
+        if report.ingest_scaled_weights and not copy_to:
+            print(
+                "The set's weights are unchanged, so other programs will count weak antennas in "
+                "full. For weights that follow the H5parm, as the run's did, use --copy-to."
+            )
         if report.flag_version:
             print(f"CASA's flagmanager can restore the earlier flags, as {report.flag_version}.")
         elif report.blanked and not copy_to:

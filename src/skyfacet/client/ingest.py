@@ -271,6 +271,7 @@ def open_files(
     pointing: Direction | None = None,
     wanted: Selection = EVERYTHING,
     template: bool = False,
+    scale_weights: bool = True,
 ) -> list[ChunkedFile]:
     """Check files and decide their chunks, several files at once if they are many.
 
@@ -280,18 +281,21 @@ def open_files(
         field: its number or name; needed if a file has several.
         stokes: the parameters to make, such as "IQUV".
         processes: at most. By default, as many as suit the machine.
-        gains: an H5parm, by which the data are corrected as they are read.
+        gains: an H5parm, by which the data are corrected as they are read. Its direction is named
+            after a colon if it has several, as in "G.h5:FIELD".
         weights: WEIGHT, or SIGMA for 1 / sigma^2. Each yields to its own _SPECTRUM.
         pointing: where the antennas pointed, in J2000 radians, in place of what the files say.
         wanted: what must be usable. Other windows and files are left out if they are not.
             If it is `independent`, a file may repeat rows.
         template: accept files in which every sample is flagged, as a predict may.
+        scale_weights: False if the weights are not to follow the H5parm's amplitudes.
     """
     if not sources:
         raise BadInputError("Give at least one Measurement Set.")
     paths = [each for each in sources if isinstance(each, str | Path)]
     open_one = partial(_open_if_wanted, column=column, field=field, stokes=stokes, gains=gains)
     open_one = partial(open_one, weights=weights, pointing=pointing, wanted=wanted)
+    open_one = partial(open_one, scale_weights=scale_weights)
     if len(paths) < _MIN_FILES_FOR_POOL:
         opened = iter(list(map(open_one, paths)))
     else:

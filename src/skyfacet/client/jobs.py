@@ -35,6 +35,7 @@ from skyfacet.data.sky import (
     Pointing,
     Stokes,
     is_rounding_of,
+    one_stokes,
     stokes_in,
     stokes_name,
     stokes_read,
@@ -309,6 +310,7 @@ class Jobs(Api):
         options: RunOptions | None = None,
         progress: Progress | None = None,
         *,
+        stokes: str | None = None,
         centre: Direction | None = None,
         as_subtracted: bool = False,
         needed: Selection | None = None,
@@ -319,8 +321,17 @@ class Jobs(Api):
         are always for the observation's own phase centre. `as_subtracted` takes a model's id as
         `subtract` does: about its own centre, and for a run that has a continuum, as that. With
         `needed`, its planes need only reach the channels that this selects.
+
+        A predict is of one Stokes parameter: the observation's, or else `stokes`. A source list
+        that has Q, U or V is refused for an observation of Stokes I, unless `stokes` is given.
         """
+        from skyfacet.client.models import SourceList  # which loads NumPy
+
         options = options or RunOptions()
+        if stokes is not None:
+            name = self.find(name, one_stokes(stokes))[0].name
+        elif isinstance(model, SourceList) and self.observation(name).pointing.stokes == "I":
+            model.require_unpolarised()
         with self.model_uploader(
             [name], options, progress, None, Selection(centre=centre), flagged=True, may_sum=True
         ) as stored:

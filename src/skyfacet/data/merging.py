@@ -17,7 +17,13 @@ from skyfacet.data.coverage import ADVICE, Coverage, joined, shared_frequency
 from skyfacet.data.dumps import middles_of
 from skyfacet.data.noise import widest
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import SAME_POINTING, Pointing, separation, shared_spectral_frame
+from skyfacet.data.sky import (
+    SAME_POINTING,
+    Pointing,
+    joined_h5parms,
+    separation,
+    shared_spectral_frame,
+)
 from skyfacet.errors import BadInputError
 
 _SAME_DIRECTION = 1e-12  # radians: a millionth of the smallest pixel that is likely
@@ -35,6 +41,8 @@ class SourceFile:
     left_out: tuple[int, ...] = ()  # its own numbers of the windows that were not read
     gains: str | None = None  # the H5parm that was applied, with its whole path; since format 5
     gains_digest: str | None = None  # of that file
+    scaled_weights: bool = False  # whether the weights followed its amplitudes; since format 6
+    path: str | None = None  # on the machine that sent it; since format 6
 
 
 @dataclass(frozen=True)
@@ -101,6 +109,7 @@ class FileSetDescription:
             pointing_spread=None if first.spread_is_unknown or second.spread_is_unknown else spread,
             mixed_dishes=first.mixed_dishes or second.mixed_dishes or unlike,
             spectral_frame=shared_spectral_frame([first.spectral_frame, second.spectral_frame]),
+            h5parms=joined_h5parms([first, second]),
         )
         coverage = joined(self.coverage + renumbered.coverage)
         return FileSetDescription(pointing, contents, self.files + other.files, coverage), numbers

@@ -18,6 +18,7 @@ SMALLEST_IMAGE = 32
 LARGEST_IMAGE = 2**31  # far beyond any cluster's memory, and safe in any arithmetic
 SMALLEST_PIXEL = 1e-15  # radians: far below any telescope's beam, and safe to square
 SAFE_FIELD_DEGREES = 63  # size times scale, for any size; most sizes can be somewhat wider
+_MOST_H5PARMS = 9
 _LATEST_START = 5e10  # seconds, either side of MJD 0: further dates cannot be written in FITS
 _SAME_SCALE = 1e-12  # more than a header's degrees lose of a pixel's radians
 
@@ -161,6 +162,9 @@ class Pointing:
     """That of the frequencies, as FITS names it, or "" if they differ. No fingerprint has it."""
     clock_offset: float = dataclasses.field(default=0.0, repr=False)
     """Seconds by which its files' own times are ahead of those that are stored, which are UTC."""
+    h5parms: tuple[str, ...] = dataclasses.field(default=(), repr=False, compare=False)
+    """The first few that corrected its files at the ingest, each with the tables and the direction
+    that were taken. No fingerprint has them."""
 
     def __post_init__(self) -> None:
         figures = (
@@ -177,6 +181,8 @@ class Pointing:
                 "repair the observation's metadata."
             )
         check_direction(self.beam_centre)
+        if len(self.h5parms) > _MOST_H5PARMS:
+            raise BadInputError(f"Name at most {_MOST_H5PARMS} H5parms in a pointing.")
 
     @property
     def aim(self) -> Direction:
@@ -194,7 +200,7 @@ class Pointing:
         hidden = (
             each
             for each in dataclasses.fields(self)
-            if not each.repr and each.name not in ("spectral_frame", "pointing_spread")
+            if not each.repr and each.name not in ("spectral_frame", "pointing_spread", "h5parms")
         )
         return {f.name: value for f in hidden if (value := getattr(self, f.name)) != f.default}
 
@@ -205,6 +211,12 @@ class Pointing:
     def at(self, centre: Direction | None) -> "Pointing":
         """Return this pointing with its phase centre moved, unless `centre` is None."""
         return replace(self, right_ascension=centre[0], declination=centre[1]) if centre else self
+
+
+def joined_h5parms(pointings: Iterable[Pointing]) -> tuple[str, ...]:
+    """List the H5parms of data that are put together, as far as a header has room for them."""
+    labels = dict.fromkeys(label for each in pointings for label in each.h5parms)
+    return tuple(labels)[:_MOST_H5PARMS]
 
 
 def shared_spectral_frame(frames: Iterable[str]) -> str:
@@ -220,6 +232,14 @@ def stokes_in(text: str) -> tuple[Stokes, ...]:
     if not found or len(found) != len(letters):
         raise BadInputError(f"{text[:20]!r} is not a set of Stokes parameters: write I, Q or IQUV.")
     return found
+
+
+def one_stokes(text: str) -> Stokes:
+    """Parse the Stokes parameter of a predict, which has only one."""
+    first, *others = stokes_in(text)
+    if others:
+        raise BadInputError(f"A predict is of one Stokes parameter: write {first}, and not {text}.")
+    return first
 
 
 def stokes_name(name: str, stokes: Stokes) -> str:

@@ -5,7 +5,6 @@ holds only Stokes parameters.
 """
 
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 
@@ -13,11 +12,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.selection import ALL_TIMES, Selection
-from skyfacet.data.sky import STOKES, Stokes
+from skyfacet.data.sky import STOKES
 from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
 from skyfacet.formats.archive import Field, Rows, VisibilityReader
-from skyfacet.formats.correlations import Samples, SpectralSetup
+from skyfacet.formats.correlations import Samples, empty_samples
 from skyfacet.formats.h5parm import H5parm
 
 _PIECE_SAMPLES = 2**17
@@ -26,12 +25,19 @@ _PIECE_SAMPLES = 2**17
 class WithGains(VisibilityReader):
     """A reader that divides each correlation of another reader by its two feeds' gains.
 
-    A sample that the H5parm does not cover is refused if it is `wanted`. Otherwise it
-    gets weight 0, as does one with a flagged gain. Other weights stay as they are, as they do when
-    a run applies gains.
+        data   = data / (g_p conj(g_q))
+        weight = weight * |g_p g_q|^2        if it is to `scale_weights`
+
+    A weight thus stays the inverse of its sample's variance, as with DP3's `updateweights` and
+    CASA's `calwt`, and a dead antenna's amplified noise counts for nothing.
+
+    A sample that the H5parm does not cover is refused if it is `wanted`. Otherwise it gets weight
+    0, as does one with a flagged gain.
     """
 
-    def __init__(self, file: VisibilityReader, gains: str | Path, wanted: Selection) -> None:
+    def __init__(
+        self, file: VisibilityReader, gains: str | Path, wanted: Selection, scale_weights: bool
+    ) -> None:
         self._file, self._wanted, field = file, wanted, file.field()
         self.path, self.column, self.probe_runs = file.path, file.column, file.probe_runs
         self.has_corrected_data, self.remarks = file.has_corrected_data, file.remarks
@@ -42,6 +48,8 @@ class WithGains(VisibilityReader):
         self._gains = H5parm(gains, field.antennas, centre, lambda: self._dumps, field.interval)
         self._interval = field.interval  # which settles ties between solutions
         self.gains, self.gains_digest = self._gains.text, self._gains.digest
+        self.gains_label = self._gains.label
+        self.scaled_weights = scale_weights and self._gains.has_amplitudes
 
     @cached_property
     def _dumps(self) -> NDArray[np.float64]:
@@ -54,56 +62,50 @@ class WithGains(VisibilityReader):
         setup: int,
         rows: Rows,
         excluded: NDArray[np.bool_],
-        stokes: Sequence[Stokes],
+        stokes: Sequence[str],
         channels: slice,
     ) -> list[Samples]:
-        """Correct each Stokes parameter by way of its partner, which has the same correlations.
-
-        For I = (XX + YY) / 2 that is Q = (XX - YY) / 2. If XX and YY are to be multiplied by a and
-        b, then I becomes I (a + b) / 2 + Q (a - b) / 2.
-        """
+        """Read and correct each correlation by itself, and only then form the Stokes parameters."""
         own, labels = self.setups[setup], self._file.labels(setup, rows)
-        partners = [self._partner(own, each) for each in stokes]
-        wanted = list(dict.fromkeys([*stokes, *partners]))
-        read = self._file.samples(setup, rows, excluded, wanted, channels)
-        given, frequencies = dict(zip(wanted, read, strict=True)), np.array(own.window.frequencies)
-        out = [(given[each][0].copy(), given[each][1].copy()) for each in stokes]
-        for _, weights in out:
+        if not self._gains.is_scalar and set(own.correlations) <= set(STOKES):
+            raise BadInputError(
+                f"{self._gains.path} has a gain for each feed, but {self.path} holds Stokes "
+                "parameters: give data with the feeds' own correlations."
+            )
+        pairs = [own.hands(each) for each in stokes]
+        places = sorted({place for pair in pairs for place in pair[:2]})
+        names = [own.correlations[place] for place in places]
+        given = self._file.samples(setup, rows, excluded, names, channels)
+        pairs = [
+            pair._replace(first=places.index(pair.first), second=places.index(pair.second))
+            for pair in pairs
+        ]
+        frequencies = np.array(own.window.frequencies)
+        wanted = np.array(self._wanted.wanted(own.window.number, 0, own.window.frequencies))
+        for pair in pairs:
+            usable = (given[pair.first][1] > 0) & (given[pair.second][1] > 0)
             used = np.zeros(len(frequencies), bool)
-            used[channels] = weights.any(axis=0)
-            used &= self._wanted.wanted(own.window.number, 0, own.window.frequencies)
-            antennas = labels["antennas"][weights.any(axis=1, where=used[channels])]
+            used[channels] = usable.any(axis=0) & wanted[channels]
+            antennas = labels["antennas"][usable.any(axis=1, where=used[channels])]
             self._gains.check_coverage(frequencies, used, antennas)
+        out = [empty_samples(len(rows), len(frequencies[channels])) for _ in pairs]
         step = max(1, _PIECE_SAMPLES // len(frequencies[channels]))
         for piece in (slice(first, first + step) for first in range(0, len(rows), step)):
-            for each, partner, (values, weights) in zip(stokes, partners, out, strict=True):
-                hands = own.hands(each)
-                where = (
-                    labels["time"][piece] + self.clock_offset,
-                    frequencies,
-                    labels["antennas"][piece],
-                )
-                a, b = (
-                    self._gains.corrections(*where, own.correlations[hand], channels)
-                    for hand in (hands.first, hands.second)
-                )
-                other = given[partner][0][piece] * (hands.factor / own.hands(partner).factor)
-                good = (a != 0) & (b != 0)
-                values[piece] = (values[piece] * (a + b) + other * (a - b)) / 2 * good
-                weights[piece] *= good
+            times, antennas = labels["time"][piece] + self.clock_offset, labels["antennas"][piece]
+            factors = np.stack(
+                [self._gains.corrections(times, frequencies, antennas, e, channels) for e in names],
+                axis=-1,
+            )
+            data = np.stack([values[piece] for values, _ in given], axis=-1)
+            weights = np.stack([each[piece] for _, each in given], axis=-1)
+            with np.errstate(all="ignore"):  # what overflows is unusable, like a flagged gain
+                data *= factors
+                if self.scaled_weights:
+                    weights /= factors.real**2 + factors.imag**2
+            for pair, (values, own_weights) in zip(pairs, out, strict=True):
+                results = values[piece], own_weights[piece]
+                pair.reduce(data, weights, factors == 0, excluded[piece], results)
         return out
-
-    def _partner(self, setup: SpectralSetup, stokes: Stokes) -> Stokes:
-        if self._gains.is_scalar:
-            return stokes  # a and b are equal
-        for other in STOKES:
-            with suppress(BadInputError):  # the file need not have every parameter's correlations
-                if other != stokes and setup.hands(other)[:2] == setup.hands(stokes)[:2]:
-                    return other
-        raise BadInputError(
-            f"{self._gains.path} has a gain for each feed, but {self.path} holds Stokes "
-            "parameters: give data with the feeds' own correlations."
-        )
 
     def field(self) -> Field:
         return self._file.field()
@@ -134,7 +136,7 @@ class WithGains(VisibilityReader):
 
     def stamps(self) -> Sequence[object] | None:
         stamps = self._file.stamps()
-        own = self.gains, self._gains.stamp, self._gains.chosen, self._interval
+        own = self.gains, self._gains.stamp, self._gains.chosen, self._interval, self.scaled_weights
         return None if stamps is None else [*stamps, *own]
 
     def channels_read_together(self, setup: int) -> int:

@@ -65,6 +65,8 @@ class VisibilityReader(ABC):
     left_out: tuple[int, ...] = ()  # the windows that the field has, but `setups` do not
     gains: str | None = None  # the H5parm that corrects what is read
     gains_digest: str | None = None  # of that file
+    gains_label: str = ""  # which of its solutions are taken, for images' headers
+    scaled_weights: bool = False  # whether the weights follow its amplitudes
     clock_offset: float = 0.0  # seconds that are taken from the file's times, to give UTC
 
     remarks: tuple[str, ...] = ()
@@ -106,12 +108,12 @@ class VisibilityReader(ABC):
         setup: int,
         rows: Rows,
         excluded: NDArray[np.bool_],
-        stokes: Sequence[Stokes],
+        stokes: Sequence[str],
         channels: slice,
     ) -> list[Samples]:
         """Read the visibilities and weights of some rows and channels, for each Stokes parameter.
 
-        The `excluded` rows get no weight.
+        A correlation such as XY may stand for a parameter. The `excluded` rows get no weight.
         """
 
     def read(

@@ -7,14 +7,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.contents import Window
-from skyfacet.data.sky import TOPOCENTRIC, Stokes
+from skyfacet.data.sky import TOPOCENTRIC
 from skyfacet.errors import BadInputError
 from skyfacet.formats import _native
 
 Samples = tuple[NDArray[np.complex64], NDArray[np.float32]]
 """Visibilities and weights, as [row, channel]. Both are 0 wherever a sample is unusable."""
 
-_SUMS: dict[Stokes, list[tuple[str, str, int, complex]]] = {
+_SUMS: dict[str, list[tuple[str, str, int, complex]]] = {
     "I": [("XX", "YY", 1, 1), ("RR", "LL", 1, 1)],
     "Q": [("XX", "YY", -1, 1), ("RL", "LR", 1, 1)],
     "U": [("XY", "YX", 1, 1), ("RL", "LR", -1, -1j)],
@@ -65,9 +65,10 @@ class SpectralSetup:
     def cell_shape(self) -> tuple[int, int]:
         return len(self.window.frequencies), len(self.correlations)
 
-    def hands(self, stokes: Stokes) -> CorrelationPair:
+    def hands(self, stokes: str) -> CorrelationPair:
+        """Find the correlations of a Stokes parameter. One such as XY is a pair with itself."""
         names = self.correlations
-        for first, second, sign, factor in [*_SUMS[stokes], (stokes, stokes, 1, 1)]:
+        for first, second, sign, factor in [*_SUMS.get(stokes, ()), (stokes, stokes, 1, 1)]:
             if first in names and second in names:
                 return CorrelationPair(names.index(first), names.index(second), sign, factor)
         pairs = ", ".join(f"{first} and {second}" for first, second, *_ in _SUMS[stokes])

@@ -30,6 +30,7 @@ def open_chunked_file(
     weights: str = "WEIGHT",
     pointing: Direction | None = None,
     wanted: Selection = EVERYTHING,
+    scale_weights: bool = True,
 ) -> ChunkedFile:
     """Open a Measurement Set, an MSv4 in Zarr or a UVFITS file, to be read as chunks.
 
@@ -47,7 +48,7 @@ def open_chunked_file(
             return ChunkedFile(reader, stokes, pointing)
         from skyfacet.formats.applying import WithGains
 
-        return ChunkedFile(WithGains(reader, gains, wanted), stokes, pointing)
+        return ChunkedFile(WithGains(reader, gains, wanted, scale_weights), stokes, pointing)
 
     try:
         return chunked()  # whole if it can be, so that jobs with any selection share one ingest

@@ -130,9 +130,17 @@ class ChunkedFile:
     def description(self) -> FileSetDescription:
         archive = self._archive
         identity = archive.identity() or self.fingerprint
-        how_read = archive.column, archive.from_sigma, archive.left_out, archive.gains
         file = SourceFile(
-            self.path.name, identity, self.chunk_count, *how_read, archive.gains_digest
+            self.path.name,
+            identity,
+            self.chunk_count,
+            column=archive.column,
+            from_sigma=archive.from_sigma,
+            left_out=archive.left_out,
+            gains=archive.gains,
+            gains_digest=archive.gains_digest,
+            scaled_weights=archive.scaled_weights,
+            path=str(self.path),
         )
         return FileSetDescription(self.pointing, self.contents, (file,))
 

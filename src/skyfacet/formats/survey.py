@@ -122,6 +122,7 @@ class FileSurvey:
             mixed_pointings=aim is None,
             pointing_spread=0.0,
             clock_offset=archive.clock_offset,
+            h5parms=(archive.gains_label,) if archive.gains else (),
             mixed_dishes=dishes_differ(diameters),
             spectral_frame=shared_spectral_frame(each.frame for each in archive.setups.values()),
         )

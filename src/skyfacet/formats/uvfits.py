@@ -15,7 +15,7 @@ from astropy.utils.exceptions import AstropyWarning
 from numpy.typing import NDArray
 
 from skyfacet.data.contents import Window
-from skyfacet.data.sky import SPEED_OF_LIGHT, Site, Stokes
+from skyfacet.data.sky import SPEED_OF_LIGHT, Site
 from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
 from skyfacet.formats.archive import LABEL, Field, Rows, VisibilityReader, choose_field, split
@@ -105,7 +105,7 @@ class UvFits(VisibilityReader):
         setup: int,
         rows: Rows,
         excluded: NDArray[np.bool_],
-        stokes: Sequence[Stokes],
+        stokes: Sequence[str],
         channels: slice,
     ) -> list[Samples]:
         stored = self._records()["cells"].transpose(self._axis_order)

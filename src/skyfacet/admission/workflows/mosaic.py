@@ -127,7 +127,7 @@ def mosaic_workflow(
             "in parts with --centre and --size."
         )
     runs = documents.add("runs", encode(JoinedRuns(joined)))
-    pointing = replace(first.image.pointing.at(grid.centre), field="", beam_centre=None)
+    pointing = replace(first.image.pointing.at(grid.centre), field="", beam_centre=None, h5parms=())
     name = f"{len(found)} pointing{'s' * (len(found) > 1)}"
     observation = Observation(
         name, derived_id(runs.key.encode()), new.owner, pointing, "", "sealed"

@@ -64,6 +64,7 @@ class Cluster:
         field: str | None = None,
         stokes: str = "I",
         gains: str | Path | None = None,
+        scale_weights: bool = True,
         weights_from: str = "WEIGHT",
         pointing: wording.Centre = None,
         spw: str | None = None,
@@ -82,6 +83,7 @@ class Cluster:
             field,
             stokes,
             gains=gains,
+            scale_weights=scale_weights,
             weights=weights_from,
             pointing=wording.direction(pointing),
             wanted=wording.selection(spw, independent=independent),
@@ -163,10 +165,17 @@ class Cluster:
         return Run(self.client, status.id)
 
     @with_options
-    def predict(self, name: str, model: Sky, *, centre: Centred, options: Running) -> Run:
-        """Predict the visibilities that a model in Jy/pixel would give in an observation."""
+    def predict(
+        self, name: str, model: Sky, *, stokes: str | None = None, centre: Centred, options: Running
+    ) -> Run:
+        """Predict the visibilities that a model in Jy/pixel would give in an observation.
+
+        A source list that has Q, U or V needs `stokes`, which names the one parameter to predict.
+        """
         with display.progress_bar("Sending the model") as update:
-            status = self.client.predict(name, _model(model), options, update, centre=centre)
+            status = self.client.predict(
+                name, _model(model), options, update, centre=centre, stokes=stokes
+            )
         return Run(self.client, status.id)
 
     @with_options

@@ -27,7 +27,7 @@ class AppliedGains:
             "applies again, but that is gone or has changed: put it back."
         )
         try:
-            self._gains = H5parm(origin.gains, *data)
+            self._gains = H5parm(origin.gains, *data, take_nearest=True)
         except BadInputError as error:
             raise refusal from error
         if self._gains.digest != origin.gains_digest:

@@ -67,7 +67,8 @@ def write_corrected_copy(
         new: Where the new one goes. Nothing may be there.
         corrections: One for each field.
         predicted: What is subtracted from those fields, with NaN for each outlier.
-        scale_weights: Whether the weights follow the gains' amplitudes.
+        scale_weights: Whether the weights follow the gains' amplitudes. Otherwise they are those
+            that were ingested.
     """
     new = Path(new)
     _check_place(Path(path), new)
@@ -158,7 +159,7 @@ def _forget_parts(copy: Table) -> None:
 def _cells(main: Table, part: CorrectedRows, scale_weights: bool) -> dict[str, NDArray]:
     """Compute the new cells of some rows. SIGMA describes DATA, and so follows the weights."""
     view, shape = select(main, part.rows), part.data.shape
-    scales = part.weight_scales if scale_weights else np.ones_like(part.weight_scales)
+    scales = part.weight_scales if scale_weights else part.ingest_scales
     usable = ~part.blanked[..., None]
     counts, sums = usable.sum(axis=1), (scales * usable).sum(axis=1)
     mean = np.divide(sums, counts, np.ones(sums.shape), where=counts > 0)

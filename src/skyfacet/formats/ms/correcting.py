@@ -79,6 +79,7 @@ class CorrectionReport:
     blanked: int = 0  # those of them that are NaN, as outliers or for lack of a gain
     kept: str | None = None  # the new name of another program's column that was replaced
     flag_version: str | None = None  # the name under which the earlier flags were saved
+    ingest_scaled_weights: bool = False  # so the set's own weights do not suit the corrected data
 
 
 class CorrectedRows(NamedTuple):
@@ -88,6 +89,7 @@ class CorrectedRows(NamedTuple):
     data: NDArray[np.complex64]  # [row, channel, correlation]
     blanked: NDArray[np.bool_]  # [row, channel], where the data were made NaN
     weight_scales: NDArray[np.floating]  # |g_p g_q|^2, or 1 without a gain; broadcasts to `data`
+    ingest_scales: NDArray[np.floating]  # the part of those that the run's own weights have
     from_sigma: bool  # whether SIGMA describes the data that were corrected, or else WEIGHT
 
 
@@ -137,6 +139,8 @@ class Corrector:
         self.sources = {each.target.field: each.source for each in self._fields}
         self.target, _, self.source, _ = self._fields[0]
         self.report = CorrectionReport(" and ".join(dict.fromkeys(f.source for f in self._fields)))
+        origins = (each.correction.origin for each in self._fields)
+        self.report.ingest_scaled_weights = any(each.scaled_weights for each in origins)
 
     def batches(
         self, predicted: Iterable[Predicted] | None, scratch: Path
@@ -167,10 +171,13 @@ class Corrector:
         factors = correction.gains(sampling) if correction.gains else np.ones(sampling.shape, "c8")
         is_left_out = field.target.leaves_out(setup)
         factors = factors[..., None]
+        weighted = np.ones_like(factors)
         if field.applied and not is_left_out:
-            factors = factors * field.applied.factors(rows, setup)
+            applied = field.applied.factors(rows, setup)
+            factors = factors * applied
+            weighted = applied if correction.origin.scaled_weights else weighted
         blanked = (factors == 0).any(axis=-1) | is_left_out
-        factors = np.where(blanked[..., None], 1, factors)
+        factors, weighted = (np.where(blanked[..., None], 1, each) for each in (factors, weighted))
         if correction.gains or field.applied:
             with np.errstate(invalid="ignore", over="ignore"):  # flagged samples may be anything
                 data *= factors
@@ -184,8 +191,10 @@ class Corrector:
         usable = ~view.getcol("FLAG") & ~labels["excluded"][:, None, None]
         self.report.usable += int(np.count_nonzero(usable))
         self.report.blanked += int(np.count_nonzero(usable[blanked]))
-        scales = 1 / (factors.real**2 + factors.imag**2)
-        return CorrectedRows(rows, data, blanked, scales, correction.origin.from_sigma)
+        scales, ingest_scales = (1 / (e.real**2 + e.imag**2) for e in (factors, weighted))
+        return CorrectedRows(
+            rows, data, blanked, scales, ingest_scales, correction.origin.from_sigma
+        )
 
 
 def _applied(

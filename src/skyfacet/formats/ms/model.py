@@ -76,6 +76,7 @@ class Origin(NamedTuple):
     gains: str | None = None  # the H5parm that was applied as it was read
     clock_offset: float = 0.0  # seconds that were taken from its times
     gains_digest: str | None = None  # of the H5parm
+    scaled_weights: bool = False  # whether the weights followed its amplitudes
 
 
 UNKNOWN_ORIGIN = Origin()

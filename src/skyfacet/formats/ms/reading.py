@@ -8,7 +8,6 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
 from skyfacet.formats.archive import (
@@ -176,7 +175,7 @@ class MainTable(VisibilityReader):
         setup: int,
         rows: Rows,
         excluded: NDArray[np.bool_],
-        stokes: Sequence[Stokes],
+        stokes: Sequence[str],
         channels: slice,
     ) -> list[Samples]:
         with self._open() as main:

@@ -6,7 +6,6 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from skyfacet.data.sky import Stokes
 from skyfacet.formats.archive import LABEL, Rows
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
 from skyfacet.formats.ms.tables import Table, filled, read_rows, select, weights_of_sigmas
@@ -59,7 +58,7 @@ class CellReader:
 def read_stokes(
     cells: CellReader,
     column: str,
-    stokes: Sequence[Stokes],
+    stokes: Sequence[str],
     excluded: NDArray[np.bool_],
     weights_from: str = "WEIGHT",
 ) -> list[Samples]:

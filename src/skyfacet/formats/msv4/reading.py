@@ -12,7 +12,6 @@ import xxhash
 import zarr
 from numpy.typing import NDArray
 
-from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import (
     LABEL,
@@ -166,7 +165,7 @@ class ProcessingSet(VisibilityReader):
         setup: int,
         rows: Rows,
         excluded: NDArray[np.bool_],
-        stokes: Sequence[Stokes],
+        stokes: Sequence[str],
         channels: slice,
     ) -> list[Samples]:
         all_hands = [self.setups[setup].hands(each) for each in stokes]

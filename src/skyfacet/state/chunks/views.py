@@ -26,7 +26,13 @@ from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parallactic import FeedRotation
 from skyfacet.data.parts import HeldBytes
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import DIRECTION_ROUNDING, Pointing, Stokes, shared_spectral_frame
+from skyfacet.data.sky import (
+    DIRECTION_ROUNDING,
+    Pointing,
+    Stokes,
+    joined_h5parms,
+    shared_spectral_frame,
+)
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.thinning import choose_thinned_chunks
@@ -489,6 +495,7 @@ def _combined_pointing(pointings: list[Pointing]) -> Pointing:
     )
     start = min(each.start for each in pointings)
     frame = shared_spectral_frame(each.spectral_frame for each in pointings)
+    first = replace(pointings[0], h5parms=joined_h5parms(pointings))
     return replace(
-        pointings[0], frequency=frequency, bandwidth=bandwidth, start=start, spectral_frame=frame
+        first, frequency=frequency, bandwidth=bandwidth, start=start, spectral_frame=frame
     )
