@@ -27,6 +27,7 @@ from skyfacet.science.thermal_noise import noise_sums
 from skyfacet.simulate import Simulation
 from skyfacet.system.allocator import reuse_buffers
 from skyfacet.workers.reserve import HEAP_BYTES
+from tests.support.gains import sweeping_by
 
 random = np.random.default_rng(1)
 
@@ -84,7 +85,9 @@ def main() -> None:
             weights = 0.5 + random.random(sampling.shape, np.float32)
             chunk = Chunk(sampling, 1 + noise(*sampling.shape), weights, Tally())
             model, count = np.ones_like(chunk.visibilities), count + weights.size
-            found = timed("limits and sweep", subtraction.residuals, chunk, model, sums.add)
+            found = timed(
+                "limits and sweep", subtraction.residuals, chunk, model, sweeping_by(sums.add)
+            )
             timed("rows to antennas", sums.begin_chunk, None)
             timed("noise", noise_sums, found.chunk, weights, image, simulation.visibilities)
     for stage, seconds in (*spent.items(), ("all", spent.total())):

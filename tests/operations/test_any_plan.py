@@ -26,6 +26,7 @@ from skyfacet.state.chunks.views import open_source
 from skyfacet.state.records import SimulationSpec, Step, decode, encode
 from skyfacet.store.memory import MemoryStore
 from tests.support.encoded_chunks import noise_chunk
+from tests.support.gains import sweeping_by
 from tests.support.inline import WHOLE, InlineCluster, InlineWorkers
 from tests.support.plans import observe, one_pass, plan_of, simulation_of
 
@@ -279,7 +280,9 @@ def test_the_true_runs_chunks_are_neighbourhoods_unless_an_earlier_version_judge
         numbers.append(block.number)
         return block.sweep()
 
-    Subtraction(simulation.image, outliers=3).residuals(chunk, None, sweep)
+    Subtraction(simulation.image, outliers=3).residuals(chunk, None, sweeping_by(sweep))
     assert numbers == [0]
-    Subtraction(simulation.image, outliers=3, by_cut=True).residuals(chunk, None, sweep)
+    Subtraction(simulation.image, outliers=3, by_cut=True).residuals(
+        chunk, None, sweeping_by(sweep)
+    )
     assert len(numbers) > 2

@@ -18,6 +18,7 @@ from skyfacet.state.gains import open_gains
 from skyfacet.store import read, write
 from tests.operations.test_any_plan import one_dump_beside_sources
 from tests.operations.test_refine import ABSOLUTE, CHAIN, cluster_of, refined, residual_over_noise
+from tests.support.gains import sweeping_by
 from tests.support.random_skies import Case, Source
 
 PAIRS = np.transpose(np.triu_indices(12, 1))
@@ -34,7 +35,7 @@ def second_pass(chunk, sky, image, later_sky=None, **rule):
     table = ChainTable(intervals, rows.__getitem__, bins)
     sums = UnitAntennaSums(GainSolveSetup(Calibration(), intervals), table, bins, 0)
     subtraction = Subtraction(image, table, 3.6, **rule)
-    subtraction.residuals(chunk, np.full_like(chunk.visibilities, sky), sums.add)
+    subtraction.residuals(chunk, np.full_like(chunk.visibilities, sky), sweeping_by(sums.add))
     terms = sums.fast_terms()
     rows.ravel()["levels"][terms.solutions] = mean_levels(terms.in_full()[:, LEVELS])
     table.levels = usual_levels(sums.slow.levels, median_levels(rows["levels"]), 1)

@@ -26,6 +26,7 @@ from skyfacet.science.calibration.residuals.subtraction import Subtraction
 from skyfacet.science.calibration.selfcal import USUAL_THRESHOLD
 from skyfacet.science.calibration.solving.antenna_sums import UnitAntennaSums, columns_for
 from tests.simulation.data import ANTENNAS, DUMPS, Observation
+from tests.support.gains import sweeping_by
 
 
 def _units(data: Observation, plan: Plan) -> list[list[tuple[Chunk, np.ndarray]]]:
@@ -64,7 +65,7 @@ def errors_of_pass(
     `new_factor` is what this pass has measured in its turn.
     """
     sums = UnitAntennaSums(solving, old, old.bins, 0)
-    add = partial(sums.add, scale=factor)
+    add = sweeping_by(partial(sums.add, scale=factor))
     subtraction, blocks = Subtraction(data.image, old, USUAL_THRESHOLD), []
     models, count = [], len(old.directions)
     for number, unit in enumerate(_units(data, plan)):

@@ -6,6 +6,7 @@ import numpy as np
 from scipy.optimize import least_squares
 
 from skyfacet.science.calibration import GainSolveSetup
+from skyfacet.science.calibration.residuals.subtraction import SolverSums
 from skyfacet.science.calibration.solving.gain_sums import GainShard, UnitGainSums
 
 ERRORS = {"gain_phase": 30, "gain_amplitude": 0.1}
@@ -15,6 +16,13 @@ def chunks_and_models(simulation):
     for index in range(simulation.chunk_count):
         chunk = simulation.chunk(index)
         yield chunk, simulation.sky.visibilities(chunk.sampling.uvw, chunk.sampling.frequencies)
+
+
+def sweeping_by(sweep) -> SolverSums:
+    """Sums that only give each block of a chunk to this function."""
+    sums = SolverSums()
+    sums.sweep = sweep
+    return sums
 
 
 def sums_of(pairs, solving: GainSolveSetup, shards=3):

@@ -1,20 +1,18 @@
 """Residual: the image of the data minus a model, by a predict and an invert in one pass."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
-
-import numpy as np
 
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.contents import Contents
 from skyfacet.data.noise import NoiseBounds, widest
-from skyfacet.operations.base import Dataset, Job, PassResults, Result, Visibilities
+from skyfacet.operations.base import Dataset, Job, PassResults, Result
 from skyfacet.operations.contributions import Gridding
 from skyfacet.operations.invert import Invert
 from skyfacet.operations.surveyed import with_whole_model
 from skyfacet.operations.unit import Unit
-from skyfacet.science.calibration.residuals.subtraction import Residuals, Subtraction
+from skyfacet.science.calibration.residuals.subtraction import SolverSums, Subtraction
 from skyfacet.science.thermal_noise import image_noise, noise_sums
 from skyfacet.state.records import decode
 from skyfacet.store import Store, read
@@ -34,28 +32,15 @@ class Residual(Invert):
         return 2 * data.seconds
 
     def grid(self, unit: Unit) -> Gridding:
-        return self.grid_data_minus_model(unit)
+        return self.grid_residuals(unit, unit.cached(self.subtraction), SolverSums())
 
-    def grid_data_minus_model(
-        self, unit: Unit, summing: Callable[[Chunk, Visibilities], Residuals] | None = None
-    ) -> Gridding:
-        """Grid the residuals of each stored chunk and its model visibilities.
-
-        A solve's `summing` makes them as it goes, but only in single precision.
-        """
-        subtraction = unit.cached(self.subtraction)
+    def grid_residuals(self, unit: Unit, subtraction: Subtraction, solver: SolverSums) -> Gridding:
+        """Grid the residuals of a unit's chunks, and add each to a solver's sums on the way."""
         weigh, total = unit.cached(self.chunk_weigher), unit.job.observation.accepted.visibilities
-
-        def subtract(stored: Chunk, model: Visibilities) -> Residuals:
-            if summing:
-                found = summing(stored.as_type(np.complex64), np.asarray(model, np.complex64))
-                if not subtraction.doubles:
-                    return found
-            return subtraction.residuals(stored, model)
 
         def residuals() -> Iterator[Chunk]:
             for stored, model in with_whole_model(unit, self.model, self.survey):
-                found = subtract(stored, model)
+                found = subtraction.residuals(stored, model, solver)
                 chunk = weigh(found.chunk)
                 sums = noise_sums(chunk, stored.weights, unit.job.layout.image, total)
                 size = chunk.tally.visibilities

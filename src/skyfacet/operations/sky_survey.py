@@ -25,7 +25,7 @@ from skyfacet.science.calibration import GainSummary
 from skyfacet.science.calibration.gains.chain import FAST_TERMS, BandpassBins, Floats
 from skyfacet.science.calibration.gains.directions import Chain, PointSource, SurveyedSky
 from skyfacet.science.calibration.gains.gain_table import SOLUTION, chain_dtype
-from skyfacet.science.calibration.residuals.subtraction import Block, Subtraction
+from skyfacet.science.calibration.residuals.subtraction import Block, SolverSums, Subtraction
 from skyfacet.science.calibration.residuals.sweep import Swept
 from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples, averaged
 from skyfacet.science.calibration.sources.outside import MAX_ARTEFACT, pixels_about
@@ -139,7 +139,7 @@ class InvertAndSurvey(Invert):
         )
 
 
-class _UnitSample:
+class _UnitSample(SolverSums):
     """One work unit's share of the sample. It keeps the outliers, since lines and flares are."""
 
     def __init__(self, operation: SkySurvey, unit: Unit) -> None:
@@ -148,13 +148,13 @@ class _UnitSample:
         self._has_model = bool(operation.model)
 
     def add(self, stored: Chunk, model: Visibilities) -> Chunk:
-        self._subtraction.residuals(stored, model, self._draw)
+        self._subtraction.residuals(stored, model, self)
         return stored
 
     def by_facet(self) -> list[Samples]:
         return for_last_facet(self._drawn, self._job)
 
-    def _draw(self, block: Block) -> Swept:
+    def sweep(self, block: Block) -> Swept:
         swept = block.sweep()
         self._drawn.append(sample_of(block, swept, self._solving, self._job, self._has_model))
         return swept

@@ -38,7 +38,7 @@ from skyfacet.science.calibration import (
     SolutionIntervals,
     safeguards,
 )
-from skyfacet.science.calibration.residuals.subtraction import Residuals, Subtraction
+from skyfacet.science.calibration.residuals.subtraction import Residuals, SolverSums, Subtraction
 from skyfacet.science.calibration.solving.gain_sums import (
     GainShard,
     UnitGainSums,
@@ -130,10 +130,13 @@ class Solve(Reduce):
         return self.solver.with_awaited(super().awaited_by(job, store), job, store)
 
     def grid(self, unit: Unit) -> Gridding:
-        subtraction, tally = unit.cached(self._subtraction), Tally()
-        sums = unit.cached(self._method).unit_sums(subtraction, unit.bundles)
+        method, tally = unit.cached(self._method), Tally()
+        subtraction = method.subtraction(unit.cached(self._subtraction), for_image=False)
+        sums = method.unit_sums(unit.bundles, scale=1.0)
         for chunk, model in with_whole_model(unit, self.model, self.survey):
-            sums.add(chunk, model)
+            if method.scale != 1:
+                model *= method.scale  # first, so that outliers stand out
+            subtraction.residuals(chunk, model, sums)
             tally += chunk.tally
         return Gridding(unit.job.layout, tally, sums=sums.by_facet())
 
@@ -170,8 +173,10 @@ class ResidualAndSolve(Residual):
         return self.solver.with_awaited(super().awaited_by(job, store), job, store)
 
     def grid(self, unit: Unit) -> Gridding:
-        sums = unit.cached(self._method).unit_sums(unit.cached(self.subtraction), unit.bundles)
-        return replace(self.grid_data_minus_model(unit, sums.residuals), sums=sums.by_facet())
+        method = unit.cached(self._method)
+        subtraction = method.subtraction(unit.cached(self.subtraction), for_image=True)
+        sums = method.unit_sums(unit.bundles, method.scale)
+        return replace(self.grid_residuals(unit, subtraction, sums), sums=sums.by_facet())
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         pixels, sums = ImageAndOtherSums.split(facet, sums, self.sub_band_count)
@@ -202,9 +207,14 @@ class _BaselineSolve:
     solver: Solver
     solving: GainSolveSetup
     shards: int
+    scale: float = 1.0  # of the model, which such a solve finds for itself
 
-    def unit_sums(self, subtraction: Subtraction, bundles: Sequence[int]) -> "_UnitSums":
-        return _UnitSums(UnitGainSums(self.solving, self.shards), subtraction)
+    def subtraction(self, usual: Subtraction, for_image: bool) -> Subtraction:
+        """Return what its pass does to each chunk. Its own sums need gains only for outliers."""
+        return usual if for_image or usual.outliers else replace(usual, gains=None)
+
+    def unit_sums(self, bundles: Sequence[int], scale: float) -> "_BaselineUnitSums":
+        return _BaselineUnitSums(UnitGainSums(self.solving, self.shards))
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         return _GainSums(facet, self.solving, sums)
@@ -226,9 +236,20 @@ class _ChainSolve:
 
     refinement: ChainRefinement
 
-    def unit_sums(self, subtraction: Subtraction, bundles: Sequence[int]) -> ChainUnitSums:
-        gains = self.refinement.table
-        return ChainUnitSums(self.refinement, replace(subtraction, gains=gains), bundles)
+    @property
+    def scale(self) -> float:
+        return self.refinement.scale
+
+    def subtraction(self, usual: Subtraction, for_image: bool) -> Subtraction:
+        """Return what its pass does to each chunk, which where it can is one sweep for both uses.
+
+        An image is corrected by the gains as they were given, even if the sums need their means.
+        """
+        gains = self.refinement.given if for_image else self.refinement.table
+        return usual if usual.doubles else replace(usual, gains=gains)
+
+    def unit_sums(self, bundles: Sequence[int], scale: float) -> ChainUnitSums:
+        return ChainUnitSums(self.refinement, bundles, scale)
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         return ChainFacetSums(self.refinement, facet, sums)
@@ -277,30 +298,19 @@ class SolvingMemory(OperationMemory):
 # On a gridder
 
 
-@dataclass(frozen=True)
-class _UnitSums:
+class _BaselineUnitSums(SolverSums):
     """One work unit's sums. They are of the data as stored, so new gains replace the old."""
 
-    sums: UnitGainSums
-    subtraction: Subtraction
+    def __init__(self, sums: UnitGainSums) -> None:
+        self._sums = sums
 
-    def add(self, stored: Chunk, model: Visibilities) -> None:
-        if self.subtraction.outliers:
-            self.residuals(stored, model)
-        else:
-            self.sums.add(stored, model)
-
-    def residuals(self, stored: Chunk, model: Visibilities) -> Residuals:
-        """Add a chunk to the sums, without its outliers, and return its residuals."""
-        if not self.subtraction.outliers:
-            self.sums.add(stored, model)
-        found = self.subtraction.residuals(stored, model)
-        if (shares := found.shares) is not None:
-            self.sums.add(replace(stored, weights=stored.weights * shares), model)
-        return found
+    def add_chunk(self, stored: Chunk, model: Visibilities, found: Residuals | None) -> None:
+        if found and (shares := found.shares) is not None:
+            stored = replace(stored, weights=stored.weights * shares)
+        self._sums.add(stored.as_type(np.complex64), np.asarray(model, np.complex64))
 
     def by_facet(self) -> Sequence[Any]:
-        return self.sums.by_shard()
+        return self._sums.by_shard()
 
 
 # On a facet worker

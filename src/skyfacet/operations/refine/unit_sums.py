@@ -1,13 +1,10 @@
 """A gridder's part in a refinement: the sums of one work unit, for each facet."""
 
 from collections.abc import Sequence
-from dataclasses import replace
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from skyfacet.data.chunks import Chunk
 from skyfacet.operations.base import Job, Visibilities
 from skyfacet.operations.refine.chain import ChainRefinement
 from skyfacet.operations.refine.slow_sums import SparseFloats, shares_of
@@ -15,7 +12,10 @@ from skyfacet.science.calibration import (
     GainSolveSetup,
     Span,
 )
-from skyfacet.science.calibration.residuals.subtraction import Block, Residuals, Subtraction
+from skyfacet.science.calibration.residuals.subtraction import (
+    Block,
+    SolverSums,
+)
 from skyfacet.science.calibration.residuals.sweep import Singles, Swept
 from skyfacet.science.calibration.samples import (
     SAMPLE,
@@ -42,37 +42,27 @@ class FacetTerms(NamedTuple):
     marks: Marks = np.empty(0, np.int64)
 
 
-class ChainUnitSums:
-    """The sums of one work unit, which it makes while it subtracts the model."""
+class ChainUnitSums(SolverSums):
+    """The sums of one work unit, which are made as its chunks are swept.
 
-    def __init__(
-        self, refinement: ChainRefinement, subtraction: Subtraction, bundles: Sequence[int]
-    ) -> None:
-        self._refinement, self._subtraction = refinement, subtraction
+    Args:
+        refinement: What is being solved, and from which gains.
+        bundles: That of each chunk, as for `Unit`.
+        scale: The factor by which the model is yet to be multiplied, in these sums alone.
+    """
+
+    def __init__(self, refinement: ChainRefinement, bundles: Sequence[int], scale: float) -> None:
+        self._refinement, self._scale, self.gains = refinement, scale, refinement.table
         self._bundles = iter(bundles)
         power, bins = refinement.chain.typical_power, refinement.solved_bins
         self._sums = UnitAntennaSums(refinement.solving, refinement.table, bins, power)
         self._samples = [np.empty(0, SAMPLE)]
 
-    def residuals(self, stored: Chunk, model: Visibilities) -> Residuals:
-        """Add a chunk to the sums, and return its residuals against the model as it was given."""
-        refinement = self._refinement
-        found = self._subtract(stored, model, refinement.scale)
-        if refinement.table is refinement.given:
-            return found
-        del found  # an image is corrected by the gains as they were given
-        return replace(self._subtraction, gains=refinement.given).residuals(stored, model)
-
-    def add(self, stored: Chunk, model: Visibilities) -> None:
-        model *= self._refinement.scale  # first, so that outliers stand out
-        self._subtract(stored, model, 1.0)
-
-    def _subtract(self, stored: Chunk, model: Visibilities, scale: float) -> Residuals:
+    def begin_chunk(self) -> None:
         self._sums.begin_chunk(next(self._bundles, None))
-        return self._subtraction.residuals(stored, model, partial(self._add, scale))
 
-    def _add(self, scale: float, block: Block) -> Swept:
-        refinement, lines = self._refinement, self._refinement.lines
+    def sweep(self, block: Block) -> Swept:
+        refinement, lines, scale = self._refinement, self._refinement.lines, self._scale
         # When it only measures, what the directions add is on the data's scale already.
         swept = self._sums.add(block, scale, lines, with_added=not refinement.only_measures)
         if refinement.searches or refinement.faint_flares:

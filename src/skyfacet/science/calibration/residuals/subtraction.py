@@ -1,6 +1,10 @@
-"""From a stored chunk to its residual: correct it, subtract the sky, and reject outliers."""
+"""From a stored chunk to its residual: correct it, subtract the sky, and reject outliers.
 
-from collections.abc import Callable, Iterator, Sequence
+Every pass and every export does this by `Subtraction.residuals`. The gains come in as a
+`Correction`, and a solver takes what it needs from the same sweep as `SolverSums`.
+"""
+
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
@@ -12,11 +16,10 @@ from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.neighbourhoods import Region, neighbourhoods
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration.gains.chain import Visibilities
+from skyfacet.science.calibration.gains.correction import Correction
 from skyfacet.science.calibration.gains.directions import Spared
 from skyfacet.science.calibration.gains.gain_table import (
     BLOCK_SAMPLES,
-    ChainTable,
-    GainTable,
     row_blocks,
     without_flagged_rows,
 )
@@ -78,12 +81,35 @@ class Residuals(NamedTuple):
         return out
 
 
+class SolverSums:
+    """What a solver or a survey adds up while a unit's chunks become residuals. Here, nothing.
+
+    For each chunk, the three methods are called in this order. They must not change its arrays.
+    """
+
+    gains: Correction | None = None
+    """Those that the sweep must apply for these sums, if not just any that the residual has."""
+
+    def begin_chunk(self) -> None:
+        """Take note that the blocks which follow are of the unit's next chunk."""
+
+    def sweep(self, block: Block) -> Swept:
+        """Sweep one block, and add it. There are none without outliers or gains in the sweep."""
+        return block.sweep()
+
+    def add_chunk(self, stored: Chunk, model: Visibilities, found: Residuals | None) -> None:
+        """Add a whole chunk as it was stored, given its residuals if outliers were looked for."""
+
+
+_NO_GAINS, _NO_SUMS = Correction(), SolverSums()
+
+
 @dataclass(frozen=True)
 class Subtraction:
     """The steps that turn a pass's stored chunks into residuals."""
 
     image: ImageGeometry
-    gains: GainTable | None = None
+    gains: Correction | None = None
     outliers: float = 0.0  # the threshold of `find_limits`, or 0 to keep every sample
     spared: tuple[Spared, ...] = ()  # where outliers are sky, which only solves leave out
     only_outliers: bool = False  # what would be taken away is kept, and nothing else
@@ -103,38 +129,48 @@ class Subtraction:
     doubles: bool = False  # whether what it changes is given in double precision
 
     def residuals(
-        self,
-        stored: Chunk,
-        model: Visibilities | None,
-        sweep: Callable[[Block], Swept] = Block.sweep,
+        self, stored: Chunk, model: Visibilities | None, sums: SolverSums = _NO_SUMS
     ) -> Residuals:
-        """Return the corrected data minus the model.
+        """Return a chunk's corrected data minus the model, and add the chunk to a solver's sums.
 
         Args:
             stored: The chunk, whose tally the result keeps.
-            model: [row, channel], Jy. It is overwritten, unless there are outliers to look for.
-            sweep: Sweeps each block of rows, if the gains are a chain or there are outliers.
+            model: [row, channel], Jy. It may be overwritten, unless the chunk is swept.
+            sums: If they need other gains than the residual, the chunk is swept once for each.
         """
-        chain = self.gains if isinstance(self.gains, ChainTable) else None
-        chunk = stored
+        if sums.gains and sums.gains is not self.gains:
+            singles = stored.as_type(np.complex64), np.asarray(model, np.complex64)
+            replace(self, gains=sums.gains, doubles=False).residuals(*singles, sums)
+            return self.residuals(stored, model)
+
+        chunk, gains = stored, self.gains or _NO_GAINS
         if self.doubles and (self.gains or self.outliers or model is not None):
             chunk = stored.as_type(np.complex128)
             model = None if model is None else model.astype(complex, copy=False)
-        chunk = self.gains.correct(chunk) if self.gains and not chain else chunk
-        if not (chain or self.outliers):
-            if model is None:
-                return Residuals(chunk)
-            chunk = chunk.with_gain_factors_applied()
-            difference = np.subtract(chunk.visibilities, model, out=model)
-            return Residuals(replace(chunk, visibilities=difference))
+        chunk, found = gains.before_sweep(chunk), None
+        sums.begin_chunk()
+        if gains.ACTS_IN_SWEEP or self.outliers:
+            found = self._swept(stored, chunk.with_gain_factors_applied(), model, sums)
+        if model is None:
+            return found or Residuals(chunk)
+        sums.add_chunk(stored, model, found if self.outliers else None)
+        if found:
+            return found
+        chunk = chunk.with_gain_factors_applied()
+        difference = np.subtract(chunk.visibilities, model, out=model)
+        return Residuals(replace(chunk, visibilities=difference))
 
-        chunk, shape, rejected = chunk.with_gain_factors_applied(), chunk.sampling.shape, 0.0
+    def _swept(
+        self, stored: Chunk, chunk: Chunk, model: Visibilities | None, sums: SolverSums
+    ) -> Residuals:
+        """Sweep each block of a chunk that has had all the correction that comes before that."""
+        correction, shape, rejected = self.gains or _NO_GAINS, chunk.sampling.shape, 0.0
         sky = blank_model(shape) if model is None else model
         blocks, good, losses = list(self._blocks(stored)), np.ones((shape[0], 2), bool), []
         out = np.empty(shape if len(blocks) > 1 else 0, complex if self.doubles else np.complex64)
         for number, rows, channels in blocks:
             own = chunk.take(rows, channels)
-            gains = chain.of_rows(own.sampling) if chain else None
+            gains = correction.of_rows(own.sampling)
             good[rows] = gains.good if gains else True
             values, singles = (
                 own.as_type(np.complex64).visibilities,
@@ -145,9 +181,11 @@ class Subtraction:
             )
             if self.outliers:
                 block = self._with_limits(block, model is not None, stored, rows)
-            swept = sweep(block)
+            swept = sums.sweep(block)
             if self.doubles:  # then the sweep only finds the outliers
-                swept = swept._replace(residuals=_exact_residuals(own, sky[rows, channels], chain))
+                swept = swept._replace(
+                    residuals=correction.exact_residuals(own, sky[rows, channels])
+                )
             for down, along, shares, lost in self._reject(block, swept):
                 counted = gains.are_good[down] if gains else True
                 rejected += float(lost.sum(dtype=float, where=counted))
@@ -169,7 +207,7 @@ class Subtraction:
             *(block.rows, has_model, sampling.uvw, self.outliers, sampling.times),
             None if self.by_parts else sampling.antennas,
             None if self.by_parts else partial(self._levels, stored, rows, sampling),
-            self.gains.expected(sampling) if isinstance(self.gains, ChainTable) else None,
+            self.gains.expected(sampling) if self.gains else None,
             self.levels_hold,
         )
         return block._replace(limits=limits, medians=medians)
@@ -232,16 +270,8 @@ class Subtraction:
         if self.by_sizes:
             levels[:, 2:] = 0
         elif self.gains and sampling.times is not None:
-            middle = sampling.frequencies[[len(sampling.frequencies) // 2]]
+            middle = sampling.frequencies[len(sampling.frequencies) // 2]
             for time in np.unique(sampling.times):
-                gains = np.abs(self.gains.evaluate(np.array([time]), middle))
-                if gains.any():
-                    octaves = np.round(2 * np.log2(np.median(gains[gains > 0])))
-                    levels[sampling.times == time] /= 2**octaves
+                octaves = np.round(2 * np.log2(self.gains.median_amplitude(time, middle)))
+                levels[sampling.times == time] /= 2**octaves
         return levels
-
-
-def _exact_residuals(block: Chunk, model: Visibilities, chain: ChainTable | None) -> Visibilities:
-    if chain:
-        return chain.exact_residuals(block, model)
-    return np.ascontiguousarray(np.where(block.weights > 0, block.visibilities, model) - model)
