@@ -16,6 +16,7 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.rejection import Rejection
 from skyfacet.science.calibration import Calibration, GainSolveSetup, _native
 from skyfacet.science.calibration.gains.chain import BandpassBins
 from skyfacet.science.calibration.gains.directions import Direction, PointSource, UsualLevels
@@ -69,7 +70,7 @@ def main() -> None:
     calibration, image = Calibration("amplitude", balanced=True), simulation.image
     solving = GainSolveSetup.of(calibration, [simulation.contents])
     table = chain_for(solving, image.size * image.pixel / 2, arguments.inside, arguments.outside)
-    subtraction = Subtraction(image, table, USUAL_THRESHOLD)
+    subtraction = Subtraction(image, table, Rejection(USUAL_THRESHOLD))
     sums, spent, count = UnitAntennaSums(solving, table, table.bins, 1.0), Counter[str](), 0
 
     def timed(stage: str, function: Callable[..., Any], *values: Any) -> Any:

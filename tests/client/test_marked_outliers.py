@@ -8,6 +8,7 @@ import pytest
 
 from skyfacet.api.last_pass import LastPass
 from skyfacet.client.corrected import with_outliers_marked
+from skyfacet.data.rejection import OutlierRule, Rejection
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.reporting.description import describe
 from skyfacet.science.calibration.gains.directions import Spared, Transient
@@ -44,7 +45,7 @@ def test_none_is_marked_beyond_the_uv_limits_of_the_run(unit):
     hit = rng.random(lengths.shape) < 0.02
     errors = np.exp(2j * np.pi * rng.random(hit.shape)) * np.where(hit, 30, 0.1)
     data = replace(model, visibilities=(model.visibilities + errors).astype(np.complex64))
-    last = LastPass(image=simulation.image, has_model=True, outliers=3.6, parts=[], by_cut=False)
+    last = LastPass(image=simulation.image, has_model=True, rejection=Rejection(3.6), parts=[])
 
     def marked(**settings):
         return np.isnan(marked_model(simulation, data, model, last, **settings))
@@ -63,9 +64,9 @@ def test_none_is_marked_beyond_the_uv_limits_of_the_run(unit):
     np.testing.assert_array_equal(marked(weighting=limits), hit & within)
 
 
-@pytest.mark.parametrize("by_cut", [False, True])
+@pytest.mark.parametrize("rule", [OutlierRule.SHARES, OutlierRule.ROUGHNESS])
 @pytest.mark.parametrize("is_shifted", [False, True])
-def test_the_data_minus_the_marked_model_are_the_residuals_that_were_imaged(is_shifted, by_cut):
+def test_the_data_minus_the_marked_model_are_the_residuals_that_were_imaged(is_shifted, rule):
     simulation = Simulation("demo", 5, antennas=16, dumps=7, channels=40, size=128, flagged=0)
     model, rng = simulation.observe(simulation.sampling(0)), np.random.default_rng(0)
     shape, sizes = model.sampling.shape, np.ones(40)
@@ -74,11 +75,13 @@ def test_the_data_minus_the_marked_model_are_the_residuals_that_were_imaged(is_s
     data = replace(
         model, visibilities=(model.visibilities + errors).astype("c8"), weights=np.ones(shape, "f4")
     )
-    last = LastPass(image=simulation.image, has_model=True, outliers=4, parts=[], by_cut=by_cut)
+    last = LastPass(
+        image=simulation.image, has_model=True, rejection=Rejection(4, rule=rule), parts=[]
+    )
     centre = np.add(simulation.pointing.direction, 9 * simulation.image.pixel).tolist()
     selection = {"channels": (5, 40), "centre": centre if is_shifted else None}
     shares = np.ones(40)
-    shares[11:14] = [1, np.nan, np.nan] if by_cut else [0.75, 0.25, np.nan]
+    shares[11:14] = [1, np.nan, np.nan] if rule < OutlierRule.SHARES else [0.75, 0.25, np.nan]
     left = data.visibilities - marked_model(simulation, data, model, last, selection=selection)
     np.testing.assert_allclose(left, errors * shares, atol=1e-4)
 
@@ -92,7 +95,7 @@ def test_the_sky_that_a_run_spared_is_not_marked():
     data = replace(model, visibilities=(model.visibilities + errors).astype(np.complex64))
     line = Spared("frequency", tuple(model.sampling.frequencies[9] + [-1, 1]), (3.0,))
     last = LastPass(
-        image=simulation.image, has_model=True, outliers=3.6, parts=[], by_cut=False, spared=(line,)
+        image=simulation.image, has_model=True, rejection=Rejection(3.6), parts=[], spared=(line,)
     )
     marked = np.isnan(marked_model(simulation, data, model, last))
     assert marked[:, 3].all() and np.flatnonzero(marked[:, 9]).tolist() == [5]
@@ -108,9 +111,8 @@ def test_a_line_that_a_run_subtracted_is_not_marked_and_not_predicted():
     last = LastPass(
         image=simulation.image,
         has_model=True,
-        outliers=3.6,
+        rejection=Rejection(3.6),
         parts=[],
-        by_cut=False,
         transients=(line,),
     )
     marked = marked_model(simulation, data, model, last)

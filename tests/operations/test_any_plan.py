@@ -1,6 +1,5 @@
 """Statistics that compare samples must not depend on how a plan cuts and deals out the chunks."""
 
-import json
 import tracemalloc
 from dataclasses import replace
 
@@ -12,6 +11,7 @@ from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.data.chunks import Chunk, Sampling, footprints
 from skyfacet.data.levels import row_levels
 from skyfacet.data.neighbourhoods import neighbourhoods
+from skyfacet.data.rejection import OutlierRule, Rejection
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.operations import ResidualAndSolve, Solve
 from skyfacet.planning import PlanOptions, WorkerResources
@@ -23,12 +23,12 @@ from skyfacet.science.calibration.gains.gain_table import SOLUTION, GainTable
 from skyfacet.science.calibration.residuals.subtraction import Subtraction
 from skyfacet.simulate import Simulation
 from skyfacet.state.chunks.views import open_source
-from skyfacet.state.records import SimulationSpec, Step, decode, encode
+from skyfacet.state.records import SimulationSpec
 from skyfacet.store.memory import MemoryStore
 from tests.support.encoded_chunks import noise_chunk
 from tests.support.gains import sweeping_by
 from tests.support.inline import WHOLE, InlineCluster, InlineWorkers
-from tests.support.plans import observe, one_pass, plan_of, simulation_of
+from tests.support.plans import observe, simulation_of
 
 BURST = range(10, 16)
 
@@ -55,7 +55,7 @@ def wide_chunk(size):
 @pytest.mark.parametrize("most_rows", [0, 100, 700])
 def test_cutting_a_chunk_for_a_small_gridder_rejects_the_same_samples(most_rows):
     chunk, image = wide_chunk(2048)
-    subtraction, sampling = Subtraction(image, outliers=2), chunk.sampling
+    subtraction, sampling = Subtraction(image, rejection=Rejection(2)), chunk.sampling
     whole = subtraction.residuals(chunk, None).outliers
     found = footprints(sampling.uvw, [sampling.frequencies])
     split = SplitChunks.cut(found, lambda _: sampling, lambda at: at["rows"] > most_rows, 0, image)
@@ -76,8 +76,8 @@ def tracks_with_a_long_burst():
     return Chunk(sampling, values.astype(np.complex64), np.ones((1350, 1), np.float32))
 
 
-def rejected(chunk, size=2048, pixel=2e-5, outliers=3.6, model=0.0, **rule):
-    subtraction = Subtraction(ImageGeometry(size, pixel), outliers=outliers, **rule)
+def rejected(chunk, size=2048, pixel=2e-5, outliers=3.6, model=0.0, gains=None, **rule):
+    subtraction = Subtraction(ImageGeometry(size, pixel), gains, Rejection(outliers, **rule))
     sky = np.full_like(chunk.visibilities, model)
     return subtraction.residuals(chunk, sky).outliers
 
@@ -86,28 +86,15 @@ def test_the_outliers_of_an_earlier_versions_run_are_found_again_by_its_own_rule
     """The count and the sum of the places are those that commit 079fca2 gives."""
     chunk = tracks_with_a_long_burst()
     assert rejected(chunk, outliers=2).sum() > 4000
-    places = np.flatnonzero(rejected(chunk, outliers=2, by_parts=True))
+    places = np.flatnonzero(rejected(chunk, outliers=2, rule=OutlierRule.WHOLE_PARTS))
     assert (len(places), places.sum()) == (492, 5413441)
-
-
-def test_only_the_steps_of_earlier_versions_have_the_earlier_rule():
-    recipe = SimulationSpec("standin", 3, {"antennas": 8, "dumps": 2, "size": 64})
-    run = one_pass("run", observe(MemoryCatalog(), MemoryStore(), recipe), plan_of(recipe)).run
-    [step] = run.agenda.steps
-    older = json.loads(encode(step))
-    assert not older.pop("by_cut")
-    assert decode(Step, json.dumps(older).encode()).by_cut
-    assert not older.pop("by_sizes")
-    assert decode(Step, json.dumps(older).encode()).by_sizes
-    assert not older.pop("by_parts")
-    assert decode(Step, json.dumps(older).encode()).by_parts
 
 
 def test_the_rounding_of_the_model_changes_no_outlier():
     chunk = noise_chunk(0, rows=64, channels=16)
     chunk = replace(chunk, weights=np.ones((64, 1), np.float32))
     chunk.visibilities[:], chunk.visibilities[9, 9] = 9, 12  # residuals of 1, and one of 4
-    subtraction = Subtraction(ImageGeometry(64, 1e-9), outliers=4)
+    subtraction = Subtraction(ImageGeometry(64, 1e-9), rejection=Rejection(4))
     skies = (np.full_like(chunk.visibilities, each) for each in (8 - 1e-6, 8 + 1e-6))
     low, high = (subtraction.residuals(chunk, each) for each in skies)
     np.testing.assert_allclose(low.chunk.visibilities, high.chunk.visibilities, atol=2e-5)
@@ -191,7 +178,7 @@ def gains_of(antennas):
 
 def test_the_export_of_a_run_that_judged_rows_by_their_sizes_does_so_too():
     chunk, sky = one_dump_beside_sources(1)
-    assert rejected(chunk, 16384, model=sky, by_sizes=True)[::9].mean() < 0.5
+    assert rejected(chunk, 16384, model=sky, rule=OutlierRule.NEIGHBOURHOODS)[::9].mean() < 0.5
 
 
 def test_the_levels_of_a_chunk_of_many_rows_take_little_memory_besides_their_own():
@@ -280,9 +267,9 @@ def test_the_true_runs_chunks_are_neighbourhoods_unless_an_earlier_version_judge
         numbers.append(block.number)
         return block.sweep()
 
-    Subtraction(simulation.image, outliers=3).residuals(chunk, None, sweeping_by(sweep))
+    Subtraction(simulation.image, rejection=Rejection(3)).residuals(chunk, None, sweeping_by(sweep))
     assert numbers == [0]
-    Subtraction(simulation.image, outliers=3, by_cut=True).residuals(
+    Subtraction(simulation.image, rejection=Rejection(3, rule=OutlierRule.ROUGHNESS)).residuals(
         chunk, None, sweeping_by(sweep)
     )
     assert len(numbers) > 2

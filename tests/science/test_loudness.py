@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.rejection import Rejection
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import Calibration, GainSolveSetup, SolutionIntervals
 from skyfacet.science.calibration.gains.chain import BandpassBins
@@ -34,7 +35,7 @@ def second_pass(chunk, sky, image, later_sky=None, **rule):
     rows["gain"] = 1
     table = ChainTable(intervals, rows.__getitem__, bins)
     sums = UnitAntennaSums(GainSolveSetup(Calibration(), intervals), table, bins, 0)
-    subtraction = Subtraction(image, table, 3.6, **rule)
+    subtraction = Subtraction(image, table, Rejection(3.6, **rule))
     subtraction.residuals(chunk, np.full_like(chunk.visibilities, sky), sweeping_by(sums.add))
     terms = sums.fast_terms()
     rows.ravel()["levels"][terms.solutions] = mean_levels(terms.in_full()[:, LEVELS])

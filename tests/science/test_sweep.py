@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.rejection import Rejection
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration import SolutionIntervals, _native
 from skyfacet.science.calibration.gains.chain import BandpassBins
@@ -237,7 +238,9 @@ def test_residuals_in_double_precision_are_those_of_the_sweep(outliers):
     values[weights == 0], case.table.row(0)["flag"][2] = np.nan, 1
     case.table._last_rows = None  # which were looked up before that flag
     chunk = Chunk(case.sampling, values, weights)
-    usual = Subtraction(ImageGeometry(64, 1e-6), case.table, outliers)
+    usual = Subtraction(
+        ImageGeometry(64, 1e-6), case.table, Rejection(outliers) if outliers else None
+    )
 
     single, double = (e.residuals(chunk, model) for e in (usual, replace(usual, doubles=True)))
 

@@ -12,6 +12,7 @@ import numpy as np
 from skyfacet import reference
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.parts import ChunkPart, chunk_index
+from skyfacet.data.rejection import Rejection
 from skyfacet.planning.plan import Plan
 from skyfacet.science.calibration import GainSolveSetup
 from skyfacet.science.calibration.gains.chain import flux_of
@@ -66,7 +67,7 @@ def errors_of_pass(
     """
     sums = UnitAntennaSums(solving, old, old.bins, 0)
     add = sweeping_by(partial(sums.add, scale=factor))
-    subtraction, blocks = Subtraction(data.image, old, USUAL_THRESHOLD), []
+    subtraction, blocks = Subtraction(data.image, old, Rejection(USUAL_THRESHOLD)), []
     models, count = [], len(old.directions)
     for number, unit in enumerate(_units(data, plan)):
         for (chunk, model), bundle in zip(unit, plan.unit_bundles(number), strict=True):

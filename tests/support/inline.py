@@ -104,7 +104,7 @@ class InlineWorkers:
         ]
         resident = [ResidentFacet(each, None) for each in shards]
         for index in range(job.unit_count):
-            chunks = self._chunks_of(index, job.operation.rejects_outliers)
+            chunks = self._chunks_of(index, bool(job.operation.rejection))
             unit = Unit(
                 job=job,
                 store=self.store,

@@ -4,6 +4,7 @@ from pydantic import Field
 
 from skyfacet.api.schemas import ResponseBody
 from skyfacet.data.parts import ChunkPart
+from skyfacet.data.rejection import Rejection
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration.gains.directions import Spared, Transient
 
@@ -13,7 +14,7 @@ class LastPass(ResponseBody):
 
     image: ImageGeometry
     has_model: bool = Field(description="It has none if the run found nothing to clean.")
-    outliers: float = Field(description="The threshold of those that it rejected, or 0 for none.")
+    rejection: Rejection | None = Field(description="How it rejected outliers, if it did.")
     scale: float = Field(default=1.0, description="Puts the model on the corrected data's scale.")
     parts: list[ChunkPart] = Field(description="Of the chunks that were too large for a gridder.")
     spared: tuple[Spared, ...] = Field(
@@ -21,16 +22,4 @@ class LastPass(ResponseBody):
     )
     transients: tuple[Transient, ...] = Field(
         default=(), description="The lines and flares that it subtracted, besides the model."
-    )
-    levels_hold: bool = Field(
-        default=False, description="It judged lone rows by the levels that its gains record."
-    )
-    by_parts: bool = Field(
-        default=False, description="It judged each whole chunk or part, as earlier versions did."
-    )
-    by_sizes: bool = Field(
-        default=True, description="It ignored the roughness of rows, as earlier versions did."
-    )
-    by_cut: bool = Field(
-        default=True, description="It kept or dropped each sample whole, as earlier versions did."
     )

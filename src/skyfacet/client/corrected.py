@@ -187,17 +187,17 @@ def with_outliers_marked(
     corrected data minus these chunks are the residuals that it imaged. If another model is to be
     `subtracted` than the one that judged the samples, its chunks are marked instead.
 
-    No pass records its outliers, so they are found again, by the same code. A sample is judged by
+    The run states its `Rejection`, by which its outliers are found again. A sample is judged by
     its neighbours, so each chunk is first selected, shifted and cut as it was for that pass.
     None is marked beyond the run's uv limits, where the model was not fitted to the data.
     """
     name = destination.observation
     last = api.last_pass(run.id, name)
-    rule = {name: getattr(last, name) for name in ("by_parts", "by_sizes", "by_cut", "levels_hold")}
     made = run.description
-    min_uv, selection, weighting = made.outliers_min_uv, made.selection, made.weighting
-    subtraction = Subtraction(last.image, table, last.outliers, last.spared, min_uv=min_uv, **rule)
-    subtraction = replace(subtraction, only_outliers=True, least_lost=0.5 if last.by_cut else 1)
+    assert last.rejection
+    selection, weighting = made.selection, made.weighting
+    rejection = replace(last.rejection, min_uv=made.outliers_min_uv)
+    subtraction = Subtraction(last.image, table, rejection, last.spared)
     selector = ChunkSelector(selection, api.contents(name))
     own = api.observation(name).pointing.direction
     shift, parts = PhaseShift(own, selection.centre or own), defaultdict[int, list[ChunkPart]](list)
@@ -223,12 +223,7 @@ def with_outliers_marked(
             selected = taken[:, first : first + sky.shape[1]]
             places = [(part.select(imaged.sampling), part.cut(imaged)) for part in parts[index]]
             for place, piece in places or [((np.arange(len(sky)), slice(None)), imaged)]:
-                judged = sky[place] if last.has_model or not last.by_cut else None
-                lost = subtraction.residuals(piece, judged)
-                assert lost.outliers is not None
-                in_part = 0 if last.by_cut else lost.chunk.visibilities
-                marked = np.where(lost.outliers, np.nan, in_part)
-                selected[place] = np.where(lost.chunk.weights > 0, marked, 0)
+                selected[place] = subtraction.taken_away(piece, sky[place], last.has_model)
             selected[~_within_limits(weighting, last.image, imaged.sampling)] = 0
         taken = shift.undo(taken, data.sampling) if selection.centre else taken
         yield replace(result, visibilities=result.visibilities + taken)

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
 from skyfacet.data.listed import ListedSource
+from skyfacet.data.rejection import Rejection
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.planning.shards import Shards
 from skyfacet.state.artifacts import ArtifactKind, Manifest, StoredImage
@@ -197,6 +198,11 @@ class Operation(ABC):
         """
         values = ((each.name, getattr(self, each.name)) for each in fields(self))
         return {role: each.step for role, each in values if isinstance(each, Input) and each.step}
+
+    @property
+    def rejection(self) -> Rejection | None:
+        """How it rejects outliers, if it does. Its step's record states this."""
+        return None
 
     def keeps_doubles(self, layout: Layout) -> bool:
         """Tell whether samples are shifted, corrected and weighted in double precision."""

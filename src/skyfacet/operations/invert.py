@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally, with_single_weights
+from skyfacet.data.rejection import Rejection
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import imaged_bands, piece_edges, weight_shares
 from skyfacet.errors import BadInputError, SkyfacetError
@@ -103,8 +104,8 @@ class Invert(Reduce):
     precision: Precision | None = None  # if given, it reports the `accuracy` that it has reached
 
     @property
-    def rejects_outliers(self) -> bool:
-        return bool(self.outliers)
+    def rejection(self) -> Rejection | None:
+        return Rejection(self.outliers) if self.outliers else None
 
     @property
     def sub_band_count(self) -> int:
@@ -143,7 +144,7 @@ class Invert(Reduce):
     def subtraction(self, job: Job, store: Store) -> Subtraction:
         gains = gain_table(self.gains, job, store)
         spared = self.spared.read(store).spared if self.spared else ()
-        settings = job.layout.image, gains, self.outliers, spared
+        settings = job.layout.image, gains, self.rejection, spared
         return Subtraction(*settings, doubles=job.keeps_doubles)
 
     def chunk_weigher(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:

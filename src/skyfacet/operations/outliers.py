@@ -82,7 +82,7 @@ class MeasureOutliers(Residual):
         subtraction = replace(unit.cached(self.subtraction), least_lost=_LEAST_LOST)
         outliers = subtraction.residuals(stored, model).outliers
         assert outliers is not None
-        chunk = replace(subtraction, outliers=0.0).residuals(stored, model).chunk
+        chunk = replace(subtraction, rejection=None).residuals(stored, model).chunk
         chunk = unit.cached(self.chunk_weigher)(chunk)
         weight = Fraction(subtraction.weights_on_grid(chunk).sum(dtype=float))
         tally = replace(chunk.tally, gridded_weight=weight)

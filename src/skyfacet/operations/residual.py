@@ -7,7 +7,8 @@ from dataclasses import dataclass, replace
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.contents import Contents
 from skyfacet.data.noise import NoiseBounds, widest
-from skyfacet.operations.base import Dataset, Job, PassResults, Result
+from skyfacet.data.rejection import Rejection
+from skyfacet.operations.base import Dataset, PassResults, Result
 from skyfacet.operations.contributions import Gridding
 from skyfacet.operations.invert import Invert
 from skyfacet.operations.surveyed import with_whole_model
@@ -15,7 +16,7 @@ from skyfacet.operations.unit import Unit
 from skyfacet.science.calibration.residuals.subtraction import SolverSums, Subtraction
 from skyfacet.science.thermal_noise import image_noise, noise_sums
 from skyfacet.state.records import decode
-from skyfacet.store import Store, read
+from skyfacet.store import read
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -25,8 +26,10 @@ class Residual(Invert):
     levels_hold: bool = False
     """Whether the model is that of the solve for `gains`, or has only been cleaned further."""
 
-    def subtraction(self, job: Job, store: Store) -> Subtraction:
-        return replace(super().subtraction(job, store), levels_hold=self.levels_hold)
+    @property
+    def rejection(self) -> Rejection | None:
+        usual = super().rejection
+        return usual and replace(usual, levels_hold=self.levels_hold)
 
     def effort(self, data: Dataset) -> float:
         return 2 * data.seconds

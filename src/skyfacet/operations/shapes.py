@@ -106,11 +106,6 @@ class Reduce(Operation):
     """The edges in Hz of the sub-bands that `Unit.invert` keeps apart, ascending, if any."""
 
     @property
-    def rejects_outliers(self) -> bool:
-        """Whether it does, for which a part of a chunk needs the `levels` of the whole."""
-        return False
-
-    @property
     def sub_band_count(self) -> int:
         """How many planes of pixels it sums."""
         return 0

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.rejection import Rejection
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, Visibilities
 from skyfacet.operations.contributions import FacetShare, Gridding
@@ -120,8 +121,8 @@ class Solve(Reduce):
     survey: Input | None = None  # likewise. Without a model, its steady points are the model too
 
     @property
-    def rejects_outliers(self) -> bool:
-        return bool(self.outliers)
+    def rejection(self) -> Rejection | None:
+        return Rejection(self.outliers) if self.outliers else None
 
     def result_bytes(self, data: Dataset) -> int:
         return self.solver.table_bytes
@@ -151,7 +152,7 @@ class Solve(Reduce):
         return self.solver.method(job, store, self.model, self.gains, self.survey)
 
     def _subtraction(self, job: Job, store: Store) -> Subtraction:
-        return Subtraction(job.layout.image, gain_table(self.gains, job, store), self.outliers)
+        return Subtraction(job.layout.image, gain_table(self.gains, job, store), self.rejection)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -161,13 +162,15 @@ class ResidualAndSolve(Residual):
     MAKES = ("image", "gains")
 
     solver: Solver
-    min_uv: float = 0.0  # as for `Subtraction`
+    min_uv: float = 0.0  # as for `Rejection`
 
     def result_bytes(self, data: Dataset) -> int:
         return super().result_bytes(data) + self.solver.table_bytes
 
-    def subtraction(self, job: Job, store: Store) -> Subtraction:
-        return replace(super().subtraction(job, store), min_uv=self.min_uv)
+    @property
+    def rejection(self) -> Rejection | None:
+        usual = super().rejection
+        return usual and replace(usual, min_uv=self.min_uv)
 
     def awaited_by(self, job: Job, store: Store) -> dict[int, list[int]]:
         return self.solver.with_awaited(super().awaited_by(job, store), job, store)
@@ -211,7 +214,7 @@ class _BaselineSolve:
 
     def subtraction(self, usual: Subtraction, for_image: bool) -> Subtraction:
         """Return what its pass does to each chunk. Its own sums need gains only for outliers."""
-        return usual if for_image or usual.outliers else replace(usual, gains=None)
+        return usual if for_image or usual.rejection else replace(usual, gains=None)
 
     def unit_sums(self, bundles: Sequence[int], scale: float) -> "_BaselineUnitSums":
         return _BaselineUnitSums(UnitGainSums(self.solving, self.shards))

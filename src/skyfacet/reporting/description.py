@@ -11,6 +11,7 @@ from pydantic import TypeAdapter
 from skyfacet.api.schemas import RunDescription, WholeModel
 from skyfacet.api.schemas.description import Product
 from skyfacet.data.planes import SPECTRAL_FRAMES
+from skyfacet.data.rejection import Rejection
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import STOKES
 from skyfacet.operations.extend import EXTENDED
@@ -35,7 +36,7 @@ def describe(run: Run) -> RunDescription:
     intervals = planes.intervals if planes else asked.get("intervals_out", 1)
     selection = _SELECTION.validate_python(asked.get("selection", {}))
     centre = read.selection.centre or selection.centre  # a solve may have taken its model's
-    frame, last = asked.get("spectral_frame"), last_pass_of(run)
+    frame, rejection = asked.get("spectral_frame"), rejection_of(run)
     gains = run.id if "gains" in run.agenda.aliases else asked.get("gains")
     with_regions = asked, *asked.get("refinements", ())
     outside = (each.statistics.get("outside_sources", 0) for each in run.accepted_steps)
@@ -62,7 +63,7 @@ def describe(run: Run) -> RunDescription:
             each.removeprefix(WATCHED) for each in run.provenance.inputs if each.startswith(WATCHED)
         ),
         is_calibrated=bool(gains) or run.kind in ("solve", "selfcal"),
-        outliers=last.operation.get("outliers", 0.0) if last else 0.0,
+        outliers=rejection.threshold if rejection else 0.0,
         outliers_min_uv=asked.get("calibration", {}).get("min_uv", 0.0),
         regions=tuple({own["name"]: 0 for e in with_regions for own in e.get("regions", ())}),
         psf=run.step.inputs.get("psf", "psf") if run.step.kind == "restored" else "psf",
@@ -74,6 +75,12 @@ def last_pass_of(run: Run) -> Step | None:
     """Return the latest step that has read all the visibilities: in a clean, to image them."""
     passes = [each for each in run.accepted_steps if each.reads_visibilities and not each.thin]
     return next((each for each in passes[::-1] if each.kind == "image" or not run.cleans), None)
+
+
+def rejection_of(run: Run) -> Rejection | None:
+    """Return how a run's last pass rejected outliers, which is what its results leave out."""
+    last = last_pass_of(run)
+    return last.rejection if last else None
 
 
 def _whole_model(run: Run) -> WholeModel:

@@ -49,6 +49,7 @@ from skyfacet.catalog import Entry
 from skyfacet.data.chunks import Tally
 from skyfacet.data.merging import SourceFile
 from skyfacet.data.planes import PlaneNames
+from skyfacet.data.rejection import Rejection
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Direction, Pointing
 from skyfacet.errors import BadInputError, UnreadableError
@@ -278,9 +279,7 @@ class Step:
     manifest: Ref | None = None
     planes: int = 1  # of its image
     statistics: dict[str, float] = field(default_factory=dict)
-    by_parts: bool = True  # as for `Subtraction`, and true only if an earlier version chose it
-    by_sizes: bool = True  # likewise
-    by_cut: bool = True  # whether outliers were kept or dropped whole, as by earlier versions
+    rejection: Rejection | None = None  # of outliers, if it has any
 
 
 class Forecast(NamedTuple):

@@ -316,9 +316,7 @@ def _step_for(outcome: StepOutcome, share: float, later: list[StepOutcome]) -> S
         reads_visibilities=outcome.reads_visibilities,
         caches_tiles=any(each.READS_CACHED_TILES for each in readers),
         receipted_bytes=outcome.stored_bytes if isinstance(operation, Map | Rewrite) else 0,
-        by_parts=False,
-        by_sizes=False,
-        by_cut=False,
+        rejection=operation.rejection,
     )
 
 

@@ -13,6 +13,7 @@ from skyfacet.api.schemas import (
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations import Copy
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
+from skyfacet.reporting.description import rejection_of
 from skyfacet.science.calibration import (
     Span,
     safeguards,
@@ -93,7 +94,8 @@ def has_screened(parent: Run, threshold: float) -> bool:
     are_few = last.statistics.get("rejected_fraction", 0) <= FEW_OUTLIERS
     has_looked = are_few or any(step.kind == "outliers" for step in parent.accepted_steps)
     has_sky = last.operation.get("spared") or last.operation.get("survey")
-    rejects_all = last.operation.get("outliers") == threshold and not has_sky
+    rejection = rejection_of(parent)
+    rejects_all = rejection is not None and rejection.threshold == threshold and not has_sky
     return has_looked and parent.state == "complete" and rejects_all
 
 

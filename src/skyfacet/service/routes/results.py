@@ -33,7 +33,7 @@ from skyfacet.data.parts import ChunkPart
 from skyfacet.data.planes import PlaneProduct
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.operations.base import Input
-from skyfacet.reporting.description import describe, last_pass_of
+from skyfacet.reporting.description import describe, last_pass_of, rejection_of
 from skyfacet.reporting.planes import Planes
 from skyfacet.reporting.views import image_info, manifest_info, run_status
 from skyfacet.science.deconvolution.sources import SOURCE, with_columns
@@ -178,15 +178,11 @@ def _last_pass(context: Context, id: str, observation: str) -> LastPass:
     return LastPass(
         image=plan.layout.image,
         has_model=step.operation.get("model") is not None,
-        outliers=describe(run).outliers,
+        rejection=rejection_of(run),
         scale=step.statistics.get("scale", 1.0) if step.kind == "solve" else 1.0,
         parts=list(map(ChunkPart.from_row, parts)),
         spared=sparing.read(context.store).spared if sparing else (),
         transients=tuple(each.source for each in subtracted),
-        levels_hold=step.operation.get("levels_hold", False),
-        by_parts=step.by_parts,
-        by_sizes=step.by_sizes,
-        by_cut=step.by_cut,
     )
 
 

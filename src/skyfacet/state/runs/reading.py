@@ -17,12 +17,12 @@ from skyfacet.state.records import (
     Run,
     RunState,
     Step,
-    decode,
 )
 from skyfacet.state.runs.keys import (
     step_key,
 )
 from skyfacet.upgrades import migration
+from skyfacet.upgrades.rejections import decode_run, decode_step
 
 ACTIVE: tuple[RunState, ...] = ("queued", "running")
 """The states of a run that has not ended. In any other, its record and receipts never change
@@ -50,7 +50,7 @@ def _decode_steps(entries: Mapping[str, Entry], id: str, numbers: range) -> tupl
     keys = [step_key(id, number) for number in numbers]
     if not all(key in entries for key in keys):
         raise _StepsGoneError(f"There is no run {id}: `skyfacet runs` lists them.")
-    return tuple(decode(Step, entries[key].value) for key in keys)
+    return tuple(decode_step(entries[key].value) for key in keys)
 
 
 def _with_abandoned_renamed(agenda: Agenda) -> Agenda:
@@ -89,7 +89,7 @@ class RunRecords:
 
     def decode(self, record: bytes, steps: Mapping[str, Entry] | None = None) -> Run:
         """Decode a run's record, and add its earlier steps from the catalog or from `steps`."""
-        run = migration.with_request_renamed(decode(Run, record))
+        run = migration.with_request_renamed(decode_run(record))
         agenda, count = run.agenda, run.agenda.abandoned.count
         if numbers := range(agenda.step_number - bool(run.step.manifest)):
             read = self._earlier_steps if steps is None else partial(_decode_steps, steps)

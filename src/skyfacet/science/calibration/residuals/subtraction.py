@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.neighbourhoods import Region, neighbourhoods
+from skyfacet.data.rejection import OutlierRule, Rejection
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration.gains.chain import Visibilities
 from skyfacet.science.calibration.gains.correction import Correction
@@ -110,22 +111,10 @@ class Subtraction:
 
     image: ImageGeometry
     gains: Correction | None = None
-    outliers: float = 0.0  # the threshold of `find_limits`, or 0 to keep every sample
+    rejection: Rejection | None = None  # or else every sample is kept
     spared: tuple[Spared, ...] = ()  # where outliers are sky, which only solves leave out
     only_outliers: bool = False  # what would be taken away is kept, and nothing else
     least_lost: float = 0.5  # of its residual, for a sample to be listed. It changes no value
-    min_uv: float = 0.0
-    """Wavelengths. A shorter sample keeps its residual, which may be sky that the model lacks."""
-    levels_hold: bool = False  # as for `find_limits`
-    by_parts: bool = False
-    """Whether to use the rule of earlier versions, so as to find again what their runs rejected.
-
-    It compared all the samples that it was given with each other, and kept long bursts."""
-    by_sizes: bool = False
-    """Likewise for the rule that came next. It judged a row that has few neighbours by its stored
-    size alone, and took their gains to be 1."""
-    by_cut: bool = False
-    """Likewise for the next. It had smaller blocks, and neighbourhoods that did not grow."""
     doubles: bool = False  # whether what it changes is given in double precision
 
     def residuals(
@@ -144,21 +133,40 @@ class Subtraction:
             return self.residuals(stored, model)
 
         chunk, gains = stored, self.gains or _NO_GAINS
-        if self.doubles and (self.gains or self.outliers or model is not None):
+        if self.doubles and (self.gains or self.rejection or model is not None):
             chunk = stored.as_type(np.complex128)
             model = None if model is None else model.astype(complex, copy=False)
         chunk, found = gains.before_sweep(chunk), None
         sums.begin_chunk()
-        if gains.ACTS_IN_SWEEP or self.outliers:
+        if gains.ACTS_IN_SWEEP or self.rejection:
             found = self._swept(stored, chunk.with_gain_factors_applied(), model, sums)
         if model is None:
             return found or Residuals(chunk)
-        sums.add_chunk(stored, model, found if self.outliers else None)
+        sums.add_chunk(stored, model, found if self.rejection else None)
         if found:
             return found
         chunk = chunk.with_gain_factors_applied()
         difference = np.subtract(chunk.visibilities, model, out=model)
         return Residuals(replace(chunk, visibilities=difference))
+
+    def taken_away(self, stored: Chunk, model: Visibilities, has_model: bool) -> Visibilities:
+        """Return what the rejection takes from each residual, or NaN where it takes the whole.
+
+        Args:
+            stored: The chunk, or the part of it that a pass was given.
+            model: [row, channel], Jy: all that that pass subtracted.
+            has_model: Whether that included an image, without which early rules used none of it.
+        """
+        has_shares = self._rule >= OutlierRule.SHARES
+        inverse = replace(self, only_outliers=True, least_lost=1 if has_shares else 0.5)
+        lost = inverse.residuals(stored, model if has_model or has_shares else None)
+        assert lost.outliers is not None
+        marked = np.where(lost.outliers, np.nan, lost.chunk.visibilities if has_shares else 0)
+        return np.where(lost.chunk.weights > 0, marked, 0)
+
+    @property
+    def _rule(self) -> OutlierRule:
+        return self.rejection.rule if self.rejection else max(OutlierRule)
 
     def _swept(
         self, stored: Chunk, chunk: Chunk, model: Visibilities | None, sums: SolverSums
@@ -179,7 +187,7 @@ class Subtraction:
             block = Block(
                 number, own.sampling, Rows(values, self.weights_on_grid(own), singles, gains)
             )
-            if self.outliers:
+            if self.rejection:
                 block = self._with_limits(block, model is not None, stored, rows)
             swept = sums.sweep(block)
             if self.doubles:  # then the sweep only finds the outliers
@@ -197,18 +205,19 @@ class Subtraction:
             else:
                 out = swept.residuals
         chunk = replace(without_flagged_rows(chunk, good), visibilities=out)
-        return Residuals(chunk, losses if self.outliers else None, rejected)
+        return Residuals(chunk, losses if self.rejection else None, rejected)
 
     def _with_limits(
         self, block: Block, has_model: bool, stored: Chunk, rows: NDArray[np.int64] | slice
     ) -> Block:
-        sampling = block.sampling
+        assert self.rejection
+        sampling, sees_chunk = block.sampling, self._rule >= OutlierRule.NEIGHBOURHOODS
         limits, medians = find_limits(
-            *(block.rows, has_model, sampling.uvw, self.outliers, sampling.times),
-            None if self.by_parts else sampling.antennas,
-            None if self.by_parts else partial(self._levels, stored, rows, sampling),
+            *(block.rows, has_model, sampling.uvw, self.rejection.threshold, sampling.times),
+            sampling.antennas if sees_chunk else None,
+            partial(self._levels, stored, rows, sampling) if sees_chunk else None,
             self.gains.expected(sampling) if self.gains else None,
-            self.levels_hold,
+            self.rejection.levels_hold,
         )
         return block._replace(limits=limits, medians=medians)
 
@@ -217,7 +226,7 @@ class Subtraction:
 
         Yields the rows and channels of some of those samples, their shares, and how much they lose.
         """
-        if not block.limits:
+        if not (block.limits and self.rejection):
             return
         sampling, flat = block.sampling, swept.residuals.ravel()
         for first in range(0, len(swept.places), _LOSSES_AT_ONCE):
@@ -225,9 +234,9 @@ class Subtraction:
             places, shares = swept.places[some], swept.shares[some]
             rows, channels = np.divmod(places, sampling.shape[1])
             lost = 1 - np.minimum(shares, block.limits.images[rows])
-            if self.min_uv:
+            if min_uv := self.rejection.min_uv:
                 waves = sampling.frequencies / SPEED_OF_LIGHT
-                lost *= np.hypot(*sampling.uvw[:, :2].T)[rows] * waves[channels] >= self.min_uv
+                lost *= np.hypot(*sampling.uvw[:, :2].T)[rows] * waves[channels] >= min_uv
             if self.spared and sampling.times is not None:
                 where = sampling.times[rows], sampling.frequencies[channels]
                 lost *= 1 - spared_shares(flat[places], spared_limits(self.spared, *where))
@@ -240,9 +249,10 @@ class Subtraction:
     def _blocks(self, chunk: Chunk) -> Iterator[tuple[int | None, *Region]]:
         """Yield the blocks of rows of each neighbourhood, which no plan can change."""
         whole: Region = slice(None), slice(0, chunk.sampling.shape[1])
-        found = neighbourhoods(chunk.sampling, self.image, grown=not self.by_cut)
-        regions = [whole] if self.by_parts else list(found)
-        most = _EARLIER_BLOCK_SAMPLES if self.by_cut else BLOCK_SAMPLES
+        is_grown = self._rule >= OutlierRule.SHARES
+        found = neighbourhoods(chunk.sampling, self.image, is_grown)
+        regions = list(found) if self._rule >= OutlierRule.NEIGHBOURHOODS else [whole]
+        most = BLOCK_SAMPLES if is_grown else _EARLIER_BLOCK_SAMPLES
         is_whole = len(regions) == 1 and (chunk.whole is None or chunk.whole.chunks > 0)
         for rows, channels in regions:
             count = len(chunk.sampling.uvw if isinstance(rows, slice) else rows)
@@ -267,7 +277,7 @@ class Subtraction:
         That is rounded to a power of two, so that the gains' last digits decide nothing.
         """
         levels = stored.levels[rows].copy()
-        if self.by_sizes:
+        if self._rule < OutlierRule.ROUGHNESS:
             levels[:, 2:] = 0
         elif self.gains and sampling.times is not None:
             middle = sampling.frequencies[len(sampling.frequencies) // 2]
