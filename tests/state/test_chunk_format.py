@@ -77,8 +77,18 @@ def test_every_wrong_length_is_refused(chunk):
         ((b"SKYCHUNK", 5, 3, 2, 0), "one weight"),
         ((b"SKYCHUNK", 5, 3, 3, -1), "first channel"),
         ((b"SKYCHUNK", 5, 3, 3 + (2 << 32), 0), "0 or 1"),
+        ((b"SKYCHUNK", 0, 0, 1 << 48, 0), "version 1"),
     ],
 )
 def test_a_wrong_header_is_refused(header, complaint):
     with pytest.raises(BadInputError, match=complaint):
         decode_chunk(struct.pack("<8sIIQq", *header) + encoded(noise_chunk(5))[32:])
+
+
+def test_a_header_from_before_there_were_versions_is_still_the_one_that_is_written():
+    """Senders pack `labelled` as a uint32, and a resumed ingest must repeat the very same bytes."""
+    sampling = replace(noise_chunk(5).sampling, first_channel=7, window=2)
+    sampling = replace(sampling, times=np.zeros(5), antennas=np.ones((5, 2), int))
+    data = encoded(replace(noise_chunk(5), sampling=sampling))
+    assert data[:32] == struct.pack("<8sIIIIii", b"SKYCHUNK", 5, 3, 3, 1, 7, 2)
+    assert decode_chunk(data).sampling.antennas.all()

@@ -9,7 +9,7 @@ where Q' and U' are the stored visibilities (Hamaker, Bregman and Sault 1996, A&
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import replace
 
 import numpy as np
@@ -62,11 +62,12 @@ class FeedRotation:
         east, north, _ = self.zenith(distinct)
         return (np.arctan2(east, north) + self._feed_angle)[places]
 
-    def on_sky(self, stokes: Stokes, own: Chunk, other: Chunk, visibilities: bool = True) -> Chunk:
-        """Turn a chunk of Q with the same chunk of U, or one of U with that of Q.
+    def on_sky(self, stokes: Stokes, stored: Mapping[Stokes, Chunk], visibilities: bool) -> Chunk:
+        """Return a chunk of Q or U in the sky's frame, given the `stored` chunks of both.
 
-        A sample takes the lesser of its two weights. The tally stays what ingest accepted of `own`.
+        A sample takes the lesser of its two weights. The tally is that of the stored `stokes`.
         """
+        own, other = stored[stokes], stored["U" if stokes == "Q" else "Q"]
         weights = np.minimum(own.weights, other.weights)
         chunk = replace(own, weights=weights, whole=own.tally)
         if not visibilities:

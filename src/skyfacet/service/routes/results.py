@@ -33,7 +33,7 @@ from skyfacet.data.parts import ChunkPart
 from skyfacet.data.planes import PlaneProduct
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.operations.base import Input
-from skyfacet.reporting.description import describe, last_pass_of, rejection_of
+from skyfacet.reporting.description import last_pass_of, rejection_of
 from skyfacet.reporting.planes import Planes
 from skyfacet.reporting.views import image_info, manifest_info, run_status
 from skyfacet.science.deconvolution.sources import SOURCE, with_columns

@@ -8,7 +8,8 @@ padded with zeros to a multiple of 64 bytes. Everything is little-endian.
         rows            uint32
         channels        uint32
         weight columns  uint32      1 or `channels`
-        labelled        uint32      1 if the rows have times and antennas, or else 0
+        labelled        uint16      1 if the rows have times and antennas, or else 0
+        version         uint16      of all that follows: 0
         first channel   int32
         window          int32
         frequencies     float64 [channel]
@@ -19,6 +20,9 @@ padded with zeros to a multiple of 64 bytes. Everything is little-endian.
         weighted        a bit for each row, lowest bit first; 0 only if all its weights are 0
     weights             float32 [row, weight column]
     visibilities        complex64 [row, channel]
+
+Another layout needs another version, and chunks of every earlier one must still be read. Releases
+that had no version took its bytes for the top of `labelled`. So they wrote 0, and refuse any other.
 
 Decoding checks the layout and copies no samples. `Chunk.check` judges the values.
 """
@@ -39,7 +43,8 @@ ALIGNMENT = 64
 """Every section of an encoded chunk starts at a multiple of this many bytes."""
 
 _MAGIC = b"SKYCHUNK"
-_HEADER = struct.Struct("<8sIIIIii")
+_VERSION = 0
+_HEADER = struct.Struct("<8sIIIHHii")
 
 
 class _Header(NamedTuple):
@@ -47,6 +52,7 @@ class _Header(NamedTuple):
     channels: int
     weight_columns: int
     labelled: int
+    version: int = _VERSION
     first_channel: int = 0
     window: int = 0
 
@@ -89,8 +95,9 @@ def encode_coordinates(sampling: Sampling, weight_columns: int) -> bytes:
     if sampling.times is not None and sampling.antennas is not None:
         labels = [_bytes_of(sampling.times, "<f8"), _bytes_of(sampling.antennas, "<u2")]
     shape = *sampling.shape, weight_columns
+    place = sampling.first_channel, sampling.window
     parts: list[Bytes] = [
-        _HEADER.pack(_MAGIC, *shape, bool(labels), sampling.first_channel, sampling.window),
+        _HEADER.pack(_MAGIC, *shape, bool(labels), _VERSION, *place),
         _bytes_of(sampling.frequencies, "<f8"),
         _bytes_of(sampling.uvw, "<f8"),
         _bytes_of(sampling.rows, "<i8"),
@@ -165,6 +172,11 @@ def _read_header(data: Bytes) -> _Header:
     if len(data) < _HEADER.size or bytes(data[:8]) != _MAGIC:
         raise BadInputError("These bytes are not a Skyfacet chunk: make them with encode_chunk.")
     header = _Header(*_HEADER.unpack_from(data)[1:])
+    if header.version != _VERSION:
+        raise BadInputError(
+            f"This chunk's layout has version {header.version}, and this Skyfacet reads only "
+            f"{_VERSION}: write it in that one, or upgrade Skyfacet."
+        )
     if not 0 < header.rows * header.channels <= LARGEST_CHUNK:
         raise BadInputError(f"Put from 1 to {LARGEST_CHUNK} visibilities in each chunk.")
     if header.weight_columns not in (1, header.channels):

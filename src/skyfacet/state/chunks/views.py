@@ -26,17 +26,11 @@ from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parallactic import FeedRotation
 from skyfacet.data.parts import HeldBytes
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import (
-    DIRECTION_ROUNDING,
-    Pointing,
-    Stokes,
-    joined_h5parms,
-    shared_spectral_frame,
-)
-from skyfacet.errors import BadInputError
+from skyfacet.data.sky import DIRECTION_ROUNDING, Pointing, joined_h5parms, shared_spectral_frame
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.thinning import choose_thinned_chunks
 from skyfacet.state.chunks.sources import ChunkSource, OpenChunk, WholeSource, whole_source
+from skyfacet.state.chunks.stokes import OpenMixedChunk, OpenStokes
 from skyfacet.state.records import Observation, Turning, derived_id, encode
 from skyfacet.store import RangeReader, Store, read, read_ranges
 
@@ -258,15 +252,9 @@ class View(ChunkSource):
     def _open_turned(self, member: int, index: int, own: OpenChunk) -> OpenChunk:
         members, (partner, place) = self.observation.members, self._partner_of(member, index)
         other = self._sources[partner].open(place)
-        for name in "rows", "uvw", "frequencies", "times", "antennas":
-            if not np.array_equal(getattr(own.sampling, name), getattr(other.sampling, name)):
-                raise BadInputError(
-                    f"Chunk {index} of {members[member].name} has other samples than that of "
-                    f"{members[partner].name}: for --parang, send both in the same chunks."
-                )
-        stokes = members[member].pointing.stokes
-        other = other.sharing(own.sampling)
-        return _OpenTurnedChunk(own, other, stokes, self._rotations[member], own.sampling)
+        both = OpenStokes.of([(members[member], own), (members[partner], other)], index)
+        turn = partial(self._rotations[member].on_sky, members[member].pointing.stokes)
+        return OpenMixedChunk(both, turn, both.sampling)
 
     def _partner_of(self, member: int, index: int) -> tuple[int, int]:
         """Locate the chunk that has the same samples in the other of Q and U."""
@@ -373,27 +361,6 @@ class _OpenWidenedChunk(OpenChunk):
 
     def is_in_memory(self) -> bool:
         return self.stored.is_in_memory()
-
-
-@dataclass(frozen=True)
-class _OpenTurnedChunk(OpenChunk):
-    own: OpenChunk
-    other: OpenChunk
-    stokes: Stokes
-    rotation: FeedRotation
-    sampling: Sampling
-
-    def read(self, visibilities: bool = True) -> Chunk:
-        own, other = self.own.read(visibilities), self.other.read(visibilities)
-        return self.rotation.on_sky(self.stokes, own, other, visibilities)
-
-    def max_bytes(self, visibilities: bool = True) -> int:
-        rows, channels = self.sampling.shape
-        made = rows * channels * (4 + 8 * visibilities) + 64 * rows
-        return self.own.max_bytes(visibilities) + self.other.max_bytes(visibilities) + made
-
-    def is_in_memory(self) -> bool:
-        return self.own.is_in_memory() and self.other.is_in_memory()
 
 
 @dataclass(frozen=True)
