@@ -14,16 +14,22 @@ import numpy as np
 import psutil
 import pytest
 
+from skyfacet.operations import Density, ResidualAndSolve
 from skyfacet.operations.contributions import Gridding
 from skyfacet.operations.refine.slow_sums import SparseFloats
 from skyfacet.planning.shards import WHOLE_FACET, Shards
 from skyfacet.scheduler.messages import WorkAbandonedError
+from skyfacet.science.calibration import Calibration, Refinement
+from skyfacet.science.weighting import Weighting
+from skyfacet.state.artifacts import refs_in
+from skyfacet.state.records import SimulationSpec
 from skyfacet.system.machine import UNIT_LOG
 from skyfacet.transform import Unit, Workspace
 from skyfacet.workers import unit_log
 from skyfacet.workers.peers import MESSAGE_BYTES
 from skyfacet.workers.unit_log import UnitLog
 from tests.support.clusters import wait_for
+from tests.support.inline import WHOLE, InlineCluster
 from tests.support.plans import TINY, plan_of, simulation_of
 
 
@@ -89,6 +95,29 @@ def test_each_facet_gets_its_own_sums_from_the_log_once(log, writer, unit, has_i
     assert isinstance(message.sums[1], SparseFloats)
     shards = Shards(facets=4, sub_bands=1)
     assert not log.cut(5, [1], 0, shards.holding(5)).sums
+
+
+@pytest.mark.parametrize("kind", ["solve", "refine", "density"])
+def test_a_pass_that_is_replayed_from_the_log_stores_the_same_bytes(log, writer, kind, monkeypatch):
+    options = {"antennas": 8, "dumps": 2, "channels": 8, "size": 120, "gain_phase": 20}
+    cluster, attempts = InlineCluster(SimulationSpec("standin", 2, options), 4, 2), count()
+    solver = cluster.solver(Calibration(), refinement=Refinement() if kind == "refine" else None)
+    solve = ResidualAndSolve(model=cluster.model(cluster.simulation.model(*WHOLE)), solver=solver)
+    operation = Density(weighting=Weighting("uniform")) if kind == "density" else solve
+    grid = type(operation).grid
+
+    def by_way_of_log(self, unit):
+        attempt, made = next(attempts), grid(self, unit)
+        assert log.add(attempt, made, 1e6)
+        settle(writer)
+        return SimpleNamespace(tally=made.tally, cut=lambda *asked: log.cut(attempt, *asked[:3]))
+
+    def checksums() -> list[str]:
+        return [ref.checksum for ref in refs_in(cluster.run(operation).read(cluster.store))]
+
+    fresh = checksums()
+    monkeypatch.setattr(type(operation), "grid", by_way_of_log)
+    assert fresh and checksums() == fresh and next(attempts) == 2
 
 
 def test_a_unit_whose_sums_are_damaged_is_gone(log, writer, unit, tmp_path):
