@@ -85,10 +85,18 @@ def test_reaching_the_noise_excuses_only_the_ghosts_that_phases_make(degrees, lo
 )
 def test_a_rival_does_not_win_by_rounds_that_follow_the_noise(as_deep, quiet, kept):
     image, solve = {"rms": 1.15, "deepest_negative": -4}, {"phase_rms": 4, "phase_significance": 9}
-    rivals = {"alone": image | {"rms": 1}, "alone_as_deep": image | {"rms": as_deep}}
+    rivals = {"alone": image | {"rms": 1}, "abreast": [(image["rms"], as_deep)]}
     assert (
         objection(Evidence(image=COMPARED | image, solve=solve, is_quiet=quiet, **rivals)) is None
     ) == kept
+
+
+@pytest.mark.parametrize(("beside_the_first", "kept"), [(1.03, True), (0.92, False)])
+def test_cleans_that_end_at_one_floor_are_judged_by_which_came_there_first(beside_the_first, kept):
+    image, solve = {"rms": 0.85, "deepest_negative": -4}, {"phase_rms": 4, "phase_significance": 9}
+    rivals = {"alone": image, "abreast": [(0.9, beside_the_first), (0.85, 0.88)]}
+    evidence = Evidence(image=COMPARED | image, solve=solve, is_quiet=True, **rivals)
+    assert (objection(evidence) is None) == kept
 
 
 @each_kind

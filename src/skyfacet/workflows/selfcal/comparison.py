@@ -279,7 +279,7 @@ def _evidence(imager: Imager, attempt: Attempt) -> judge.Evidence:
         solve=solve and solving.as_evidence(settings, attempt, solve),
         alone=_alone_at_its_end(imager, attempt),
         as_deep=final[depth] if depth < len(final) else None,
-        alone_as_deep=_alone_as_deep(attempt),
+        abreast=_abreast(attempt, thermal),
         solves=(*settings.inherited_solves, *(each.statistics for each in attempt.solves)),
         anchored=settings.anchored,
         centred=solving.is_centred(settings, attempt),
@@ -294,14 +294,16 @@ def _evidence(imager: Imager, attempt: Attempt) -> judge.Evidence:
     )
 
 
-def _alone_as_deep(attempt: Attempt) -> Figures | None:
-    """Return cleaning alone's figures after as many rounds as a final clean that began again."""
-    alone = attempt.alone
-    if not (alone and any(each.name == CORRECTED_DIRTY for each in attempt.steps)):
-        return None
-    depth = sum(e.series == FINAL and isinstance(e.operation, Residual) for e in attempt.steps)
-    rounds = [each.statistics for each in alone.rounds if each.series == alone.residual.series]
-    return rounds[depth] if depth < len(rounds) else None
+def _abreast(restored: Attempt, thermal: float | None) -> list[tuple[float, float]]:
+    """Pair the residuals of a final clean that began again with its rival's: see `Evidence`."""
+    alone = restored.alone
+    if not (alone and any(each.name == CORRECTED_DIRTY for each in restored.steps)):
+        return []
+    theirs = [e.statistics["rms"] for e in alone.rounds if e.series == alone.residual.series]
+    ours = [each.statistics["rms"] for each in restored.rounds if each.series == FINAL]
+    depth = sum(e.series == FINAL and isinstance(e.operation, Residual) for e in restored.steps)
+    quiet = [pair for pair in zip(ours, theirs, strict=False) if pair[0] <= (thermal or 0)]
+    return quiet + [(restored.last.statistics["rms"], each) for each in theirs[depth : depth + 1]]
 
 
 def _figures_of_alone(imager: Imager, attempt: Attempt) -> Figures:
