@@ -83,7 +83,7 @@ def test_a_clean_that_fits_the_noise_lowers_no_estimate_of_it(client, runs, tmp_
     deep = Cleaning(niter=100_000, nmiter=10, auto_threshold=1)
     run = client.wait(client.invert(name, image, cleaning=deep).id)
     thermal = field.noise / math.sqrt(len(field.uvw) * len(SKY.hertz))
-    assert run.steps[-1].statistics["noise"] < 0.7 * thermal
+    assert run.steps[-1].statistics["residual_noise"] < 0.7 * thermal
 
     [path] = client.export(run.id, tmp_path / "a.fits", ["noise"])
     assert np.median(fits.getdata(path)) == pytest.approx(thermal, rel=0.05)

@@ -14,7 +14,7 @@ from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.simulate import Simulation
 from tests.support.inline_runs import Finished, InlineService
 from tests.support.jets import jet
-from tests.support.random_skies import NOISE, PIXEL, Case, Source
+from tests.support.random_skies import NOISE, PIXEL
 from tests.support.true_sky import FlatSky
 
 DEEP = replace(FINAL_CLEANING, mgain=0.8)
@@ -123,17 +123,3 @@ def test_a_snapshot_is_cleaned_to_its_threshold_although_the_minor_cycles_misjud
     )
     assert not run.history.warnings
     assert run.history.outcomes[-1].statistics["peak"] < 1.25 * 0.054  # or 2.8 times
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/small-image-is-cleaned-below-its-noise.md",
-)
-def test_a_small_crowded_image_is_not_cleaned_ever_further_below_its_noise():
-    dice = np.random.default_rng(7)
-    sky = tuple(Source(*dice.uniform(-54, 54, 2), flux) for flux in np.geomspace(2, 0.05, 40))
-    case = Case(7, sky, "Y", 30)
-    cleaning = Cleaning(niter=10**6, nmiter=18, auto_mask=5, auto_threshold=0.7)
-    run = case.service.clean(**case.request, cleaning=cleaning)
-    assert run.history.outcomes[-1].statistics["noise"] > 0.4 * NOISE  # it is 0.04

@@ -20,9 +20,9 @@ def test_a_deep_one_has_the_thermal_noise_but_no_more_than_it_had_before(thermal
     assert least_noise(DEEP, 0.2, thermal) == least
 
 
-def test_with_no_thermal_noise_it_is_that_from_before_the_last_descent():
+def test_with_no_thermal_noise_it_is_the_restored_images_own():
     crowded = [CleaningDepth(50.0, 60.0), CleaningDepth(25.0, 100.0), *DEEP]
-    assert 0.55 < least_noise(crowded, 0.2, None) <= 1
+    assert least_noise(crowded, 0.95, None) == 0.95
 
 
 def test_a_model_that_was_given_may_have_been_deep():

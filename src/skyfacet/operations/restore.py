@@ -27,7 +27,7 @@ from skyfacet.science.calibration.gains.chain import flux_of
 from skyfacet.science.calibration.gains.gain_table import Floats, GainTable
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.calibration.sources.outside import on_pixels
-from skyfacet.science.deconvolution import median_noise
+from skyfacet.science.deconvolution import cleaning_noise, restored_noise
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import (
     LARGEST_CORE,
@@ -121,9 +121,16 @@ class Restore(ResidualOperation):
         self, job: Job, materials: CleaningInputs, reports: list[FacetStatistics]
     ) -> tuple[float, float]:
         """Return the image's noise, and the least that it has anywhere."""
-        left = median_noise(box_statistics(reports))
-        least = least_noise(self.rounds, left, self.thermal_noise, self.goes_on)
-        return max(left, least), least
+        noise = self._noise(job, reports)
+        least = least_noise(self.rounds, noise, self.thermal_noise, self.goes_on)
+        return max(noise, least), least
+
+    def _noise(self, job: Job, reports: list[FacetStatistics]) -> float:
+        """Return the image's own noise. Only in Stokes I are negative pixels sure to be errors."""
+        surveys = box_statistics(reports)
+        own = restored_noise(surveys)
+        is_sure = job.observation.pointing.stokes == "I" and own < math.inf
+        return own if is_sure else cleaning_noise(surveys, self.thermal_noise)
 
     def finish(
         self, facet: Facet, state: FacetBoxes, orders: tuple[float, float]
@@ -173,7 +180,8 @@ class Restore(ResidualOperation):
             sub_bands=tuple(replace(band, beam=beams.get(plane)) for plane, band in bands if beams),
             has_index=bool(beams),
         )
-        statistics = residual_statistics(gathered.job, gathered.reports)
+        noise = self._noise(gathered.job, gathered.reports)
+        statistics = residual_statistics(gathered.job, gathered.reports, noise)
         statistics[LEAST_NOISE] = self.decide(gathered.job, materials, gathered.reports)[1]
         if self.rival_model or self.rival_residual:
             sums = (sums for each in gathered.reports for sums in each.compared)

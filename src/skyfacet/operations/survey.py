@@ -258,8 +258,12 @@ class ResidualOperation(PerFacet):
     def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
         def measure(scene: BoxImages) -> ResidualStatistics:
             core = own.restored(scene)[scene.box.inner]
-            survey = scene.survey(self.cleaning.negative)
-            return replace(survey, brightest=float(core.max()), faintest=float(core.min()))
+            return replace(
+                scene.survey(self.cleaning.negative),
+                brightest=float(core.max()),
+                faintest=float(core.min()),
+                restored_noise=scene.restored_noise(core),
+            )
 
         own = FacetBoxes(facet, materials)
         return own, FacetStatistics(
@@ -289,12 +293,16 @@ def box_statistics(reports: list[FacetStatistics]) -> list[ResidualStatistics]:
     return [survey for report in reports for survey in report.boxes]
 
 
-def residual_statistics(job: Job, reports: list[FacetStatistics]) -> dict[str, float]:
-    """Return the whole residual's statistics, in Jy/beam, and the flux of its model in Jy."""
+def residual_statistics(job: Job, reports: list[FacetStatistics], noise: float) -> dict[str, float]:
+    """Return the whole residual's statistics, in Jy/beam, and the flux of its model in Jy.
+
+    `noise` is the image's, of which the residual may have kept less.
+    """
     surveys = box_statistics(reports)
-    noise, brightest = median_noise(surveys), max(each.brightest for each in surveys)
+    brightest = max(each.brightest for each in surveys)
     return {
         "noise": noise,
+        "residual_noise": median_noise(surveys),
         "rms": math.sqrt(sum(each.squares for each in surveys)) / job.layout.image.size,
         "deepest_negative": min(0.0, *(each.faintest for each in surveys)),
         "dynamic_range": brightest / noise if noise else 0.0,

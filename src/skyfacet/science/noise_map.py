@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.science.deconvolution import DEEP
 from skyfacet.science.deconvolution.minor_cycles import robust_deviation
 
 CELL_BEAMS = 20
@@ -21,7 +22,6 @@ LEAST_NOISE = "least_noise"
 """The statistic of a restored image that `least_noise` gives."""
 
 _UNTOUCHED = 0.01  # of the noise
-_DEEP = 3.0  # times the noise: a clean that goes below it fits enough peaks to lower the noise
 
 
 class CleaningDepth(NamedTuple):
@@ -32,33 +32,27 @@ class CleaningDepth(NamedTuple):
 
 
 def least_noise(
-    rounds: Sequence[CleaningDepth], left: float, thermal: float | None, goes_on: bool = False
+    rounds: Sequence[CleaningDepth], own: float, thermal: float | None, goes_on: bool = False
 ) -> float:
     """Return the noise that an image has at the least, or 0 if its residual can be believed.
 
     That is the thermal noise. But sky that the model lacks can raise an estimate of that, so it is
-    taken as no more than the noise from before the clean went deep. With no estimate, it is the
-    noise that the residual had when it last went through that depth.
+    taken as no more than the noise from before the clean went deep.
 
     Args:
         rounds: Those of the clean, in order.
-        left: The noise of the last residual.
+        own: The noise that the restored image shows, which serves if there is no `thermal` one.
         thermal: As differences between the visibilities give it.
         goes_on: Whether the clean began with a model, which may have been deep already.
     """
-    noises = [*(each.noise for each in rounds), left]
-    deep = [n for n, each in enumerate(rounds) if each.threshold < _DEEP * noises[n + 1]]
     if thermal and goes_on:
         return thermal
+    after = [*(each.noise for each in rounds), own][1:]
+    pairs = zip(rounds, after, strict=True)
+    deep = next((each for each, left in pairs if each.threshold < DEEP * left), None)
     if not deep:
         return 0.0
-    if thermal:
-        return min(thermal, noises[deep[0]])
-    first = max(each for each in deep if each - 1 not in deep)
-    before, after = noises[first : first + 2]
-    above = rounds[first - 1].threshold - _DEEP * before if first else math.inf
-    below = _DEEP * after - rounds[first].threshold
-    return after + (before - after) * below / (above + below)
+    return min(thermal, deep.noise) if thermal else own
 
 
 def least_noise_in(statistics: Iterable[Mapping[str, float]]) -> float:

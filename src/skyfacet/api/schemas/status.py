@@ -52,7 +52,7 @@ class CycleInfo(ResponseBody):
     ended: bool
     diverged: bool = Field(description="Some or all of its steps are left out.")
     residual: str | None = Field(description="The product.")
-    noise: float | None = Field(default=None, description="Jy/beam, by the median deviation.")
+    noise: float | None = Field(default=None, description="The image's, in Jy/beam.")
     dynamic_range: float | None = Field(default=None, description="Restored peak over noise.")
     model_flux: float | None = None
     times: int | None = Field(default=None, description="Solution intervals, in each band.")

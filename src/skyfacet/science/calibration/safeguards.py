@@ -312,7 +312,10 @@ def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = Fals
         out_of_reads: Whether the limit on reads has ended the run.
     """
     thermal, rms, negative = residual.get("thermal_noise"), image["rms"], image["deepest_negative"]
-    if not thermal or rms <= MAX_THERMAL_RATIO * thermal:
+    # In a crowded image, the model can take so much of the errors that the residual hides them.
+    is_hidden = is_at_the_noise(image, thermal)
+    what, level = ("image's noise", image["noise"]) if is_hidden else ("residual", rms)
+    if not thermal or level <= MAX_THERMAL_RATIO * thermal:
         return None
     if out_of_reads:
         reason = "The run has used all its reads of the data: raise --max-reads"
@@ -333,6 +336,6 @@ def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = Fals
             "faint to clean, or errors of single baselines: try a larger --size or a --min-uv"
         )
     return (
-        f"The residual is {rms / thermal:.1f} times the thermal noise of {thermal:.3g} Jy/beam, "
+        f"The {what} is {level / thermal:.1f} times the thermal noise of {thermal:.3g} Jy/beam, "
         f"and the deepest negative peak is {negative:.3g} Jy/beam. {reason}."
     )

@@ -33,6 +33,7 @@ _DAMPING_PER_RADIAN = 0.25  # of the field's width
 _PADDING = 2.0  # with radler's 1.1, the wings of a smoothed PSF wrap round, and cleaning diverges
 _FEWEST_PIXELS = 2**14  # whose noise is known to about 2%, though neighbours share it
 _SIGMAS_PER_DEVIATION = 1.4826
+_LEAST_SIDE = 0.01  # of the pixels
 _PEDESTAL = 0.75  # of the rms sidelobe on the PSF's rim: harm began at a mean there of 0.95
 _SPARSE = 0.06  # a far sidelobe: with more, deep rounds diverge if the PSF is cut off
 
@@ -161,6 +162,10 @@ class BoxImages:
         smoothed = scipy.ndimage.gaussian_filter(self.model, sigma)
         return np.asarray(np.abs(smoothed, out=smoothed) > level / (math.tau * sigma**2))
 
+    def restored_noise(self, restored: Pixels) -> float:
+        """Measure the noise of the core's `restored` pixels, about the residual's own level."""
+        return sky_free_deviation(restored - _median(self.residual[self.box.inner]))
+
     def survey(self, negative: bool) -> ResidualStatistics:
         inner = self.box.inner
         heights = self._masked_heights(negative)[inner]
@@ -272,6 +277,18 @@ def drop_last_digits(pixels: Pixels, step: float) -> None:
 def robust_deviation(pixels: Pixels) -> float:
     """Estimate the standard deviation of the pixels' noise, from their median absolute one."""
     return _SIGMAS_PER_DEVIATION * _median(np.abs(pixels - _median(pixels)))
+
+
+def sky_free_deviation(restored: Pixels) -> float:
+    """Estimate the noise of a restored image about 0, however crowded it is.
+
+    Noise has both signs, and sources mostly one. So this measures the pixels on each side of 0,
+    and returns the lesser figure. It is infinite if the sky leaves hardly any on one side.
+    """
+    sides = -restored[restored < 0], restored[restored > 0]
+    if min(each.size for each in sides) <= _LEAST_SIDE * restored.size:
+        return math.inf
+    return _SIGMAS_PER_DEVIATION * min(map(_median, sides))
 
 
 def _median(pixels: Pixels) -> float:
