@@ -1,7 +1,8 @@
 """Every option of every job changes what the user gets, or is refused before any work.
 
 Each job is run in each of its `WAYS`, with an option and without it. A new option or job fails
-here until it has a row in `OPTIONS`, and so is tried in every way.
+here until it has a row in `OPTIONS`, and so is tried in every way. Self-calibration takes ten times
+as long as the other jobs, so what another way has run need only change the work that it is given.
 """
 
 from collections.abc import Mapping
@@ -123,6 +124,7 @@ class Way(NamedTuple):
     refused: str = ""  # the options that mean nothing in it
     rows: Mapping[str, Row] = {}  # in place of the usual ones
     as_before: str = ""  # options that the job's first way has tried, and that take the same path
+    handed_on: str = ""  # options that another way runs, so that this one need only accept them
 
     @property
     def job(self) -> str:
@@ -173,7 +175,14 @@ WAYS = {
     ),
     "solve": Way(SOLVE, "--directions --regions --search", MODEL_AWAY),
     "refine": Way(f"{SOLVE} --refine 3", "--bands", MODEL_AWAY, f"{FILES} {PLANNING}"),
-    "selfcal": Way(f"selfcal {IMAGE} --cycles 2 --cycle 2:nmiter=3 --nmiter 1", rows=BY_DEFAULT),
+    "selfcal": Way(
+        f"selfcal {IMAGE} --cycles 2 --cycle 2:nmiter=3 --nmiter 1",
+        rows=BY_DEFAULT,
+        handed_on="--column --field --weights-from --settings --priority --independent "
+        f"{SELECTING} {PLANNING} --weight --taper --min-uv --max-uv --seconds --reference "
+        "--min-snr --min-baselines --solve-min-uv --directions --outside --extended --outliers "
+        "--regions --multiscale --spectral-terms --sub-bands --mask",
+    ),
     "branch": Way(
         f"selfcal {IMAGE} --from {{parent}}:2 --cycle 3:nmiter=3 --nmiter 1",
         f"{SELECTING} --centre --line-channels --model --bands",
@@ -247,6 +256,7 @@ def test_a_job_that_is_repeated_has_the_same_outcome(desk, way):
     first, second = (outcome_of(desk, WAYS[way], anew=each) for each in (False, True))
     assert not first.refusal and first.labels
     assert first.has_results_of(second) and first.conduct == second.conduct
+    assert first.workflow == second.workflow or not WAYS[way].handed_on
 
 
 @pytest.mark.parametrize(
@@ -265,22 +275,32 @@ def test_an_option_has_its_effect_or_is_refused(desk, name, option):
         path, test = row.test.split("::")
         assert f"def {test}" in (Path(__file__).parents[1] / path).read_text()
         return
-    changed = outcome_of(desk, way, row.beside, row.given)
+    leaving = "--detach --output -" if option in way.handed_on.split() else ""
+    changed = outcome_of(desk, way, row.beside, row.given, leaving)
     if option in way.refused.split():
         assert changed.refusal and "\n" not in changed.refusal
         return
     assert not changed.refusal, changed.refusal
-    usual = outcome_of(desk, way, row.beside)
+    usual = outcome_of(desk, way, row.beside, leaving)
     assert bool(usual.refusal) == (row.changes == "refusal"), usual.refusal
-    if row.changes == "results":
+    if leaving:
+        assert (changed.workflow, changed.conduct) != (usual.workflow, usual.conduct), "Ignored."
+    elif row.changes == "results":
         assert not changed.has_results_of(usual), "It was ignored."
-    if row.changes == "conduct":
+    elif row.changes == "conduct":
         assert changed.conduct != usual.conduct, "It was ignored."
 
 
 @pytest.mark.parametrize(("name", "flags"), ALONE)
 def test_an_option_that_depends_on_another_is_refused_without_it(desk, name, flags):
     assert outcome_of(desk, WAYS[name], flags).refusal
+
+
+def test_an_option_that_one_way_only_accepts_is_run_in_another():
+    run = set()
+    for way in WAYS.values():
+        run |= {*options_of(way.job)} - {*f"{way.refused} {way.as_before} {way.handed_on}".split()}
+    assert {option for way in WAYS.values() for option in way.handed_on.split()} <= run
 
 
 def test_every_job_has_a_way_and_every_row_a_job():

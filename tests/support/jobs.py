@@ -5,6 +5,7 @@ An `Outcome` holds all that a user gets from a command, so that two of them can 
 
 import io
 import itertools
+import re
 import shutil
 import threading
 from collections.abc import Iterator, Mapping
@@ -32,7 +33,9 @@ from skyfacet.formats.ms import write_simulation
 from skyfacet.formats.output import MODEL
 from skyfacet.science.calibration.gains.chain import towards
 from skyfacet.simulate import Simulation
+from skyfacet.state.backends import open_store
 from skyfacet.state.runs import Runs
+from skyfacet.store import read
 from tests.support.clusters import LocalCluster, local_cluster
 from tests.support.measurement_sets import edit
 
@@ -55,6 +58,7 @@ class Outcome:
     results: dict[str, np.ndarray] = field(default_factory=dict)
     labels: list[object] = field(default_factory=list)  # the files' names and headers
     conduct: tuple[object, ...] = ()  # how the run was queued and planned, and what it notes
+    workflow: str = ""  # as it was stored, without the names of its objects
 
     def has_results_of(self, other: "Outcome") -> bool:
         if (self.labels, list(self.results)) != (other.labels, list(other.results)):
@@ -78,6 +82,7 @@ class Desk:
 
     def __init__(self, cluster: LocalCluster, client: Client, folder: Path) -> None:
         self._runs, self._client, self._folder = Runs(cluster.catalog, None), client, folder
+        self._store = open_store(str(cluster.home / "store"))
         self._numbers, self._known = itertools.count(), dict[str, Outcome]()
         self._words = _Words(self, _write_inputs(folder))
         for line in (
@@ -133,6 +138,8 @@ class Desk:
                 made.centre,
             )
             outcome.conduct = (has_left, *noted, () if has_left else plans)
+            stored_workflow = bytes(read(self._store, run.workflow)).decode()
+            outcome.workflow = re.sub(rf"runs/{id}/[\w/-]*", "", stored_workflow)
             if run.kind == "regroup":
                 self._client.wait(id)
             elif has_left:
