@@ -14,9 +14,9 @@ PEERS := $(patsubst tests/support/%-requirements.txt,.venv/%/stamp,\
 export OPENBLAS_NUM_THREADS := 1
 export OMP_NUM_THREADS := 1
 
-# A test worker may run a cluster of a dozen processes, so it gets over a core, and 5 GiB.
+# A test worker gets a core and 3.2 GiB. tests/support/schedule.py rests some while others run clusters.
 WORKERS ?= $(shell $(BIN)/python -c 'from skyfacet.system.machine import *; \
-	print(max(1, min(usable_cores() * 5 // 8, usable_memory() // (5 << 30))))')
+	print(max(1, min(usable_cores(), usable_memory() * 5 >> 34)))')
 SEED ?= $(shell date +%s)
 SEED := $(SEED)
 CHAOS ?= --faults 40
@@ -57,14 +57,14 @@ check: test-tools lint
 	$(BIN)/pytest --numprocesses $(CORES) --dist worksteal --fast -q
 	$(BIN)/python -m tests.simulation --seed 1 --faults 2000 --jobs 8
 
-# `make test TESTS=--record-slow` also rewrites tests/slow.txt, which `make check` leaves out.
+# `make test TESTS=--record-slow` also updates tests/slow.txt, which `make check` leaves out.
 test: build-tools
 	@$(AT_ONCE) test-tools .venv/dev.stamp $(PEERS)
-	$(COMPILE)
+	$(COMPILE) tests benchmarks
 	@$(AT_ONCE) suite lint docs
 
 suite:
-	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal --durations 10 $(TESTS)
+	$(BIN)/pytest --numprocesses $(WORKERS) --dist loadscope --durations 10 $(TESTS)
 
 chaos: test-tools .venv/dev.stamp
 	$(COMPILE)
