@@ -9,11 +9,13 @@ import pytest
 from skyfacet.data.chunks import footprints
 from skyfacet.data.directions import PhaseShift, uvw_axes
 from skyfacet.data.neighbourhoods import neighbourhoods
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import ConflictError
 from skyfacet.planning import task_plan
 from skyfacet.planning.parts import SplitChunks
-from skyfacet.science.weighting import Weighting
+from skyfacet.science.weighting import Weighting, _native
 from skyfacet.science.weighting.density import DensityUnit
+from skyfacet.science.weighting.factors import Density, WeightFactors
 from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.simulate import Simulation
 from skyfacet.state.artifacts import ChunkIndex, ChunkRange
@@ -47,12 +49,35 @@ def memberships() -> dict[str, object]:
             for each, own in zip(samplings, waves, strict=True)
         ],
         "neighbourhoods": [repr(list(neighbourhoods(each, image))) for each in samplings],
-        "density": tuple(DensityUnit(WeightGrid(image, 1), Weighting("uniform"), chunks).cut(0)),
+        "density": tuple(
+            DensityUnit(WeightGrid(image, 1), Weighting("uniform"), chunks).by_shard[0]
+        ),
     }
 
 
 def test_an_old_processor_puts_every_sample_in_the_same_places():
     np.testing.assert_equal(on_old_processor(memberships), memberships())
+
+
+@pytest.mark.parametrize("name", _native.instruction_sets())
+def test_samples_at_the_edges_of_cells_are_summed_and_weighted_alike_by_any_instructions(name):
+    grid, uniform = WeightGrid(ImageGeometry(256, 1e-5), 1), Weighting("uniform")
+    chunk, dice = noise_chunk(0, rows=4000, channels=19), np.random.default_rng(0)
+    _, cells_per_metre = grid.scaled(chunk.sampling)
+    edges = dice.integers(-100, 100, (4000, 3)) / dice.choice(cells_per_metre, (4000, 1))
+    chunk.sampling.uvw[:] = edges * (1 + 2.0**-52 * dice.integers(-2, 3, edges.shape))
+
+    def found():
+        numbered = Density(1.0, lambda _: np.arange(1.0, grid.tile_cells + 1))
+        weights = WeightFactors(uniform, grid, numbered).imaging_weights(chunk)
+        return weights, *DensityUnit(grid, uniform, [chunk]).by_shard[0]
+
+    expected = found()
+    _native.use_instruction_set(name)
+    try:
+        np.testing.assert_equal(found(), expected)
+    finally:
+        _native.use_instruction_set(_native.instruction_sets()[-1])
 
 
 @pytest.mark.parametrize("east", [0.0, 1e-9, -2.5, math.pi, math.tau, 40.0])
