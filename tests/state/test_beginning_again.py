@@ -17,6 +17,7 @@ from skyfacet.state.runs import Runs, catalog_changes_for
 from skyfacet.state.runs.commits import DeposedError, FencedRun
 from skyfacet.state.upkeep.deletion import Deletion
 from skyfacet.store import write
+from skyfacet.upgrades.migration import upgraded
 from skyfacet.workflows import complete_step
 from tests.support.planning import plan_once
 from tests.support.plans import new_epoch
@@ -186,16 +187,19 @@ def test_a_plain_invert_mixes_no_two_builds_weights_or_gains(old, rules, inputs,
     plain = old.runs.get(old.service.client.invert("obs", SIMULATION.image).id)
     provenance = replace(plain.provenance, inputs=inputs)
     assert not plain.must_begin_again
-    assert replace(plain, rules=rules, provenance=provenance).must_begin_again == begins_again
+    assert (
+        upgraded(replace(plain, rules=rules, provenance=provenance)).must_begin_again
+        == begins_again
+    )
 
 
 def test_an_invert_of_format_4_begins_again_if_it_has_a_model_or_is_turned(old):
     plain = replace(old.runs.get(old.service.client.invert("obs", SIMULATION.image).id), rules="")
     subtracting = replace(plain.provenance, settings=plain.provenance.settings | {"subtract": "a"})
     turned = replace(plain.observation, turnings={"obs": Turning("obs.U", (0.0, 0.0))})
-    assert replace(plain, provenance=subtracting).must_begin_again
-    assert replace(plain, provenance=subtracting, progress=0.5).must_begin_again
-    assert replace(plain, observation=turned).must_begin_again
+    assert upgraded(replace(plain, provenance=subtracting)).must_begin_again
+    assert upgraded(replace(plain, provenance=subtracting, progress=0.5)).must_begin_again
+    assert upgraded(replace(plain, observation=turned)).must_begin_again
 
 
 def test_so_does_one_whose_weights_or_shifts_were_rounded_to_single_precision(old):
@@ -209,4 +213,4 @@ def test_so_does_one_whose_weights_or_shifts_were_rounded_to_single_precision(ol
     ]:
         run = old.runs.get(old.service.client.invert("obs", SIMULATION.image, **asked).id)
         assert not run.must_begin_again
-        assert replace(run, rules="").must_begin_again == begins_again
+        assert upgraded(replace(run, rules="")).must_begin_again == begins_again

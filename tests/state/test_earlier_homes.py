@@ -66,13 +66,24 @@ def format_4(tmp_path_factory):
         yield found
 
 
-@pytest.fixture(params=["format_2", "format_3", "format_4"])
+@pytest.fixture(scope="module")
+def format_5(tmp_path_factory):
+    with opened(tmp_path_factory.mktemp("earlier"), "513317c5") as found:
+        yield found
+
+
+@pytest.fixture(params=["format_2", "format_3", "format_4", "format_5"])
 def earlier(request):
     return request.getfixturevalue(request.param)
 
 
-@pytest.fixture(params=["format_3", "format_4"])
+@pytest.fixture(params=["format_3", "format_4", "format_5"])
 def recent(request):
+    return request.getfixturevalue(request.param)
+
+
+@pytest.fixture(params=["format_4", "format_5"])
+def with_every_kind(request):
     return request.getfixturevalue(request.param)
 
 
@@ -111,9 +122,12 @@ def test_observations_give_the_same_image(earlier, source):
 
 
 @pytest.mark.parametrize(("run", "goes_on"), [("paused-invert", True), ("paused-residual", False)])
-def test_a_paused_pass_goes_on_from_its_checkpoints_unless_it_has_a_model(earlier, run, goes_on):
+def test_a_paused_pass_goes_on_from_its_checkpoints_unless_it_has_a_model(
+    earlier, request, run, goes_on
+):
     client = earlier[1]
     before = client.status(run)
+    goes_on &= request.node.callspec.params["earlier"] != "format_5"  # which records its rules
     assert 0 < (before.progress if goes_on else before.lost_progress) < 1
     assert client.submit(run, NewInvert(**before.provenance.settings)).paused
     client.resume(run)
@@ -174,8 +188,8 @@ def test_a_complete_self_calibration_still_gives_its_gains_and_its_model(recent)
         shell.run(f"export {made['runs'][name]} --gains {name}.h5")
 
 
-def test_complete_cubes_spectra_and_mosaics_are_verified_and_exported(format_4):
-    shell, _, made = format_4
+def test_complete_cubes_spectra_and_mosaics_are_verified_and_exported(with_every_kind):
+    shell, _, made = with_every_kind
     for name in ("cube", "dynspec", "mosaic"):
         shell.run(f"verify {made['runs'][name]}")
         shell.run(f"export {made['runs'][name]} -o again-{name}.fits")
@@ -183,8 +197,9 @@ def test_complete_cubes_spectra_and_mosaics_are_verified_and_exported(format_4):
     assert difference(shell, "again-mosaic.fits", "mosaic.fits") == 0
 
 
-def test_every_kind_of_run_under_way_completes_as_a_new_one_would_despite_a_fault(tmp_path):
-    shell, home = unpack(tmp_path, "61a1122a"), tmp_path / "home"
+@pytest.mark.parametrize("commit", ["61a1122a", "513317c5"])
+def test_every_kind_of_run_under_way_completes_as_a_new_one_would_despite_a_fault(tmp_path, commit):
+    shell, home = unpack(tmp_path, commit), tmp_path / "home"
     made, tiny = json.loads((tmp_path / "made.json").read_text()), Simulation("demo", 1, **TINY)
     with local_cluster(home, nodes=2, cores_per_node=1) as cluster, Client(home=home) as client:
         old_parts = {each for each in home.glob("store/runs/paused-cube/*/**/*") if each.is_file()}
@@ -237,7 +252,7 @@ def assert_is_as_if_new(shell: Shell, client: Client, run) -> None:
             assert difference(shell, *(f"{name}/{file}" for name in both)) < 2e-6
 
 
-@pytest.mark.parametrize("commit", ["30df955", "111f88ec", "61a1122a"])
+@pytest.mark.parametrize("commit", ["30df955", "111f88ec", "61a1122a", "513317c5"])
 def test_a_scrub_and_a_backup_change_neither_the_catalog_nor_the_store(tmp_path, commit):
     shell, home = unpack(tmp_path, commit), tmp_path / "home"
     catalog, store = open_catalog(url := f"sqlite://{home}/catalog.sqlite"), home / "store"

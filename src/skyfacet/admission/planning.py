@@ -15,7 +15,6 @@ from pydantic import ValidationError
 
 from skyfacet.admission.clusters import Cluster, accepting_cluster, present_cluster
 from skyfacet.admission.context import AdmissionContext, AdmissionLimits
-from skyfacet.admission.earlier_predicts import is_sound
 from skyfacet.admission.spares import SpareOrder
 from skyfacet.admission.submission import (
     batch_submission,
@@ -47,6 +46,7 @@ from skyfacet.state.records import Run, decode
 from skyfacet.state.runs import Refusal, Submission, abandonment
 from skyfacet.state.space.quotas import Usage, receipt_bytes
 from skyfacet.store import Ref, read, write
+from skyfacet.upgrades.earlier_predicts import is_sound
 from skyfacet.upgrades.stored_requests import request_of
 from skyfacet.workflows import register_workflow, workflow_of
 from skyfacet.workflows.base import RunDocuments

@@ -465,15 +465,10 @@ class Run:
         """Whether it has yet to end, and gives up its objects or follows another version's rules.
 
         A predict, a regrouping and the batches of an ingest have one right answer, so they go on.
-        So does a plain invert of format 4 or before, unless it `changes_samples`, since those
-        rounded what they changed. A predict of format 4 is planned again if it has saved
-        nothing, since models and their kernels are now checked better.
         """
-        if self.kind == "invert" and not (self.cleans or self.is_made_in_parts):
-            is_in_batches = self.awaits_ingest or self.has_batches
-            has_rules = not is_in_batches and (bool(self.rules) or self.changes_samples)
-        else:
-            has_rules = self.kind not in ("predict", "regroup")
+        is_plain = self.kind == "invert" and not (self.cleans or self.is_made_in_parts)
+        is_in_batches = is_plain and (self.awaits_ingest or self.has_batches)
+        has_rules = not is_in_batches and self.kind not in ("predict", "regroup")
         is_unchecked = self.is_unchecked and self.format == 4 and not self.progress
         is_outdated = (
             self.lacks_objects
@@ -482,15 +477,6 @@ class Run:
             or (has_rules and self.rules != own_rules())
         )
         return self.state in ("queued", "running") and is_outdated
-
-    @property
-    def changes_samples(self) -> bool:
-        """Whether an invert has gains, a model, --parang, another centre or imaging weights."""
-        asked, data = self.provenance.settings, self.observation
-        weighting = asked.get("weighting", {})
-        is_weighted = weighting.get("taper") or weighting.get("scheme", "natural") != "natural"
-        is_corrected = "gains" in self.provenance.inputs or asked.get("subtract")
-        return bool(is_weighted or is_corrected or data.turnings or data.selection.centre)
 
     @property
     def is_unchecked(self) -> bool:

@@ -1,4 +1,4 @@
-"""How what formats 2 to 4 stored is read as the present format.
+"""How what formats 2 to 5 stored is read as the present format.
 
 Nothing that has finished is rewritten, so an upgrade cannot harm it, takes no time, and works as
 well on a backup that is restored later. Each function here is given what any of these formats
@@ -20,11 +20,34 @@ from skyfacet.errors import MissingObjectError
 from skyfacet.science.calibration import Flag, GainSolveSetup
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.chunks.sources import whole_source
+from skyfacet.state.cluster.rules import own_rules
 from skyfacet.state.records import THIN_DIRTY, Agenda, Forecast, Run, Step, encode
 from skyfacet.store import Store
 
 
-def with_request_renamed(run: Run) -> Run:
+def upgraded(run: Run) -> Run:
+    """Return the record of a run of any format as this version would have written it."""
+    return _with_rules_named(_with_request_renamed(run))
+
+
+def _with_rules_named(run: Run) -> Run:
+    """Let a plain invert of format 4 or before, which named no rules, go on under the present ones.
+
+    One with gains, a model, --parang, another centre or imaging weights begins again, since those
+    formats rounded what they changed.
+    """
+    if run.rules or run.kind != "invert" or run.cleans or run.is_made_in_parts:
+        return run
+    asked, data = run.provenance.settings, run.observation
+    weighting = asked.get("weighting", {})
+    is_weighted = weighting.get("taper") or weighting.get("scheme", "natural") != "natural"
+    is_corrected = "gains" in run.provenance.inputs or asked.get("subtract")
+    if is_weighted or is_corrected or data.turnings or data.selection.centre:
+        return run
+    return replace(run, rules=own_rules())
+
+
+def _with_request_renamed(run: Run) -> Run:
     """Before format 4, a clean that was given `subtract` went on from that model."""
     settings = run.provenance.settings
     if run.format >= 4 or not (settings.get("cleaning") and settings.get("subtract")):

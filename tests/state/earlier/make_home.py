@@ -1,7 +1,7 @@
 """Write the home and the files that `test_earlier_homes.py` opens, with the code that is installed.
 
-`61a1122a.tar.xz` was made by running this file in a checkout of that commit, and the others by
-shorter versions of it. Keep them as they are, and add another archive when the format changes.
+Each archive was made by running this file, as it then was, in a checkout of the archive's commit.
+Keep them as they are, and add another when a format is released.
 """
 
 import json

@@ -89,7 +89,7 @@ class RunRecords:
 
     def decode(self, record: bytes, steps: Mapping[str, Entry] | None = None) -> Run:
         """Decode a run's record, and add its earlier steps from the catalog or from `steps`."""
-        run = migration.with_request_renamed(decode_run(record))
+        run = migration.upgraded(decode_run(record))
         agenda, count = run.agenda, run.agenda.abandoned.count
         if numbers := range(agenda.step_number - bool(run.step.manifest)):
             read = self._earlier_steps if steps is None else partial(_decode_steps, steps)
