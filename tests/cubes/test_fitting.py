@@ -109,14 +109,10 @@ def test_a_line_that_peaks_in_the_last_plane_is_seldom_lost(count, order, height
     assert (left[line.argmax()] < height / 2).mean() < 0.2  # or 0.3 to 0.7
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/fit-order-dims-a-line-at-the-bands-end.md",
-)
-@pytest.mark.parametrize(("count", "order"), [(16, 3), (32, 5)])
-def test_a_line_that_touches_the_bands_end_keeps_its_flux(count, order):
-    line, left = fitted_gaussians(count, order, 0.1)
+@pytest.mark.parametrize(("count", "order", "height"), [(16, 2, 10), (16, 3, 100), (32, 5, 100)])
+@pytest.mark.parametrize("place", [0.1, 0.9])
+def test_a_line_that_touches_the_bands_end_keeps_its_flux(count, order, height, place):
+    line, left = fitted_gaussians(count, order, place, height, side=24)
     assert left[line > 5].mean() == pytest.approx(line[line > 5].mean(), rel=0.04)
 
 

@@ -11,6 +11,7 @@ is least trimmed squares (Rousseeuw 1984, JASA 79, 871), over the shapes that li
 
 Without the bins at an end of the band, or many in a row, a polynomial swings there, and its own
 noise passes for a line. So such bins go back into the fit, unless they stand clear of that too.
+Any wing of a line that they hold is first taken from them: see `end_lines`.
 """
 
 from collections.abc import Iterator
@@ -19,6 +20,8 @@ from itertools import combinations
 import numpy as np
 import scipy
 from numpy.typing import NDArray
+
+from skyfacet.science.end_lines import lines_at_start
 
 Floats = NDArray[np.float64]
 
@@ -59,18 +62,25 @@ def fit_continuum(bins: NDArray[np.floating], basis: Floats, counts: Floats) -> 
     basis, out = roots[:, None] * basis, np.empty((len(pixels), basis.shape[1]))
     batches = [slice(e, e + _PIXELS_AT_ONCE) for e in range(0, len(pixels), _PIXELS_AT_ONCE)]
     lines, clear = np.zeros((2, *pixels.shape), bool)
-    sigmas = np.zeros(len(pixels))
+    sigmas = typical = np.zeros(len(pixels))
     if len(basis) >= 2 * basis.shape[1] + 2:  # enough to tell a line from the rest
         for own in batches:
             lines[own], clear[own], sigmas[own] = _lines_and_noise(roots * pixels[own], basis)
     if bins.ndim == 3:
         image = clear.reshape(*bins.shape[1:], -1)
         scipy.ndimage.maximum_filter(image, 2 * REACH + 1, output=image, axes=(0, 1))
-        sigmas = np.maximum(sigmas, _typical_nearby(sigmas.reshape(bins.shape[1:])).ravel())
+        typical = _typical_nearby(sigmas.reshape(bins.shape[1:])).ravel()
     for own in batches:
         wider = lines[own] | clear[own]
         left_out = np.where(wider.mean(axis=1, keepdims=True) < 0.5, wider, lines[own])
-        out[own] = _steady_fit(roots * pixels[own], basis, left_out, sigmas[own])
+        spectra, noise = roots * pixels[own], typical[own]
+        weights = _steady_weights(spectra, basis, left_out, np.maximum(sigmas[own], noise))
+        for way in slice(None), slice(None, None, -1):  # from either end
+            near = np.flatnonzero(left_out[:, way][:, :2].any(axis=1) & (noise > 0))
+            misses = spectra[near] - _fit(spectra[near], basis, weights[near])[0] @ basis.T
+            given = misses[:, way], basis[way], weights[near, way], noise[near]
+            spectra[near, way] -= lines_at_start(*given)
+        out[own] = _fit(spectra, basis, weights)[0]
     return out.T.reshape(-1, *bins.shape[1:])
 
 
@@ -82,10 +92,10 @@ def _typical_nearby(sigmas: Floats) -> Floats:
     return np.exp(logs / np.where(is_known, shares, np.inf)) * is_known
 
 
-def _steady_fit(
+def _steady_weights(
     spectra: Floats, basis: Floats, left_out: NDArray[np.bool_], sigmas: Floats
 ) -> Floats:
-    """Fit without some bins, but take back any where the fit is loose and no line is clear.
+    """Weigh some bins out, but take back any where the fit is loose and no line is clear.
 
     They go back one at a time, as each may show that the next holds a line. A loose fit is about as
     close to any of them, so the first is that which leaves the least to be explained by lines:
@@ -114,7 +124,7 @@ def _steady_fit(
         unexplained[is_doubted] = own_misfit + lines
         active = active[has_doubts := is_doubted.any(axis=1)]
         weights[active, unexplained[has_doubts].argmin(axis=1)] = 1
-    return _fit(spectra, basis, weights)[0].astype(float)
+    return weights
 
 
 def _cost_of_lines(misses: Floats, sigmas: Floats, left_out: NDArray[np.bool_]) -> Floats:
