@@ -9,11 +9,12 @@ from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
+from scipy.signal import detrend
 
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.contents import Contents
 from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
-from skyfacet.science.calibration.selfcal import Strategy
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy
 from tests.support.inline_runs import Finished
 from tests.support.random_skies import NOISE, Case, Source
 
@@ -143,8 +144,7 @@ class ChangingCase(Case):
     def observe(self) -> tuple[Pointing, Contents, Chunk]:
         pointing, contents, whole = super().observe()
         sampling, dice = whole.sampling, np.random.default_rng([self.seed, 3])
-        turns = np.arange(self.channels) / 30 + dice.random((self.antennas, 1))
-        bandpass = 1 + self.ripple * np.exp(2j * np.pi * turns)
+        bandpass = self._bandpass(dice)
         shared = np.exp(2 * self.drift * dice.normal(size=self.dumps))
         noise = self._noise if self.ripple or self.drift else 0
         first, second = sampling.antennas.T
@@ -193,6 +193,27 @@ class ChangingCase(Case):
         powers = weights * np.abs(wave) ** 2
         swing = shares - np.average(np.broadcast_to(shares, wave.shape), weights=powers)
         return float(np.sum(weights * seen * swing) / np.sum(powers * swing**2))
+
+    def share_kept_by_true_gains(self) -> float:
+        """Return `share_kept` after only cleaning, of the same data without their errors."""
+        flawless = replace(self, degrees=0, amplitude=0, ripple=0, drift=0)
+        return flawless.share_kept(flawless.service.clean(**self.request, cleaning=FINAL_CLEANING))
+
+    def share_of_ripple(self) -> float:
+        """Return what the mean of the antennas' ripples adds to a line's `share_kept`, if it stays.
+
+        The model takes the ripple's slope.
+        """
+        assert self.change
+        bandpass = self._bandpass(np.random.default_rng([self.seed, 3]))
+        shared = detrend(2 * np.log(np.abs(bandpass)).mean(axis=0))
+        swing = self.change.shares - np.mean(self.change.shares)
+        return float(shared @ swing / (swing @ swing))
+
+    def _bandpass(self, dice: np.random.Generator) -> np.ndarray:
+        """Draw the [antenna, channel] gains that never change."""
+        turns = np.arange(self.channels) / 30 + dice.random((self.antennas, 1))
+        return 1 + self.ripple * np.exp(2j * np.pi * turns)
 
     @cached_property
     def _noise(self) -> np.ndarray:
