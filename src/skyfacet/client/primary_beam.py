@@ -85,6 +85,7 @@ class BeamCorrected:
             terms.reference if terms else None,
             by_sub_band=bool(info.sub_bands),
             noise=noise_in(status.steps[-1].statistics),
+            curve=info.index_curve,
         )
         self._spectra = None
         if info.beam and needs_spectra(info.pointing.stokes, info.sub_bands):

@@ -9,7 +9,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING, Literal, Self
 
 from skyfacet.data.planes import Alignment
 from skyfacet.data.sky import Beam, Pointing
@@ -27,6 +27,9 @@ MAX_SUB_BANDS = 32
 
 MOMENTS = 6
 """How many moments of frequency describe a sub-band's weights, counting their sum as the first."""
+
+IndexCurve = Literal["beam", "parabola"]
+"""How the power laws curve that gave a map of spectral indices. Formats up to 5 have parabolas."""
 
 _TERMS_FOR_STEPS = 4  # more would swing between them
 _WIDEST_PIECE = 1.25  # the ratio of its edges, so that its moments serve for any smooth function

@@ -453,14 +453,14 @@ def seen_size(facet: Facet, pixels: Pixels) -> tuple[float, float]:
     return peak_and_squares(pixels[y, x])
 
 
-def fitted_beam(psf: StoredImage, store: Store) -> Beam | None:
-    """Fit an elliptical Gaussian to the main lobe of a stored PSF."""
+def fitted_beam(psf: StoredImage, store: Store, only_peak: bool = False) -> Beam | None:
+    """Fit an elliptical Gaussian to the main lobe of a stored PSF, or to `only_peak`."""
     # Importing this is slow, and would delay every new coordinator.
     from skyfacet.science.deconvolution.beam import CUT_OUT, fit_beam
 
     size = psf.geometry.size
     middle = slice(max(size - CUT_OUT, 0) // 2, (size + CUT_OUT) // 2)
-    return fit_beam(read_region(store, psf, middle, middle), psf.geometry.pixel)
+    return fit_beam(read_region(store, psf, middle, middle), psf.geometry.pixel, only_peak)
 
 
 def _as_point_source(chunk: Chunk) -> Chunk:

@@ -82,11 +82,14 @@ class Restore(ResidualOperation):
 
     def prepare(self, job: Job, store: Store) -> CleaningInputs:
         materials, psf = super().prepare(job, store), self.psf.image(store)
-        beams = tuple(fitted_beam(psf.plane(plane), store) for plane in materials.joined)
+        planes = [psf.plane(each) for each in materials.joined]
+        beams = tuple(fitted_beam(each, store) for each in planes)
+        peaks = tuple(fitted_beam(each, store, only_peak=True) or materials.beam for each in planes)
+        materials = replace(materials, band_beams=beams, band_peaks=peaks)
         gains = self.gains.read(store).gains if self.gains else None
         outside = _outside_sources(store, gains, job, materials) if gains else ()
         transients = self.residual.read(store).transients
-        return replace(materials, band_beams=beams, outside=tuple(outside), transients=transients)
+        return replace(materials, outside=tuple(outside), transients=transients)
 
     def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
         own, found = super().survey(facet, materials)
@@ -142,10 +145,10 @@ class Restore(ResidualOperation):
 
         def restore(scene: BoxImages) -> tuple[list[Pixels], bytes]:
             pixels, indices = state.restored(scene), None
-            add_wings = partial(state.add_far_wings, scene, materials.beam)
-            add_wings(pixels)
+            add_wings = partial(state.add_far_wings, scene)
+            add_wings(materials.beam, pixels)
             if isinstance(scene, JoinedBoxImages):
-                indices = index_map(scene, pixels, materials.beam, pixel, noise, add_wings)
+                indices = index_map(scene, pixels, materials.band_peaks, pixel, noise, add_wings)
             cores = [x[scene.box.inner].copy() for x in (pixels, indices) if x is not None]
             model = with_points(scene.model, scene.box.whole, points, facet.job.layout.image)
             flat = BoxImages(
@@ -179,6 +182,7 @@ class Restore(ResidualOperation):
             beam=materials.beam,
             sub_bands=tuple(replace(band, beam=beams.get(plane)) for plane, band in bands if beams),
             has_index=bool(beams),
+            index_curve="beam",
         )
         noise = self._noise(gathered.job, gathered.reports)
         statistics = residual_statistics(gathered.job, gathered.reports, noise)

@@ -52,6 +52,7 @@ class CleaningInputs:
     highest_sidelobe: float = 0.0  # of that PSF
     baselines: tuple[tuple[float, ...], ...] = ()  # a sample of their uvw, in a wide field
     band_beams: tuple[Beam | None, ...] = ()  # for restoring each of the `joined`
+    band_peaks: tuple[Beam, ...] = ()  # the Gaussians that curve as their PSFs' peaks do
     outside: tuple[tuple[float, ...], ...] = ()
     """What the gains subtracted: l, m, and Jy in each of the `joined` and the whole band."""
     transients: tuple[SubtractedTransient, ...] = ()  # that the residual lacks

@@ -46,12 +46,12 @@ def _beam_of(squared_widths: NDArray[np.float64]) -> Beam:
 def smoothed(
     pixels: NDArray[np.floating], own: Beam, wanted: Beam, pixel: float
 ) -> NDArray[np.float32]:
-    """Convolve a square [y, x] image in Jy per its `own` beam, to one in Jy per a larger beam.
+    """Convolve a [y, x] image in Jy per its `own` beam, to one in Jy per a larger beam.
 
     A restored point keeps its height, but one that has the PSF's shape gets `smoothed_peak` times
     it. `pixel` is in radians, and the sky beyond the edges is taken as 0.
     """
-    extra, size = (_squared_widths(wanted) - _squared_widths(own)) / pixel**2, len(pixels)
+    extra, size = (_squared_widths(wanted) - _squared_widths(own)) / pixel**2, max(pixels.shape)
     margin = min(math.ceil(_REACH * smoothing_width(own, wanted) / pixel), size)
     side = scipy.fft.next_fast_len(size + margin, real=True)
     east, gain = -np.fft.rfftfreq(side), wanted.major * wanted.minor / (own.major * own.minor)
@@ -59,7 +59,8 @@ def smoothed(
     for row, north in zip(spectrum, np.fft.fftfreq(side), strict=True):  # which spares memory
         form = extra[0, 0] * north**2 + 2 * extra[0, 1] * north * east + extra[1, 1] * east**2
         row *= gain * np.exp(form * (-(np.pi**2) / HALF_POWER))
-    return np.ascontiguousarray(scipy.fft.irfft2(spectrum, (side, side))[:size, :size], np.float32)
+    whole = scipy.fft.irfft2(spectrum, (side, side))
+    return np.ascontiguousarray(whole[: pixels.shape[0], : pixels.shape[1]], np.float32)
 
 
 def smoothing_kernel(own: Beam, wanted: Beam, pixel: float) -> NDArray[np.float64]:

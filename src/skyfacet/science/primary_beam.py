@@ -19,7 +19,7 @@ import scipy
 from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.data.sky import SPEED_OF_LIGHT, Direction, ImageGeometry, Pointing, separation
-from skyfacet.data.spectra import ImagedBand, weight_shares, weighted_bands
+from skyfacet.data.spectra import ImagedBand, IndexCurve, weight_shares, weighted_bands
 from skyfacet.errors import BadInputError
 from skyfacet.science.deconvolution.spectral_index import spectral_indices
 
@@ -198,6 +198,7 @@ class BeamCorrection:
         reference: float,
         bands: Sequence[int] | None = None,
         noise: float = 0.0,
+        curve: IndexCurve = "beam",
     ) -> None:
         """
         Args:
@@ -210,8 +211,9 @@ class BeamCorrection:
             reference: The frequency in Hz at which spectral indices are given.
             bands: [point], the sub-band that each stands for. By default each is one by itself.
             noise: That with which the image's spectral indices were fitted, in Jy/beam.
+            curve: Likewise.
         """
-        self._noise = noise
+        self._noise, self._curve = noise, curve
         self._frequencies, self._shares, self._reference = frequencies, shares, reference
         numbers = np.arange(len(shares)) if bands is None else np.asarray(bands)
         self._in_bands = (np.unique(numbers)[:, None] == numbers) * shares  # [band, point]
@@ -247,6 +249,7 @@ class BeamCorrection:
         reference: float | None,
         by_sub_band: bool,
         noise: float,
+        curve: IndexCurve,
     ) -> "BeamCorrection":
         """Return the correction of a stored image, whose weights are spread over these `bands`.
 
@@ -265,6 +268,7 @@ class BeamCorrection:
             reference or where.frequency,
             np.repeat(range(len(bands)), counts).tolist() if by_sub_band else [0] * sum(counts),
             noise,
+            curve,
         )
 
     def of_region(
@@ -368,7 +372,7 @@ class BeamCorrection:
             tried = true.clip(*_INDEX_RANGE)
             apparent = means @ (powers * (self._frequencies[:, None] / self._reference) ** tried)
             noise = faintness * (shares @ apparent)
-            arguments = means @ self._frequencies, shares, self._reference, noise
+            arguments = means @ self._frequencies, shares, self._reference, noise, self._curve
             true = tried + seen - spectral_indices(apparent, *arguments)
         return true
 

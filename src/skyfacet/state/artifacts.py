@@ -16,7 +16,7 @@ from skyfacet.data.amplitudes import PredictedSums
 from skyfacet.data.chunks import Tally
 from skyfacet.data.listed import ListDrawing, ListedSource
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
-from skyfacet.data.spectra import ImagedBand, TaylorTerms
+from skyfacet.data.spectra import ImagedBand, IndexCurve, TaylorTerms
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
 from skyfacet.science.calibration.gains.directions import (
     Chain,
@@ -50,6 +50,7 @@ class StoredImage:
     sub_bands: tuple[ImagedBand, ...] = ()
     terms: TaylorTerms | None = None
     has_index: bool = False  # the last plane is the spectral index, and NaN where there is none
+    index_curve: IndexCurve = "parabola"  # with which those were fitted
     band_weights: tuple[ImagedBand, ...] = ()
     """If it has no sub-bands, how its imaging weights are spread over the pieces of its band."""
     max_uv: float | None = None  # wavelengths, if it is a list that is wrong on longer baselines

@@ -285,6 +285,7 @@ class MakeTiles(_MosaicTasks):
                 own.reference,
                 by_sub_band=bool(image.sub_bands),
                 noise=own.noise,
+                curve=image.index_curve,
             )
 
         return planes, corrections

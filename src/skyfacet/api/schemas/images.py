@@ -7,7 +7,7 @@ from pydantic import Field
 from skyfacet.api.schemas.bodies import Checksum, RequestBody, ResponseBody
 from skyfacet.data.listed import MAX_SUMMED, ListDrawing, ListedSource
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
-from skyfacet.data.spectra import ImagedBand, TaylorTerms
+from skyfacet.data.spectra import ImagedBand, IndexCurve, TaylorTerms
 
 LARGEST_TILE = 2048
 """The most pixels along the side of an uploaded model's tile."""
@@ -61,6 +61,9 @@ class ImageInfo(ResponseBody):
     )
     has_index: bool = Field(
         default=False, description="Whether a map of spectral indices follows the sub-bands."
+    )
+    index_curve: IndexCurve = Field(
+        default="parabola", description="How the power laws curve that were fitted for that map."
     )
     band_weights: list[ImagedBand] = Field(
         default=[], description="If it has no sub-bands, how its weights are spread in frequency."

@@ -17,10 +17,11 @@ WIDTHS = 4
 _NARROWEST = 0.1  # pixels: any narrower Gaussian has the same samples
 
 
-def fit_beam(psf: NDArray[np.floating], pixel: float) -> Beam:
+def fit_beam(psf: NDArray[np.floating], pixel: float, only_peak: bool = False) -> Beam:
     """Fit a Gaussian beam by least squares to a square PSF [y, x], with `pixel` in radians.
 
-    The peak is held at 1 on the middle pixel.
+    The peak is held at 1 on the middle pixel. With `only_peak`, the Gaussian follows only that
+    pixel's neighbours, and so responds as the PSF does to a source that is barely resolved.
 
     The Gaussian is exp(-4 ln 2 ((a / major)^2 + (b / minor)^2)), for a along the major axis.
     """
@@ -29,7 +30,7 @@ def fit_beam(psf: NDArray[np.floating], pixel: float) -> Beam:
     island = islands == islands[middle, middle]
     lobe = np.argwhere(island) - middle
     peaks = np.count_nonzero(island & (psf == ndimage.maximum_filter(psf, 3)))
-    if peaks > 1 or np.abs(lobe).max() >= middle - 1:
+    if only_peak or peaks > 1 or np.abs(lobe).max() >= middle - 1:
         # With few baselines, sidelobes or a pedestal stay above half power, and hide the lobe's
         # edge. The curvature of the peak above the pedestal still shows the resolution.
         pedestal = float(np.clip(np.median(psf), 0, 0.999))

@@ -1,7 +1,8 @@
 """Making the restored image and a list of sources, from a model and its residual."""
 
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import compress
 
 import numpy as np
 import scipy
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data import linear
 from skyfacet.data.sky import HALF_POWER, Beam, ImageGeometry
+from skyfacet.science.common_beam import common_beam, smoothed
 from skyfacet.science.deconvolution.deblending import (
     FAINTEST_SOURCE,
     SourcePixels,
@@ -31,6 +33,7 @@ from skyfacet.science.noise_map import CELL_BEAMS, local_noise
 
 _REACH = 3  # widths of the beam, where it is 1e-11
 _FITS_AT_ONCE = 8192  # pixels
+_ODD_BEAM = 1.5  # times what its frequency suggests: a sub-band so flagged must not blur the rest
 _POINT_EXCESS = 0.3  # of a flux over its peak, below which a source is nearly a point
 _UNALIASED_BEAM = 3.2  # pixels: a wider beam restores a point between pixels without ringing
 _RINGING_POINT = 500.0  # sigmas: the ripples of a fainter point are below the noise
@@ -202,30 +205,45 @@ def restore_sub_band(scene: JoinedBoxImages, band: int, beam: Beam, pixel: float
 def index_map(
     scene: JoinedBoxImages,
     restored: Pixels,
-    beam: Beam,
+    peaks: Sequence[Beam],
     pixel: float,
     noise: float,
-    add_wings: Callable[[Pixels, int], None] = lambda *_: None,
+    add_wings: Callable[[Beam, Pixels, int], None],
 ) -> Pixels:
     """Return a box's spectral indices at the model's reference frequency, or NaN where too faint.
 
-    They are fitted to the sub-bands as restored with one beam, that of the whole band.
-    `add_wings` does for an image and the number of its sub-band what `add_far_wings` does.
+    The sub-bands are first given one resolution, their residuals too. Cleaning makes a point a
+    little too wide, and then gives it too flat a spectrum, since higher frequencies resolve more of
+    it. Only residuals of one resolution undo that. See journal/bugs/spectral-indices-too-flat.md.
+
+    Args:
+        scene: The box.
+        restored: [y, x], its image of the whole band, in Jy/beam.
+        peaks: The Gaussian that curves as each sub-band's PSF does at its peak.
+        pixel: In radians.
+        noise: Of `restored`, in Jy/beam.
+        add_wings: Does for a beam, an image and its sub-band's number what `add_far_wings` does.
     """
     spectra, bright = scene.spectra, np.abs(restored) > FAINTEST_INDEX * noise
     out = np.full(restored.shape, np.nan, np.float32)
-    if len(spectra.bands) > 1 and bright.any():
-        kernel = beam_pixels(beam, pixel)
-        terms = [_add_convolved(np.zeros_like(each), each, kernel)[bright] for each in scene.terms]
-        brightness = scene.residuals[:, bright] + spectra.in_bands @ terms
-        for band, own in enumerate(brightness):
-            add_wings(wings := np.zeros(restored.shape, np.float32), band)
-            own += wings[bright]
-        frequencies = np.array([band.frequency for band in spectra.bands])
-        reference = spectra.terms.reference
-        blocks = np.array_split(brightness, math.ceil(bright.sum() / _FITS_AT_ONCE), axis=1)
-        fit = frequencies, spectra.shares, reference, noise
-        out[bright] = np.concatenate([spectral_indices(block, *fit) for block in blocks])
+    if len(spectra.bands) < 2 or not bright.any():
+        return out
+    frequencies = np.array([band.frequency for band in spectra.bands])
+    widths = frequencies * [each.major for each in peaks]
+    is_usual = widths <= _ODD_BEAM * np.median(widths)
+    beam = common_beam(compress(peaks, is_usual))
+    kernel = beam_pixels(beam, pixel)
+    terms = [_add_convolved(np.zeros_like(each), each, kernel)[bright] for each in scene.terms]
+    brightness = spectra.in_bands @ terms
+    for band, (residual, own) in enumerate(zip(scene.residuals, peaks, strict=True)):
+        rest = smoothed(residual, own, beam, pixel) if is_usual[band] else residual.copy()
+        add_wings(beam, rest, band)
+        brightness[band] += rest[bright]
+    # The primary beam's correction repeats this fit, with the restored pixel's signal to noise.
+    noises = noise * (spectra.shares @ brightness) / restored[bright]
+    count, fit = math.ceil(len(noises) / _FITS_AT_ONCE), (spectra.shares, spectra.terms.reference)
+    blocks = zip(np.array_split(brightness, count, 1), np.array_split(noises, count), strict=True)
+    out[bright] = np.concatenate([spectral_indices(own, frequencies, *fit, e) for own, e in blocks])
     return out
 
 
