@@ -3,7 +3,11 @@
 import numpy as np
 import pytest
 
-from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.sky import Beam, ImageGeometry
+from skyfacet.data.spectra import ImagedBand, TaylorTerms
+from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages
+from skyfacet.science.deconvolution.minor_cycles import CleaningBox
+from skyfacet.science.deconvolution.restoring import index_map
 from skyfacet.science.deconvolution.spectral_index import spectral_indices
 from skyfacet.science.primary_beam import AiryBeam, BeamCorrection
 from skyfacet.science.weighting import Weighting
@@ -16,6 +20,20 @@ def test_cleaning_does_not_flatten_the_spectra_of_points():
     field = {"size": 256, "field": 0.9, "sources": 200, "channels": 8, "reach": 0.8}
     errors, sigmas, _ = index_errors(1, Weighting("briggs", 0), **field)
     assert np.count_nonzero(sigmas > 30) > 40 and abs(errors[sigmas > 30].mean()) < 0.04
+
+
+def test_a_sub_band_with_only_short_baselines_does_not_blur_the_others():
+    bands = [ImagedBand.even(each, 5e7) for each in HERTZ]
+    spectra, terms = BandModel(TaylorTerms(1e9, 2), bands, 2), np.zeros((2, 64, 64), np.float32)
+    terms[:, 32, 26], terms[:, 32, 38] = (1, -1), (1, 0)
+    residuals, model = np.zeros((8, 64, 64), np.float32), terms[0]
+    box = CleaningBox.around((slice(0, 64), slice(0, 64)), 64)
+    scene = JoinedBoxImages(box, residuals[0], model, None, 3, residuals, terms, spectra)
+    widths = 3e9 / HERTZ * [1, 1, 1, 10, 1, 1, 1, 1]
+
+    found = index_map(scene, model, [Beam(e, e, 0) for e in widths], 1, 1e-4, lambda *_: None)
+
+    assert found[32, [26, 38]] == pytest.approx([-1, 0], abs=0.03)
 
 
 @pytest.mark.parametrize("sigmas", [50, 1000])
