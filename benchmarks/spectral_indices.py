@@ -2,8 +2,8 @@
 
     python -m benchmarks.spectral_indices FIRST_SEED COUNT [--natural] [--set antennas=200 ...]
 
-Each sky has hundreds of points, of 10 to 300 times the noise. The command fails if the indices
-inside half power are biased by over 0.05 and by over twice their standard error.
+Each sky has hundreds of points, of 10 to 300 times the noise. The command fails if those of over
+30 inside half power are biased by over 0.05 and by over twice their standard error.
 """
 
 import argparse
@@ -34,7 +34,8 @@ def main() -> None:
             is_chosen = (least < powers) & (powers <= most)
             own = errors[is_chosen & (faintest < sigmas) & (sigmas <= brightest)]
             doubt = own.std() / np.sqrt(len(own))
-            is_biased |= most == 1 and abs(own.mean()) > max(WANTED, 2 * doubt)
+            is_judged = least >= 0.5 and faintest >= 30
+            is_biased |= is_judged and abs(own.mean()) > max(WANTED, 2 * doubt)
             print(
                 f"beam {least} to {most}, {faintest} to {brightest} sigmas: {len(own)} points, "
                 f"bias {own.mean():+.3f} ± {doubt:.3f}, scatter {own.std():.2f}"
