@@ -226,7 +226,7 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
         earlier = rounds[-3:][0].statistics["rms"]
         if before.statistics["rms"] < SHALLOW_GAIN * earlier:
             return False  # one round has overshot, and the gains would be judged as it left them
-    if not is_shallow and imager.was_gaining(attempt, rounds[:-1]):
+    if not is_shallow and imager.was_gaining(attempt, attempt.rounds[:-1]):
         return False
     return len(rounds) > 1 and _has_little_to_gain(attempt, rounds, is_shallow)
 

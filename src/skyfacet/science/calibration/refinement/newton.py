@@ -12,6 +12,7 @@ from skyfacet.science.calibration.gains.chain import (
     Floats,
 )
 from skyfacet.science.calibration.solving import antenna_sums as columns
+from skyfacet.science.calibration.solving.overlaps import overshoot
 from skyfacet.science.calibration.solving.shrinkage import times
 
 _RIDGE = 1e-5  # keeps a fit to one or two channels solvable
@@ -38,6 +39,24 @@ class Step(NamedTuple):
     scale: float  # of the data over the model, which has been divided out
     sensitivities: Floats  # [interval, antenna], power over each one's own noise, which may be more
     signals: Floats  # likewise, the chi squared of the data's mean along the model
+
+
+def steps_of_parts(sums: Floats, trusted: NDArray[np.bool_]) -> tuple[list[Step], Step]:
+    """Return steps that the parts of the sky can all take at once, and that of the whole sky.
+
+    Args:
+        sums: [interval, antenna, column].
+        trusted: [interval, antenna], whose old gains are unflagged.
+    """
+    *steps, whole = (newton_step(e, trusted) for e in np.moveaxis(columns.parts_of(sums), 2, 0))
+    if not steps:
+        return [whole], whole
+    alone, scales = np.stack([e.linear for e in steps], 2), np.c_[[e.scale for e in steps]]
+    of_model = alone * scales + (scales - 1) * np.eye(FAST_TERMS)[0]  # as the residuals have them
+    together = alone - overshoot(of_model, columns.overlaps_of(sums)) / scales
+    # A flagged antenna's error is so large that it leaks from part to part.
+    together[~trusted] = whole.linear[~trusted, None]
+    return [each._replace(linear=together[:, :, n]) for n, each in enumerate(steps)], whole
 
 
 def newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> Step:

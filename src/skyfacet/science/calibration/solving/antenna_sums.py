@@ -42,6 +42,7 @@ from skyfacet.science.calibration.residuals.sweep import (
     Swept,
     edges_of,
 )
+from skyfacet.science.calibration.solving import overlaps
 from skyfacet.science.calibration.solving.connections import Marks, marks_of
 from skyfacet.science.calibration.solving.gain_sums import (
     IntervalLocator,
@@ -83,8 +84,21 @@ _BALANCE = 2.0  # a row counts for no more than one with this many times the typ
 
 
 def columns_for(directions: int) -> int:
-    """Count the columns. The parts are the rest of the sky, any directions, and then their sum."""
-    return (1 + directions + bool(directions)) * PART_COLUMNS + SHARED_COLUMNS
+    """Count the columns. The parts are the rest of the sky, any directions, and then their sum.
+
+    The `overlaps` among all but that sum follow them.
+    """
+    parts, overlapping = _counts_of_parts(directions)
+    return parts * PART_COLUMNS + overlapping**2 + SHARED_COLUMNS
+
+
+def _counts_of_parts(directions: int) -> tuple[int, int]:
+    return (2 + directions, 1 + directions) if directions else (1, 0)
+
+
+@lru_cache
+def _parts_in(columns: int) -> tuple[int, int]:
+    return _counts_of_parts(next(n for n in range(columns) if columns_for(n) == columns))
 
 
 def time_blocks(intervals: SolutionIntervals) -> list[range]:
@@ -144,8 +158,14 @@ class _SparseSums:
 
 def parts_of(sums: NDArray) -> NDArray:
     """View [..., column] sums as [..., part of the sky, column of that part]."""
-    count = (sums.shape[-1] - SHARED_COLUMNS) // PART_COLUMNS
-    return sums[..., :-SHARED_COLUMNS].reshape(*sums.shape[:-1], count, PART_COLUMNS)
+    count = _parts_in(sums.shape[-1])[0]
+    return sums[..., : count * PART_COLUMNS].reshape(*sums.shape[:-1], count, PART_COLUMNS)
+
+
+def overlaps_of(sums: NDArray) -> NDArray:
+    """View [..., column] sums as the [..., part, part] matrices of `overlaps`."""
+    parts, count = _parts_in(sums.shape[-1])
+    return sums[..., parts * PART_COLUMNS : -SHARED_COLUMNS].reshape(*sums.shape[:-1], count, count)
 
 
 def has_fan_beam(sums: Floats) -> bool:
@@ -189,6 +209,7 @@ class _OpenRows:
     binned: NDArray[np.float32]  # [row, (real, imaginary), delay bin]
     heard: Floats  # [row], the weight in its first chunk, with that of the outliers
     levels: Floats  # [row, LEVEL_SUMS]
+    overlaps: Singles  # [row, part, part]
 
 
 class _Channels(NamedTuple):
@@ -286,6 +307,10 @@ class UnitAntennaSums:
         assert swept.sums
         parts, totals, by_bin, by_delay, by_channel = swept.sums
         shared = np.column_stack([totals[:, 0], parts[0, :, POWER.start], totals[:, 1]])
+        among = np.zeros((len(shared), 0, 0), np.float32)
+        if self._table.directions:
+            among = overlaps.along_rows(rows.gains, rows.model, scale, self._antennas)
+            among *= totals[:, :1, None]
 
         place = -1 if number is None else number
         earlier = self._open.get(place)
@@ -295,10 +320,12 @@ class UnitAntennaSums:
             self._open[place].parts += parts
             self._open[place].shared += shared
             self._open[place].levels += levels
+            self._open[place].overlaps += among
         else:
             binned = np.zeros((len(shared), 2, DELAY_BINS), np.float32)
             own = rows.gains.good, parts, shared.astype(float), binned
-            self._open[place] = _OpenRows(sampling, *own, _native.total_weights(heard)[0], levels)
+            first = _native.total_weights(heard)[0]
+            self._open[place] = _OpenRows(sampling, *own, first, levels, among)
         by_delay[..., 0] += by_delay[..., 2]
         for run, delay in enumerate(channels.delays):
             self._open[place].binned[..., delay] += by_delay[:, run, :2]
@@ -363,6 +390,7 @@ class UnitAntennaSums:
         factors[~is_sound] = 1  # or a dead antenna's noise would count most where it fits
         parts *= factors[..., None]
         parts[:, 0] *= self._balance(each.shared)[:, None]
+        overlaps_of(sums)[:] = each.overlaps  # a step changes every row, however it is weighted
         parts[..., SCATTER] = parts[..., REAL.start] ** 2 + parts[..., IMAGINARY.start] ** 2
         parts[..., POWER_SQUARES] = parts[..., POWER.start] ** 2
         sums[:, BINNED_REAL], sums[:, BINNED_IMAGINARY] = each.binned.swapaxes(0, 1)
@@ -383,6 +411,7 @@ class UnitAntennaSums:
             totals = adding @ sums
             if side:
                 parts_of(totals)[..., IMAGINARY] *= -1
+                overlaps_of(totals)[:] = overlaps_of(totals).swapaxes(1, 2)
                 totals[:, PLACE] *= -1
                 totals[:, BINNED_IMAGINARY] *= -1
             self._fast.add(solutions, totals)

@@ -1,0 +1,42 @@
+"""Directions that short baselines cannot tell apart. See journal/bugs/crowded-sky-diverges.md."""
+
+import numpy as np
+import pytest
+
+from skyfacet.science.calibration.solving.overlaps import overshoot
+from tests.support.random_skies import Case, Source, has_diverged
+
+
+def asked_and_taken(skies: np.ndarray, errors: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return the steps for one antenna that sees these [part, baseline] skies with these errors."""
+    normal = skies.conj() @ skies.T
+    asked = (normal @ errors / normal.diagonal()).reshape(1, 1, -1, 1)
+    too_much = overshoot(asked, (normal.real + normal.imag)[None, None])
+    return asked.ravel(), (asked - too_much).ravel()
+
+
+def test_parts_that_baselines_tell_apart_keep_their_whole_steps():
+    errors = np.array([0.1, -0.2j, 0.05, 0])
+    asked, taken = asked_and_taken(np.fft.fft(np.eye(16))[:4] * np.c_[[3, 5, 1, 0.2]], errors)
+    assert taken == pytest.approx(errors) and asked == pytest.approx(errors)
+
+
+def test_parts_that_overlap_lower_the_misfit_together():
+    """The antenna lies outside a core, and one source outshines the others."""
+    dice = np.random.default_rng(1)
+    turns = dice.random((9, 1)) + dice.random((9, 90)) * (np.arange(90) < 40)
+    skies = np.exp(2j * np.pi * turns) * np.c_[[2, 10, *[0.5] * 7]]
+    errors = 0.01 / skies[:, -1]
+    asked, taken = asked_and_taken(skies, errors)
+    before, alone, together = (np.linalg.norm((errors - e) @ skies) for e in (0, asked, taken))
+    assert together < before / 2 and alone > 3 * before
+
+
+def test_a_steady_sky_on_an_array_with_a_core_does_not_diverge():
+    cells = np.random.default_rng([0, 9]).permutation(np.indices((4, 4)).reshape(2, -1).T - 1.5)
+    fluxes = 10, *np.geomspace(2, 0.5, 11)
+    sky = tuple(Source(*29 * cell, flux) for cell, flux in zip(cells, fluxes, strict=False))
+    case = Case(0, sky, "compact", 48, 6, 4, degrees=15, amplitude=0.05)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and not has_diverged(run)
+    assert case.noise_over_thermal(run) < 1.5  # and 3.4 if each part takes its whole step
