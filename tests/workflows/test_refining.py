@@ -143,3 +143,11 @@ def test_the_last_cycle_ends_above_the_noise_only_after_two_stalls(thermal, stal
     state = finished(state, rms=1, thermal_noise=thermal)
     rounds = [each for each in state.history.outcomes if each.name.startswith("model-3-")]
     assert len(rounds) == 2 + stalls
+
+
+def test_a_stall_in_its_first_round_does_not_end_the_last_cycle():
+    state = Stepped(workflow())
+    while state.name != "model-3-1":
+        state = end(state, rms=4, thermal_noise=0.5)
+    state = finished(state, rms=1, thermal_noise=0.5)
+    assert sum(each.name.startswith("model-3-") for each in state.history.outcomes) == 3
