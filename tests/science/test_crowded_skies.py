@@ -11,7 +11,8 @@ def asked_and_taken(skies: np.ndarray, errors: np.ndarray) -> tuple[np.ndarray, 
     """Return the steps for one antenna that sees these [part, baseline] skies with these errors."""
     normal = skies.conj() @ skies.T
     asked = (normal @ errors / normal.diagonal()).reshape(1, 1, -1, 1)
-    too_much = overshoot(asked, (normal.real + normal.imag)[None, None])
+    common = np.reshape((normal @ errors).sum() / normal.sum(), (1, 1, 1))
+    too_much = overshoot(asked, common, (normal.real + normal.imag)[None, None])
     return asked.ravel(), (asked - too_much).ravel()
 
 

@@ -40,6 +40,11 @@ class Step(NamedTuple):
     sensitivities: Floats  # [interval, antenna], power over each one's own noise, which may be more
     signals: Floats  # likewise, the chi squared of the data's mean along the model
 
+    @property
+    def of_model(self) -> Complex:
+        """The linear step with the scale in it, as a share of the model."""
+        return self.linear * self.scale + (self.scale - 1) * np.eye(FAST_TERMS)[0]
+
 
 def steps_of_parts(sums: Floats, trusted: NDArray[np.bool_]) -> tuple[list[Step], Step]:
     """Return steps that the parts of the sky can all take at once, and that of the whole sky.
@@ -51,12 +56,13 @@ def steps_of_parts(sums: Floats, trusted: NDArray[np.bool_]) -> tuple[list[Step]
     *steps, whole = (newton_step(e, trusted) for e in np.moveaxis(columns.parts_of(sums), 2, 0))
     if not steps:
         return [whole], whole
-    alone, scales = np.stack([e.linear for e in steps], 2), np.c_[[e.scale for e in steps]]
-    of_model = alone * scales + (scales - 1) * np.eye(FAST_TERMS)[0]  # as the residuals have them
-    together = alone - overshoot(of_model, columns.overlaps_of(sums)) / scales
-    # A flagged antenna's error is so large that it leaks from part to part.
-    together[~trusted] = whole.linear[~trusted, None]
-    return [each._replace(linear=together[:, :, n]) for n, each in enumerate(steps)], whole
+    asked = np.stack([each.of_model for each in steps], axis=2)
+    too_much = overshoot(asked, whole.of_model, columns.overlaps_of(sums))
+    for part, step in enumerate(steps):
+        step.linear[...] -= too_much[:, :, part] / step.scale
+        # A flagged antenna's error is so large that it leaks from part to part.
+        step.linear[~trusted] = whole.linear[~trusted]
+    return steps, whole
 
 
 def newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> Step:

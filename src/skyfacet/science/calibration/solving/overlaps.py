@@ -26,6 +26,8 @@ _SAMPLES_AT_ONCE = 2**11
 _LEAST_REST = 0.01  # of a direction's power: a fainter rest of the sky only follows the directions
 _ENDS = 2  # of a baseline, both of which correct what it shows
 
+Complex = NDArray[np.complex128]
+
 
 def along_rows(gains: RowGains, model: Visibilities, scale: float, antennas: int) -> Singles:
     """Return each row's H for a weight of 1, as [row, part, part].
@@ -54,14 +56,16 @@ def along_rows(gains: RowGains, model: Visibilities, scale: float, antennas: int
     return out
 
 
-def overshoot(steps: NDArray[np.complex128], overlaps: Floats) -> NDArray[np.complex128]:
+def overshoot(steps: Complex, common: Complex, overlaps: Floats) -> Complex:
     """Return how much too long the parts' steps are, if they are all taken at once.
 
     Scaled to a diagonal of 1, H has an eigenvalue for each mixture of the parts, which says how
-    many times over they would correct it. No mixture is lengthened, as that would raise the noise.
+    many times over they would correct it. Where that is over 1, they take the step of the whole
+    sky, and only a share of what it leaves. No mixture is lengthened, which would raise the noise.
 
     Args:
         steps: [interval, antenna, part, term], each found with the other parts held still.
+        common: [interval, antenna, term], found for all the parts as one.
         overlaps: [interval, antenna, part, part], summed from `along_rows`.
     """
     found = np.empty_like(steps)
@@ -71,7 +75,9 @@ def overshoot(steps: NDArray[np.complex128], overlaps: Floats) -> NDArray[np.com
         powers[:, 0] += _LEAST_REST * powers.max(axis=1)
         normal = (packed + mirrored + 1j * (packed - mirrored)) / 2
         counts, mixtures = np.linalg.eigh(normal / np.sqrt(powers[:, :, None] * powers[:, None]))
-        asked = mixtures.conj().swapaxes(1, 2) @ (roots * steps[interval])
-        excess = _ENDS * (counts[..., None] - 1).clip(0)
-        found[interval] = mixtures @ (asked * excess / (1 + excess)) / roots
+        counts, mixing = counts[..., None].clip(1), mixtures.conj().swapaxes(1, 2)
+        asked = mixing @ (roots * steps[interval])
+        shared = mixing @ (roots * common[interval, :, None])
+        taken = shared + (asked - counts * shared) / (1 + _ENDS * (counts - 1))
+        found[interval] = mixtures @ (asked - taken) / roots
     return found * (np.einsum("...dd->...d", overlaps) > 0)[..., None]
