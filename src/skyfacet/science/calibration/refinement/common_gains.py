@@ -19,6 +19,19 @@ _MIN_REST = 0.02  # of a direction's precision: a fainter rest of the sky may be
 _BandMean = tuple[Floats, Floats]  # over the band, and its precision, as [interval, antenna]
 
 
+def with_one_mean(
+    asked: list[Complex], precisions: list[Floats], inside: list[bool]
+) -> list[Complex]:
+    """Give every part the whole model's mean amplitude in each interval.
+
+    A light curve then does not pass for gains of its source's own, which would leave G to fainter
+    parts, whose sums hold that source's sidelobes. The arguments are as for `_common_change`.
+    """
+    whole = _mean_of_model([each.real for each in asked], precisions, inside, 1)
+    pairs = zip(asked, precisions, strict=True)
+    return [own - weighted_mean(own.real, its, 1) + whole for own, its in pairs]
+
+
 def change_of_steady(
     asked: list[Complex],
     precisions: list[Floats],
@@ -29,14 +42,14 @@ def change_of_steady(
     """Find the change of G from the parts of the sky that are not `varying`: see `_common_change`.
 
     If the whole image varies then the gains may be the cause, and every part counts. Each of the
-    `groups` of directions that share their gains is one part.
+    `groups` of directions that share their gains is one part, and one in no group is of the rest.
     """
-    parts = [(asked[0], precisions[0], True)]
-    for group in groups:
-        own = np.array([asked[1 + each] for each in group])
-        its = np.array([precisions[1 + each] for each in group])
+    grouped, parts = [[1 + each for each in group] for group in groups], []
+    rest = [part for part in range(len(asked)) if not any(part in each for each in grouped)]
+    for group in rest, *grouped:
+        own, its = (np.array([values[each] for each in group]) for values in (asked, precisions))
         joint = weighted_mean(own, its, 0) if len(group) > 1 else own
-        parts.append((joint[0], its.sum(axis=0), inside[group[0]]))
+        parts.append((joint[0], its.sum(axis=0), [True, *inside][group[0]]))
     varying = [varying[0], *(varying[1 + first] for first, *_ in groups)]
     steady = [each for each, varies in zip(parts, varying, strict=True) if not varies]
     if any(in_image for _, _, in_image in steady):  # the first of those stands for the rest
@@ -76,8 +89,14 @@ def _common_change(
         pulls += shares * times(its, own - weighted_mean(own, its, free))
     present, combined = total[..., 0, 0] > 0, np.zeros_like(rest)
     combined[present] = times(np.linalg.inv(total[present]), pulls[present])
+    return combined + _mean_of_model(asked, precisions, inside, free) * present[..., None]
+
+
+def _mean_of_model(
+    asked: list[Floats], precisions: list[Floats], inside: list[bool], axes: int | tuple[int, ...]
+) -> Floats:
     model = [np.hstack([*compress(each, [True, *inside])]) for each in (asked, precisions)]
-    return combined + weighted_mean(model[0], model[1], free) * present[..., None]
+    return weighted_mean(model[0], model[1], axes)
 
 
 def _own_variance(own: _BandMean, rest: _BandMean, others: list[_BandMean]) -> float:

@@ -1,36 +1,39 @@
 """The amplitude that all the antennas share, which is the sky's unless the data show otherwise.
 
 A source that brightens asks every antenna for the same change of gain. True gains show in every
-part of the sky alike, so G takes only the change on which the parts agree. What a direction has
+part of the sky alike, so G takes no more than the steadiest has. What a direction has
 beyond that is its light curve. Likewise a line asks every antenna for the same change in a few
 channels, and the bandpass takes none of it. See journal/changing-skies.md.
 """
 
 from collections.abc import Sequence
+from itertools import compress
 
 import numpy as np
 import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.linear import lstsq
-from skyfacet.science.calibration.gains.chain import BandpassBins, Floats
+from skyfacet.science.calibration.gains.chain import FAST_TERMS, BandpassBins, Floats
 from skyfacet.science.calibration.refinement.newton import (
     SIGNIFICANT_SIGMAS,
     Complex,
     chi_squares,
     weighted_mean,
 )
-from skyfacet.science.calibration.solving.shrinkage import shrink
+from skyfacet.science.calibration.solving.shrinkage import shrink, times
 from skyfacet.science.continuum import find_lines, polynomials
 
-_LEAST_VARIANCE = 1e-12  # of a log amplitude: an exact model leaves rounding
-_UNKNOWN = 1e50  # such a variance, if nothing limits it
 _LEAST_REST = 0.01  # of a direction's power, whose points leave some thousandths of it
-_MOST_LEAKED = 0.2  # of the light curve of a source that rules the sky: see `_leak`
+_LEAST_SHOWN = 0.75  # by other parts, which show over 0.85 of a drift and up to 0.7 of a change
+_SHAPES = 3  # a parabola
 _BINS_FOR_A_SHAPE = 8  # in a fit that is to show which of them hold a line
 _MOST_ORDERS = 2
 _WIDEST_WING = 4  # bins
 _NARROW = 5  # bins: a median over so many takes out what a line leaves in single antennas
+
+Vote = tuple[Floats, Floats]
+"""The log amplitudes that one part of the sky asks of G, and their precisions."""
 
 
 def shared_change(amplitudes: Floats, precisions: Floats) -> Floats:
@@ -49,44 +52,59 @@ def light_curve(amplitudes: Floats, precisions: Floats) -> Floats:
     return shrink(shared_change(amplitudes, precisions), _pooled(precisions))
 
 
-def agreed_change(parts: Sequence[Floats], precisions: Sequence[Floats], own: Floats) -> Floats:
-    """Return the `shared_change` that is the gains' own, since the parts of the sky agree on it.
+def without_changes_of_sky(
+    amplitudes: Floats, precisions: Floats, parts: Sequence[Vote], seen: Floats
+) -> Floats:
+    """Return G's log amplitudes, without what they would take of a source's changes.
+
+    Such a change is shared by the antennas, most by those that see little else. A true drift is
+    shared too, but every part of the sky has it alike. So the clearest curve is the gains' if the
+    other parts show it as well. Otherwise it is a source's, and G takes nothing that follows it.
 
     Args:
-        parts: The log amplitudes that would fit the rest of the sky, and then each direction.
-        precisions: Theirs.
-        own: What the antennas' log amplitudes do not share, whose mean by chance is the gains'.
+        amplitudes: [interval, antenna, term], the logarithms that fit the data best.
+        precisions: [interval, antenna, term, term].
+        parts: The same two for the rest of the sky alone, and then for each direction.
+        seen: [antenna], the mean power of the model on each one's baselines, in Jy^2.
     """
-    pooled = np.array([_pooled(each)[:, 0] for each in _without_remnant(precisions)])
-    if not pooled.any():
-        return np.zeros_like(own[:, :1])
-    axes = np.linalg.cholesky(pooled.mean(axis=(0, 1)))
-    axes /= axes[0, 0]  # so the first is the mean over the band, and their noises are independent
-    inverse = np.linalg.inv(axes)
-    curves = np.array([shared_change(*each)[:, 0] for each in zip(parts, precisions, strict=True)])
-    weights = np.einsum("ki,ptij,kj->kpt", inverse, pooled, inverse)
-    chances = np.var(own @ axes, axis=0).mean(axis=0) / max(own.shape[1] - 1, 1)
-    agreed = map(_agreed, np.moveaxis(curves @ axes, 2, 0), weights, chances)
-    change, powers = np.transpose([*agreed]), pooled[..., 0, 0].sum(axis=1)
-    brightest = 1 + powers[1:].argmax()
-    change -= _leak(curves[brightest] @ axes - change, change, powers[brightest] / powers.sum())
-    return (change @ inverse)[:, None]
+    own = amplitudes - shared_change(amplitudes, precisions)
+    if not (parts := _without_remnant(parts)):
+        return own
+    curves = np.array([shared_change(*each) for each in parts])
+    pooled = np.array([_pooled(its) for _, its in parts])
+    clearest = chi_squares(curves, pooled).sum(axis=(1, 2)).argmax()
+    curve, others = curves[clearest], np.arange(len(parts)) != clearest
+    theirs, its = _steadiest(curves[others], pooled[others])
+
+    def dot(first: Floats, second: Floats) -> float:
+        return float(np.sum(first * times(its, second)))
+
+    size = dot(curve, curve)
+    is_shown = dot(theirs, curve) > max(_LEAST_SHOWN * size, SIGNIFICANT_SIGMAS * size**0.5)
+    chance = _variance(own - weighted_mean(own, precisions, 0), precisions) / len(seen)
+    if is_shown or _variance(curve, pooled[clearest]) <= chance:
+        # Each part weights the antennas differently, so their own errors are taken out first.
+        curves = np.array([shared_change(wanted - own, each) for wanted, each in parts])
+        return own + _steadiest(curves, pooled)[0]
+    # The first models keep a little of the source's change, which the others then seem to share.
+    drift = shrink(theirs, its)
+    change = curve - drift
+    drift -= change * dot(change, drift) / (dot(change, change) or 1)
+    return own - _following(own, precisions, change[:, 0, 0], seen) + drift
 
 
-def agreed_level(parts: Sequence[Floats], precisions: Sequence[Floats]) -> Floats:
+def level_of_block(parts: Sequence[Vote]) -> Floats:
     """Return the gains' own [term] mean log amplitude in one of many blocks of intervals.
 
     That is the median of what the parts clearly ask. Fewer than three are joined by 0, which is the
-    mean of all blocks. Of two middle values it is the lesser. The arguments are as above.
+    mean of all blocks. Of two middle values it is the lesser. The `parts` are as above.
     """
     votes = []
-    for own, its in zip(parts, _without_remnant(precisions), strict=True):
-        if not its.any():
-            continue
+    for own, its in _without_remnant(parts):
         mean = weighted_mean(own, its, (0, 1))
         sigmas = np.sqrt(chi_squares(mean, _pooled(its).sum(axis=0, keepdims=True)))
         votes.append(mean[0, 0] * (sigmas[0, 0] > SIGNIFICANT_SIGMAS))
-    votes += [np.zeros(parts[0].shape[-1])] * (len(votes) < 3)
+    votes += [np.zeros(FAST_TERMS)] * (len(votes) < 3)
     low, high = np.sort(votes, axis=0)[[(len(votes) - 1) // 2, len(votes) // 2]]
     return np.clip(0, low, high)
 
@@ -150,47 +168,49 @@ def _ripples(sigmas: Complex) -> Floats:
     return shapes[sizes > np.sqrt(parts.shape).sum() * _NARROW**0.25].T  # Marchenko and Pastur
 
 
-def _agreed(curves: Floats, precisions: Floats, chance: float) -> Floats:
-    """Average [part, interval] curves and steady gains, each for as much as another agrees with it.
+def _steadiest(curves: Floats, precisions: Floats) -> tuple[Floats, Floats]:
+    """Average the steadiest of some [part, interval, 1, term] curves with those that are like it.
 
-    The gains vary as much as two parts surely do, or by the variance `chance`, but no more than the
-    steadiest part may. The first part has no gains of its own, so it counts in full unless two
-    others agree against it.
+    Returns:
+        That mean, and its precision. Both are 0 if there is no curve.
     """
-    curves = np.vstack([curves, np.zeros_like(curves[0])])
-    noises = np.vstack([1 / precisions.clip(1e-100), np.zeros_like(curves[0])])
-    weights = 1 / (noises[:, None] + noises + _LEAST_VARIANCE)
-    counts, totals = np.count_nonzero(weights > 1e-50, axis=2), weights.sum(axis=2)
-    excess = ((weights * (curves[:, None] - curves) ** 2).sum(axis=2) - counts) / totals
-    doubts = SIGNIFICANT_SIGMAS * np.sqrt(2 * counts) / totals
-    is_told = (counts > 1) & ~np.eye(len(curves), dtype=bool)
-    least = np.where(is_told, excess - doubts, 0).clip(0)  # the variance of each pair's difference
-    most = np.where(is_told, excess.clip(0) + doubts, _UNKNOWN)
-    variances = most.min(axis=1)
-    variances[-1] = min(max(np.sort(least[-1])[-2], chance), variances[-1])
-    variances[:-1] = np.minimum(variances[:-1], most[:-1, -1] - min(chance, variances[-1])).clip(0)
-    variances[0] = np.where(is_told[0], least[0] - variances, _UNKNOWN).min().clip(0)
-    follows_gains = (is_told & (least == 0) & (least[-1] > 0))[:-1, :-1].any(axis=1)
-    variances[:-1] *= ~(follows_gains & (least[-1, :-1] > 0))  # two have the same clear change
-    weights = 1 / (noises + variances[:, None] + _LEAST_VARIANCE)
-    return np.asarray((weights * curves).sum(axis=0) / weights.sum(axis=0))
+    if not len(curves):
+        return curves.sum(axis=0), precisions.sum(axis=0)
+    pairs, powers = list(zip(curves, precisions, strict=True)), precisions[..., 0, 0]
+    best = np.argmin([_variance(*each) for each in pairs])  # with its noise, so no faint one wins
+    noises = np.count_nonzero(powers, axis=(1, 2)) / powers.sum(axis=(1, 2))
+    misses = np.array([_variance(own - curves[best], its) for own, its in pairs])
+    shares = noises / (noises + (misses - FAST_TERMS * (noises + noises[best])).clip(0))
+    mean = np.average(curves, axis=0, weights=shares / noises)
+    return mean, np.tensordot(shares, precisions, 1)
 
 
-def _leak(curve: Floats, agreed: Floats, share: float) -> Floats:
-    """Return the part of an agreed [interval, term] change that may be a bright source's `curve`.
+def _following(amplitudes: Floats, precisions: Floats, curve: Floats, seen: Floats) -> Floats:
+    """Return what follows an [interval] curve, by a smooth function of the power that is `seen`.
 
-    The first models were made while the gains held that curve, and keep a little of it as faint
-    artefacts. So all the fainter sources seem to share that little. `share` is the bright one's of
-    the sky's power.
+    The antennas' true errors do so a little by chance, and that much is left (James and Stein).
     """
-    slope = curve[:, 0] @ agreed[:, 0] / (curve[:, 0] @ curve[:, 0] or 1)
-    return np.asarray(curve * np.clip(slope, 0, _MOST_LEAKED * share))
+    used, follows = seen > 0, np.zeros_like(amplitudes[0])
+    weights = precisions[:, used, 0, 0].clip(1e-300)
+    swings = curve[:, None] - curve @ weights / weights.sum(axis=0)
+    slopes = np.einsum("ta,taf->af", weights * swings, amplitudes[:, used])
+    slopes /= (weights * swings**2).sum(axis=0).clip(1e-300)[:, None]
+    shapes = np.vander(np.log(seen[used] / np.median(seen[used])), _SHAPES)
+    fit = shapes @ lstsq(shapes, slopes, rcond=1e-6)
+    chance = _SHAPES * np.mean((slopes - fit) ** 2, axis=0)
+    follows[used] = fit * (1 - chance / (fit**2).sum(axis=0).clip(1e-300)).clip(0)
+    return curve[:, None, None] * follows
 
 
-def _without_remnant(precisions: Sequence[Floats]) -> list[Floats]:
-    """Give the rest of the sky no say if it is so faint that it may be a remnant of a direction."""
-    rest, *others = (each[..., 0, 0].sum() for each in precisions)
-    return [precisions[0] * (rest > _LEAST_REST * max(others)), *precisions[1:]]
+def _variance(values: Floats, precisions: Floats) -> float:
+    """Return the mean square over the band of [interval, antenna, term] values."""
+    return float(chi_squares(values, precisions).sum() / precisions[..., 0, 0].sum())
+
+
+def _without_remnant(parts: Sequence[Vote]) -> list[Vote]:
+    """Keep the parts with data, but not a rest so faint that it may be a remnant of a direction."""
+    rest, *others = (its[..., 0, 0].sum() for _, its in parts)
+    return list(compress(parts, [rest > _LEAST_REST * max(others), *others]))
 
 
 def _pooled(precisions: Floats) -> Floats:

@@ -349,9 +349,14 @@ def variable_directions(
 
 
 def sharing_gains(directions: Sequence[Direction]) -> list[list[int]]:
-    """Group the directions, by their numbers, into those that differ only by their light curves."""
+    """Group the directions, by their numbers, into those that differ only by their light curves.
+
+    A core is in no group. Short baselines cannot tell gains of its own from its halo's flux.
+    """
     groups = list[list[int]]()
     for number, each in enumerate(directions):
+        if each.inside and each.patches[0] in each.cores:
+            continue
         others = groups if each.is_automatic else []
         if near := [own for own in others if _is_beside(directions[own[0]], each.patches[0])]:
             near[0].append(number)
