@@ -35,6 +35,7 @@ from skyfacet.science.calibration.solving.antenna_sums import (
 )
 from skyfacet.science.calibration.solving.centring import shift_in_phases
 from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.transients.changing_sky import ChangingSky
 from skyfacet.science.weighting import Weighting
 from skyfacet.simulate import Simulation
 from skyfacet.state.records import Run
@@ -869,7 +870,9 @@ def refined_beside(brightness: list[float], part: int) -> tuple[np.ndarray, floa
     parts[..., POWER_SQUARES], sums[..., ROWS] = parts[..., POWER.start] ** 2 / 19, 19
     old = np.zeros(sums.shape[:2], chain_dtype(1))
     old["gain"] = 1
-    new, statistics = refine_fast_terms(sums, old, (1e9, 1.4e9), [True], True, False, cautious=True)
+    new, statistics = refine_fast_terms(
+        sums, old, (1e9, 1.4e9), [True], True, False, sky=ChangingSky
+    )
     return new, statistics.varying
 
 

@@ -1,7 +1,7 @@
 import numpy as np
 
 from skyfacet.science.calibration.gains.chain import BandpassBins
-from skyfacet.science.calibration.refinement.shared_amplitudes import shared_bandpass
+from skyfacet.science.calibration.refinement.shared_bandpass import shared_bandpass
 
 CHANNELS = np.arange(64)
 BINS = BandpassBins((tuple((each, each) for each in (1.4e9 + 1e6 * CHANNELS).tolist()),))

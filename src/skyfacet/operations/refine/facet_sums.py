@@ -1,6 +1,7 @@
 """A facet's part in a refinement: its running sums, and the fits that it makes of them."""
 
 from collections.abc import Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -31,6 +32,7 @@ from skyfacet.science.calibration.refinement import (
     refine_spectrum,
 )
 from skyfacet.science.calibration.refinement.pooled_track import Pools, pooled
+from skyfacet.science.calibration.refinement.sky_parts import SteadySky
 from skyfacet.science.calibration.refinement.statistics import VARIABLE
 from skyfacet.science.calibration.samples import (
     Reservoir,
@@ -54,6 +56,7 @@ from skyfacet.science.calibration.sources.patches import (
     sharing_gains,
 )
 from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES, Pursuit
+from skyfacet.science.transients.changing_sky import ChangingSky
 from skyfacet.science.transients.faint_flares import may_hold_a_flare, measured_again
 from skyfacet.science.transients.faint_lines import find_faint_lines, find_suspects
 from skyfacet.science.transients.flare_hosts import Sightings
@@ -209,12 +212,15 @@ class ChainFacetSums:
         freedoms = self._refinement.amplitudes, self._refinement.imaging
         holds_sky = settings.holds_sky and not self._refinement.pools_track
         calibration = self._refinement.solving.calibration
-        cautious = calibration.cautious
+        has_neighbours = (
+            calibration.normalise and len(time_blocks(self._refinement.solving.intervals)) > 1
+        )
+        changing = partial(ChangingSky, has_neighbours=has_neighbours)
         power = self._refinement.chain.typical_power
         with turn_to_fit(self._facet):
             known, elsewhere = self._refinement.hosts.subtracted(block)
             flares = np.zeros_like(known)
-            if cautious:
+            if calibration.cautious:
                 sums, flares = without_flares(sums, old, inside, known, elsewhere)
             refined = refine_fast_terms(
                 sums,
@@ -222,15 +228,14 @@ class ChainFacetSums:
                 table.band,
                 inside,
                 *freedoms,
-                settings.step,
-                holds_sky,
-                cautious,
-                settings.sky_has_moved,
-                self._refinement.sky_offset,
-                share_of_power(self._refinement.flares, times.mean(axis=1), power),
-                settings.first_model,
-                settings.is_late,
-                calibration.normalise and len(time_blocks(self._refinement.solving.intervals)) > 1,
+                sky=changing if calibration.cautious else SteadySky,
+                share=settings.step,
+                holds_sky=holds_sky,
+                centred=settings.sky_has_moved,
+                sky_offset=self._refinement.sky_offset,
+                flaring=share_of_power(self._refinement.flares, times.mean(axis=1), power),
+                first_model=settings.first_model,
+                is_late=settings.is_late,
                 lacking=self._connections.lacking(block, self._fewest) if self._fewest else False,
                 min_snr=self._refinement.solving.calibration.min_snr_in_chain,
                 groups=sharing_gains(table.directions),

@@ -20,7 +20,7 @@ from skyfacet.science.calibration.refinement.newton import (
     SIGNIFICANT_SIGMAS,
     Complex,
 )
-from skyfacet.science.calibration.refinement.shared_amplitudes import shared_bandpass
+from skyfacet.science.calibration.refinement.shared_bandpass import shared_bandpass
 from skyfacet.science.calibration.solving.antenna_sums import SlowSums
 from skyfacet.science.calibration.solving.shrinkage import shrink, times
 

@@ -19,19 +19,6 @@ _MIN_REST = 0.02  # of a direction's precision: a fainter rest of the sky may be
 _BandMean = tuple[Floats, Floats]  # over the band, and its precision, as [interval, antenna]
 
 
-def with_one_mean(
-    asked: list[Complex], precisions: list[Floats], inside: list[bool]
-) -> list[Complex]:
-    """Give every part the whole model's mean amplitude in each interval.
-
-    A light curve then does not pass for gains of its source's own, which would leave G to fainter
-    parts, whose sums hold that source's sidelobes. The arguments are as for `_common_change`.
-    """
-    whole = _mean_of_model([each.real for each in asked], precisions, inside, 1)
-    pairs = zip(asked, precisions, strict=True)
-    return [own - weighted_mean(own.real, its, 1) + whole for own, its in pairs]
-
-
 def change_of_steady(
     asked: list[Complex],
     precisions: list[Floats],
@@ -47,7 +34,8 @@ def change_of_steady(
     grouped, parts = [[1 + each for each in group] for group in groups], []
     rest = [part for part in range(len(asked)) if not any(part in each for each in grouped)]
     for group in rest, *grouped:
-        own, its = (np.array([values[each] for each in group]) for values in (asked, precisions))
+        own = np.array([asked[each] for each in group])
+        its = np.array([precisions[each] for each in group])
         joint = weighted_mean(own, its, 0) if len(group) > 1 else own
         parts.append((joint[0], its.sum(axis=0), [True, *inside][group[0]]))
     varying = [varying[0], *(varying[1 + first] for first, *_ in groups)]
@@ -89,12 +77,13 @@ def _common_change(
         pulls += shares * times(its, own - weighted_mean(own, its, free))
     present, combined = total[..., 0, 0] > 0, np.zeros_like(rest)
     combined[present] = times(np.linalg.inv(total[present]), pulls[present])
-    return combined + _mean_of_model(asked, precisions, inside, free) * present[..., None]
+    return combined + mean_of_model(asked, precisions, inside, free) * present[..., None]
 
 
-def _mean_of_model(
+def mean_of_model(
     asked: list[Floats], precisions: list[Floats], inside: list[bool], axes: int | tuple[int, ...]
 ) -> Floats:
+    """Average the parts inside the image over some axes. The rest is as for `_common_change`."""
     model = [np.hstack([*compress(each, [True, *inside])]) for each in (asked, precisions)]
     return weighted_mean(model[0], model[1], axes)
 

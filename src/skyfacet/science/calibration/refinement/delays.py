@@ -10,8 +10,8 @@ from skyfacet.science.calibration.gains.chain import (
     FAST_TERMS,
     Floats,
 )
+from skyfacet.science.calibration.refinement.drowning import is_mostly_outliers
 from skyfacet.science.calibration.refinement.newton import SIGNIFICANT_SIGMAS, Complex, Step
-from skyfacet.science.calibration.refinement.variable_sky import is_mostly_outliers
 from skyfacet.science.calibration.solving import antenna_sums as columns
 from skyfacet.science.calibration.solving.stefcal import WEAKEST
 
