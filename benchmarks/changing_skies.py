@@ -32,6 +32,9 @@ def run_case(case: ChangingCase, steps: bool) -> str:
 def main(arguments: argparse.Namespace) -> None:
     seeds = range(arguments.first, arguments.stop)
     cases = [ChangingCase.of(kind, seed) for kind in arguments.only for seed in seeds]
+    if antennas := arguments.cores:
+        shape = {"antennas": antennas, "channels": 8 if antennas < 128 else 4}
+        cases = [replace(ChangingCase.cored(seed), **shape) for seed in seeds]
     with ProcessPoolExecutor(arguments.jobs, initializer=hide_radlers_progress) as pool:
         for text in pool.map(partial(run_case, steps=arguments.steps), cases):
             print(text, flush=True)
@@ -45,5 +48,6 @@ if __name__ == "__main__":
     parser.add_argument("stop", type=int)
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--only", nargs="+", choices=KINDS, default=KINDS)
+    parser.add_argument("--cores", type=int, metavar="ANTENNAS", help="variable cores in halos")
     parser.add_argument("--steps", action="store_true", help="print each step's figures too")
     main(parser.parse_args())

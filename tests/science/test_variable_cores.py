@@ -92,13 +92,18 @@ def test_a_bright_ramp_is_given_back_by_the_model():
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
 
 
-@open_bug("gains-flatten-a-variable-source")
 def test_the_core_of_a_halo_keeps_a_ramp_on_an_array_with_a_core():
     sky = Source(-20.8, 2.9, 2.7), Source(-28, 16, 1.7), Source(-22, 6, 5, 19)
     sky += Source(17, -37, 0.1), Source(35, -5, 0.06), Source(29, 34, 0.03)
     ramp = Change(0, "time", tuple(np.linspace(-0.2, 0.2, 12)))
     case = ChangingCase(1, sky, "cored", 32, 12, hours=5, degrees=15, amplitude=0.05, change=ramp)
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
+
+
+@pytest.mark.parametrize(("antennas", "seed", "least"), [(32, 4, 0.75), (128, 3, 0.93)])
+def test_the_common_gains_leave_a_core_its_changes(antennas, seed, least):
+    case = replace(ChangingCase.cored(seed), antennas=antennas, channels=2 + 6 * (antennas < 128))
+    assert least < case.share_kept(case.selfcal()) < 1.07  # and not 0.6 or less
 
 
 def test_the_cycles_go_on_until_a_light_curve_is_measured():

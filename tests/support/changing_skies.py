@@ -116,6 +116,18 @@ class ChangingCase(Case):
             return replace(case, drift=0.05, ripple=0.02, amplitude=0.05)
         return replace(case, max_reads=dice.choice([6.3, 10])) if kind == "limited" else case
 
+    @classmethod
+    def cored(cls, seed: int) -> "ChangingCase":
+        """Draw a variable core in a halo, on an array that has a dense core too."""
+        dice, turns = np.random.default_rng(seed), np.linspace(-1, 1, 12)
+        x, y = dice.uniform(-30, 30, 2)
+        core = Source(x, y, dice.uniform(1, 4))
+        halo = Source(x - 1, y + 2, 5, dice.uniform(12, 22))
+        others = (Source(*dice.uniform(-54, 54, 2), flux) for flux in (0.8, 0.1, 0.06, 0.03))
+        change = Change(0, "time", tuple(0.2 * turns if seed % 2 else 0.3 * np.sin(4 * turns)))
+        sky = core, halo, *others
+        return cls(seed, sky, "cored", 32, 12, hours=5, degrees=15, amplitude=0.05, change=change)
+
     def _with_transmitter(self, dice: np.random.Generator) -> "ChangingCase":
         dumps, channels = [(8, 1), (self.dumps, 1), (1, self.channels), (3, 8)][dice.integers(4)]
         first, low = dice.integers([self.dumps - dumps + 1, self.channels - channels + 1])
