@@ -21,6 +21,7 @@ from skyfacet.science.calibration.solving.shrinkage import shrink, times
 
 _LEAST_REST = 0.01  # of a direction's power, whose points leave some thousandths of it
 _LEAST_SHOWN = 0.75  # by other parts, which show over 0.85 of a drift and up to 0.7 of a change
+_USUALLY_KEPT = 1 - _LEAST_SHOWN  # by the model, of a change or of a drift
 _SHAPES = 3  # a parabola
 
 Vote = tuple[Floats, Floats]
@@ -73,14 +74,18 @@ def without_changes_of_sky(
     size = dot(curve, curve)
     is_shown = dot(theirs, curve) > max(_LEAST_SHOWN * size, SIGNIFICANT_SIGMAS * size**0.5)
     chance = _variance(own - weighted_mean(own, precisions, 0), precisions) / len(seen)
+    # Each part weights the antennas differently, so their own errors are taken out for a drift.
+    drifts = np.array([shared_change(wanted - own, each) for wanted, each in parts])
     if is_shown or _variance(curve, pooled[clearest]) <= chance:
-        # Each part weights the antennas differently, so their own errors are taken out first.
-        curves = np.array([shared_change(wanted - own, each) for wanted, each in parts])
-        return own + _steadiest(curves, pooled)[0]
-    # The first models keep a little of the source's change, which the others then seem to share.
-    drift = shrink(theirs, its)
-    change = curve - drift
-    drift -= change * dot(change, drift) / (dot(change, change) or 1)
+        return own + _steadiest(drifts, pooled)[0]
+    drift = shrink(*_steadiest(drifts[others], pooled[others]))
+    change = curve - shrink(theirs, its)
+    # The first models keep some of that change, which the other parts then seem to share. But a
+    # true drift follows it too, by chance. Each explains its expected share of what does.
+    following = change * dot(change, drift) / (dot(change, change) or 1)
+    lent = _USUALLY_KEPT**2 * dot(change, change)
+    by_chance = dot(drift - following, drift - following) / len(drift)
+    drift -= following * lent / (lent + by_chance or 1)
     return own - _following(own, precisions, change[:, 0, 0], seen) + drift
 
 
@@ -109,10 +114,12 @@ def _steadiest(curves: Floats, precisions: Floats) -> tuple[Floats, Floats]:
     if not len(curves):
         return curves.sum(axis=0), precisions.sum(axis=0)
     pairs, powers = list(zip(curves, precisions, strict=True)), precisions[..., 0, 0]
-    best = np.argmin([_variance(*each) for each in pairs])  # with its noise, so no faint one wins
-    noises = np.count_nonzero(powers, axis=(1, 2)) / powers.sum(axis=(1, 2))
+    sizes = np.array([_variance(*each) for each in pairs])  # with the noise, so no faint part wins
+    best, noises = sizes.argmin(), np.count_nonzero(powers, axis=(1, 2)) / powers.sum(axis=(1, 2))
     misses = np.array([_variance(own - curves[best], its) for own, its in pairs])
-    shares = noises / (noises + (misses - FAST_TERMS * (noises + noises[best])).clip(0))
+    # The model keeps a little of a drift, and not as much in every part.
+    misses -= FAST_TERMS * (noises + noises[best]) + _USUALLY_KEPT**2 * sizes[best]
+    shares = noises / (noises + misses.clip(0))
     mean = np.average(curves, axis=0, weights=shares / noises)
     return mean, np.tensordot(shares, precisions, 1)
 
