@@ -86,7 +86,6 @@ def test_a_source_of_several_beams_keeps_its_changes():
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
 
 
-@open_bug("gains-flatten-a-variable-source")
 def test_a_bright_ramp_is_given_back_by_the_model():
     case = ChangingCase.of("variable", 733)
     assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
