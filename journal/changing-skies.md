@@ -6,9 +6,9 @@ Seeds 0 to 17 were fixed before any change, and every change was judged on them.
 
 ## The shared amplitude in time
 
-A source's change is exactly an amplitude that all the antennas share towards it. Each detector of flares had left the next shape out, so this is a constraint (`refinement/shared_amplitudes.py`).
+A source's change is exactly an amplitude that all the antennas share towards it. Each detector of flares had left the next shape out, so this is a constraint (`transients/shared_amplitudes.py`).
 
-1. Each part of the sky says what shared amplitude it would want in each interval. The common gains take a weighted mean of those curves and of 0. Each counts for as much as another agrees with it, so two steady sources correct a true drift, and one variable source counts for nothing.
+1. Each part of the sky says what shared amplitude it would want in each interval. The common gains take a weighted mean of those curves and of 0. Each counts for as much as another agrees with it, so two steady sources correct a true drift, and one variable source counts for nothing. [A rule by the steadiest part](bugs/gains-flatten-a-variable-source.md#a-variable-core) has since replaced that mean.
 2. A direction still fits what is left, so the run's image has no artefacts of it. Its model is scaled to the mean flux, and not to the mean logarithm.
 3. When the gains leave the run, reading takes that curve out of them. This needs no detection, so it holds for any shape. An image of all the times keeps it in, and so does [an exported residual](bugs/light-curves-go-to-the-wrong-uses.md), whose image was otherwise 100 times further from ours than is promised.
 4. Large data are fitted in blocks of intervals, between which the same is done by a median.

@@ -52,3 +52,15 @@ def test_a_true_drift_is_taken_as_exactly_as_the_brightest_source_shows_it():
 def test_a_true_drift_is_taken_beside_a_variable_source(noises):
     parts = (DRIFT, 3e-3), (DRIFT + RAMP, noises[0]), (DRIFT, noises[1])
     assert (taken(DRIFT + RAMP / 2, *parts) - DRIFT).std() < 4e-3
+
+
+@pytest.mark.parametrize("intervals", [[3], [3, 4]])
+def test_an_antenna_that_is_mostly_flagged_does_not_rule_what_follows_a_step(intervals):
+    step, first_term = 0.1 * np.sign(RAMP) + 1e-6 * RAMP, np.eye(3)[0]
+    precisions = np.tile(np.eye(3) * 1e4, (12, ANTENNAS, 1, 1))
+    precisions[np.delete(np.arange(12), intervals), -1] = 0
+    steady, variable = (
+        (each[..., None] * first_term, precisions) for each in (ERRORS, ERRORS + step)
+    )
+    found = without_changes_of_sky(*variable, [steady, variable], SEEN)
+    assert (found[..., 0] - ERRORS).std() < 2e-3

@@ -22,6 +22,7 @@ from skyfacet.science.calibration.solving.shrinkage import shrink, times
 _LEAST_REST = 0.01  # of a direction's power, whose points leave some thousandths of it
 _LEAST_SHOWN = 0.75  # by other parts, which show over 0.85 of a drift and up to 0.7 of a change
 _USUALLY_KEPT = 1 - _LEAST_SHOWN  # by the model, of a change or of a drift
+_LEAST_SEEN = 0.1  # of a curve's variance, in one antenna's intervals
 _SHAPES = 3  # a parabola
 
 Vote = tuple[Floats, Floats]
@@ -133,7 +134,9 @@ def _following(amplitudes: Floats, precisions: Floats, curve: Floats, seen: Floa
     weights = precisions[:, used, 0, 0].clip(1e-300)
     swings = curve[:, None] - curve @ weights / weights.sum(axis=0)
     slopes = np.einsum("ta,taf->af", weights * swings, amplitudes[:, used])
-    slopes /= (weights * swings**2).sum(axis=0).clip(1e-300)[:, None]
+    # An antenna that was flagged for most of the change would otherwise have any slope.
+    least = _LEAST_SEEN * weights.sum(axis=0) * curve.var()
+    slopes /= np.maximum((weights * swings**2).sum(axis=0), least).clip(1e-300)[:, None]
     shapes = np.vander(np.log(seen[used] / np.median(seen[used])), _SHAPES)
     fit = shapes @ lstsq(shapes, slopes, rcond=1e-6)
     chance = _SHAPES * np.mean((slopes - fit) ** 2, axis=0)
