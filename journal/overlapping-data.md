@@ -12,6 +12,8 @@ a shifted copy by its pointing and its baselines' lengths, and an interpolated o
 Spans overlap if they share more than a tenth of the shorter, which allows for rounding. A dump of unknown length lasts until the next.
 Observations do not record their baselines, so rows' labels are read where times and bands overlap. Past 2^25 rows the run is refused, where before a sample of rows was taken as proof.
 
+**A padded average.** DP3 gives the last average of a file the time and the length of a whole one. Two stretches of 10 dumps, each averaged by 4, so [seemed to overlap](bugs/averaged-data-are-refused.md). One such pair of dumps is now let through.
+
 **Windows of one observation.** My first form compared only different files and observations. That would have accepted one file holding a window and its regridded copy, which the fit of values had refused.
 Refusing every overlap there would refuse the usual layout of ALMA and the VLA, whose windows overlap at their edges. So an observation's own windows are refused only if they share over half of the narrower one.
 A narrow window inside a wide one now needs `--spw` or `--independent`.

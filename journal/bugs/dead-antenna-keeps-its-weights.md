@@ -23,4 +23,4 @@ The gains used to be applied to Stokes parameters, by mixing I with Q. That cann
 
 **Cost.** An image by a run's H5parm with amplitudes is no longer that by `--gains RUN`, unless it is ingested with `--no-scale-weights`.
 
-**Not covered.** Uniform weighting gives a cell its full weight even if only a dead antenna's baselines reach it. An amplitude that is wrongly large gives its antenna too much weight. Both follow from the rule that DP3 and CASA use too.
+**Not covered.** Uniform weighting gives a cell its full weight even if only a dead antenna's baselines reach it. With DP3's own gains for 24 antennas, three of them dead, the residual's rms was 0.52 mJy with natural weights and 0.62 mJy with Briggs 0, but 75 Jy with uniform ones. An amplitude that is wrongly large gives its antenna too much weight. Both follow from the rule that DP3 and CASA use too.

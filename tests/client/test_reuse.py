@@ -434,6 +434,19 @@ def test_a_lone_dump_that_overstates_its_length_can_be_declared_independent(serv
     assert_joined_only_if_independent(service, paths)
 
 
+@pytest.mark.parametrize(
+    ("dumps_back", "overlap"), [(0.25, False), (0.9, False), (1, True), (1.25, True)]
+)
+def test_a_padded_last_average_may_reach_into_the_next_file(service, whole, dumps_back, overlap):
+    step = DUMPS[1] - DUMPS[0]
+    with edit(whole) as main:
+        main.putcol("INTERVAL", np.full(main.nrows(), step))
+    paths = part(whole, "a.ms", on_dumps(0, 1, 2)), part(whole, "b.ms", on_dumps(3, 4, 5))
+    with edit(paths[1]) as main:
+        main.putcol("TIME", main.getcol("TIME") - dumps_back * step)
+    (assert_joined_only_if_independent if overlap else assert_joined)(service, paths)
+
+
 def test_later_dumps_that_were_averaged_are_no_repeats(service, whole):
     later = averaged(whole, "later.ms", on_dumps(2, 4), 1, 1)
     assert_joined(service, [part(whole, "early.ms", on_dumps(0, 1)), later])

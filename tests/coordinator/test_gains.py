@@ -104,7 +104,7 @@ def test_gains_of_a_selection_correct_its_sub_bands_and_nothing_else(client: Cli
     assert len(products) == 3
     assert max(abs(client.image(run.id, product)).max() for product in products) < 1e-6
     for wider in (replace(selection, channels=(0, 5)), replace(selection, dumps=(2, 8))):
-        with pytest.raises(BadInputError, match="do not cover"):
+        with pytest.raises(BadInputError, match=rf"do not cover.*export {id} --gains"):
             client.invert("rippled", RIPPLED.image, selection=wider, gains=id)
 
 

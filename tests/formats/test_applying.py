@@ -1,5 +1,7 @@
 """Another program's H5parm is applied only to the data that it covers."""
 
+import pickle
+
 import h5py
 import numpy as np
 import pytest
@@ -45,6 +47,12 @@ def factors(path, gains, **choices):
 @pytest.mark.parametrize("band", [BAND, BAND[[1, 4]], [BAND.mean()], np.linspace(9e8, 12e8, 4)])
 def test_solutions_hold_across_their_own_bands(path, band):
     assert factors(path, write_gains(path, band)) == pytest.approx(0.25)
+
+
+def test_a_file_with_gains_can_be_read_by_another_process(path):
+    file = pickle.loads(pickle.dumps(open_chunked_file(path, gains=write_gains(path))))
+    for new, old in zip(all_chunks(file), all_chunks(open_chunked_file(path)), strict=True):
+        np.testing.assert_array_equal(4 * new.visibilities, old.visibilities)
 
 
 @pytest.mark.parametrize("band", [BAND / 10, BAND[:3], [1e8], BAND[[0, 1, 4, 5]]])

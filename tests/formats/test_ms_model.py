@@ -216,16 +216,3 @@ def test_a_set_is_written_through_a_relative_link(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     write_model_column("link.ms/", predictions("link.ms/"))
     assert_model(tmp_path / "a.ms", [PLAIN], [1])
-
-
-@pytest.mark.xfail(
-    strict=True, raises=BadInputError, reason="journal/bugs/tiled-cells-are-called-damaged.md"
-)
-def test_a_column_of_tiled_cells_can_be_read(tmp_path):
-    with edit(path := build(tmp_path / "a.ms", fields=2)) as main:
-        tiles = {"DEFAULTTILESHAPE": np.array([4, 4], np.int32)}
-        manager = {"TYPE": "TiledCellStMan", "NAME": "cells", "SPEC": tiles}
-        main.addcols(maketabdesc(makearrcoldesc("OTHER", 0j, ndim=2, valuetype="complex")), manager)
-        for row in range(main.nrows()):
-            main.putcell("OTHER", row, main.getcell("DATA", row))
-    assert list(all_chunks(MeasurementSet(path, "OTHER", 1)))

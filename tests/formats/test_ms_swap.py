@@ -121,6 +121,14 @@ def test_storage_that_is_not_known_to_be_safe_is_refused_before_the_run(tmp_path
     assert files(path) == before
 
 
+def test_only_an_export_that_can_copy_a_joined_set_is_advised_to(tmp_path):
+    joined(path := tmp_path / "a.ms")
+    with pytest.raises(BadInputError, match="--copy-to"):
+        check_correction(path, correction(path, 2))
+    with pytest.raises(BadInputError, match="Sets: write to a deep copy"):
+        check_model_target(path)
+
+
 @pytest.mark.parametrize("kind", ["msconcat", "multi-MS"])
 def test_a_part_of_a_joined_set_is_refused_since_the_whole_would_not_open(tmp_path, kind):
     whole, part = tmp_path / "whole.ms", tmp_path / "0.ms"
@@ -540,7 +548,7 @@ def test_a_removal_that_an_earlier_version_left_unfinished_is_undone(tmp_path):
 @pytest.mark.parametrize(
     ("name", "way"),
     [
-        *[(name, "flags") for name in ("dysco", "shared-StandardStMan", "lwa")],
+        *[(name, "flags") for name in ("dysco", "sisco", "shared-StandardStMan", "lwa")],
         *[("dp3", "column"), ("dp3", "copy")],
     ],
 )

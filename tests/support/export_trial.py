@@ -36,7 +36,7 @@ from skyfacet.formats.ms import (
 )
 from skyfacet.formats.ms.tables import filled
 from skyfacet.simulate import Simulation
-from tests.support.measurement_sets import all_chunks, count_files, edit
+from tests.support.measurement_sets import all_chunks, count_files, edit, store_cells
 from tests.support.real_observations import REAL_OBSERVATIONS
 from tests.support.wsclean import column, dp3
 
@@ -98,6 +98,8 @@ def with_sisco(folder, seed):
         main.addcols(maketabdesc(described), {"TYPE": "SiscoStMan", "NAME": "S", "SPEC": settings})
         for row, cell in enumerate(data):
             main.putcell("DATA", row, cell)
+    for name in "CORRECTED_DATA", "MODEL_DATA":
+        store_cells(path, name, "SiscoStMan")
     return path
 
 

@@ -80,6 +80,21 @@ def build(path, setups=(PLAIN,), rows=120, fields=1, manager="StandardStMan", bl
     return path
 
 
+def store_cells(path, name, manager, source="DATA"):
+    """Make or replace a column with a copy of another, in a manager that takes a cell at a time."""
+    with edit(path) as main:
+        rows = [row for row in range(main.nrows()) if main.iscelldefined(source, row)]
+        cells, kind = [main.getcell(source, row) for row in rows], main.coldatatype(source)
+        if name in main.colnames():
+            main.removecols(name)
+        tiles = {"DEFAULTTILESHAPE": np.full(cells[0].ndim, 4, np.int32)}
+        settings = {"deflate_level": 1} if manager == "SiscoStMan" else tiles
+        described = maketabdesc(makearrcoldesc(name, 0, ndim=cells[0].ndim, valuetype=kind))
+        main.addcols(described, {"TYPE": manager, "NAME": f"{name}_cells", "SPEC": settings})
+        for row, cell in zip(rows, cells, strict=True):
+            main.putcell(name, row, cell)
+
+
 def _random_cells(rng, setup, blemished):
     shape = len(setup.frequencies), len(setup.correlations.split())
 

@@ -329,7 +329,7 @@ def _open_if_wanted(path: str | Path, wanted: Selection, **choices: Any) -> Chun
     if file.repeated_row is not None and not wanted.independent:
         raise BadInputError(
             f"{path} repeats rows, such as row {file.repeated_row}, so they would be counted "
-            "twice: flag the repeats, or add --independent if they were measured separately."
+            "twice: flag the repeats, or if they were measured separately, `ingest --independent`."
         )
     return file
 

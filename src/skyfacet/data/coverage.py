@@ -77,10 +77,41 @@ def _reach(one: float, other: float) -> float:
     return (one + other) / 2 - _TOUCHING * min(one, other)
 
 
-def any_near(one: Sequence[float], other: Sequence[float], seconds: float) -> bool:
-    """Return whether two lists of ascending times come within so many seconds of each other."""
-    few, many = sorted((one, other), key=len)
-    return any(bisect_left(many, t - seconds) < bisect_right(many, t + seconds) for t in few)
+def dumps_overlap(
+    one: Sequence[float], other: Sequence[float], lengths: tuple[float, float]
+) -> bool:
+    """Return whether any dump of one recording overlaps any of another.
+
+    DP3 gives a recording's last average the time and the length of a whole one, however few dumps
+    are in it. So it may reach into the first of the next recording, which no copy does alone.
+
+    Args:
+        one: The middles of its dumps in seconds, ascending.
+        other: Likewise.
+        lengths: The seconds that a dump of each lasts, or 0 if that is not known.
+    """
+    seconds, (few, many) = overlap_seconds(*lengths), sorted((one, other), key=len)
+    are_alike = min(lengths) > (1 - _TOUCHING) * max(lengths)
+    for i, time in enumerate(few):
+        for j in range(bisect_left(many, time - seconds), bisect_right(many, time + seconds)):
+            early, late = ((few, i), (many, j)) if time < many[j] else ((many, j), (few, i))
+            if not (are_alike and _is_a_seam(*early, *late, max(lengths))):
+                return True
+    return False
+
+
+def _is_a_seam(
+    early: Sequence[float], last: int, late: Sequence[float], first: int, length: float
+) -> bool:
+    """Tell whether a run of dumps ends at `early[last]`, and another begins after its start."""
+
+    def leads_on(dumps: Sequence[float], place: int) -> bool:
+        return 0 <= place < len(dumps) - 1 and dumps[place + 1] - dumps[place] < 1.5 * length
+
+    ends_a_run = leads_on(early, last - 1) and not leads_on(early, last)
+    return (
+        ends_a_run and not leads_on(late, first - 1) and late[first] - early[last] > _ROUNDED_TIME
+    )
 
 
 def overlapping_channels(
@@ -191,4 +222,5 @@ def _share_a_dump(one: Coverage, other: Coverage) -> bool:
     seconds = overlap_seconds(one.interval, other.interval)
     if max(one.times[0], other.times[0]) > min(one.times[1], other.times[1]) + seconds:
         return False
-    return not (one.dumps and other.dumps) or any_near(one.dumps, other.dumps, seconds)
+    lengths = one.interval, other.interval
+    return not (one.dumps and other.dumps) or dumps_overlap(one.dumps, other.dumps, lengths)

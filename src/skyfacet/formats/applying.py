@@ -5,7 +5,8 @@ holds only Stokes parameters.
 """
 
 from collections.abc import Iterator, Sequence
-from functools import cached_property
+from contextlib import AbstractContextManager
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -45,13 +46,13 @@ class WithGains(VisibilityReader):
         self.clock_offset = file.clock_offset  # an H5parm counts time as its set does
         self.setups, self.row_counts = file.setups, file.row_counts
         centre = frames.to_j2000(field.direction, field.frame).direction
-        self._gains = H5parm(gains, field.antennas, centre, lambda: self._dumps, field.interval)
+        dumps = partial(np.asarray, self._dumps())  # found once, for all the processes that read
+        self._gains = H5parm(gains, field.antennas, centre, dumps, field.interval)
         self._interval = field.interval  # which settles ties between solutions
         self.gains, self.gains_digest = self._gains.text, self._gains.digest
         self.gains_label = self._gains.label
         self.scaled_weights = scale_weights and self._gains.has_amplitudes
 
-    @cached_property
     def _dumps(self) -> NDArray[np.float64]:
         parts = ((key, self.rows(key, s)) for key in self.setups for s in self.segments(key))
         times = [np.unique(self._file.times(key, rows)) for key, rows in parts if len(rows)]
@@ -138,6 +139,9 @@ class WithGains(VisibilityReader):
         stamps = self._file.stamps()
         own = self.gains, self._gains.stamp, self._gains.chosen, self._interval, self.scaled_weights
         return None if stamps is None else [*stamps, *own]
+
+    def any_order(self, keep: bool = False) -> AbstractContextManager[None]:
+        return self._file.any_order(keep)
 
     def channels_read_together(self, setup: int) -> int:
         return self._file.channels_read_together(setup)

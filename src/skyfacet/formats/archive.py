@@ -3,6 +3,7 @@
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import NamedTuple
 
@@ -135,6 +136,13 @@ class VisibilityReader(ABC):
     def scattered_reads(self, setup: int) -> ScatteredReads | None:
         """Return the cost of reading rows that lie far apart, or None if that is too slow."""
         return None
+
+    def any_order(self, keep: bool = False) -> AbstractContextManager[None]:
+        """Prepare for reading samples in any order, which may take scratch space until the end.
+
+        With `keep`, that stays for the next call, unless another file needs such space first.
+        """
+        return nullcontext()
 
     def prefetch(self, setup: int, span: range) -> None:  # noqa: B027
         """Have the operating system read these rows into its cache, in the order of the disk."""

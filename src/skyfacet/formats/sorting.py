@@ -12,6 +12,7 @@ ways of doing so, which give the same chunks:
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import pairwise
@@ -98,15 +99,16 @@ class ChunkedFile:
         self._blocks: list[Block] = []
         self._first_heads: NDArray[np.void] | None = None
         survey, repeats = FileSurvey(archive, self.stokes), RepeatedRows(archive)
-        for setup in archive.setups:
-            for span in _block_spans(archive, setup, survey):
-                if len(rows := _rows_within(archive, setup, span)):
-                    heads, lost = _group_file_rows(archive, setup, rows)
-                    survey.add(setup, rows, lost)
-                    repeats.add(setup, heads["row"].copy(), heads["uvw"])
-                    self._add_block(setup, heads)
-        self.pointing, self.contents = survey.finish_checks(aim)
-        self.weightless, self.repeated_row = survey.weightless, repeats.find(self.stokes[0])
+        with archive.any_order(keep=True):
+            for setup in archive.setups:
+                for span in _block_spans(archive, setup, survey):
+                    if len(rows := _rows_within(archive, setup, span)):
+                        heads, lost = _group_file_rows(archive, setup, rows)
+                        survey.add(setup, rows, lost)
+                        repeats.add(setup, heads["row"].copy(), heads["uvw"])
+                        self._add_block(setup, heads)
+            self.pointing, self.contents = survey.finish_checks(aim)
+            self.weightless, self.repeated_row = survey.weightless, repeats.find(self.stokes[0])
         # The blocks count too: an ingest can be resumed only if its chunks are cut the same way.
         survey.digest.update(repr((self.pointing, self.contents, self._blocks)).encode())
         if peculiarities := self.pointing.peculiarities:
@@ -173,12 +175,18 @@ class ChunkedFile:
             wanted: the indices of the chunks that are needed. A few more may be given.
         """
         wanted = range(self.chunk_count) if wanted is None else wanted
-        for block in self._blocks:
-            first, stop = block.indices.start, block.indices.stop
-            if own := range(max(wanted.start, first) - first, min(wanted.stop, stop) - first):
+        blocks = [
+            each
+            for each in self._blocks
+            if max(wanted.start, each.indices.start) < min(wanted.stop, each.indices.stop)
+        ]
+        with self._archive.any_order() if blocks else nullcontext():
+            for block in blocks:
+                first, stop = block.indices.start, block.indices.stop
+                own = range(max(wanted.start, first) - first, min(wanted.stop, stop) - first)
                 reader = _BlockReader(self._archive, self.stokes, block, self._heads(block), spread)
                 for lot in reader.bundles(own, blocks_in_cache=min(2, len(self._blocks))):
-                    # Once the last chunk has been sent, another sender may seal the observation.
+                    # Once the last chunk is sent, another sender may seal the observation.
                     self._archive.check_unchanged(block.setup)
                     yield lot
         self._archive.check_unchanged()

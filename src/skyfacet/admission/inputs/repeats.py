@@ -65,8 +65,8 @@ class _Member:
         """Return whether any of their dumps may be within so many seconds of each other."""
         if max(self.first, other.first) > min(self.last, other.last) + seconds:
             return False
-        are_listed = self.dumps and other.dumps
-        return not are_listed or coverage.any_near(self.dumps, other.dumps, seconds)
+        are_listed, lengths = self.dumps and other.dumps, (self.length, other.length)
+        return not are_listed or coverage.dumps_overlap(self.dumps, other.dumps, lengths)
 
     def chunks_with(
         self, window: int, frequency: float, first: float, last: float

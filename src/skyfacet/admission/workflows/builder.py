@@ -330,8 +330,9 @@ class WorkflowBuilder:
         sources = map(self.context.source, observation.originals)
         if not all(covers(solving, each, observation.selection) for each in sources):
             raise BadInputError(
-                f"The gains of run {id} do not cover all these times and channels: "
-                "select only what it solved on."
+                f"The gains of run {id} do not cover all these times and channels: select only "
+                "what it solved on, or if that was an averaged copy, write them with `skyfacet "
+                f"export {id} --gains gains.h5`, and give that to --gains with the set itself."
             )
         if gains.summary.flagged == gains.summary.solutions:
             raise BadInputError(f"Every gain of run {id} is flagged: solve with longer intervals.")

@@ -29,14 +29,14 @@ from skyfacet.formats.ms.swap import (
     replacing_columns,
     scratch_folder,
 )
-from skyfacet.formats.ms.tables import Table, read_cells, select
+from skyfacet.formats.ms.tables import Table, read_array, read_cells, select
 from skyfacet.formats.ms.turned import note_turned
 from skyfacet.formats.output import reporting_write_errors
 
 
 def check_correction(path: str | Path, correction: Correction, write_flags: bool = False) -> None:
     """Raise, before any work is done, if this cannot be written to the Measurement Set."""
-    with open_for_swap(Path(path)) as main:
+    with open_for_swap(Path(path), can_copy=True) as main:
         kept = name_if_kept(main, correction.column)
         check_swap(main, *_checked_swap(main, correction, kept, write_flags))
 
@@ -44,7 +44,7 @@ def check_correction(path: str | Path, correction: Correction, write_flags: bool
 def check_every_sample(path: str | Path, corrections: Sequence[Correction]) -> None:
     """Raise unless a set that has passed `check_correction` still has all that was ingested."""
     with (
-        open_for_swap(Path(path)) as main,
+        open_for_swap(Path(path), can_copy=True) as main,
         reporting_write_errors(path),
         scratch_folder(main) as scratch,
     ):
@@ -69,7 +69,7 @@ def write_corrected_column(
     """
     first = corrections if isinstance(corrections, Correction) else corrections[0]
     column, version = first.column, None
-    with open_for_swap(Path(path)) as main:
+    with open_for_swap(Path(path), can_copy=True) as main:
         kept = kept_name(main, column)
         with replacing_columns(main, *_checked_swap(main, first, kept, write_flags)) as draft:
             corrector = Corrector(main, corrections, column, draft.scratch)
@@ -110,4 +110,4 @@ def _put(main: Table, draft: Draft, batch: CorrectedBatch, column: str, source: 
         data[places], blanked[places] = part.data, part.blanked
     draft.put(column, batch.rows, data)
     if "FLAG" in draft.names:
-        draft.put("FLAG", batch.rows, view.getcol("FLAG") | blanked[..., None])
+        draft.put("FLAG", batch.rows, read_array(view, "FLAG") | blanked[..., None])

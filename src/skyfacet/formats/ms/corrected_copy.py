@@ -34,6 +34,7 @@ from skyfacet.formats.ms.tables import (
     WEIGHTS,
     Table,
     data_columns,
+    read_array,
     read_cells,
     read_weights,
     select,
@@ -175,7 +176,7 @@ def _cells(main: Table, part: CorrectedRows, scale_weights: bool) -> dict[str, N
     is_number = np.isfinite(part.data)
     return {
         "DATA": np.where(is_number, part.data, 0),
-        "FLAG": view.getcol("FLAG") | ~is_number,
+        "FLAG": read_array(view, "FLAG") | ~is_number,
         WEIGHTS: spectrum,
         "WEIGHT": plain,
         "SIGMA_SPECTRUM": sigmas[0],

@@ -30,7 +30,15 @@ from skyfacet.formats.ms.model import (
 )
 from skyfacet.formats.ms.stokes import CellReader, read_labels
 from skyfacet.formats.ms.swap import is_temporary, open_to_read
-from skyfacet.formats.ms.tables import BLANK, Table, data_columns, filled, read_cells, select
+from skyfacet.formats.ms.tables import (
+    BLANK,
+    Table,
+    data_columns,
+    filled,
+    read_array,
+    read_cells,
+    select,
+)
 
 if TYPE_CHECKING:
     from skyfacet.formats.ms.applied import AppliedGains
@@ -162,7 +170,7 @@ class Corrector:
         self, field: _Field, rows: Rows, setup: SpectralSetup, model: NDArray[np.complex64] | None
     ) -> CorrectedRows:
         view, correction = select(self._main, rows), field.correction
-        data = view.getcol(field.source).astype(np.complex64, copy=False)
+        data = read_array(view, field.source).astype(np.complex64, copy=False)
         labels = read_labels(self._main, rows, correction.origin.clock_offset)
         frequencies = np.array(setup.window.frequencies)
         uvw = np.nan_to_num(field.target.frame.uvw(view.getcol("UVW")))
@@ -188,7 +196,7 @@ class Corrector:
             if correction.subtract:
                 _add(data, -np.nan_to_num(model), setup.hands("I"))
         data[blanked] = BLANK
-        usable = ~view.getcol("FLAG") & ~labels["excluded"][:, None, None]
+        usable = ~read_array(view, "FLAG") & ~labels["excluded"][:, None, None]
         self.report.usable += int(np.count_nonzero(usable))
         self.report.blanked += int(np.count_nonzero(usable[blanked]))
         scales, ingest_scales = (1 / (e.real**2 + e.imag**2) for e in (factors, weighted))

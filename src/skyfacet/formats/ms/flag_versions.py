@@ -12,9 +12,9 @@ from pathlib import Path
 from casacore.tables import makescacoldesc, maketabdesc
 
 from skyfacet.errors import BadInputError
-from skyfacet.formats.ms.ownership import cell_shapes, pieces
+from skyfacet.formats.ms.pieces import cell_shapes, pieces
 from skyfacet.formats.ms.swap import adding_columns
-from skyfacet.formats.ms.tables import Table, select
+from skyfacet.formats.ms.tables import Table, read_array, select
 from skyfacet.formats.output import make_durable
 
 _LIST = "FLAG_VERSION_LIST"
@@ -66,5 +66,5 @@ def _copy_flags(main: Table, path: Path) -> None:
         draft.add("FLAG", "boolean", cell_shapes(main))
         for _, rows, _ in pieces(main):
             view = select(main, rows)
-            draft.put("FLAG", rows, view.getcol("FLAG"))
+            draft.put("FLAG", rows, read_array(view, "FLAG"))
             select(draft.table, rows).putcol("FLAG_ROW", view.getcol("FLAG_ROW"))

@@ -39,9 +39,9 @@ from skyfacet.formats.ms.swap import (
 from skyfacet.formats.ms.tables import (
     Table,
     data_columns,
-    filled,
     open_subtable,
     read_column,
+    read_filled,
     segments,
     select,
 )
@@ -362,10 +362,9 @@ class TargetMeasurementSet:
             if ours.any() and model is not None:
                 for hand in setup.hands("I")[:2]:
                     cells[ours, :, hand] = model[ours]
-            view = select(self._main, rows)
-            kept = np.flatnonzero(~ours)
-            if len(kept) and len(kept := kept[filled(view, self._column)[kept]]):
-                cells[kept] = select(view, kept).getcol(self._column)
+            if len(others := np.flatnonzero(~ours)):
+                for places, kept in read_filled(select(self._main, rows[others]), self._column):
+                    cells[others[places]] = kept
             draft.put(self._column, rows, cells)
 
     def batches(

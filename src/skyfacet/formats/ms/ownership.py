@@ -6,22 +6,18 @@ it, holds another program's work.
 
 import json
 from collections import defaultdict
-from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any
 
-import numpy as np
 import xxhash
 
-from skyfacet.formats.archive import Rows
-from skyfacet.formats.ms.description import read_setup
+from skyfacet.formats.ms.pieces import pieces
 from skyfacet.formats.ms.swap import Draft
-from skyfacet.formats.ms.tables import Table, filled, read_column, segments, select
+from skyfacet.formats.ms.tables import Table, read_filled, select
 
 KEPT = "SKYFACET_ORIGINAL_"
 _RECORD = "SKYFACET_EXPORT"
 _DISPOSABLE = "MODEL_DATA"  # which every imager overwrites
-_PIECE_VALUES = 2**21
 
 
 def kept_name(main: Table, column: str) -> str | None:
@@ -60,28 +56,8 @@ def checksum(main: Table, column: str, draft: Draft | None = None) -> str:
     table, column = (draft.table, draft.names[column]) if draft else (main, column)
     digests: defaultdict[tuple[int, str], Any] = defaultdict(xxhash.xxh3_128)
     for key, rows, _ in pieces(main):
-        if len(rows := rows[filled(select(table, rows), column)]):
-            digests[key, "rows"].update(rows.astype("<i8"))
-            digests[key, "values"].update(select(table, rows).getcol(column).tobytes())
+        for places, cells in read_filled(select(table, rows), column):
+            digests[key, "rows"].update(rows[places].astype("<i8"))
+            digests[key, "values"].update(cells.tobytes())
     parts = b"".join(digests[key].digest() for key in sorted(digests))
     return xxhash.xxh3_128_hexdigest(parts, seed=table.nrows())
-
-
-def pieces(main: Table) -> Iterator[tuple[int, Rows, tuple[int, int, int]]]:
-    """Yield all the rows, in pieces that fit in memory, each with its DATA_DESC_ID and shape."""
-    shapes: dict[int, tuple[int, int]] = {}
-    for span in segments(main):
-        descriptions = read_column(main, "DATA_DESC_ID", span)
-        for key in set(descriptions.tolist()) - set(shapes):
-            shapes[key] = read_setup(main, key).cell_shape
-        step = int(np.clip(_PIECE_VALUES // max(a * b for a, b in shapes.values()), 1, 4096))
-        for start in range(0, len(span), step):
-            near = descriptions[start : start + step]
-            for key in np.unique(near).tolist():
-                rows = np.flatnonzero(near == key) + span.start + start
-                yield key, rows, (len(rows), *shapes[key])
-
-
-def cell_shapes(main: Table) -> set[tuple[int, int]]:
-    """Return each (channels, correlations) that some row has."""
-    return {shape[1:] for _, _, shape in pieces(main)}

@@ -1,9 +1,14 @@
 """The rows of one field in one data column. Casacore is not safe to use from several threads."""
 
+import math
+import zlib
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from functools import cached_property
 from pathlib import Path
+from typing import Any
+from weakref import WeakKeyDictionary
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,7 +39,9 @@ from skyfacet.formats.ms.tables import (
     data_columns,
     file_stamps,
     filled,
+    is_sequential,
     open_main,
+    read_array,
     read_column,
     read_rows,
     segments,
@@ -42,6 +49,7 @@ from skyfacet.formats.ms.tables import (
 )
 from skyfacet.formats.ms.tiles import TiledColumn, find_tiled_columns, is_empty
 from skyfacet.formats.ms.turned import turned_fields
+from skyfacet.formats.ms.unpacked import UnpackedCells, has_room_for, unpack
 from skyfacet.formats.sorting import ChunkedFile
 from skyfacet.formats.time_scales import seconds_ahead
 
@@ -50,6 +58,9 @@ _REQUIRED_COLUMNS = [
     *("ANTENNA1", "ANTENNA2", "DATA_DESC_ID", "FIELD_ID"),
     *("FLAG", "FLAG_ROW", "TIME", "UVW"),
 ]
+
+_KEPT = WeakKeyDictionary["MainTable", dict[int, UnpackedCells]]()
+"""The decompressed column of the set that was checked last, so that it need not be read again."""
 
 
 class MeasurementSet(ChunkedFile):
@@ -92,8 +103,52 @@ class MainTable(VisibilityReader):
             if spectrum in main.colnames() and not is_empty(main, spectrum):
                 self._needed.append(spectrum)
             self._tiles = find_tiled_columns(main, self._needed)
+            self._is_sequential = is_sequential(main, column)
         self._uniform = len(counts) == 1
         self._used: Baselines | None = None
+        self._unpacked: dict[int, UnpackedCells] = {}
+        if self._is_sequential:
+            _KEPT.clear()
+        if self._is_sequential and not has_room_for(self._values):
+            self.remarks += (
+                f"{column} of {path} is slow to read unless it is decompressed first: set TMPDIR "
+                f"to a folder with {math.ceil(16 * self._values / 1e9)} GB free.",
+            )
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Pickle without the index of rows, which the processes that read samples do not need."""
+        return {name: value for name, value in vars(self).items() if name != "_packed_rows"}
+
+    @property
+    def _values(self) -> int:
+        return sum(
+            rows * math.prod(self.setups[k].cell_shape) for k, rows in self.row_counts.items()
+        )
+
+    @contextmanager
+    def any_order(self, keep: bool = False) -> Iterator[None]:
+        if self._is_sequential:
+            self._unpacked = _KEPT.pop(self, {})
+            _KEPT.clear()
+            self._unpacked = self._unpacked or self._unpack()
+        try:
+            yield
+            if keep and self._unpacked:
+                _KEPT[self] = self._unpacked
+        finally:
+            self._unpacked = {}
+
+    def _unpack(self) -> dict[int, UnpackedCells]:
+        if not has_room_for(self._values):
+            return {}
+        shapes = {key: setup.cell_shape for key, setup in self.setups.items()}
+        with self._open() as main:
+            if unpacked := unpack(main, self.column, self._field, shapes):
+                return unpacked
+        raise BadInputError(
+            f"{self.column} in {self.path} is empty in some rows, or does not have their "
+            "windows' channels and correlations: fill or repair it."
+        )
 
     def identity(self) -> str:
         return self._identity
@@ -148,10 +203,28 @@ class MainTable(VisibilityReader):
     def rows(self, setup: int, span: range) -> Rows:
         if self._uniform:
             return np.arange(span.start, span.stop)
+        found = [np.empty(0, np.int64)]
+        for segment, packed in zip(self._segments, self._packed_rows, strict=True):
+            if setup in packed and segment.start < span.stop and span.start < segment.stop:
+                steps = np.frombuffer(zlib.decompress(packed[setup]), np.int32)
+                rows = segment.start + np.cumsum(steps, dtype=np.int64)
+                found.append(rows[slice(*rows.searchsorted([span.start, span.stop]))])
+        return np.concatenate(found)
+
+    @cached_property
+    def _packed_rows(self) -> list[dict[int, bytes]]:
+        """For each segment and setup, the steps between the field's rows, which compress well."""
+        index = []
         with self._open() as main:
-            chosen = read_column(main, "DATA_DESC_ID", span) == setup
-            chosen &= read_column(main, "FIELD_ID", span) == self._field
-        return np.flatnonzero(chosen) + span.start
+            for segment in self._segments:
+                rows = np.flatnonzero(read_column(main, "FIELD_ID", segment) == self._field)
+                keys = read_column(main, "DATA_DESC_ID", segment)[rows]
+                order = np.argsort(keys, kind="stable")
+                distinct, starts = np.unique(keys[order], return_index=True)
+                steps = (np.diff(each, prepend=0) for each in np.split(rows[order], starts[1:]))
+                packed = (zlib.compress(each.astype(np.int32).data, 1) for each in steps)
+                index.append(dict(zip(distinct.tolist(), packed, strict=False)))
+        return index
 
     def uvw(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         with self._open() as main:
@@ -179,7 +252,9 @@ class MainTable(VisibilityReader):
         channels: slice,
     ) -> list[Samples]:
         with self._open() as main:
-            cells = CellReader(main, rows, self.setups[setup], channels, self._quick_columns(setup))
+            unpacked = {self.column: self._unpacked[setup]} if self._unpacked else {}
+            direct = self._quick_columns(setup) | unpacked
+            cells = CellReader(main, rows, self.setups[setup], channels, direct)
             return read_stokes(cells, self.column, stokes, excluded, self._weights_from)
 
     def usable(self, setup: int, rows: Rows) -> Iterator[Rows]:
@@ -193,9 +268,10 @@ class MainTable(VisibilityReader):
             ends = select(main, rows[[0, -1]])
             spectrum = f"{self._weights_from}_SPECTRUM"
             weights = spectrum if filled(ends, spectrum).all() else self._weights_from
-            for name in (self.column, "FLAG", weights):
+            checked = ["FLAG", weights] if self._unpacked else [self.column, "FLAG", weights]
+            for name in checked:
                 wanted = shape[1:] if name == self._weights_from else shape
-                if not filled(ends, name).all() or ends.getcol(name).shape[1:] != wanted:
+                if not filled(ends, name).all() or read_array(ends, name).shape[1:] != wanted:
                     raise BadInputError(
                         f"{name} in {main.name()} is empty, or does not have its window's "
                         f"{shape[0]} channels and {shape[1]} correlations: fill or repair it."

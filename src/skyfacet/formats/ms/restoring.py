@@ -25,6 +25,7 @@ from skyfacet.formats.archive import Rows
 from skyfacet.formats.ms import ownership
 from skyfacet.formats.ms.description import identity
 from skyfacet.formats.ms.ownership import KEPT, checksum, record_of
+from skyfacet.formats.ms.pieces import cell_shapes, pieces
 from skyfacet.formats.ms.swap import manager_files, open_for_swap, replacing_columns
 from skyfacet.formats.ms.tables import (
     BLANK,
@@ -144,7 +145,7 @@ class _EarlierExport:
         self._was_recalibrated = False  # is found as the rows are read
 
     def restored(self) -> Iterator[_Piece]:
-        for _, near, shape in ownership.pieces(self._main):
+        for _, near, shape in pieces(self._main):
             fields = select(self._main, near).getcol("FIELD_ID")
             for field in np.unique(fields).tolist():
                 yield self._piece(near[fields == field], field, shape[1:])
@@ -262,7 +263,7 @@ def _write(
     columns |= {name: old_name(name) for name in blanked}
     kinds = {"FLAG": "boolean"} | dict.fromkeys(blanked, "complex")
     kinds |= {WEIGHTS: "float"} if has_spectrum else {}
-    shapes = ownership.cell_shapes(main)
+    shapes = cell_shapes(main)
     with replacing_columns(main, columns, room) as draft:
         for name, kind in kinds.items():
             draft.add(name, kind, shapes)

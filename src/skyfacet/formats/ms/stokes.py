@@ -8,8 +8,16 @@ from numpy.typing import DTypeLike, NDArray
 
 from skyfacet.formats.archive import LABEL, Rows
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
-from skyfacet.formats.ms.tables import Table, filled, read_rows, select, weights_of_sigmas
+from skyfacet.formats.ms.tables import (
+    Table,
+    filled,
+    read_array,
+    read_rows,
+    select,
+    weights_of_sigmas,
+)
 from skyfacet.formats.ms.tiles import TiledColumn
+from skyfacet.formats.ms.unpacked import UnpackedCells
 
 _PIECE_SAMPLES = 2**16
 
@@ -23,7 +31,7 @@ class CellReader:
         rows: Rows,
         setup: SpectralSetup,
         channels: slice,
-        tiled: Mapping[str, TiledColumn],
+        tiled: Mapping[str, TiledColumn | UnpackedCells],
     ) -> None:
         """Choose the rows and channels. Columns in `tiled` are read from disk without casacore."""
         self.setup = setup
@@ -47,11 +55,17 @@ class CellReader:
         channels, count = self.channels, piece.stop - piece.start
         all_channels, correlations = self.setup.cell_shape
         cells = np.empty((count, len(channels), correlations), dtype)
-        if len(channels) == all_channels:
-            self.view.getcolnp(column, cells, piece.start, count)
-        else:
-            corners = [channels[0], 0], [channels[-1], correlations - 1]
-            self.view.getcolslicenp(column, cells, *corners, [], piece.start, count)
+        try:
+            if len(channels) == all_channels:
+                self.view.getcolnp(column, cells, piece.start, count)
+            else:
+                corners = [channels[0], 0], [channels[-1], correlations - 1]
+                self.view.getcolslicenp(column, cells, *corners, [], piece.start, count)
+        except RuntimeError:  # the column may give only single cells
+            whole = read_array(self.view, column, range(piece.start, piece.stop))
+            if whole.shape[1:] != self.setup.cell_shape:
+                raise
+            cells[:] = whole[:, channels.start : channels.stop]
         return cells
 
 
@@ -75,7 +89,7 @@ def read_stokes(
         if has_spectrum[piece.start]:
             given = cells.read(spectrum, piece, np.float32)
         else:
-            given = cells.view.getcol(weights_from, piece.start, len(data))[:, None]
+            given = read_array(cells.view, weights_from, range(piece.start, piece.stop))[:, None]
         if weights_from == "SIGMA":
             given = weights_of_sigmas(given)
         flags = cells.read("FLAG", piece, np.bool_)

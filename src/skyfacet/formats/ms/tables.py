@@ -14,6 +14,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows, change_stamp, split
 
 WEIGHTS = "WEIGHT_SPECTRUM"
+SISCO = "SiscoStMan"
 
 BLANK = np.complex64(complex(math.nan, math.nan))
 """What an export writes for a sample that has no corrected value."""
@@ -140,8 +141,8 @@ def read_rows(table: Table, name: str, rows: Rows) -> NDArray:
     Making a view takes longer than reading a run.
     """
     if rows[-1] - rows[0] + 1 == len(rows):
-        return table.getcol(name, int(rows[0]), len(rows))
-    return select(table, rows).getcol(name)
+        return read_array(table, name, range(rows[0], rows[-1] + 1))
+    return read_array(select(table, rows), name)
 
 
 def filled(view: Table, column: str) -> NDArray[np.bool_]:
@@ -162,13 +163,50 @@ def filled(view: Table, column: str) -> NDArray[np.bool_]:
     return is_filled
 
 
+def read_array(view: Table, column: str, rows: range | None = None) -> NDArray:
+    """Read an array column, or a run of its rows, whose cells have one shape."""
+    rows = range(view.nrows()) if rows is None else rows
+    try:
+        return read_column(view, column, rows)
+    except RuntimeError:  # TiledCellStMan gives only single cells. Damage fails here too
+        cells = [view.getcell(column, row) for row in rows]
+        if len({each.shape for each in cells}) > 1:
+            raise
+        return np.stack(cells)
+
+
+def is_sequential(table: Table, column: str) -> bool:
+    """Tell whether a column is decompressed from its first row whenever a read goes back."""
+    return column in table.colnames() and table.getcoldesc(column)["dataManagerType"] == SISCO
+
+
+def read_filled(view: Table, column: str) -> Iterator[tuple[Rows, NDArray]]:
+    """Yield the rows of a view that have values in an optional column, with those, if any have.
+
+    No row is visited twice in a sequential column, where even a question about shapes is a read.
+    """
+    if is_sequential(view, column):
+        defined = (row for row in range(view.nrows()) if view.iscelldefined(column, row))
+        cells = {row: cell for row in defined if (cell := view.getcell(column, row)).size}
+        if len({each.shape for each in cells.values()}) > 1:
+            raise RuntimeError(f"the cells of {column} differ in shape within a window")
+        if cells:
+            yield np.array([*cells]), np.stack([*cells.values()])
+    elif len(rows := np.flatnonzero(filled(view, column))):
+        yield rows, read_array(view if len(rows) == view.nrows() else select(view, rows), column)
+
+
 def read_cells(view: Table, columns: list[str], out: NDArray) -> NDArray:
     """Fill each row of `out` from the first of these columns that has a value there."""
-    missing = np.ones(len(out), bool)
+    missing = np.arange(len(out))
     for column in columns:
-        if len(rows := np.flatnonzero(missing & filled(view, column))):
-            out[rows] = (view if len(rows) == len(out) else select(view, rows)).getcol(column)
-            missing[rows] = False
+        if not len(missing):
+            break
+        for rows, cells in read_filled(
+            view if len(missing) == len(out) else select(view, missing), column
+        ):
+            out[missing[rows]] = cells
+            missing = np.delete(missing, rows)
     return out
 
 
@@ -178,7 +216,7 @@ def read_weights(
     """Read each sample's value: from `spectrum` in the rows that have one, or else `by_row`."""
     weights = np.zeros(shape, np.float32)
     if len(plain := np.flatnonzero(~filled(view, spectrum) & filled(view, by_row))):
-        weights[plain] = select(view, plain).getcol(by_row)[:, None]
+        weights[plain] = read_array(select(view, plain), by_row)[:, None]
     return read_cells(view, [spectrum], weights)
 
 
