@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -28,6 +29,7 @@ def test_the_command_takes_a_run_to_its_end_and_prints_json(kind, stage):
     lines = subprocess.check_output([*command, "--small-every=0"], cwd=root, text=True).splitlines()
     figures = json.loads(lines[-1])
     assert any(line.startswith(stage) for line in lines)
+    assert any(line.startswith("residual-suspects") for line in lines) == (kind == "selfcal")
     assert figures.keys() >= {"hours", "small_run_p99_seconds"}
     assert 0 < figures["gridders_busy"] < 1 and 0 < figures["coordinator_busy"] < 1
     assert figures["retired_workers"] == 0
@@ -44,6 +46,24 @@ def test_an_ingest_that_takes_half_the_cores_doubles_a_pass():
     half = 0.5 * 16 / Hardware.ingest_cost
     alone, beside = (rehearse(Hardware(4, 4, 64, ingest=n), 3).steps[0] for n in (0, half))
     assert beside.seconds == pytest.approx(2 * alone.seconds, rel=0.1)
+
+
+def test_a_first_read_of_a_remote_store_also_fills_the_caches():
+    local, remote = (
+        rehearse(Hardware(4, 4, 64, is_remote=each), 2, unit_visibilities=10**9).steps[0]
+        for each in (False, True)
+    )
+    assert remote.needs["disks"] == pytest.approx(2 * local.needs["disks"], rel=0.02)
+
+
+def test_a_narrow_uplink_holds_its_rack_back():
+    wide = Hardware(4, 4, 64, rack_nodes=2)
+    narrow = replace(wide, uplink=wide.link / 20)
+    free, held = (rehearse(each, 2, unit_visibilities=10**9).steps[0] for each in (wide, narrow))
+    of_rack = narrow.rack_nodes * narrow.between_racks * held.needs["links"] * narrow.link
+    assert held.needs["uplink"] == pytest.approx(of_rack / narrow.uplink, rel=0.3)
+    assert held.seconds == pytest.approx(held.needs["uplink"], rel=0.05)
+    assert held.seconds > 10 * free.seconds
 
 
 def test_a_lost_facet_costs_its_unsaved_work_and_a_lost_leader_does_not():

@@ -36,10 +36,12 @@ def parse() -> argparse.Namespace:
     add("--gib", type=float, default=64, help="of each node")
     add("--ingest", type=float, default=0, metavar="GB/S", help="beside the run, such as 20")
     add("--link", type=float, default=Hardware.link / 1e6, metavar="MB/S", help="of each node")
+    add("--uplink", type=float, default=Hardware.uplink / 1e6, metavar="MB/S", help="of each rack")
     add("--generating", type=float, default=0, metavar="NS", help="a visibility, if none is read")
     add("--slowness", type=float, default=1, metavar="TIMES", help="of their cores, against these")
     add("--spread", type=float, default=Hardware.spread, metavar="SHARE", help="of nodes' speeds")
     add("--reads", type=int, default=Settings.reads, choices=(2, 3), help="after thinned cycles")
+    add("--no-suspects", action="store_true", help="omit the read that looks for a suspected line")
     add(
         "--small-every",
         type=float,
@@ -68,8 +70,8 @@ def parse() -> argparse.Namespace:
     add("--keep", type=Path, metavar="FOLDER", help="keep the plans here, or use those kept")
     arguments = parser.parse_args()
     sizes = arguments.nodes, arguments.cores, arguments.gib, arguments.link, arguments.units_each
-    if min(*sizes, arguments.slowness) <= 0:
-        parser.error("--nodes, --cores, --gib, --link, --slowness and --units-each must be above 0")
+    if min(*sizes, arguments.uplink, arguments.slowness) <= 0:
+        parser.error("the sizes, the rates, --slowness and --units-each must be above 0")
     if min(arguments.ingest, arguments.generating, arguments.small_every) < 0:
         parser.error("--ingest, --generating and --small-every must not be negative")
     if arguments.rack_nodes < 1 or (arguments.faults and arguments.rack_nodes >= arguments.nodes):
@@ -99,6 +101,7 @@ def main(arguments: argparse.Namespace) -> None:
         *(arguments.nodes, arguments.cores, arguments.gib),
         rack_nodes=arguments.rack_nodes,
         link=1e6 * arguments.link,
+        uplink=1e6 * arguments.uplink,
         ingest=1e9 * arguments.ingest,
         generating=1e-9 * arguments.generating,
         slowness=arguments.slowness,
@@ -130,6 +133,7 @@ def main(arguments: argparse.Namespace) -> None:
         on_step=report.print_step,
         faulty_stages=arguments.faults,
         reads=arguments.reads,
+        suspects=not arguments.no_suspects,
     )
     director = CubeDirector if arguments.kind == "cube" else Director
     outcome = director(run, table, hardware, settings).rehearse()

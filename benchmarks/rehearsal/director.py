@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cache
 from itertools import count
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -35,6 +36,11 @@ USERS = 40
 SMALL_RUN = SimulationSpec("demo", 1)
 SETTLING_SECONDS = 20.0
 """For which the cluster is left alone once it has formed, to see what an idle coordinator costs."""
+_QUEUES = (
+    *("disk", "link_in.own", "link_out.own", "link_in.uplink", "link_out.uplink"),
+    "facet_worker",
+)
+"""Those of a machine, in the order of `Reading`."""
 
 Measure = Callable[[Step, Plan, SimulatedTable, Store], PassCosts]
 
@@ -51,6 +57,7 @@ class Settings:
     on_step: Callable[[StepEstimate], None] = lambda _: None
     faulty_stages: Collection[str] = ()  # the first step of each suffers every kind of fault
     reads: int = 3  # of all the data, that a self-calibration makes after its thinned cycles
+    suspects: bool = True  # whether its last solve suspects a line, for which it reads once more
 
 
 @dataclass
@@ -251,7 +258,8 @@ class Director:
     def _statistics(self, workload: Workload) -> dict[str, float]:
         is_large = workload.step.plan in self._large.submission.documents
         replays = is_large and self._large.submission.run.kind == "selfcal"
-        return results.recorded_like(workload.step, self._settings.reads) if replays else {}
+        reads, suspects = self._settings.reads, self._settings.suspects
+        return results.recorded_like(workload.step, reads, suspects) if replays else {}
 
     def _kind_of(self, step: Step) -> _Kind:
         operation = step.operation["type"]
@@ -292,9 +300,7 @@ class Director:
             self._read.add((step.observation.id, step.reads_visibilities))
 
     def _reading(self) -> Reading:
-        queues = (
-            np.array([getattr(machine, name).busy for machine in self._runtime.machines.values()])
-            for name in ("disk", "link_in", "link_out", "facet_worker")
-        )
+        busy_seconds = attrgetter(*(f"{each}.busy" for each in _QUEUES))
+        queues = np.transpose(list(map(busy_seconds, self._runtime.machines.values())))
         clock, gridders = self._clock, self._runtime.core_seconds[self._id]
         return Reading(clock.now(), clock.busy, clock.calls, gridders, *queues)

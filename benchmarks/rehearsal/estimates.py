@@ -22,6 +22,8 @@ class Reading(NamedTuple):
     disks: NDArray[np.float64]  # [machine], like the rest
     links_in: NDArray[np.float64]
     links_out: NDArray[np.float64]
+    uplinks_in: NDArray[np.float64]  # of its rack
+    uplinks_out: NDArray[np.float64]
     facet_workers: NDArray[np.float64]
 
     def since(self, earlier: "Reading") -> "Reading":
@@ -37,8 +39,8 @@ class StepEstimate:
         rehearsed: The share of its units that were. It is 0 if an earlier step stands for it.
         coordinator_busy: Its event loop. `coordinator_cpu` has its other threads too.
         needs: How long its work would take if only the `cores`, the `disks` or the `links` were
-            the limit, and were evenly used; or only the busiest `host` of facets, or the
-            `coordinator`.
+            the limit, and were evenly used; or only the busiest rack's `uplink`, the busiest `host`
+            of facets, or the `coordinator`.
         receiving: For how long each machine's link brings it data.
     """
 
@@ -73,6 +75,7 @@ def extrapolate(workload: Workload, used: Reading, idle: Reading) -> StepEstimat
         "cores": used.gridders / hardware.gridders,
         "disks": used.disks.mean(),
         "links": links.mean(),
+        "uplink": max(used.uplinks_in.max(), used.uplinks_out.max()),
         "host": max(used.facet_workers.max(), links.max()),
         "coordinator": for_units / (1 - idle_share),
     }

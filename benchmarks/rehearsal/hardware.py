@@ -1,6 +1,7 @@
 """The machines of a rehearsal: their rates, and the queues for their cores, links and disks."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from skyfacet.admission.workflows.cube_costs import FETCH_SECONDS, WRITE_SECONDS
@@ -23,6 +24,7 @@ class Hardware:
     cores: int  # of each
     gib: float  # of each
     link: float = 1.25e9  # each way
+    uplink: float = 25e9  # of each rack, each way
     disk: float = 1e9
     copies: int = 3
     ingest: float = 0.0  # of visibilities at 8 bytes each, beside the run
@@ -33,7 +35,7 @@ class Hardware:
     is_remote: bool = True  # the store is Ceph, and not a folder
     fetch_cost: float = FETCH_SECONDS
     write_cost: float = WRITE_SECONDS
-    cached_cost: float = 0.3e-9
+    cached_cost: float = 0.3e-9  # to read from a node's cache, or to fill it
     cache_hits: float = 0.92  # when data are read again
     ingest_cost: float = 29e-9
     export_cost: float = 4.6e-9  # of the one client, which writes one file after another
@@ -67,12 +69,18 @@ class Hardware:
         return f"rack{int(node.removeprefix('node')) // self.rack_nodes:02}"
 
     @property
-    def left_by_ingest(self) -> tuple[float, float, float]:
-        """The shares of the cores, the links and the disks that an ingest leaves to the runs."""
+    def between_racks(self) -> float:
+        """The share of a node's traffic that leaves its rack, as its peers are spread evenly."""
+        return max(self.nodes - self.rack_nodes, 0) / max(self.nodes - 1, 1)
+
+    @property
+    def left_by_ingest(self) -> tuple[float, float, float, float]:
+        """The shares of the cores, links, uplinks and disks that an ingest leaves to the runs."""
         stored = self.ingest * STORED_BYTES / 8 / self.nodes
         moved = stored * (self.copies + 1)  # what is written is read back
         busy = self.ingest * self.ingest_cost / self.gridders
-        return 1 - busy, 1 - moved / self.link, 1 - moved / self.disk
+        of_rack = moved * self.rack_nodes * self.between_racks
+        return 1 - busy, 1 - moved / self.link, 1 - of_rack / self.uplink, 1 - moved / self.disk
 
 
 @dataclass
@@ -103,14 +111,33 @@ class Queue:
         self._free = self._free_for_short = now
 
 
+Serve = Callable[[Queue, float, float], float]
+"""`Queue.serve` or `Queue.serve_first`."""
+
+
+@dataclass
+class Link:
+    """One direction of a node's link, and of its rack's uplink. Rates are in bytes a second."""
+
+    rate: float
+    uplink: Queue  # which the rack's nodes share
+    uplink_rate: float  # of this link's bytes, of which only some leave the rack
+    own: Queue = field(default_factory=Queue)
+
+    def carry(self, now: float, size: float, serve: Serve = Queue.serve_first) -> float:
+        """Return when so many bytes will have passed both."""
+        through_rack = serve(self.uplink, now, size / self.uplink_rate)
+        return max(serve(self.own, now, size / self.rate), through_rack)
+
+
 @dataclass
 class Machine:
     """One node."""
 
     slowness: float  # of its cores, as the runs get them
+    link_in: Link
+    link_out: Link
     owed: float = 0.0  # core-seconds that its facet worker has taken from its gridders
     lost_at: float = math.inf
     disk: Queue = field(default_factory=Queue)
-    link_in: Queue = field(default_factory=Queue)
-    link_out: Queue = field(default_factory=Queue)
     facet_worker: Queue = field(default_factory=Queue)

@@ -15,11 +15,13 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.operations import OPERATIONS, MinorCycle
 from skyfacet.operations.base import Job, PassResults, Result
+from skyfacet.operations.contrast import Contrast
 from skyfacet.operations.shapes import PerFacet
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
 from skyfacet.science.calibration.gains.chain import FAST_TERMS, BandpassBins
 from skyfacet.science.calibration.gains.directions import Chain, Direction, PointSource, UsualLevels
 from skyfacet.science.calibration.gains.gain_table import chain_dtype
+from skyfacet.science.transients.faint_lines import as_figures
 from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.state.artifacts import Manifest, StoredDensity, StoredGains, StoredImage
 from skyfacet.state.gains import TILE_BYTES
@@ -27,6 +29,7 @@ from skyfacet.state.records import Step
 from skyfacet.store import Ref, Store, checksum, write
 
 RECORDING = Path(__file__).with_name("recording.json")
+_SUSPECT_WIDTH = 1.003  # the ratio of the highest frequency to the lowest
 
 
 @cache
@@ -34,12 +37,15 @@ def recording() -> dict[str, Any]:
     return json.loads(RECORDING.read_text())
 
 
-def recorded_like(step: Step, reads: int = 2) -> dict[str, float]:
+def recorded_like(step: Step, reads: int = 2, suspects: bool = False) -> dict[str, float]:
     """Return the statistics of the recorded step of this name, or else of the last one like it.
 
     That run read all the data twice. For each further one of the `reads`, a round that cleans them
-    stops at the peak that it found, and so leaves sources for the next.
+    stops at the peak that it found, and so leaves sources for the next. With `suspects`, each
+    solve finds a few channels too loud, as it did in a real run of 600 antennas that had no line.
     """
+    if step.kind == Contrast.KIND:
+        return {"highest": 1.0, "spread": 1.0}
     alike = [each for each in recording()["steps"] if each["kind"] == step.kind]
     if not alike:
         raise LookupError(f"The recording has no step like {step.name}: make it again.")
@@ -51,6 +57,9 @@ def recorded_like(step: Step, reads: int = 2) -> dict[str, float]:
         return solves == ("gains" in step.makes), same_name, same_data, same_cycle
 
     found = max(reversed(alike), key=likeness)["statistics"]
+    if suspects and "change" in found:
+        middle = step.observation.pointing.frequency
+        found = found | as_figures([(middle, _SUSPECT_WIDTH * middle)], "suspect")
     unfinished = (f"model-{step.series}-{place}" for place in range(2, reads))
     is_cut_short = not step.thin and step.name in unfinished
     return found | {"threshold": found["peak"], "converged": 0.0} if is_cut_short else found

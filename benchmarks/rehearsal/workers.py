@@ -19,7 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.rehearsal.clock import VirtualClock
-from benchmarks.rehearsal.hardware import Hardware, Machine, Queue
+from benchmarks.rehearsal.hardware import Hardware, Link, Machine, Queue
 from benchmarks.rehearsal.workload import UnitWork, Workload
 from skyfacet.data.chunks import Tally
 from skyfacet.operations.base import Job
@@ -83,11 +83,19 @@ class StandInRuntime:
             "stand-ins/index",
             encode(ChunkIndex((write(store, "stand-ins/chunks", b"0"),), ())),
         )
-        cores, links, disks = hardware.left_by_ingest
-        self.link, self.disk = hardware.link * links, hardware.disk * disks
+        cores, links, uplinks, disks = hardware.left_by_ingest
+        self.disk, racks = hardware.disk * disks, defaultdict[tuple[str, str], Queue](Queue)
+        crossing = hardware.between_racks
+        uplink_rate = hardware.uplink * uplinks / crossing if crossing else math.inf
+
+        def link(node: str, way: str) -> Link:
+            return Link(hardware.link * links, racks[hardware.rack_of(node), way], uplink_rate)
+
         own = {name: self.random.lognormvariate(0, hardware.spread) for name in hardware.node_names}
         self.machines = {
-            name: Machine(slowness / cores, facet_worker=Queue(slowness))
+            name: Machine(
+                slowness / cores, link(name, "in"), link(name, "out"), facet_worker=Queue(slowness)
+            )
             for name, slowness in own.items()
         }
         self.units_done = Counter[str]()
@@ -158,19 +166,22 @@ class _Worker:
         settle = reply.set_exception if isinstance(value, Exception) else reply.set_result
         self.runtime.clock.at(arrival, lambda: self.is_lost or settle(value))
 
-    def read(self, size: float, fetched: float) -> float:
-        """Return when so many bytes will have been read. Its own disk stands for the store's."""
+    def read(self, size: float, fetched: float, kept: float = 0.0) -> float:
+        """Return when `size` bytes will have been read. Its own disk stands for the store's.
+
+        Of those, `fetched` come over the network, and `kept` are then written to the node's cache.
+        """
         runtime, machine, now = self.runtime, self.machine, self.now()
         serve = Queue.serve_first if size < _SHORT_BYTES else Queue.serve
-        arrived = serve(machine.link_in, now, fetched / runtime.link)
-        return max(arrived, serve(machine.disk, now, size / runtime.disk))
+        arrived = machine.link_in.carry(now, fetched, serve)
+        return max(arrived, serve(machine.disk, now, (size + kept) / runtime.disk))
 
     def write(self, size: float) -> float:
         """Return when all the copies of so many bytes will have been written, and one read back."""
         runtime, machine, now = self.runtime, self.machine, self.now()
         serve = Queue.serve_first if size < _SHORT_BYTES else Queue.serve
         copies = size * runtime.hardware.copies
-        sent = serve(machine.link_out, now, copies / runtime.link)
+        sent = machine.link_out.carry(now, copies, serve)
         return max(sent, serve(machine.disk, now, copies / runtime.disk), self.read(size, size))
 
     ping = _answering(1)
@@ -311,8 +322,8 @@ class _Gridder(_Worker):
         machine.owed -= taken
         has_model = self._pull_model(attempt, work)
         computed = has_model + seconds + taken
-        stored = self.read(work.read_bytes, work.fetched_bytes), self.write(work.written_bytes)
-        ends = max(computed, *stored)
+        read = self.read(work.read_bytes, work.fetched_bytes, work.kept_bytes)
+        ends = max(computed, read, self.write(work.written_bytes))
         spent = UnitCoreTime(seconds, ends - computed, has_model - now)
         if "visibilities" in workload.step.makes:
             durable = ends + self.runtime.hardware.store_latency
@@ -324,7 +335,7 @@ class _Gridder(_Worker):
         else:
             to_each = int(work.image_bytes + work.term_bytes)
             sent = to_each * attempt.job.layout.facet_count
-            machine.link_out.serve_first(now, sent / self.runtime.link)
+            machine.link_out.carry(now, sent)
             held = min(sent, workload.plan.unit_image_bytes)
             report = UnitGriddedReport(held, to_each, 1, size, spent)
         attempt.ends, attempt.outcome, attempt.seconds = ends, report, seconds
@@ -340,7 +351,7 @@ class _Gridder(_Worker):
         workload, runtime = attempt.workload, self.runtime
         attempt.reading = workload.copy_among(attempt.hosts, attempt.id)
         now, received = self.now(), work.model_bytes * attempt.reading.total()
-        ready = self.machine.link_in.serve_first(now, received / runtime.link) if received else now
+        ready = self.machine.link_in.carry(now, received) if received else now
         folds = workload.fold_seconds_of_unit / max(workload.shards.terms, 1)
         exchange_seconds = cache(workload.exchange_seconds)
         for host, shards in attempt.reading.items():
@@ -348,7 +359,7 @@ class _Gridder(_Worker):
             calls, folding = exchange_seconds(size, work.model_calls), folds * shards
             machine.owed += calls + folding
             served = machine.facet_worker.serve_first(now, calls + folding / workload.fold_threads)
-            ready = max(ready, served, machine.link_out.serve_first(now, size / runtime.link))
+            ready = max(ready, served, machine.link_out.carry(now, size))
         return ready
 
     def _keep_finished_parts(self, attempt: _Attempt) -> None:
@@ -479,7 +490,7 @@ class _FacetWorker(_Worker):
                 size, calls, folding = costs(offered.unit)
                 machine.owed += calls + folding
                 added = machine.facet_worker.serve(now, calls + folding / workload.fold_threads)
-                arrived = machine.link_in.serve_first(now, size / self.runtime.link)
+                arrived = machine.link_in.carry(now, size)
                 pulls.append((max(added, arrived), takers, offered))
         lingered = min(pulls[-1][0], now + linger) if offers else now
         first = pulls[0][0] if pulls else np.inf

@@ -56,6 +56,7 @@ class UnitWork:
     term_bytes: float  # likewise
     sub_bands: int  # among whose shards the image's bytes are shared, if there are any
     written_bytes: float
+    kept_bytes: float = 0.0  # of those that are fetched, which are written to the node's cache
 
 
 @dataclass(frozen=True)
@@ -120,7 +121,7 @@ class Workload:
             share * costs.sent_bytes / facets,
         )
         terms = (size * costs.term_bytes + costs.slow_bytes) / facets
-        overhead = read * hardware.cached_cost + fetched * hardware.fetch_cost
+        overhead = (read + fetched) * hardware.cached_cost + fetched * hardware.fetch_cost
         overhead += written * hardware.write_cost
         hosts = min(facets, hardware.nodes)
         calls = math.ceil(model * facets / batch_bytes(self.whole.credit_bytes, hosts))
@@ -133,7 +134,17 @@ class Workload:
         if self.step.reads_visibilities and costs != PassCosts():
             seconds += visibilities * hardware.generating
         return UnitWork(
-            seconds, overhead, read, fetched, model, calls, image, terms, sub_bands, written
+            seconds,
+            overhead,
+            read,
+            fetched,
+            model,
+            calls,
+            image,
+            terms,
+            sub_bands,
+            written,
+            fetched,
         )
 
     @cached_property

@@ -22,6 +22,7 @@ def rehearse(
     small_run_seconds: float = 0.0,
     sample: int = 0,
     faults: bool = False,
+    unit_visibilities: int = 1,
 ) -> Outcome:
     """Run an invert of long units, which take just what their plan says.
 
@@ -31,7 +32,8 @@ def rehearse(
     def plan_long_units(*arguments) -> Plan:
         ones = np.ones(units_each * hardware.gridders, int)
         units = {"chunks": 0 * ones.astype(np.uint32), "edges": np.arange(len(ones) + 1)}
-        return replace(plan_with_parts(*arguments), **units, costs=UNIT_SECONDS * ones, sizes=ones)
+        units |= {"costs": UNIT_SECONDS * ones, "sizes": unit_visibilities * ones}
+        return replace(plan_with_parts(*arguments), **units)
 
     def as_planned(step, plan, *_) -> PassCosts:
         return PassCosts(transform_seconds=float(plan.costs.sum()))
