@@ -1,15 +1,11 @@
 """CPU nanoseconds for each visibility in each stage of the transform, outside the service.
 
     python -m benchmarks.stages standin --cores 8 --every 4
-    python -m benchmarks.stages true --keep true-units.pickle
 
 The units of a real plan are gridded side by side, one process to a core, so that they compete for
 memory as they do in a pass. Coordinates are the preset's. Visibilities and weights are noise from
 a buffer larger than any cache, since their values do not change the time. A third column
 inverts again with Briggs weights and with a gain for each row, as if that had been looked up.
-
-`true` takes eight units of the true run's plan for 500 nodes, drawn by their cost. Planning it
-takes some minutes, so `--keep` saves those units for the next time.
 
 A stage's roofline is the count of its multiply-adds, at the rate at which this core multiplies
 matrices. The last line is the mean of invert and predict.
@@ -18,29 +14,22 @@ matrices. The last line is the mean of invert and predict.
 import argparse
 import math
 import multiprocessing
-import pickle
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import replace
 from functools import cache, wraps
-from pathlib import Path
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from benchmarks.rehearsal.observation import SimulatedTable
 from benchmarks.setting import SHAPES
-from benchmarks.unit_costs import spread_by_cost
-from skyfacet.data.chunks import Chunk, Sampling, Tally
-from skyfacet.planning import PlanOptions, WorkerResources, make_plan
-from skyfacet.planning.parts import plan_with_parts
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.planning import WorkerResources, make_plan
 from skyfacet.science.weighting import Weighting
 from skyfacet.science.weighting.factors import Density, WeightFactors
 from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.simulate import Simulation
-from skyfacet.simulate.presets import TRUE_DUMPS
-from skyfacet.state.records import SimulationSpec
 from skyfacet.transform import Unit, Workspace, _native, cut_contributions, join_contributions
 from skyfacet.transform.layout import Layout
 from skyfacet.transform.points import PointRows
@@ -55,8 +44,6 @@ STAGES = {
     "lattices and towers": [(SortedBatch, "grid"), (SortedBatch, "degrid")],
 }
 NOISE_SAMPLES = 2**25
-TRUE_UNITS = 8
-TRUE_CLUSTER = WorkerResources(4000, 500, 4 * 2**30, 8 * 2**30)
 
 spent: Counter[str] = Counter()
 workspace = Workspace()
@@ -66,20 +53,22 @@ sample_bytes: int
 
 
 def timed(stage: str, function: Callable) -> Callable:
+    """Make a function add its seconds to a stage, less those of the stages that it calls."""
+
     @wraps(function)
-    def wrapper(*arguments: object) -> object:
-        start = time.thread_time()
+    def wrapper(*arguments: object, **named: object) -> object:
+        start, before = time.thread_time(), spent.total()
         try:
-            return function(*arguments)
+            return function(*arguments, **named)
         finally:
-            spent[stage] += time.thread_time() - start
+            spent[stage] += time.thread_time() - start - (spent.total() - before)
 
     return wrapper
 
 
-def time_stages() -> None:
+def time_stages(stages: dict[str, list[tuple[object, str]]]) -> None:
     """Make every stage add its seconds to `spent`."""
-    for stage, methods in STAGES.items():
+    for stage, methods in stages.items():
         for owner, name in methods:
             setattr(owner, name, timed(stage, getattr(owner, name)))
 
@@ -133,14 +122,15 @@ def run_unit(samplings: list[Sampling]) -> tuple[Counter[str], ...]:
             pass
 
     spent.clear()
-    unit, contributions = timed("all", invert)(chunks)
+    unit, contributions = timed("the rest", invert)(chunks)
     inverting = spent.copy()
     spent.clear()
-    timed("all", predict)()
+    timed("the rest", predict)()
     predicting = spent.copy()
     spent.clear()
-    timed("all", invert)(map(weighted, chunks))
-    return inverting, predicting, spent.copy(), work_of(unit, unit.tally)
+    timed("the rest", invert)(map(weighted, chunks))
+    counted = dict.fromkeys(("visibilities", "resampled"), unit.tally.visibilities)
+    return inverting, predicting, spent.copy(), work_of(unit, layout) + Counter(counted)
 
 
 def warm_up() -> None:
@@ -149,14 +139,13 @@ def warm_up() -> None:
     workspace.scratch(scratch_bytes(layout)).fill(0)
 
 
-def work_of(unit: Unit, tally: Tally) -> Counter[str]:
+def work_of(unit: Unit, layout: Layout) -> Counter[str]:
     methods, merged = unit._methods, sum(side.merged_steps for side in unit._towers)
     steps = methods.rays["stop"] - methods.rays["first"]
     boxes = [tower.box for side in unit._towers for tower in side.whole]
     bands = [side.bands(tower) for side in unit._towers for tower in side.whole]
     return Counter(
         {
-            "visibilities": tally.visibilities,
             "points": sum(rows.size // 2 for own in methods.points for rows in own),
             "steps gridded": int(steps.sum()) - merged,
             "steps merged": merged,
@@ -173,13 +162,13 @@ def work_of(unit: Unit, tally: Tally) -> Counter[str]:
     )
 
 
-def multiply_adds(work: Counter[str]) -> dict[str, float]:
+def multiply_adds(work: Counter[str], layout: Layout) -> dict[str, float]:
     """Count the multiply-adds that each stage needs. One in single precision counts as half."""
     steps = work["steps gridded"] + work["steps merged"]
     sheet = 2 * layout.support * layout.w_support
     spread = work["steps gridded"] + layout.support * work["points"]
     return {
-        "rows and rays": 44 * work["visibilities"] + 132 * steps,
+        "rows and rays": 44 * work["resampled"] + 132 * steps,
         "lattices and towers": 64 * work["steps merged"]
         + sheet * spread
         + 20 * work["points of FFTs"],
@@ -197,24 +186,8 @@ def peak_rate(instructions: str) -> float:
     return len(matrix) ** 3 / best / 2 ** sets[::-1].index(instructions)
 
 
-def true_units(seed: int, kept: Path | None) -> tuple[Layout, int, list[list[Sampling]]]:
-    """Return the true run's layout, a typical memory for samples, and a few units' coordinates."""
-    if kept and kept.exists():
-        return pickle.loads(kept.read_bytes())
-    table = SimulatedTable(SimulationSpec("karoo", seed, {"dumps": TRUE_DUMPS}))
-    pages, image = table.footprint_pages(), table.simulation.image
-    plan = plan_with_parts(image, pages, TRUE_CLUSTER, PlanOptions(), table.sampling)
-    drawn = spread_by_cost(plan, TRUE_UNITS)
-    memory = int(np.median([plan.unit_sample_bytes(unit, False) for unit in drawn]))
-    members = map(plan.unit_chunks_and_parts, drawn)
-    found = plan.layout, memory, [list(map(table.sampling, own)) for own in members]
-    if kept:
-        kept.write_bytes(pickle.dumps(found))
-    return found
-
-
 def preset_units(arguments: argparse.Namespace) -> tuple[Layout, int, list[list[Sampling]]]:
-    """Return the same for a preset, with every so-manieth unit."""
+    """Return a plan's layout, its memory for samples, and every so-manieth unit's coordinates."""
     gridders = arguments.gridders or arguments.cores
     resources = WorkerResources(gridders, max(1, gridders // 8), 3 * 2**30, 8 * 2**30)
     plan = make_plan(simulation.image, simulation.footprints(), resources)
@@ -226,43 +199,40 @@ def preset_units(arguments: argparse.Namespace) -> tuple[Layout, int, list[list[
 def main() -> None:
     global simulation, layout, sample_bytes
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("preset", help="a preset, a shape, or `true`")
+    parser.add_argument("preset", help="a preset or a shape")
     parser.add_argument("--set", action="append", default=[], metavar="OPTION=VALUE")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--gridders", type=int, help="to plan for; by default --cores")
     parser.add_argument("--every", type=int, default=1, help="take only every so-manieth unit")
-    parser.add_argument("--keep", type=Path, metavar="FILE", help="for the units of `true`")
     sets = _native.instruction_sets()
     parser.add_argument("--instructions", choices=sets, default=sets[-1])
     arguments = parser.parse_args()
     threadpool_limits(1)
     _native.use_instruction_set(arguments.instructions)
 
-    if arguments.preset == "true":
-        simulation = Simulation("karoo", arguments.seed, dumps=TRUE_DUMPS)
-        layout, sample_bytes, units = true_units(arguments.seed, arguments.keep)
-        units = units[arguments.every // 2 :: arguments.every]
-    else:
-        options = {name: float(value) for name, value in (e.split("=") for e in arguments.set)}
-        options = SHAPES.get(arguments.preset, {}) | options
-        preset = "standin" if arguments.preset in SHAPES else arguments.preset
-        simulation = Simulation(preset, arguments.seed, **options)
-        layout, sample_bytes, units = preset_units(arguments)
-    time_stages()
+    options = {name: float(value) for name, value in (e.split("=") for e in arguments.set)}
+    options = SHAPES.get(arguments.preset, {}) | options
+    preset = "standin" if arguments.preset in SHAPES else arguments.preset
+    simulation = Simulation(preset, arguments.seed, **options)
+    layout, sample_bytes, units = preset_units(arguments)
+    time_stages(STAGES)
     noise()
     with multiprocessing.get_context("fork").Pool(arguments.cores, warm_up) as pool:
         results = pool.map(run_unit, units, chunksize=1)
 
     *passes, work = (sum(each, Counter()) for each in zip(*results, strict=True))
     rate = peak_rate(arguments.instructions)
-    roofline = Counter({stage: count / rate for stage, count in multiply_adds(work).items()})
-    roofline["all"] = roofline.total()
+    roofline = Counter(
+        {stage: count / rate for stage, count in multiply_adds(work, layout).items()}
+    )
+    for seconds in (*passes, roofline):
+        seconds["all"] = seconds.total()
     visibilities = work.pop("visibilities")
     print(f"{len(results)} units, {visibilities:.2e} visibilities, and for each of those:")
     print(", ".join(f"{count / visibilities:.3f} {name}" for name, count in work.items()))
     print(f"{'ns':22} invert predict weighted roofline, at {rate:.1e} multiply-adds a second")
-    for stage in (*STAGES, "contributions", "all"):
+    for stage in (*STAGES, "contributions", "the rest", "all"):
         each = (1e9 * seconds[stage] / visibilities for seconds in (*passes, roofline))
         print("{:22} {:6.2f} {:7.2f} {:8.2f} {:8.2f}".format(stage, *each))
     print(f"{1e9 * (passes[0]['all'] + passes[1]['all']) / 2 / visibilities:.2f}")

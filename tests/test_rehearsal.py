@@ -35,6 +35,16 @@ def test_the_command_takes_a_run_to_its_end_and_prints_json(kind, stage):
     assert figures["retired_workers"] == 0
 
 
+def test_the_true_passes_are_timed_by_kind_and_added_up():
+    command = [sys.executable, "-m", "benchmarks.true_pass", "--units=1", "--cores=1", *TINY]
+    lines = subprocess.check_output(command, cwd=Path(__file__).parents[1], text=True).splitlines()
+    figures = json.loads(lines[-1])
+    assert figures["ns"].keys() >= {"Density", "Psf", "ResidualAndSolve"}
+    assert figures["roofline_ns"]["ResidualAndSolve"] > 2 * figures["roofline_ns"]["Psf"] > 0
+    in_all = sum(each * figures["reads"][kind] for kind, each in figures["ns"].items())
+    assert figures["whole_run_ns"] == pytest.approx(in_all, rel=0.01)
+
+
 def test_a_sample_of_the_units_gives_the_time_of_them_all():
     whole, sampled = (rehearse(Hardware(4, 4, 64), 16, sample=n).steps[0] for n in (16, 4))
     assert (whole.rehearsed, sampled.rehearsed) == (1, 0.25)

@@ -7,7 +7,6 @@ estimate: docs/rehearsal.md says what is extrapolated, and what is not modelled.
 import argparse
 import gc
 import json
-import pickle
 import sys
 from functools import partial
 from pathlib import Path
@@ -18,13 +17,12 @@ from benchmarks.rehearsal import report
 from benchmarks.rehearsal.cube import CubeDirector, admit_cube
 from benchmarks.rehearsal.director import Director, Settings
 from benchmarks.rehearsal.hardware import GIB, Hardware
-from benchmarks.rehearsal.observation import AdmittedRun, SimulatedTable, admit
+from benchmarks.rehearsal.observation import AdmittedRun, SimulatedTable, admit_or_reuse
 from skyfacet.cli.parsing import settings as parse_options
 from skyfacet.coordinator.__main__ import OBJECTS_BETWEEN_COLLECTIONS
 from skyfacet.errors import SkyfacetError
 from skyfacet.simulate.presets import TRUE_DUMPS
-from skyfacet.state.records import SimulationSpec, encode
-from skyfacet.store import checksum
+from skyfacet.state.records import SimulationSpec
 
 
 def parse() -> argparse.Namespace:
@@ -82,18 +80,10 @@ def parse() -> argparse.Namespace:
 def admitted(
     arguments: argparse.Namespace, table: SimulatedTable, hardware: Hardware
 ) -> AdmittedRun:
-    kind, afresh = arguments.kind, partial(admit, arguments.kind)
-    if kind == "cube":
-        kind += f"-{arguments.cube_field}"
-        afresh = partial(admit_cube, field=arguments.cube_field)
-    if not arguments.keep:
-        return afresh(table, hardware)
-    request = arguments.set, arguments.seed, hardware.nodes, hardware.cores, hardware.caps
-    path = arguments.keep / f"{kind}-{checksum(encode(request))}.pickle"
-    if not path.exists():
-        arguments.keep.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(pickle.dumps(afresh(table, hardware)))
-    return pickle.loads(path.read_bytes())
+    if arguments.kind != "cube":
+        return admit_or_reuse(arguments.kind, table, hardware, arguments.keep)
+    cube = partial(admit_cube, field=arguments.cube_field)
+    return admit_or_reuse(f"cube-{arguments.cube_field}", table, hardware, arguments.keep, cube)
 
 
 def main(arguments: argparse.Namespace) -> None:

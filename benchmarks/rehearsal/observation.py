@@ -1,11 +1,13 @@
 """The table of a stored observation that is too large to store, and the admission of its run."""
 
 import math
+import pickle
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
+from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,7 +30,7 @@ from skyfacet.state.cluster import nodes
 from skyfacet.state.images import write_tile
 from skyfacet.state.records import Node, Observation, SimulationSpec, decode, derived_id, encode
 from skyfacet.state.runs import Submission
-from skyfacet.store import write
+from skyfacet.store import checksum, write
 from skyfacet.store.memory import MemoryStore
 from skyfacet.system.machine import usable_cores
 
@@ -117,6 +119,10 @@ class SimulatedTable(WholeSource):
             self.own_seconds += time.thread_time() - began
         return _NoiseChunk(self.simulation, replace(found, times=found.times + self._delay(block)))
 
+    def block_of(self, index: int) -> int:
+        """Return the block of dumps that must be cut to open this chunk."""
+        return self._model_for(self._locate(index)[0])
+
     def _locate(self, index: int) -> tuple[int, int]:
         block = int(self._firsts.searchsorted(index, side="right")) - 1
         return block, int(index - self._firsts[block])
@@ -190,6 +196,24 @@ def admit(kind: str, table: SimulatedTable, hardware: Hardware) -> AdmittedRun:
         "selfcal": NewSelfcal(**common, image=table.simulation.image, weighting=BRIGGS),
     }
     return admit_to(api, kind, requests[kind])
+
+
+def admit_or_reuse(
+    kind: str,
+    table: SimulatedTable,
+    hardware: Hardware,
+    folder: Path | None,
+    afresh: Callable[[SimulatedTable, Hardware], AdmittedRun] | None = None,
+) -> AdmittedRun:
+    """Do `admit`, or `afresh`, which take minutes. A `folder` keeps the result for next time."""
+    afresh = afresh or partial(admit, kind)
+    if not folder:
+        return afresh(table, hardware)
+    request = table.recipe, hardware.nodes, hardware.cores, hardware.caps
+    if not (path := folder / f"{kind}-{checksum(encode(request))}.pickle").exists():
+        folder.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(pickle.dumps(afresh(table, hardware)))
+    return pickle.loads(path.read_bytes())
 
 
 def admit_to(api: Api, kind: str, request: NewRun) -> AdmittedRun:

@@ -65,17 +65,22 @@ def recorded_like(step: Step, reads: int = 2, suspects: bool = False) -> dict[st
     return found | {"threshold": found["peak"], "converged": 0.0} if is_cut_short else found
 
 
+def stand_in_manifest(job: Job, store: Store, statistics: dict[str, float]) -> Manifest:
+    """Store what a job would have made, and return its manifest."""
+    makers = {"image": _image, "density": _density, "gains": _gains}
+    wanted = makers.keys() & job.operation.makes
+    made = {kind: makers[kind](job, store, statistics) for kind in wanted}
+    accepted = job.observation.accepted
+    return Manifest(accepted, (accepted,) * job.layout.facet_count, **made)
+
+
 @contextmanager
 def standing_in(statistics_of: Callable[[Job], dict[str, float]]) -> Iterator[None]:
     """Replace the coordinator's part of each operation, which would need the workers' results."""
 
     def conclude(operation: Any, gathered: PassResults) -> Result:
         job, found = gathered.job, statistics_of(gathered.job)
-        makers = {"image": _image, "density": _density, "gains": _gains}
-        wanted = makers.keys() & operation.makes
-        made = {kind: makers[kind](job, gathered.store, found) for kind in wanted}
-        accepted = job.observation.accepted
-        return Result(Manifest(accepted, (accepted,) * job.layout.facet_count, **made), found)
+        return Result(stand_in_manifest(job, gathered.store, found), found)
 
     with ExitStack() as patches:
         for kind in OPERATIONS:

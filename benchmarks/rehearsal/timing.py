@@ -132,6 +132,21 @@ class _TimedUnit(Unit):
         return Gridding(gridding.layout, gridding.tally)
 
 
+def source_of(step: Step, table: SimulatedTable, store: Store) -> ChunkSource:
+    """Return the chunks that a step reads: those of the table, or a thinned view of them."""
+    data = step.observation
+    return View(data, [table], lambda: bytes(read(store, data.table))) if data.members else table
+
+
+def job_of(step: Step, plan: Plan, store: Store) -> Job:
+    """Return the job that a coordinator would give its workers for a step."""
+    operation = operation_of(step)
+    model = operation.model if isinstance(operation, Map | Reduce) else None
+    sizes = plan.slots, plan.unit_count, plan.credit_bytes, plan.facet_credit_bytes
+    job = Job("job", "run", step.observation, plan.layout, *sizes, operation)
+    return replace(job, sample_bytes=plan.sample_bytes, terms=model and model.image(store).terms)
+
+
 class _Sampler:
     """Runs stretches of the units of one step."""
 
@@ -139,14 +154,8 @@ class _Sampler:
         self._plan, self._table, self._store = plan, table, store
         self._operation = operation = operation_of(step)
         assert isinstance(operation, Map | Reduce)
-        data, self._workspace, self._cache = step.observation, Workspace(), dict[str, Any]()
-        self._source: ChunkSource = table
-        if data.members:
-            self._source = View(data, [table], lambda: bytes(read(store, data.table)))
-        sizes = plan.slots, plan.unit_count, plan.credit_bytes, plan.facet_credit_bytes
-        terms = operation.model.image(store).terms if operation.model else None
-        means = {"sample_bytes": plan.sample_bytes, "terms": terms}
-        self._job = Job("job", "run", data, plan.layout, *sizes, operation, **means)
+        self._workspace, self._cache = Workspace(), dict[str, Any]()
+        self._source, self._job = source_of(step, table, store), job_of(step, plan, store)
 
     def fold_seconds(self) -> float:
         layout = self._plan.layout

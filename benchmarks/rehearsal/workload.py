@@ -27,6 +27,11 @@ _COORDINATE_BYTES = 0.2  # for each visibility
 _OTHER_FILES = 5  # the model, the residual, the PSF, and two that are corrected for the beam
 
 
+def stage_of(step: Step) -> str:
+    """Return what a step has in common with others, such as "thin ResidualAndSolve"."""
+    return "thin " * (step.thin and step.reads_data) + step.operation["type"]
+
+
 def only_units(whole: Plan, units: NDArray[np.int64]) -> Plan:
     """Return a plan of these units alone, with whole chunks for any parts."""
     return replace(
@@ -159,8 +164,7 @@ class Workload:
 
     @property
     def stage(self) -> str:
-        """What the step has in common with others, such as "thin ResidualAndSolve"."""
-        return "thin " * (self.step.thin and self.step.reads_data) + self.step.operation["type"]
+        return stage_of(self.step)
 
     def copy_among(self, hosts: Hosts, turn: int) -> Counter[Worker]:
         """Choose one copy of each term on these hosts, and count those that each host serves."""
