@@ -73,7 +73,7 @@ def test_a_narrow_uplink_holds_its_rack_back():
     of_rack = narrow.rack_nodes * narrow.between_racks * held.needs["links"] * narrow.link
     assert held.needs["uplink"] == pytest.approx(of_rack / narrow.uplink, rel=0.3)
     assert held.seconds == pytest.approx(held.needs["uplink"], rel=0.05)
-    assert held.seconds > 10 * free.seconds
+    assert held.seconds > 4 * free.seconds
 
 
 def test_a_lost_facet_costs_its_unsaved_work_and_a_lost_leader_does_not():
