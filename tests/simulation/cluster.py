@@ -332,12 +332,15 @@ class _Segment:
         self._data += data
         return offset
 
+    def flush(self) -> None:
+        """Do nothing, since `append` has written everything."""
+
     def read_into(self, buffer: memoryview, offset: int) -> None:
         chance = random.random()
         time.sleep(5 if chance < 0.01 else 0.001)
         buffer[:] = self._data[offset : offset + len(buffer)]
-        if chance > 0.98:
-            buffer[len(buffer) // 2 + 7] ^= 0x40
+        if chance > 0.98 and len(buffer):
+            buffer[min(len(buffer) // 2 + 7, len(buffer) - 1)] ^= 0x40
 
 
 def _has_room(*_: object) -> bool:

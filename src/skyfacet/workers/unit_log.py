@@ -257,6 +257,9 @@ class UnitLog:
             entry.written = written
         except OSError:
             self.remove(attempt)
+        except Exception:  # which the executor would hide
+            log.exception("A unit cannot be written to the log")
+            self.remove(attempt)
         finally:
             self._spent += time.thread_time() - began
 
