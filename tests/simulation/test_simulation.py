@@ -83,8 +83,12 @@ def test_a_seed_replays_exactly_on_any_number_of_cores() -> None:
 
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_planted_bug_is_caught(bug: str) -> None:
-    """Only a deposed coordinator meets its fence, and other faults seldom let one commit."""
-    by_kind, thousands, times = ("leaders", 4, 8) if bug == "no-fence" else ("requests", 1, 1)
+    """Only a deposed coordinator meets its fence, and other faults seldom let one commit.
+
+    A sweep lacks its manifest in two episodes of three, so four in a row may all miss that bug.
+    """
+    rarer = {"no-fence": ("leaders", 4, 8), "sweep-without-manifest": ("requests", 3, 4)}
+    by_kind, thousands, times = rarer.get(bug, ("requests", 1, 1))
     size = "--faults", 1000 * thousands, "--jobs", thousands
     outcome = simulate(*size, "--by-kind", by_kind, "--bug", bug, "--keep-going")
     assert outcome.stdout.count(f"Promise {PROMISE_BROKEN_BY[bug]} is broken") >= times
