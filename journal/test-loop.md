@@ -9,7 +9,7 @@
 | mark slow tests by hand | Marks go stale, and miss a quick test that needs a costly shared cluster. Not built. |
 | more workers alone | With 22, nine tenths had ended after 8 minutes, and the last were still going after 18. |
 | xdist's groups, longest first | A worker takes its next group before it begins its last tests, so two long ones can queue together. Not built. |
-| a recorded list, dealt into the stretches that `worksteal` hands out | Chosen. It needs no scheduler of our own. |
+| a recorded list, dealt into the stretches that `worksteal` hands out | Chosen, since it needed no scheduler of our own. [A later one](suite-schedule.md) replaced it. |
 
 `tests/slow.txt` lists each test that takes a second a case, or five in all, or needs a shared fixture that takes two. A test that is not listed is fast,
 so a stale list costs only time.
