@@ -24,6 +24,8 @@ The others differ by up to 2.2e-16. A part's bounds are always those of some of 
 
 A predicted chunk is now served only if its parts hold every sample once, and each has the number of values that was stored.
 
+Two predicts that 513317c5 had planned without FMA, one complete and one queued, were then read within 1.3e-7. Without the widening, the first was refused.
+
 **What stays.** An earlier predict whose matrix differs, and which has rows within rounding of each other on both sides of a cut, cannot be put together. Its chunk is refused, with advice to predict again.
 
 ## The review of the rest
@@ -49,5 +51,6 @@ The same review found two runs of one mosaic whose weights differed by 1.3e-6. O
 | At half of a run's scale, it decided which pixel of the noise was the nearest | 2e-3 in the weights | 0 |
 
 Smoothing is now in double precision, and a place within 2e-7 of a pixel's middle or edge is put there. A tile takes about 30% longer, and 45 bytes for each pixel that it reads instead of 26.
+In four minutes of faults on three unlike nodes, the twins among 20 mosaics then had identical pixels and weights.
 
 **Test.** `tests/data/test_unlike_processors.py` and `tests/mosaics/test_twins.py`.
