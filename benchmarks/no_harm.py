@@ -33,7 +33,7 @@ _FIGURES = (
     *("rms", "peak", "model_flux", "thermal_noise", "sidelobe", "flux_lost", "flux_invented"),
     *("phase_rms", "phase_significance", "amplitude_rms", "change", "shift", "possible_shift"),
     *("moved_sky", "directions", "outside_sources", "varying_sources", "transients"),
-    *("rejected_fraction", "outliers_sky", "outliers_noise"),
+    *("rejected_fraction", "outliers_sky", "outliers_noise", "peaks_lost"),
 )
 
 

@@ -1,17 +1,13 @@
-"""Whole runs whose bursts of one dump may be flares, transmitters or weather."""
+"""Whole runs whose bursts of one dump may be flares or transmitters."""
 
 from dataclasses import replace
-from functools import cached_property
 
-import numpy as np
 import pytest
 
-from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.workflows.selfcal import comparison, surveying
+from skyfacet.workflows.selfcal import comparison
 from tests.science.test_no_harm import open_bug
 from tests.support.changing_skies import ChangingCase, Transmitter
-from tests.support.line_skies import LineSky
-from tests.support.random_skies import PIXEL, Source
+from tests.support.random_skies import Source
 
 FAINT_SKY = Source(20, -30, 0.1), Source(-35, 12, 0.04)
 
@@ -59,25 +55,3 @@ def test_a_flare_with_very_bad_gains_in_a_faint_field_stays_in_the_image(with_ve
 def test_such_a_flare_is_not_left_out_in_silence(with_very_bad_gains):
     run = with_very_bad_gains
     assert run.image[34, 44] > 0.05 or comparison.BURST_LEFT_OUT in run.history.warnings
-
-
-class Refracted(LineSky):
-    """Its steady sources each wander by 0.1 pixels, and by 0.6 in three dumps."""
-
-    @cached_property
-    def targets(self):
-        return {}
-
-    def _visibilities(self, blob):
-        dice = np.random.default_rng([self.seed, int(100 * abs(blob.x))])
-        sizes = PIXEL * np.where(abs(np.arange(self.dumps) - 9) < 2, 0.6, 0.1)
-        shifts = sizes[:, None, None] * dice.normal(size=(self.dumps, 1, 2))
-        paths = (self._uvw[..., :2] * shifts).sum(axis=-1, keepdims=True)
-        turns = paths * self.frequencies / SPEED_OF_LIGHT
-        return super()._visibilities(blob) * np.exp(2j * np.pi * turns)
-
-
-@open_bug("refraction-passes-for-a-flare")
-def test_a_source_that_an_ionosphere_moves_for_a_dump_is_no_flare():
-    sky = Refracted(5, flare=True, channels=4)
-    assert surveying.HAS_TRANSIENTS not in sky.service.selfcal(image=sky.image).history.warnings

@@ -24,7 +24,7 @@ from skyfacet.science.calibration.refinement import (
 )
 from skyfacet.science.calibration.refinement.pooled_track import pooled_offset
 from skyfacet.science.calibration.residuals.loudness import median_levels, usual_levels
-from skyfacet.science.calibration.sources import outside
+from skyfacet.science.calibration.sources import outside, scattering
 from skyfacet.science.calibration.sources.patches import (
     brightest_of,
     runners_up,
@@ -126,6 +126,9 @@ def new_gains(
     bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
     tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
     least_shift, possible_shift = total.possible_shifts(antennas)
+    losses = np.vstack([each for shard in shards for each in shard.losses])
+    # A sample sees sources that are too faint to be directions, but the model hides more of theirs.
+    lost = scattering.typical_loss(losses) or last.sampled_loss
     return StoredGains(refinement.solving, summary, tiles, amplitudes, chain), {
         "scale": scale,
         "brightness": refinement.scale * total.brightness,
@@ -147,6 +150,7 @@ def new_gains(
             for each in directions
             if not each.inside
         ),
+        **({} if lost is None else {"peaks_lost": lost}),
         **({"may_flare": 1.0} if last.may_flare else {}),
         **({} if last.lines is None else as_figures(last.lines)),
         **(as_figures([*last.suspects], "suspect") if last.suspects else {}),

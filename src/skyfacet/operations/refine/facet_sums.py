@@ -48,7 +48,7 @@ from skyfacet.science.calibration.solving.antenna_sums import (
 )
 from skyfacet.science.calibration.solving.connections import Connections
 from skyfacet.science.calibration.solving.gain_sums import find_spans
-from skyfacet.science.calibration.sources import outside
+from skyfacet.science.calibration.sources import outside, scattering
 from skyfacet.science.calibration.sources.patches import (
     Candidates,
     Patch,
@@ -62,7 +62,7 @@ from skyfacet.science.transients.faint_lines import find_faint_lines, find_suspe
 from skyfacet.science.transients.flare_hosts import Sightings
 from skyfacet.science.transients.light_curves import without_flares
 from skyfacet.science.transients.points import share_of_power
-from skyfacet.science.transients.variables import clear_changes
+from skyfacet.science.transients.variables import clear_changes, sampled_loss
 from skyfacet.state.gains import TILE_BYTES
 from skyfacet.store import Ref
 
@@ -91,6 +91,8 @@ class RefinedShard(NamedTuple):
     sightings: Sightings | None = None  # from the last facet's sample
     measured: Mapping[Transient, Transient | None] = {}  # likewise: what each faint flare is now
     variables: Sequence[Patch] = ()  # likewise: the runners-up that vary, by falling change
+    losses: Sequence[Floats] = ()  # by the directions, in each of its blocks: see `scattering`
+    sampled_loss: float | None = None  # by the runners-up, in the last facet's sample
     has_fan_beam: bool = False  # in which neighbours overlap, so that their curves would swing
 
 
@@ -146,7 +148,7 @@ class ChainFacetSums:
         shard = RefinedShard(
             tiles, statistics, *self._patches.for_directions(), pools=pools, flares=flares
         )
-        shard = shard._replace(has_fan_beam=has_fan_beam(self._fast))
+        shard = shard._replace(has_fan_beam=has_fan_beam(self._fast), losses=self._losses())
         if not self._is_last:
             return shard._replace(slow=self._share)
         slow = self._whole_slow_sums()
@@ -154,6 +156,7 @@ class ChainFacetSums:
             bandpasses, sources = self._bandpasses(slow), self._outside_sources(slow)
             shard = self._with_lines(self._with_flares(shard), slow)
             shard = shard._replace(variables=self._variables(shard.may_flare))
+            shard = shard._replace(sampled_loss=self._sampled_loss())
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         changes = (bandpasses[-1] - bandpasses[0]).real
         change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
@@ -193,6 +196,21 @@ class ChainFacetSums:
         patches = {each: self._patches.fitter().point_at(places[each]) for each in clear.tolist()}
         return [e for n, e in patches.items() if e and 0 < VARIABLE * e.flux < changes[n] < e.flux]
 
+    def _losses(self) -> list[Floats]:
+        inside = [each.inside for each in self._table.directions]
+        return [
+            scattering.losses_of_directions(self._sums_of(each), self._old_solutions(each), inside)
+            for each in self._blocks
+        ]
+
+    def _sampled_loss(self) -> float | None:
+        image, sample = self._refinement.model.geometry, self._reservoir.kept()
+        places = [each for each in self._refinement.chain.runners_up if max(each) < image.size]
+        if not places or len(sample) < FEWEST_SAMPLES:
+            return None
+        cosines = np.transpose(cosines_of(image, *np.transpose(places)))
+        return sampled_loss(averaged(sample), cosines)
+
     def _whole_slow_sums(self) -> SlowSums:
         """Join the other facets' shares to our own. A result may have an image's part first."""
         facets = range(self._facet.index if self._refinement.shares_sums else 0)
@@ -203,11 +221,15 @@ class ChainFacetSums:
     def _sums_of(self, block: range) -> Floats:
         return self._fast[block.start - self._blocks[0].start :][: len(block)]
 
+    def _old_solutions(self, block: range) -> NDArray[np.void]:
+        times = np.array(self._refinement.solving.intervals.times[block.start : block.stop])
+        places = find_spans(np.transpose(self._table.intervals.times), times.mean(axis=1))
+        return np.stack([self._table.row(place) for place in places.clip(0).tolist()])
+
     def _refine_block(self, block: range) -> tuple[NDArray[np.void], RefinementStatistics, Floats]:
         table, settings = self._table, self._refinement.settings
         times = np.array(self._refinement.solving.intervals.times[block.start : block.stop])
-        places = find_spans(np.transpose(table.intervals.times), times.mean(axis=1))
-        old = np.stack([table.row(place) for place in places.clip(0).tolist()])
+        old = self._old_solutions(block)
         inside, sums = [each.inside for each in table.directions], self._sums_of(block)
         freedoms = self._refinement.amplitudes, self._refinement.imaging
         holds_sky = settings.holds_sky and not self._refinement.pools_track

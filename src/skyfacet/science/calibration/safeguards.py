@@ -46,6 +46,12 @@ Cleaning would have more to take out of it than to put into an empty one."""
 MAX_THERMAL_RATIO = 1.3
 """A run warns if its residual is more than this many times the thermal noise."""
 
+MAX_PEAKS_LOST = 0.07
+"""A run warns if a solve finds that sources lose more of their peaks. That comes out up to a third
+too low, since the common gains follow the very sources on which it is measured."""
+
+PEAKS_ARE_LOW = "The phases differ from source to source, as they do behind an ionosphere."
+
 _SOURCE_SIGMAS, _VISIBLE_SIGMAS, _LOSS_SIGMAS = 5.0, 3.0, 2.0
 _SHIFT_SIGMAS = 5.0  # errors that never change pass this once in 500 times
 _INCOHERENT = 0.25  # of 67 degrees: the random phases of a far shift give this on five antennas
@@ -338,4 +344,15 @@ def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = Fals
     return (
         f"The {what} is {level / thermal:.1f} times the thermal noise of {thermal:.3g} Jy/beam, "
         f"and the deepest negative peak is {negative:.3g} Jy/beam. {reason}."
+    )
+
+
+def scattering_warning(solves: Sequence[Figures]) -> str | None:
+    """Return a warning if the last of these solves to measure it found the sources smeared."""
+    lost = next((each["peaks_lost"] for each in solves[::-1] if "peaks_lost" in each), 0)
+    if lost <= MAX_PEAKS_LOST:
+        return None
+    return (
+        f"{PEAKS_ARE_LOW} Those without gains of their own are smeared, and have lost about "
+        f"{lost:.0%} of their peaks or more: name those that matter with --regions."
     )

@@ -6,6 +6,7 @@ time is fitted with a factor on the whole model too. Every sample here has been 
 See journal/line-science.md and journal/flaring-sources.md.
 """
 
+import math
 from collections.abc import Sequence
 from copy import copy
 from dataclasses import replace
@@ -18,7 +19,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration.gains.chain import Floats, Visibilities
 from skyfacet.science.calibration.gains.directions import PointSource, Transient
 from skyfacet.science.calibration.refinement.newton import MIN_SCALE
-from skyfacet.science.calibration.samples import Samples, rough_images
+from skyfacet.science.calibration.samples import Samples, lengths_of, rough_images
 from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.transients import points as transients
 from skyfacet.science.transients import ridges
@@ -27,6 +28,8 @@ FEWEST_BINS = 8  # from which a light curve has a level and a scatter
 CLEAR, LIT = 8.0, 3.0  # sigmas: of a flare's peak, and of the other bins that it has
 _KEPT = CLEAR - LIT  # sigmas, that a flare which was once clear must still have as a ridge
 LOUD = 3.0  # times the usual size of a residual
+_NEAR = 1.5  # turns on the rms baseline, which is about three beams
+_LEFT_BEHIND = 0.25  # of a shifted source: its least fall, since the model has it smeared
 _MOST_FLARES = 3
 _LEAST_DISTINCT = 0.01  # of a point's power: a model that differs less from it is that very point
 
@@ -173,7 +176,9 @@ def _spread(values: Floats) -> float:
 def _flare_in(sky: Pursuit, edges: Floats, number: int) -> Transient | None:
     """Measure what has risen in a bin at all times, and return the run in which it is a flare."""
     part = transients.part_of(sky, "time", tuple(edges[number : number + 2]))
-    if not (part and (point := _risen_point(part, edges[number : number + 2]))):
+    if not (part and (point := _risen_point(copy(part), edges[number : number + 2]))):
+        return None
+    if _has_only_moved(part, point):
         return None
     fluxes, sigmas = _rises(sky, point.l, point.m, edges)
     if sigmas[number] <= CLEAR:
@@ -217,6 +222,20 @@ def _risen_point(part: Pursuit, edges: Floats) -> PointSource | None:
     curves = (_light_curve(part, each.l, each.m, edges) for each in places)
     rises = [flux * precision**0.5 for [flux], [precision] in curves]
     return places[np.argmax(rises)] if max(rises, key=abs, default=0) > 0 else None
+
+
+def _has_only_moved(part: Pursuit, point: PointSource) -> bool:
+    """Return whether a rise leaves a fall beside it, as a source that has been shifted does.
+
+    Errors of phase only move light. No factor on the model is fitted here, since that would hide
+    the falls if all the sources have moved.
+    """
+    flux = float(np.average(part.seen_at(point.l, point.m), weights=part.weights))
+    part.left = flux * part.wave(point.l, point.m) - part.left
+    reach = _NEAR / math.sqrt(np.average(lengths_of(part.samples) ** 2, weights=part.weights))
+    falls = part.peaks(1, CLEAR / 2)  # which noise hardly ever makes so near
+    near = (e for e in falls if math.dist((e.l, e.m), (point.l, point.m)) < reach)
+    return any(each.height > _LEFT_BEHIND * flux > 0 for each in near)
 
 
 def _lone_point(part: Pursuit) -> PointSource | None:

@@ -108,6 +108,8 @@ def _flaring_excess(curves: Floats, steady: Floats, weights: Floats, known: Mask
     oddest = np.abs(_against_others(*votes, votes[0])[1][:-1]).argmax(axis=0)
     rises = (curves - others) * (weights > 0)
     sigmas = np.minimum(sigmas, rises / _spread(rises).clip(1e-30))[1:]
+    # Errors of phase dim some parts more than others, but raise none above its own usual level.
+    sigmas *= (curves - 1 > 1 - others)[1:]
     sigmas *= oddest == np.arange(1, len(curves))[:, None]
     lit = scipy.ndimage.binary_propagation(
         known | (sigmas > CLEAR), np.ones((1, 3)), known | (sigmas > LIT)

@@ -6,10 +6,12 @@ has a light curve. See journal/bugs/gains-flatten-a-variable-source.md.
 
 import numpy as np
 import scipy
+from numpy.typing import NDArray
 
 from skyfacet.science.calibration.gains.chain import Floats, towards
 from skyfacet.science.calibration.samples import Samples, phasors
 from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES
+from skyfacet.science.calibration.sources.scattering import losses_in_sample, typical_loss
 from skyfacet.science.transients.faint_flares import FEWEST_BINS
 from skyfacet.science.transients.light_curves import MOST_FILLED
 from skyfacet.science.transients.points import MAX_BINS, edges_of
@@ -18,6 +20,14 @@ _CLEAR = 10.0  # sigmas, of all a source's changes together
 _LEAST_VARIANCE = 2.0  # beyond that of the noise, over which it is given
 _RIDGE = 1e-3  # keeps the fit solvable where a bin cannot tell two places apart
 _AT_ONCE = 2**12  # samples
+_MOST_MEASURED = 16  # places, for their typical loss
+
+
+def sampled_loss(residuals: Samples, places: Floats) -> float | None:
+    """Return the `typical_loss` of the brightest of some places, with arguments as below."""
+    edges = _time_edges(residuals, len(places))
+    brightest = places[:_MOST_MEASURED]
+    return typical_loss(losses_in_sample(residuals, brightest, edges)) if len(edges) else None
 
 
 def clear_changes(residuals: Samples, places: Floats, has_flare: bool) -> Floats:
@@ -25,17 +35,16 @@ def clear_changes(residuals: Samples, places: Floats, has_flare: bool) -> Floats
 
     The places are fitted together, so that none has another's sidelobes. No change of flux shows
     in quadrature, but noise, interference and errors of phase do, so that gives each one's noise.
+    A source that is only dimmed by its own phases has not changed: see `scattering`.
 
     Args:
         residuals: A sample that has been `averaged`.
         places: [place, (l, m)].
         has_flare: Whether the search for flares has seen one. Any brief rise is then left to it.
     """
-    distinct = np.unique(residuals["time"])
-    count = min(len(distinct), MAX_BINS, len(residuals) // (FEWEST_SAMPLES + 2 * len(places)))
-    if count < FEWEST_BINS:
+    if len(edges := _time_edges(residuals, len(places))) <= FEWEST_BINS:
         return np.zeros(len(places))
-    bins = scipy.ndimage.value_indices(edges_of(distinct, count).searchsorted(residuals["time"]))
+    bins = scipy.ndimage.value_indices(edges.searchsorted(residuals["time"]))
     vectors = np.array([towards(*each) for each in places])
     fits = (_fluxes(residuals[own], vectors) for own in bins.values())
     fluxes, weights = map(np.array, zip(*fits, strict=True))
@@ -46,7 +55,22 @@ def clear_changes(residuals: Samples, places: Floats, has_flare: bool) -> Floats
     if has_flare:
         rises = fluxes.real - np.median(fluxes.real, axis=0)
         is_clear &= np.abs(rises).mean(axis=0) > MOST_FILLED * rises.max(axis=0)
+    losses = np.nan_to_num(losses_in_sample(residuals, places[is_clear], edges)[..., -1])
+    is_clear[is_clear] = ~_are_dimmed(fluxes.real[:, is_clear], losses)
     return np.asarray(np.sqrt((powers - noises) * is_clear / weights.sum(axis=0)))
+
+
+def _time_edges(residuals: Samples, places: int) -> Floats:
+    distinct = np.unique(residuals["time"])
+    count = min(len(distinct), MAX_BINS, len(residuals) // (FEWEST_SAMPLES + 2 * places))
+    return edges_of(distinct, count) if count else np.zeros(0)
+
+
+def _are_dimmed(fluxes: Floats, losses: Floats) -> NDArray[np.bool_]:
+    """Return which [bin, place] curves have most of their changes from their phases' losses."""
+    fluxes, losses = (each - each.mean(axis=0) for each in (fluxes, losses))
+    falls = -(fluxes * losses).sum(axis=0).clip(max=0)
+    return np.asarray(2 * falls**2 > (fluxes**2).sum(axis=0) * (losses**2).sum(axis=0))
 
 
 def _fluxes(samples: Samples, vectors: Floats) -> tuple[np.ndarray, Floats]:

@@ -18,7 +18,7 @@
 
 from dataclasses import dataclass
 
-from skyfacet.science.calibration.safeguards import thermal_warning
+from skyfacet.science.calibration.safeguards import scattering_warning, thermal_warning
 from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.workflows.base import StepHistory, StepOutcome
 from skyfacet.workflows.candidate import Candidate, gains_of
@@ -70,6 +70,7 @@ class SelfCalibrate(SelfcalSettings):
         attempt = surveying.with_transients_told(
             imager, comparison.with_doubts_told(imager, attempt)
         )
+        attempt = _with_scattering_told(imager, attempt)
         return with_continuum(imager, imager.with_a_model(_with_thermal_warning(imager, attempt)))
 
     def forecast(self, ahead: Forecaster, candidate: Candidate) -> None:
@@ -108,6 +109,13 @@ def _final_clean(imager: Imager, attempt: Attempt) -> Attempt:
     attempt = comparison.without_doubtful_model(imager, attempt)
     attempt = imager.reweighed(attempt, reads=2)  # or else the final clean's one pass does it
     return imager.major_cycles(attempt, FINAL, imager.settings.data)
+
+
+def _with_scattering_told(imager: Imager, restored: Attempt) -> Attempt:
+    """Warn of smeared sources. Gains that were given up show them too, unless they began from 1."""
+    refined = (e for e in imager.history.outcomes if "gains" in e.operation.inputs)
+    warning = scattering_warning([each.statistics for each in refined])
+    return restored.warn(warning) if warning else restored
 
 
 def _with_thermal_warning(imager: Imager, restored: Attempt) -> Attempt:

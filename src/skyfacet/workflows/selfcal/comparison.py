@@ -25,8 +25,8 @@ from skyfacet.workflows.selfcal.imaging import CORRECTED_DIRTY, UNREJECTED, Imag
 
 _FIRST_IMAGE = "first-image"
 SKY_AMONG_OUTLIERS = (
-    "Some outliers are sky, as those of a spectral line or a flare are. They stay in the image, "
-    "which has that source's mean, with artefacts around it."
+    "Some outliers are sky, as those of a spectral line, a flare or a spell of bad ionosphere are. "
+    "They stay in the image, which has that source's mean, with artefacts around it."
 )
 FLARE_IN_DOUBT = (
     "The data cannot tell whether a short burst is a flare or interference, so it stays in the "

@@ -1,0 +1,101 @@
+"""What a run says of steady sources behind an ionosphere."""
+
+from dataclasses import replace
+from functools import cached_property
+
+import numpy as np
+import pytest
+
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.science.calibration.safeguards import PEAKS_ARE_LOW, scattering_warning
+from skyfacet.science.calibration.samples import SAMPLE
+from skyfacet.science.transients import light_curves
+from skyfacet.science.transients.variables import clear_changes, sampled_loss
+from skyfacet.workflows.selfcal.surveying import HAS_TRANSIENTS
+from tests.support.line_skies import LineSky
+from tests.support.random_skies import NOISE, PIXEL, Source
+from tests.support.screens import ScreenedCase
+
+POINTS = tuple(Source(x, y, 0.3) for x in (-35, 0, 35) for y in (-30, 30))
+PLACES = np.array([(-each.x * PIXEL, each.y * PIXEL) for each in POINTS])
+
+
+class Refracted(LineSky):
+    """Its steady sources each wander by 0.1 pixels, and by 0.6 in three dumps."""
+
+    @cached_property
+    def targets(self):
+        return {}
+
+    def _visibilities(self, blob):
+        dice = np.random.default_rng([self.seed, int(100 * abs(blob.x))])
+        sizes = PIXEL * np.where(abs(np.arange(self.dumps) - 9) < 2, 0.6, 0.1)
+        shifts = sizes[:, None, None] * dice.normal(size=(self.dumps, 1, 2))
+        paths = (self._uvw[..., :2] * shifts).sum(axis=-1, keepdims=True)
+        turns = paths * self.frequencies / SPEED_OF_LIGHT
+        return super()._visibilities(blob) * np.exp(2j * np.pi * turns)
+
+
+def sample_of(case: ScreenedCase, share: float = 1.0) -> np.ndarray:
+    """Return all of a case's data, less this share of its sky as it is without an ionosphere."""
+    chunk = case.observe()[2]
+    at, plain = chunk.sampling, replace(case, screen=0)
+    model = share * sum(plain._visibilities(e, at.uvw, at.frequencies, None) for e in case.sources)
+    samples = np.zeros(model.shape, SAMPLE)
+    samples["uvw"] = at.uvw[:, None] * (at.frequencies / SPEED_OF_LIGHT)[:, None]
+    samples["time"], samples["antennas"] = at.times[:, None], at.antennas[:, None]
+    samples["value"], samples["weight"] = chunk.visibilities - model, 1 / NOISE**2
+    samples["run"]["model"] = model
+    return samples.ravel()
+
+
+def behind(kind: str, degrees: float, sources=POINTS) -> ScreenedCase:
+    return ScreenedCase(1, sources, "cored", 48, 16, 2, kind=kind, screen=degrees)
+
+
+def test_a_sample_shows_what_sources_lose_of_their_peaks():
+    kept = np.exp(-(np.radians(20) ** 2))
+    lost = sampled_loss(sample_of(behind("screen", 20), kept), PLACES)
+    assert lost == pytest.approx(1 - kept, abs=0.03)
+
+
+@pytest.mark.parametrize("width", [0, 8])
+def test_neither_noise_nor_a_sources_size_counts_as_a_loss(width):
+    sky = tuple(each._replace(width=width) for each in POINTS)
+    assert abs(sampled_loss(sample_of(behind("screen", 0, sky), 0.9), PLACES)) < 0.01
+
+
+def test_a_source_that_its_shifts_dim_is_no_variable():
+    assert not clear_changes(sample_of(behind("shifts", 20)), PLACES, False).any()
+
+
+def test_a_source_that_is_dimmed_less_than_the_others_is_no_flare():
+    curves = 1 + 0.003 * np.random.default_rng(1).normal(size=(5, 24))
+    curves[:, 9] = 0.6, 1, 0.55, 0.65, 0.6
+    fit = np.full(curves.shape, 1e5), np.zeros((4, 24), bool)
+    assert not light_curves._flaring_excess(curves, curves, *fit).any()
+    curves[:, 9] /= 0.6
+    assert np.argwhere(light_curves._flaring_excess(curves, curves, *fit)).tolist() == [[0, 9]]
+
+
+def test_the_last_solve_to_measure_the_loss_decides_on_the_warning():
+    assert "12%" in scattering_warning([{"peaks_lost": 0.01}, {"peaks_lost": 0.12}, {}])
+    assert scattering_warning([{"peaks_lost": 0.12}, {"peaks_lost": 0.01}, {}]) is None
+
+
+def test_a_source_that_an_ionosphere_moves_for_a_dump_is_no_flare():
+    sky = Refracted(5, flare=True, channels=4)
+    assert not sky.service.selfcal(image=sky.image).history.warnings.count(HAS_TRANSIENTS)
+
+
+def test_nor_is_it_if_all_the_sources_move_by_a_beam():
+    case = ScreenedCase.of(15, 25)
+    run = case.service.selfcal(**case.request)
+    assert not any(each.statistics.get("transients") for each in run.history.outcomes)
+
+
+def test_a_run_whose_sources_have_lost_a_tenth_of_their_peaks_says_so():
+    case = ScreenedCase.of(4, 25)
+    run = case.service.selfcal(**case.request)
+    assert case.peaks_lost(run) > 0.09
+    assert any(each.startswith(PEAKS_ARE_LOW) for each in run.history.warnings)
