@@ -39,7 +39,6 @@ def test_a_transmitter_in_one_dump_of_a_y_stays_out_of_the_image():
     assert case.noise_and_flux(case.selfcal())[0] < 1.2
 
 
-@open_bug("transmitter-passes-for-sky")
 def test_a_steady_transmitter_does_not_cost_a_run_its_slight_gains():
     case = ChangingCase.of("transmitter", 319)
     assert case.noise_and_flux(case.selfcal())[0] < 5  # it has 3.5 without the transmitter

@@ -111,7 +111,6 @@ def test_a_flare_keeps_its_flux_on_few_antennas(seed, host, antennas):
     assert error_of_flux(sky) < LIMITS["flare"]
 
 
-@still_open
 def test_a_flare_keeps_its_flux_beside_sources_with_errors_of_their_own():
     sky = LineSky(902427, flare=True, directions=True, channels=8, host=0)
 
