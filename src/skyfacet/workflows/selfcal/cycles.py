@@ -24,6 +24,7 @@ STALLED = 1.1
 """A cycle ends once three residuals in a row have the same noise to within this factor."""
 
 _GIVING_BACK = 4  # solves: three `DAMPED_STEP`s leave under 3%, and the last may not be applied
+_GROWING = 1.005  # of a flare, in one solve: few antennas give it back that slowly
 _SHALLOW_END = 10.0  # sigmas: a cycle before the last ends once it has cleaned this deep
 
 
@@ -67,8 +68,7 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
         major_cycle = MajorCycle(stage, place, _is_last(imager, attempt, major_cycle))
         attempt = _solve_and_subtract(imager, attempt, major_cycle)
         attempt = _with_faint_flares(imager, attempt, major_cycle)
-        must_follow = _has_moved_sky(attempt.solves[-1:]) or _gains_hold_a_flare(attempt)
-        must_follow |= _light_curve_is_unsettled(attempt)
+        must_follow = _has_moved_sky(attempt.solves[-1:]) or _changes_are_unsettled(attempt)
         if major_cycle.is_last and (imager.settings.max_reads or not must_follow):
             break
         if attempt.last.kind == "survey" and not _has_passes(imager, attempt, stage, 1):
@@ -129,7 +129,7 @@ def _clean(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt
 def _checked(attempt: Attempt) -> Attempt:
     """Go back if the round that has just ended has found divergence, or no source."""
     round, found = attempt.last, attempt.last.statistics
-    if found.get("nothing_to_gain"):
+    if found.get("nothing_to_gain") and not _changes_are_unsettled(attempt):
         return replace(attempt, in_cycle=False)
     if is_empty(round) and attempt.first_cycle is FirstCycle.UNPROVEN:
         return attempt.without_first_cycle()  # deeper cleaning may yet find a source
@@ -236,9 +236,18 @@ def _has_moved_sky(solves: list[StepOutcome]) -> bool:
     return any("change" in e.statistics and e.statistics.get("moved_sky") for e in solves)
 
 
-def _gains_hold_a_flare(attempt: Attempt) -> bool:
+def _changes_are_unsettled(attempt: Attempt) -> bool:
+    """Return whether a flare or a variable needs more solves, though cleaning may need none."""
+    peaks = [each.statistics.get("flare_peaks", 0) for each in attempt.solves[-2:]]
+    is_growing = len(peaks) == 2 and peaks[1] > _GROWING * peaks[0] > 0 and not attempt.stages
+    # The common gains give back only half of the brightest source's flare in each solve.
+    is_held = _gains_hold_a_flare(attempt, _GIVING_BACK + 1)
+    return is_growing or is_held or _light_curve_is_unsettled(attempt)
+
+
+def _gains_hold_a_flare(attempt: Attempt, needed: int = _GIVING_BACK) -> bool:
     """Return whether the last cycle's solves have yet to give back what they took of a flare."""
-    return _is_giving_back(attempt, lambda found: "transients" in found)
+    return _is_giving_back(attempt, lambda found: "transients" in found, needed)
 
 
 def _light_curve_is_unsettled(attempt: Attempt) -> bool:
@@ -248,14 +257,16 @@ def _light_curve_is_unsettled(attempt: Attempt) -> bool:
         return found.get("variable_sources", 0) > 0
 
     still_varies = any(varies(each.statistics) for each in attempt.solves[-1:])
-    return still_varies and _is_giving_back(attempt, varies)
+    return still_varies and _is_giving_back(attempt, varies, _GIVING_BACK)
 
 
-def _is_giving_back(attempt: Attempt, measures: Callable[[safeguards.Figures], bool]) -> bool:
+def _is_giving_back(
+    attempt: Attempt, measures: Callable[[safeguards.Figures], bool], needed: int
+) -> bool:
     """Return whether the last cycle needs more of the solves that measure a changing sky."""
     solves = (each for each in attempt.solves if each in attempt.steps_since_forgetting)
     measured = sum(measures(each.statistics) for each in solves)
-    return not attempt.stages and 0 < measured < _GIVING_BACK
+    return not attempt.stages and 0 < measured < needed
 
 
 def may_have_dimmed_a_flare(attempt: Attempt) -> bool:

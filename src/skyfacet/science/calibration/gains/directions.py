@@ -211,6 +211,8 @@ class SurveyedSky:
         unplaced = sum(bool(each.strip) for each in self.transients)
         ridge = max((each.ridge or 0 for each in self.transients), default=0)
         more = {"ridge": ridge} if ridge else {}
+        if flares := self.faint_flares:
+            more["flare_peaks"] = sum(max(each.fluxes) for each in flares)
         return {"transients": len(self.transients), "unplaced_transients": unplaced, **more}
 
     @property
