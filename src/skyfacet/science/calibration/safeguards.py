@@ -46,9 +46,9 @@ Cleaning would have more to take out of it than to put into an empty one."""
 MAX_THERMAL_RATIO = 1.3
 """A run warns if its residual is more than this many times the thermal noise."""
 
-MAX_PEAKS_LOST = 0.07
-"""A run warns if a solve finds that sources lose more of their peaks. That comes out up to a third
-too low, since the common gains follow the very sources on which it is measured."""
+MAX_PEAKS_LOST = 0.05
+"""A run warns if a solve finds that sources lose more of their peaks. A tenth that is lost in a few
+bad dumps shows as only half of that, and skies with no ionosphere have shown under 0.002."""
 
 PEAKS_ARE_LOW = "The phases differ from source to source, as they do behind an ionosphere."
 
