@@ -6,12 +6,14 @@ import numpy as np
 import pytest
 
 from skyfacet.operations import residual
+from skyfacet.science.calibration.safeguards import thermal_warning
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
 from skyfacet.science.deconvolution import (
     Cleaning,
     ResidualStatistics,
     choose_minor_cycle_limits,
     cleaning_noise,
+    reported_noise,
 )
 from skyfacet.science.deconvolution.minor_cycles import sky_free_deviation
 from tests.support.random_skies import NOISE, Case, Source
@@ -40,6 +42,7 @@ def test_errors_that_the_model_has_absorbed_count_in_the_reported_noise():
     run = case.service.clean(**case.request, cleaning=FINAL_CLEANING)
     found, error = run.history.outcomes[-1].statistics, case.errors(run).image * NOISE
     assert found["rms"] < error / 3 and found["noise"] == pytest.approx(error, rel=0.25)
+    assert "image's noise is" in thermal_warning(found, {"thermal_noise": NOISE})
 
 
 @pytest.mark.parametrize("sign", [1, -1], ids=["emission", "absorption"])
@@ -73,3 +76,19 @@ def test_a_residual_far_below_the_noise_gives_up_only_what_is_surely_sky():
     surveys = [ResidualStatistics(0.7, 6, 6, 1, restored_noise=1.0)]
     limits = choose_minor_cycle_limits(AUTOMATIC, surveys, 0, 10**6, 1.0, thermal=1.0)
     assert (limits.mask_level, limits.threshold, limits.last) == (5, 3, True)
+
+
+@pytest.mark.parametrize(
+    ("left", "restored", "thermal", "stokes", "noise"),
+    [
+        (0.7, 0.8, 1, "I", 1),
+        (1, 1, 1.3, "I", 1),
+        (0.7, 1, 30, "I", 1),
+        (0.9, 4, 1, "I", 4),
+        (0.9, 4, 1, "Q", 1),
+    ],
+    ids=["fitted", "thermal too high", "and far too high", "errors", "sky of both signs"],
+)
+def test_the_reported_noise_is_the_images(left, restored, thermal, stokes, noise):
+    survey = ResidualStatistics(left, 4, 4, 1, restored_noise=restored)
+    assert reported_noise([survey], thermal, stokes) == noise

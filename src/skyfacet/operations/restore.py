@@ -27,7 +27,7 @@ from skyfacet.science.calibration.gains.chain import flux_of
 from skyfacet.science.calibration.gains.gain_table import Floats, GainTable
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.calibration.sources.outside import on_pixels
-from skyfacet.science.deconvolution import cleaning_noise, restored_noise
+from skyfacet.science.deconvolution import reported_noise
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import (
     LARGEST_CORE,
@@ -129,11 +129,8 @@ class Restore(ResidualOperation):
         return max(noise, least), least
 
     def _noise(self, job: Job, reports: list[FacetStatistics]) -> float:
-        """Return the image's own noise. Only in Stokes I are negative pixels sure to be errors."""
-        surveys = box_statistics(reports)
-        own = restored_noise(surveys)
-        is_sure = job.observation.pointing.stokes == "I" and own < math.inf
-        return own if is_sure else cleaning_noise(surveys, self.thermal_noise)
+        stokes = job.observation.pointing.stokes
+        return reported_noise(box_statistics(reports), self.thermal_noise, stokes)
 
     def finish(
         self, facet: Facet, state: FacetBoxes, orders: tuple[float, float]
