@@ -55,7 +55,9 @@ One more test then failed by chance. From a user's model, far above the noise, g
 
 Two earlier sets of twenty, each before a further change, gave an rms of 0.66 to 0.92, but for three skies that stayed above the noise, as told under "What remains". Of ten in the first set that were only cleaned, five had ended at 0.09 to 0.21, and the ten images' errors changed by -7 to +2%.
 
-The next figures are from before the rule of 0.95 and the condition on settling. In 60 skies of the trial of harm, the calibrated images' errors rose by 0.2% in the mean, the reads fell from 16.0 to 15.0, and the three rates were the same. Ten deep skies had the same errors and fluxes. The four real observations kept their residuals and fluxes to four digits, but for the plain clean of UV Ceti, at +1.4% and -1.5%.
+The next figures are from before the rule of 0.95 and the condition on settling. In 60 skies of the trial of harm, the calibrated images' errors rose by 0.2% in the mean, the reads fell from 16.0 to 15.0, and the three rates were the same. Ten deep skies had the same errors and fluxes.
+
+With every change, the four real observations kept their residuals and fluxes within 0.1%, but for the plain clean of UV Ceti, at +1.4% and -1.5%.
 
 **What remains.**
 
