@@ -1,6 +1,6 @@
 # A source's own gains take its changes
 
-Script: `gains/gains-flatten-a-slow-variable`. State: partly fixed.
+Script: `gains/gains-flatten-a-slow-variable`. State: fixed, but for the limits at its end.
 
 Found by: an independent review of commit 61a1122a.
 
@@ -76,18 +76,90 @@ Three such skies that were steady, under an ionosphere of 6 degrees, got no such
 | it kept, at so many times the noise | 0.98, 1.27 | 0.77, 3.9 | 0.71, 2.1 | 0.71, 1.19 | 0.89, 3.3 | 0.95, 1.54 |
 | it keeps | 0.94, 1.06 | 0.92, 1.6 | 0.85, 1.13 | 0.69, 1.15 | 0.90, 1.23 | 0.97, 1.14 |
 
-**Open.**
+## A variable core
 
-- Sky 733 keeps 0.905 of a ramp at 1.7 times the noise, where it kept 0.795 at 3.7. Its model gives the ramp back by only 4% in each solve. The expected failure is `test_a_bright_ramp_is_given_back_by_the_model`.
-- The core of a bright jet or halo still loses changes, most of all on an array with a dense core. Of eleven such skies, five keep 0.94 to 0.97, four 0.85 to 0.92, one 0.69 and one 0.43.
-  The inner antennas see other proportions of core and halo than the outer ones. So their common gains take a part before the core has a direction, and the model then holds that in place. The expected failure is `test_the_core_of_a_halo_keeps_a_ramp_on_an_array_with_a_core`.
+An independent review of 513317c5 found that the core of a halo still lost its changes in silence, on any number of antennas. It kept 0.41 on 520, and one curve on 32 was inverted.
+`python -m benchmarks.changing_skies 101 121 --cores 32` draws such skies: a core of 1 to 4 Jy in a halo of 5, beside four points, on an array with a dense core.
+
+**Causes.** We followed how much of the true curve each term held after each solve.
+
+1. The core's direction had gains for each antenna, which short baselines cannot tell from the halo's flux. On sky 3 with 32 antennas, the common gains went from 0.5 of the curve to 1.1, while the core's own curve fell to -0.3. The antennas' amplitudes grew to 11%, where the truth was 5%.
+2. The common gains take about half of the change before the core has a direction, and the model then keeps that as artefacts. So every part of the sky seemed to agree on it, and `agreed_change` believed them.
+3. A light curve counted as a difference of its source's gains from the rest. That left the common gains to fainter parts, whose sums hold the variable source's sidelobes.
+
+**Fix.**
+
+- A core has a light curve, but no gains of its own. Its data count with the rest of the sky, as those of a steady core do.
+- Each part's shared amplitude is taken out before the parts vote on the antennas' gains. Beside the first cause this gained nothing, as before: six skies changed by -0.21 to 0.06. It was not tried alone afterwards.
+- One rule replaces `agreed_change`, in `transients/shared_amplitudes.py`. The clearest curve is a drift only if the other parts show three quarters of it, and the drift is then that of the steadiest parts. Otherwise the common gains take nothing that follows that curve: neither what the antennas share, nor what depends smoothly on how much sky each sees. They keep only what their true errors would have of it by chance.
+
+The three quarters were measured. In their first solves the other parts showed 0.86 to 1.21 of 20 true drifts, and up to 0.70 of 14 cores' changes. Two more skies had no other part bright enough to tell.
+
+| each step, with what it kept at so many times the noise | sky 3 | sky 4 | sky 8 | steady 3 | steady 4 |
+|---|---|---|---|---|---|
+| before, with first trials of the fixes for crowded skies and for the floor of cleaning | -0.43, 1.95 | -0.14, 2.09 | -0.42, 4.8 | 1.09 | 1.00 |
+| the review's trial, which is described below | 0.99, 1.19 | 0.98, 1.16 | 1.30, 1.63 | 1.37 | 1.47 |
+| a drift from the steadiest part, and shared amplitudes out of the vote | -0.12, 1.78 | 0.72, 1.23 | 0.60, 2.04 | | |
+| also no gains for the core | 0.82, 1.09 | 0.99, 1.02 | 1.00, 1.37 | 1.09 | 1.03 |
+| also the three quarters, and what follows the sky that an antenna sees | 0.94, 1.08 | 0.99, 1.03 | | 1.11 | 0.99 |
+
+What follows the sky that an antenna sees matters most where the core's changes are small. One such jet on 128 antennas went from 0.91 to 0.99.
+
+**Why the review's trial failed twice.** It took four modes of the antennas, at all times, out of the common gains: a constant, and three functions of how much sky each sees.
+The true errors have a share in those modes too, which on 32 antennas is 1.5% of 5%. Directions made up for it, but a halo could not, so those images were noisier.
+It also let the gains take no shared change before there were directions. In sky 320 the whole step, by which its brightest source trebles, was therefore in the first sums of the faint parts, as sidelobes.
+Those parts ruled the common gains, whose amplitudes leapt from 3 to 32%. The steadiest of them kept 0.14 of the step, which passed for a drift, and the model then held it there. So the source kept 0.82. It now keeps 0.96.
+
+**Results.** These seeds were drawn once, after the last tuning. Each cell has the least and the median, or for the noise the median and the most. The last column also has the fixes for crowded skies and for the floor of cleaning.
+
+| skies | | 513317c5 | now |
+|---|---|---|---|
+| cores 101 to 120, on 32 antennas | change kept | -0.10, 0.92 | 0.93, 0.98 |
+| | noise | 1.12, 2.62 | 1.03, 1.18 |
+| cores 121 to 136 on 128 antennas, and 137 to 140 on 200, 200, 300 and 520 | change kept | -0.59, 0.95 | 0.98, 0.99 |
+| | noise | 1.02, 1.17 | 0.96, 1.14 |
+| 12 cores of jets and halos, on three kinds of array of 32 | change kept | 0.02, 0.98 | 0.93, 0.99 |
+| | noise | 1.18, 2.01 | 1.12, 1.39 |
+| variable points 2000 to 2011 | change kept | 0.982, 0.994 | 0.982, 0.996 |
+| | noise | 1.02, 1.27 | 1.01, 1.21 |
+| 6 steady cores | noise | 1.03, 1.16 | 1.02, 1.14 |
+| 6 more, with a spell of bad weather | noise | 1.02, 1.17 | 1.00, 1.03 |
+| steady skies 2000 to 2007, with a true drift | noise | 1.00, 1.05 | 1.01, 1.05 |
+| 8 steady jets and halos, with a true drift | noise | 1.04, 2.07 | 1.08, 1.16 |
+| | the largest false light curve | 3.6% | 0.3% |
+| 6 flares | flux kept | 0.98, 0.996 | 0.94, 0.970 |
+| `no_harm` 7000 to 7029 | harmed; within 1.5 of the true gains | 0; 27 | 0; 28 |
+
+The medians that are worse were so before this fix: the commit before it, 1f24e762, gives 1.01 and 1.075 for the drifts, and 0.970 for the flares. So were the five skies of `no_harm` whose errors rose by over 5%, of which 7000 went from 1.34 to 2.82, and now has 2.60.
+The four real sets' residuals and fluxes are within 0.1% of 513317c5's. Three cores on 128 antennas kept 0.98 to 1.00 when they were solved in blocks of four intervals, as large arrays are.
+One bound was added after these runs, for an antenna that is flagged during most of a change. Three of them were repeated, and gave the same bits.
+
+**Tests.** `tests/science/test_shared_amplitudes.py` has the rule. `test_the_common_gains_leave_a_core_its_changes` has two whole runs, which kept 0.15 and 0.88 without the fix.
+
+**Tried in vain, for the core.** These were trials of a few lines each.
+
+| change | what happened |
+|---|---|
+| The common gains take no shared change until there are directions | The model then keeps the core's own artefacts. Sky 3 went from 0.85 to 0.71, and sky 320 from 0.96 to 0.91 |
+| Each of the three modes is shrunk to its size by chance, at all times | Nothing changed by over 0.02, on 32 or 128 antennas. One curve's share in a mode is too small to show there |
+| Taking all that follows the curve and the sky seen, with nothing left for chance | Four of nine images on 32 antennas were 5 to 16% noisier |
+| Every core is a direction, now that it would have no gains | One jet went from 0.77 to 0.91, but three of eight steady skies under an ionosphere were 6 to 9% noisier |
+| The rest of the sky has no vote on a drift | Beside faint points only, the core was itself the steadiest part, and kept 0.41 |
+| The votes that tell a drift from a change are measured against the antennas' own errors | Those errors hold the very pattern that tells them apart. Two cores kept under 0.1 |
+| A drift loses whatever follows a part that differs from it by 0.4 | True drifts left false light curves of 2 to 4% |
+| The drift is that of the one steadiest part | That part is the one whose model has kept most of it, so false light curves of 1% were left |
+
+## Limits
+
+- A change of a few percent of all the sky's flux is no more than few antennas' errors share by chance. Of the 16 jets and halos that were used for tuning, two with a ramp of 10% then kept 0.30 and 0.73 on 32 antennas, and 0.99 and 0.92 on 128. A third, whose patch probably held a knot of its jet, kept 0.72 on 32.
+- A true drift that happens to follow a source's curve cannot be told from it. With a drift as large as the change, and twelve intervals, four cores on 32 antennas kept 1.06, 1.10, 1.20 and 0.00. With `agreed_change`, two such skies kept 0.00 and 0.42.
 - The final clean does not begin again after `--model` or `--from`, or where the gains are judged on a sample and need no comparison. The model then keeps its part, which was up to 7%.
 - A faint source gets no curve if it is the fifth to vary, is not among the next 64 peaks, or has under 10 sigmas in the sample, which in large data has a small share of the rows. Nor does it with under 20 antennas, or antennas in a line.
 - An extended source has no curve.
   Five sources of 14 or 20 pixels kept 0.55 to 0.87, where the true gains keep 0.96 or more. The expected failure is `test_a_source_of_several_beams_keeps_its_changes`.
 - Neighbours still share one curve if the antennas lie in a line. They overlap in each dump, and with curves of their own two of eight east-west skies got a false second flare. Fitting the curves together should cure that, and was not tried.
 
-**Tried in vain.**
+**Tried in vain, earlier.**
 
 | change | what it gained | why it was not kept |
 |---|---|---|
