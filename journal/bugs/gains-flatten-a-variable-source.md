@@ -136,6 +136,10 @@ One bound was added after these runs, for an antenna that is flagged during most
 
 **Tests.** `tests/science/test_shared_amplitudes.py` has the rule. `test_the_common_gains_leave_a_core_its_changes` has two whole runs, which kept 0.15 and 0.88 without the fix.
 
+Two older tests that passed before this fix fail after it, and neither was changed.
+In `test_a_flare_among_interference_on_six_antennas_does_no_harm[5]`, the sky is 0.20 beams out of place both before and after, which is just at the limit. Seven other draws come to no harm. It passes if the shared amplitudes stay in the vote, which was not tried on the cores.
+In `test_a_branch_takes_over_its_parents_line_or_flare[varying0]`, the flare has its 0.400 Jy, but the model has a component of half a sigma in its pixel, where the test allows none. That was not traced.
+
 **Tried in vain, for the core.** These were trials of a few lines each.
 
 | change | what happened |
