@@ -1,0 +1,61 @@
+# Self-calibration diverged on a steady, crowded sky
+
+State: fixed. Found by: an independent review, on arrays that were larger than any in [the trial of harm](../no-harm-trial.md).
+
+**How it showed.** With 40 points on 128 antennas, the residual fell to 3.5 times the noise, and rose again once there were directions. The run gave up its gains, and ended at 5.7 times the noise.
+Of the first 16 crowded skies of the trial, three diverged, and one of those ended at 24 times.
+
+**Cause.** Each part of the sky, which is a direction or the rest, was fitted with the others held still. A baseline that does not resolve the distance between two parts shows each the other's error too.
+The normal matrix among the parts, scaled to a diagonal of 1, says how many times over they then correct one error. On the skies that diverged its largest eigenvalue was 2 to 4, and on one that did not it was 1.4.
+A step is 0.7 of what is asked, both ends of a baseline take it, and cleaning takes its own share of the same residual. So the error changed its sign and grew.
+
+If a share c of the antennas lie in a core, that eigenvalue is about 1 + c (parts - 1), however many antennas there are. It is as large for an antenna far outside the core, since that sees the same overlap with a phase on each part.
+
+**Fix.** A pass sums that matrix for each antenna and interval, from a few channels of each row (`solving/overlaps.py`). Mixtures of the parts whose eigenvalue L is over 1 take the whole sky's step, and 1 / (2 L - 1) of what that leaves. Other mixtures are as they were.
+
+A second fault showed on the way. The last cycle is meant to end above the noise only after two stalls, but a stall in its first round ended it at once. One sky ended at 2.05 times the noise for that, and now at 1.3.
+
+## What was tried
+
+The figures are the noise of the empty sky over the thermal noise, on the four hardest of the first 16 crowded skies. Each is one run, and rounding alone moves them by about 0.15.
+
+| step | seed 0 | 1 | 3 | 15 | |
+|---|---|---|---|---|---|
+| as at 513317c5 | 3.3 | 24 | 3.8 | 7.6 | |
+| divided by the whole sky's power over the sum of the parts' | 1.30 | 1.12 | 4.4 | 1.85 | It needs no new sums. But one bright source hides the overlap of the others, and seed 3 still diverged |
+| 1 / L of each mixture | 1.17 | 1.16 | 1.05 | 1.40 | The residual of seed 15 swung from round to round, and seed 3 took 17 reads for 9 |
+| 1 / (2 L - 1), in 47d6d70a | 1.32 | 1.20 | 0.99 | 1.76 | It slowed the common gains too, so the model kept more of their errors. A cored array of 27 was 15% noisier over five draws |
+| **that, beyond the whole sky's step** | 1.24 | 1.41 | 1.01 | 1.50 | That array is 7% noisier |
+| the same with 1 / (3 L - 2) | 1.23 | 1.27 | 0.96 | 1.53 | No clear gain, and a direction's true errors would settle more slowly |
+| no directions | 1.06 | 1.36 | 1.00 | 1.19 | These skies need none |
+
+Only the first row had cleaning that followed the noise down. With 32 directions, the chosen step gave 1.15, 0.97 and 1.60 on seeds 1, 3 and 15.
+
+| wrong guess | what happened |
+|---|---|
+| The matrix should have the weights of the solve, which keep loud rows down | A step changes every row, however it is weighted. Beside a flare on ten antennas the correction came out several times too large, and the run ended at 40 times the noise |
+| The steps can be mixed after each part's mean scale is taken out | The scale of a remnant of the sky then passed for an error in the dump of a flare, and gave a direction 3 radians |
+| Small mixtures may be lengthened too, up to twice | Seeds 1 and 15 swung by half of their residual in each round |
+| Eigenvalues under 1.25 or 1.5 can be left alone | It gained nothing on the crowded skies |
+| A step of 0.5 for 0.7 would end the swings | Those of seed 1 stayed. They are cleaning's, and it has them with the true gains too |
+
+Three runs with a transmitter on 14 to 27 antennas passed or failed their tests by turns under these variants. They lie that near their limits.
+
+## Measured
+
+Both sets of seeds were drawn once, after the last change to the step.
+
+| skies | diverged | within 1.3 times the noise | range |
+|---|---|---|---|
+| 40 points, 12 dumps, 128 to 200 antennas, seeds 700 to 719 | none | 20 of 20 | 0.93 to 1.04 |
+| `benchmarks.no_harm 5000 5020 --crowded` | none | 18 of 20 | 0.93 to 3.25 |
+| the same at 513317c5 | BASE_ROW |
+
+**The two misses** have two dumps, over 430 antennas, and sources that fill 128 pixels. Their residuals reach the noise, but the model has taken a part of the gains' errors. Seed 5010 ends at 1.48, and seed 5007 at 3.25 with no warning.
+Where a core's wide beam makes the sources run together, cleaning stalls on a shut mask even with the true gains, as on seed 9.
+
+SMALL_RUNS
+
+**Cost.** The sums of a refinement have (1 + directions)² more columns: 263 for 182 with eight directions, and a plan reserves 791 for 350. With 32 it reserves 2,711 for 686. The time was not measured on a true unit.
+
+**Tests.** `tests/science/test_crowded_skies.py`, and `tests/workflows/test_refining.py::test_a_stall_in_its_first_round_does_not_end_the_last_cycle`.
