@@ -218,3 +218,11 @@ These are the second trial's misses of the third aim, in sigmas.
 
 **The cost.** Seeds 909300 to 909315 took 194 s of CPU time at 8e7e7c1b, and 274 s at 6a551bbd, with their plain cleans. That is one run of each, side by side on a busy machine.
 [The joint fit of flares](flares-on-few-antennas.md) is the likely cause, but the changes were not timed apart.
+
+## Crowded skies
+
+The trial stopped at 64 antennas and a dozen sources, and so missed that [a crowded sky diverged](bugs/crowded-sky-diverges.md). `--crowded` draws 20 to 80 steady points on 128 to 520 antennas, with a dominant source in a third of them and a halo in a quarter.
+Each has four channels, and two to six dumps that make about 50,000 rows or more. With its two cleans it takes 10 to 36 s of one core, and 20 s on average. So few dumps make these skies harder than real ones, since the model can take more of the gains' errors.
+
+Every case now also gives the noise of its empty sky, over that of a dirty image of the noise alone. It has diverged if it says so, or if its last cycle ends at 1.3 times both its lowest rms and the thermal noise. Cleaning's own swings can reach that too.
+`--save` and `--compare` hold two checkouts against each other, case by case, with the allowances for harm.

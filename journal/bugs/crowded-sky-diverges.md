@@ -17,15 +17,15 @@ A second fault showed on the way. The last cycle is meant to end above the noise
 
 ## What was tried
 
-The figures are the noise of the empty sky over the thermal noise, on the four hardest of the first 16 crowded skies. Each is one run, and rounding alone moves them by about 0.15.
+The figures are the noise of the empty sky over the thermal noise, on four hard ones of the first 16 crowded skies. Each is one run, and trivial changes move them by about 0.15.
 
 | step | seed 0 | 1 | 3 | 15 | |
 |---|---|---|---|---|---|
 | as at 513317c5 | 3.3 | 24 | 3.8 | 7.6 | |
 | divided by the whole sky's power over the sum of the parts' | 1.30 | 1.12 | 4.4 | 1.85 | It needs no new sums. But one bright source hides the overlap of the others, and seed 3 still diverged |
 | 1 / L of each mixture | 1.17 | 1.16 | 1.05 | 1.40 | The residual of seed 15 swung from round to round, and seed 3 took 17 reads for 9 |
-| 1 / (2 L - 1), in 47d6d70a | 1.32 | 1.20 | 0.99 | 1.76 | It slowed the common gains too, so the model kept more of their errors. A cored array of 27 was 15% noisier over five draws |
-| **that, beyond the whole sky's step** | 1.24 | 1.41 | 1.01 | 1.50 | That array is 7% noisier |
+| 1 / (2 L - 1), in 47d6d70a | 1.32 | 1.20 | 0.99 | 1.76 | It slowed the common gains too, so the model kept more of their errors. A cored array of 27 was 18% noisier over five draws |
+| **that, beyond the whole sky's step** | 1.24 | 1.41 | 1.01 | 1.50 | That array is 5% noisier |
 | the same with 1 / (3 L - 2) | 1.23 | 1.27 | 0.96 | 1.53 | No clear gain, and a direction's true errors would settle more slowly |
 | no directions | 1.06 | 1.36 | 1.00 | 1.19 | These skies need none |
 
@@ -35,7 +35,7 @@ Only the first row had cleaning that followed the noise down. With 32 directions
 |---|---|
 | The matrix should have the weights of the solve, which keep loud rows down | A step changes every row, however it is weighted. Beside a flare on ten antennas the correction came out several times too large, and the run ended at 40 times the noise |
 | The steps can be mixed after each part's mean scale is taken out | The scale of a remnant of the sky then passed for an error in the dump of a flare, and gave a direction 3 radians |
-| Small mixtures may be lengthened too, up to twice | Seeds 1 and 15 swung by half of their residual in each round |
+| Small mixtures may be lengthened too, up to twice | Seeds 1 and 15 swung by a third of their residual in each round |
 | Eigenvalues under 1.25 or 1.5 can be left alone | It gained nothing on the crowded skies |
 | A step of 0.5 for 0.7 would end the swings | Those of seed 1 stayed. They are cleaning's, and it has them with the true gains too |
 
@@ -49,12 +49,21 @@ Both sets of seeds were drawn once, after the last change to the step.
 |---|---|---|---|
 | 40 points, 12 dumps, 128 to 200 antennas, seeds 700 to 719 | none | 20 of 20 | 0.93 to 1.04 |
 | `benchmarks.no_harm 5000 5020 --crowded` | none | 18 of 20 | 0.93 to 3.25 |
-| the same at 513317c5 | BASE_ROW |
+| the same at 513317c5 | 5 | 15 of 20 | 0.93 to 15.4 |
+
+No crowded sky is worse than at 513317c5, and seven are better. But only 12 of the 20 have a whole error within 1.5 times the true gains', for 11 before. Most of the others have true errors of amplitude, and bright fluxes that are 0.3 to 1.4% off.
 
 **The two misses** have two dumps, over 430 antennas, and sources that fill 128 pixels. Their residuals reach the noise, but the model has taken a part of the gains' errors. Seed 5010 ends at 1.48, and seed 5007 at 3.25 with no warning.
 Where a core's wide beam makes the sources run together, cleaning stalls on a shut mask even with the true gains, as on seed 9.
 
-SMALL_RUNS
+## Small runs that diverged
+
+**With a faint variable source.** Two multiscale runs on 128 pixels had diverged in earlier trials, whose skies were not kept. Of eight new ones, with 40 points on 32 antennas, two diverge without the fix above, and none with it.
+Ten with 14 points diverged in neither case. So the cause was probably the same, but that is not proved.
+
+**Two points on 20 cored antennas** had a cause of their own. If they are under 24 pixels apart they share their gains, and the rest of the sky is only what their points leave: 4e-5 of the power in one sky.
+That remnant's step is the sources' own error, a hundred times enlarged. The solver took the difference for gains of the sources' own, gave them no say, and let the common gains follow the remnant, to errors of 36%.
+A lone direction now sets the common gains if the rest has under 3e-4 of its precision. Of eight such skies, two had risen to 5 and 9 times the noise, and now end at 1.05 and 0.99. Twenty new pairs were then run once. None diverged, and 18 end within 1.3 times the noise; the others at 1.32 and 1.43. One of the first eight stays at 2.5.
 
 **Cost.** The sums of a refinement have (1 + directions)² more columns: 263 for 182 with eight directions, and a plan reserves 791 for 350. With 32 it reserves 2,711 for 686. The time was not measured on a true unit.
 

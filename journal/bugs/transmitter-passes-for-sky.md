@@ -62,7 +62,7 @@ The expected failure is `test_a_lasting_transmitter_that_six_antennas_hear_stays
 **A steady one beside slight gains is still open.** Sky 319 ends at 15 times the noise, with a warning. Cleaning alone puts its transmitter into the model from which the cycles start, so a false source seems to vary, and the judge gives up the gains.
 The cycles make their own model only if outliers rule the dirty image, where a bright sky's sidelobes hide them. We tried holding them against the noise at which cleaning alone ended, and the sky reached 1.2, in 58 reads for 49.
 But lines and flares are outliers too. `test_rejected_interference_does_not_vouch_for_gains_that_absorb_a_line` then kept its gains, and a flare on six antennas (903520) moved the sky. So it was not kept.
-The expected failure is `test_a_steady_transmitter_does_not_cost_a_run_its_slight_gains`.
+That sky now ends under 5 times the noise (`test_a_steady_transmitter_does_not_cost_a_run_its_slight_gains`), after changes to the solver and to cleaning that were not aimed at it. So others like it may still fail.
 
 **Open.** Of 24 transmitters in one dump of 8 to 16 antennas, two are still taken for flares, where five were. They are about as loud as the sky, and end at 5.3 and 5.4 times the noise, with a warning.
 The beats call at least one of them a transmitter, but its fringe is as good as that of a flare under an ionosphere, and so it is kept.

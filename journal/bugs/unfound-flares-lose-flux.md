@@ -43,6 +43,11 @@ For large data, we had each solve name the intervals whose residuals were clearl
 The loudest times of large data are more often such weather than a flare. So this would have brought [a fault of small data](refraction-passes-for-a-flare.md) to large ones, and it was not kept. It is worth trying again once that is mended.
 With a sample of 2^8 it found none of the four flares, even when told their dumps.
 
-**Test.** The expected failures are `test_a_flare_keeps_its_flux_beside_sources_with_errors_of_their_own` and `test_a_flare_in_empty_sky_is_found_though_the_sample_has_few_of_its_rows` in `tests/science/test_flaring_sources.py`, and `test_few_antennas_find_a_flare_beside_sources_with_errors_of_their_own` in `tests/science/test_sparse_flares.py`.
+**Test.** The expected failures are `test_a_flare_in_empty_sky_is_found_though_the_sample_has_few_of_its_rows` in `tests/science/test_flaring_sources.py`, and `test_few_antennas_find_a_flare_beside_sources_with_errors_of_their_own` in `tests/science/test_sparse_flares.py`.
+
+`test_a_flare_keeps_its_flux_beside_sources_with_errors_of_their_own` passes since [the directions' steps are limited](crowded-sky-diverges.md). No other such sky was run again.
+
+**Cleaning that stopped at the noise cut the giving back short.** The last cycle had gone on only because cleaning followed the noise down. Once it did not, two flares lost 9.6 and 9.1%, for 1.4 and 5.9% before.
+The cycle now goes on, even if cleaning has nothing to gain, until five solves have measured a flare and it grows by under 0.5% in one. With four solves the first still lost 4.5%, and the second needed the rule of growth.
 
 **It can be far worse.** The figures above are for empty sky. In later trials a flare on a steady source lost up to 97% of its flux, and one on an east-west array lost 74 to 90%.

@@ -41,3 +41,11 @@ def test_a_steady_sky_on_an_array_with_a_core_does_not_diverge():
     run = case.service.selfcal(**case.request)
     assert run.has_gains and not has_diverged(run)
     assert case.noise_over_thermal(run) < 1.5  # and 3.4 if each part takes its whole step
+
+
+def test_the_common_gains_do_not_follow_the_remnant_of_two_neighbours():
+    sky = Source(4.03, 29.1, 7.36), Source(18.73, 29.1, 6.96)
+    case = Case(0, sky, "cored", 20, 12, degrees=15, amplitude=0.05)
+    run = case.service.selfcal(**case.request)
+    assert max(each.statistics.get("amplitude_rms", 0) for each in run.history.outcomes) < 0.07
+    assert not has_diverged(run)

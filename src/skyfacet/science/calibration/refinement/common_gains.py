@@ -16,6 +16,7 @@ from skyfacet.science.calibration.refinement.newton import (
 from skyfacet.science.calibration.solving.shrinkage import times
 
 _MIN_REST = 0.02  # of a direction's precision: a fainter rest of the sky may be mostly artefacts
+_REMNANT = 3e-4  # likewise: what the points of a direction leave of its source
 _BandMean = tuple[Floats, Floats]  # over the band, and its precision, as [interval, antenna]
 
 
@@ -103,6 +104,8 @@ def _own_variance(own: _BandMean, rest: _BandMean, others: list[_BandMean]) -> f
         noise = np.count_nonzero(weights) / weights.sum()
         return np.average(np.abs(own[0] - other[0]) ** 2, weights=weights) - noise, noise
 
+    if not others and rest[1].sum() < _REMNANT * own[1].sum():
+        return 0.0  # that rest shows only the direction's own errors, many times enlarged
     pairs = [difference(each) for each in (rest, *others)]
     at_most = min(max(excess, noise / 4) for excess, noise in pairs)
     at_least = 0.0
