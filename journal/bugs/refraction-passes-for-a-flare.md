@@ -19,13 +19,17 @@ Behind a screen of 25 or 40 degrees, peaks were 12 or 30% low, while the run rep
 
 ## Measured
 
-The first row was run once, after the last change. The threshold was lowered from 7% after 20 earlier seeds, of which one had a false flare on a direction. The true loss is the median of the sources beyond the eight brightest, and scatters by a few percent.
+Each row was run once. The threshold was lowered from 7% after 20 earlier seeds, of which one had a false flare on a direction. The true loss is the median of the sources beyond the eight brightest, and scatters by a few percent.
 
 | skies, on 32 to 128 antennas | with a flare or a line | warned, of those that lost a tenth | warned, of the others | with a false variable |
 |---|---|---|---|---|
 | 25 degrees, seeds 1020 to 1039 | none of 20 | 13 of 15 | 4 of 5, which lost 1 to 8% | 10 |
-MORE_ROWS
+| 10 degrees, seeds 1040 to 1047 | 1 of 8 | | none of 8 | none |
+| 40 degrees, the same seeds | 1 of 8 | 3 of 5 | 2 of 3 | 6 |
 | no screen, and 60% of the sources extended, seeds 1100 to 1119 | none of 20 | | none, and the largest figure was 0.1% | none |
+
+At 40 degrees seed 1046 lost 35% in silence, because so large a loss scatters too widely to count as measured. After those runs a loss of 3 sigmas was made to count too, and that sky now reports 33%. Eight of the last row's faintest skies were run again, and did not change.
+The other miss at 40 degrees was not run again.
 
 ## What failed
 
@@ -39,7 +43,8 @@ MORE_ROWS
 
 ## What is left
 
-- **A spell of a few very bad dumps** shows as a fifth to a half of its cost. Both misses above are of that kind. Those runs gave up their gains, said that some outliers are sky, and warned of their noise.
+- **A spell of a few very bad dumps** shows as a fifth to a half of its cost. Both misses at 25 degrees are of that kind. Those runs gave up their gains, said that some outliers are sky, and warned of their noise.
+- **A false flare** came in 3 of the 56 new runs behind an ionosphere. All three had a Kolmogorov layer that was six times as strong in three dumps, and two were on a direction. They were not traced.
 - **False variables** are fewer among the faint sources: in one sky the new rule turned away 16 of 17 at first. But blends get through, and a direction's own light curve still takes some of the dimming. No warning calls them variable, and their own gains help the image, but they cost reads and are named `source-variable-N`.
 - **No loss is measured** with fewer than three bright sources, or in large data whose sources are too faint to be directions. Only the directions serve with under 20 antennas, and nothing does with `--directions 0`.
 - **The figure is for natural weights,** and for every antenna alike. With a dense core the wide beam loses less than it says.

@@ -9,6 +9,7 @@ import pytest
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.science.calibration.safeguards import PEAKS_ARE_LOW, scattering_warning
 from skyfacet.science.calibration.samples import SAMPLE
+from skyfacet.science.calibration.sources.scattering import typical_loss
 from skyfacet.science.transients import light_curves
 from skyfacet.science.transients.variables import clear_changes, sampled_loss
 from skyfacet.workflows.selfcal.surveying import HAS_TRANSIENTS
@@ -76,6 +77,12 @@ def test_a_source_that_is_dimmed_less_than_the_others_is_no_flare():
     assert not light_curves._flaring_excess(curves, curves, *fit).any()
     curves[:, 9] /= 0.6
     assert np.argwhere(light_curves._flaring_excess(curves, curves, *fit)).tolist() == [[0, 9]]
+
+
+def test_a_large_loss_counts_although_it_scatters_widely():
+    swings = np.resize([-0.3, 0.3], 16)[:, None, None] * np.ones((3, 2))
+    assert typical_loss(0.35 + swings) == pytest.approx(0.35)
+    assert typical_loss(0.1 + swings) is None
 
 
 def test_the_last_solve_to_measure_the_loss_decides_on_the_warning():

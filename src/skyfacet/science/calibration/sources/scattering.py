@@ -10,6 +10,8 @@ time. Noise and other sources scatter z alike in all directions, and so drop out
 A source's size or changes add no loss. See journal/bugs/refraction-passes-for-a-flare.md.
 """
 
+import math
+
 import numpy as np
 import scipy
 from numpy.typing import NDArray
@@ -22,6 +24,7 @@ from skyfacet.science.calibration.solving import antenna_sums as columns
 from skyfacet.science.calibration.solving.antenna_sums import parts_of
 
 _LARGEST_ERROR = 0.05  # of one source's loss, if that is to count
+_CLEAR = 3.0  # sigmas: a large loss also scatters widely
 _FEWEST_SOURCES = 3  # of which most must agree, since a turning beam may spoil any one
 
 
@@ -86,9 +89,17 @@ def typical_loss(losses: Floats) -> float | None:
     medians = []
     for by_formula in losses.T:
         curves = (own[~np.isnan(own)] for own in by_formula)
-        means = [e.mean() for e in curves if len(e) and e.var() < _LARGEST_ERROR**2 * (len(e) - 1)]
+        means = [each.mean() for each in curves if _is_measured(each)]
         medians += [float(np.median(means))] if len(means) >= _FEWEST_SOURCES else []
     return max(medians, default=None)
+
+
+def _is_measured(losses: Floats) -> bool:
+    """Return whether the mean of a source's [time] losses has a small error, or is clear."""
+    if len(losses) < 2:
+        return False
+    error = losses.std(ddof=1) / math.sqrt(len(losses))
+    return bool(error < max(_LARGEST_ERROR, losses.mean() / _CLEAR))
 
 
 @np.errstate(divide="ignore", invalid="ignore")
