@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
 from itertools import groupby, product
+from typing import TypeVar
 
 import numpy as np
 import psutil
@@ -19,10 +20,12 @@ from skyfacet.system.machine import usable_cores
 
 PROMISED_ERROR = 1e-6
 
+T = TypeVar("T")
+
 Pieces = Iterable[tuple[int, int, np.ndarray]]
 """An image as (y, x, pixels), so that nobody need hold all of it."""
 
-Blocks = Callable[[SimulationRecipe, range], Iterable[reference.Block]]
+Blocks = Callable[[SimulationRecipe, list[int]], Iterable[reference.Block]]
 """Generates the chunks of those indices, as they are to be imaged. It must pickle."""
 
 _RANDOM_PIXELS, _BRIGHT_PIXELS = 32, 16
@@ -37,10 +40,16 @@ class SpotCheck:
     Some are drawn evenly from every facet, and some in proportion to the image's power, where
     most of the error lies. Weighted by their chances, they estimate the L2 error of the whole.
     With the seams, they give the worst. A wrong pixel that swells the power is sure to be drawn.
+
+    A residual's error is a share of the dirty image of its `model`, if that is the larger.
     """
 
     def __init__(
-        self, recipe: SimulationRecipe, facet_pixels: int, blocks: Blocks | None = None
+        self,
+        recipe: SimulationRecipe,
+        facet_pixels: int,
+        blocks: Blocks | None = None,
+        model: Blocks | None = None,
     ) -> None:
         self._size = size = simulation_of(recipe).image.size
         spans = [(first, min(first + facet_pixels, size)) for first in range(0, size, facet_pixels)]
@@ -54,6 +63,7 @@ class SpotCheck:
         self._seams, self._seed = len(seams), recipe.seed
         self._y, self._x = np.transpose([*seams, *inside])
         self._truth = cache(partial(_direct_sum, blocks or _plain_blocks, recipe))
+        self._model = model and cache(partial(_direct_sum, model, recipe))
 
     def error(self, pieces: Pieces) -> float:
         found, power = np.full(len(self._y), np.nan), 0.0
@@ -73,12 +83,15 @@ class SpotCheck:
         y, x, found = np.hstack([(self._y, self._x, found), bright])
         if not (power and np.isfinite(found).all()):
             return math.inf
-        truth = self._truth(tuple(y.astype(int)), tuple(x.astype(int)))
+        spots = tuple(y.astype(int)), tuple(x.astype(int))
+        truth = self._truth(*spots)
         misses, drawn = np.abs(found - truth), slice(self._seams, None)
         evenly = (len(self._y) - self._seams) / self._size**2
         chances = evenly + _BRIGHT_PIXELS * found[drawn] ** 2 / power
+        model = self._model(*spots) if self._model else np.zeros_like(truth)
+        power = max(power, (model[drawn] ** 2 / chances).sum())
         typical = math.sqrt((misses[drawn] ** 2 / chances).sum() / power)
-        return max(typical, misses.max() / np.abs(truth).max())
+        return max(typical, misses.max() / np.abs([truth, model]).max())
 
 
 class WholeCheck:
@@ -155,25 +168,38 @@ def generated(simulation: Simulation) -> Iterator[Chunk]:
         yield from in_threads(simulation.chunk, range(simulation.chunk_count), usable_cores())
 
 
+def require_right(what: str, error: float) -> float:
+    """Return an error that keeps the promise. Any other ends the program."""
+    if not error <= PROMISED_ERROR:
+        raise SystemExit(f"WRONG: {what} has an error of {error:.1e}, so no time counts.")
+    return float(f"{error:.2g}")
+
+
+def in_shares(work: Callable[[list[int]], T], recipe: SimulationRecipe) -> Iterator[T]:
+    """Share all the chunks' indices among the cores, so that each has few blocks of channels."""
+    simulation = simulation_of(recipe)
+    order = np.argsort(np.arange(simulation.chunk_count) % simulation.band_count, kind="stable")
+    shares = np.array_split(order, min(usable_cores(), len(order)))
+    return in_processes(work, [each.tolist() for each in shares], len(shares))
+
+
 def _direct_sum(
     blocks: Blocks, recipe: SimulationRecipe, y: tuple[int, ...], x: tuple[int, ...]
 ) -> np.ndarray:
-    count, cores = simulation_of(recipe).chunk_count, usable_cores()
-    shares = [range(first, count, cores) for first in range(min(cores, count))]
     work = partial(_sums, blocks, recipe, np.array(y), np.array(x))
-    sums, weights = zip(*in_processes(work, shares, len(shares)), strict=True)
+    sums, weights = zip(*in_shares(work, recipe), strict=True)
     return sum(sums) / sum(weights)
 
 
 def _sums(
-    blocks: Blocks, recipe: SimulationRecipe, y: np.ndarray, x: np.ndarray, indices: range
+    blocks: Blocks, recipe: SimulationRecipe, y: np.ndarray, x: np.ndarray, indices: list[int]
 ) -> tuple[np.ndarray, float]:
     image = simulation_of(recipe).image
     with threadpool_limits(1):
         return reference.even_channel_sums(blocks(recipe, indices), image.size, image.pixel, y, x)
 
 
-def _plain_blocks(recipe: SimulationRecipe, indices: range) -> Iterator[reference.Block]:
+def _plain_blocks(recipe: SimulationRecipe, indices: list[int]) -> Iterator[reference.Block]:
     return map(_block, map(simulation_of(recipe).chunk, indices))
 
 

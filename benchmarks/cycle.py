@@ -8,7 +8,7 @@ from functools import cached_property
 import numpy as np
 
 from benchmarks.checks import PROMISED_ERROR, Pieces
-from skyfacet.api.schemas import SimulationRecipe
+from skyfacet.api.schemas import SimulationRecipe, StepInfo
 from skyfacet.client import Client, RunOptions, RunStatus, new_id
 from skyfacet.client.ingest import simulation_of
 from skyfacet.client.models import Model, upload_model
@@ -41,6 +41,11 @@ class Timing:
             f"{8 * self.rate / 1e6:,.0f} MB/s, {self.rate / self.cores:.3g} for each of "
             f"{self.cores} cores{verdict}{'' if self.right else ' WRONG'}"
         )
+
+
+def seconds_of_step(step: StepInfo) -> float:
+    """Return the coordinator's seconds, from the start of a step's loading to its finish."""
+    return sum(step.statistics[f"{phase}_seconds"] for phase in ("load", "stream", "finish"))
 
 
 class Cycle:
@@ -99,13 +104,13 @@ class Cycle:
     def _sent(self) -> Tally:
         return self.simulation.tally()
 
-    def require_exact_counts(self, run: RunStatus, facets: int) -> None:
+    def require_exact_counts(self, run: RunStatus, facets: int, product: str = "image") -> None:
         """An error of 1e-6 cannot show one lost chunk among millions, but the manifest can."""
-        manifest, sent = self.client.manifest(run.id), self._sent
+        manifest, sent = self.client.manifest(run.id, product), self._sent
         if (observation := self.client.observation(self.name)).senders:  # each cuts its own files
             last = self.client.ingest_progress(observation).deliveries[-1]
             sent = replace(sent, chunks=last.indices.stop)
-        inverted = run.kind == "invert"
+        inverted = run.kind != "predict"
         if len(manifest.counted) != (facets if inverted else 1):
             raise SystemExit(f"WRONG: run {run.id} has {len(manifest.counted)} sets of counts.")
         for counts in (manifest.accepted, *manifest.counted):

@@ -29,32 +29,55 @@ SHAPES: dict[str, dict[str, float]] = {
 def parser(description: str | None, shapes: bool = False) -> argparse.ArgumentParser:
     """With `shapes`, the preset may also be one of `SHAPES`, which only `recipes` understands."""
     parser = cluster_parser(description)
-    add = parser.add_argument
-    add("preset", choices=[*PRESETS, *(SHAPES if shapes else ())])
-    add("--seed", type=int, help="of the first repeat (default: a new one)")
-    add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change the preset")
+    parser.add_argument("preset", choices=[*PRESETS, *(SHAPES if shapes else ())])
+    _add_changes_of_data(parser)
     return parser
+
+
+def standing_parser(description: str | None, nodes: int) -> argparse.ArgumentParser:
+    """For a benchmark that runs once, on data of its own: see `changed_recipe`."""
+    parser = argparse.ArgumentParser(description=description)
+    _add_changes_of_data(parser)
+    _add_cluster(parser, nodes)
+    return parser
+
+
+def _add_changes_of_data(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--seed", type=int, default=secrets.randbelow(10**9), help="(default: a new one)")
+    add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change the preset")
 
 
 def cluster_parser(description: str | None) -> argparse.ArgumentParser:
     """For a benchmark that brings its own data."""
     parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--repeats", type=int, default=1)
+    _add_cluster(parser, min(4, usable_cores()))
+    return parser
+
+
+def _add_cluster(parser: argparse.ArgumentParser, nodes: int) -> None:
     add, size = parser.add_argument, TypeAdapter(ByteSize).validate_python
-    add("--repeats", type=int, default=1)
-    add("--nodes", type=int, default=min(4, usable_cores()), help="of a local cluster")
+    add("--nodes", type=int, default=nodes, help="of a local cluster")
     add("--cores-per-node", type=int, help="(default: share out the machine)")
     add("--gridder-memory", type=size, metavar="SIZE", help="the cap on each, such as 900MiB")
     add("--facet-memory", type=size, metavar="SIZE", help="the cap on each facet worker")
     add("--scratch", type=Path, help="a folder on the disk to use (default: the temporary one)")
-    return parser
+
+
+def changed_recipe(
+    arguments: argparse.Namespace, preset: str, options: dict[str, float]
+) -> SimulationRecipe:
+    """Return a benchmark's own data, with the command's seed and changes."""
+    options = options | settings(arguments.set)
+    return SimulationRecipe(preset=preset, seed=arguments.seed, options=options)
 
 
 def recipes(arguments: argparse.Namespace) -> Iterator[SimulationRecipe]:
     """New data for each repeat."""
-    first = secrets.randbelow(10**9) if arguments.seed is None else arguments.seed
     preset = "standin" if arguments.preset in SHAPES else arguments.preset
     options = SHAPES.get(arguments.preset, {}) | settings(arguments.set)
-    for seed in range(first, first + arguments.repeats):
+    for seed in range(arguments.seed, arguments.seed + arguments.repeats):
         yield SimulationRecipe(preset=preset, seed=seed, options=options)
 
 
