@@ -1,0 +1,81 @@
+"""Each standing benchmark at a tiny size: it checks its answers, and ends with its line of JSON."""
+
+import json
+import subprocess
+import sys
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import pytest
+
+from benchmarks.checks import PROMISED_ERROR, SpotCheck, require_right
+from benchmarks.exchange import point_in_each_facet, residual_blocks
+from skyfacet import reference
+from skyfacet.api.schemas import SimulationRecipe
+from skyfacet.client.ingest import simulation_of
+from tests.faults import sandbox
+from tests.support.servers import REPOSITORY
+
+
+def figures_of(benchmark: str, flags: str, **data: float) -> dict:
+    command = [sys.executable, "-m", f"benchmarks.{benchmark}", "--seed=1", *flags.split()]
+    command += [f"--set={name}={value}" for name, value in data.items()]
+    return json.loads(subprocess.check_output(command, cwd=REPOSITORY).splitlines()[-1])
+
+
+@pytest.fixture
+def namespaces() -> None:
+    if reason := sandbox.obstacle():
+        pytest.skip(reason)
+
+
+def test_the_calibrated_pass_has_every_part_and_is_right() -> None:
+    data = {"size": 128, "channels": 48, "antennas": 130, "directions": 1, "w_depth": 1}
+    found = figures_of("calibrated_pass", "--nodes=1 --cores-per-node=2", **data)
+    assert 0 < found["error"] <= PROMISED_ERROR
+    assert found["visibilities_per_second"] > 0 and 0 < found["gridders_busy"] <= 1
+    assert found["directions"] == 8 and found["sub_bands"] > 1 and found["rejected_fraction"] > 0
+
+
+def test_both_passes_of_the_exchange_are_right(namespaces: None) -> None:
+    flags = "--nodes=2 --cores-per-node=1 --facet-memory=1500MiB"
+    found = figures_of("exchange", flags, size=1024, antennas=30, dumps=4)
+    for own in (found["residual"], found["predict"]):
+        assert 0 < own["error"] <= PROMISED_ERROR
+        assert own["seconds"] > 0 and 0 < own["gridders_busy"] <= 1 and own["exchanged_gb"] > 0
+
+
+def test_the_journey_meters_three_copies_of_a_push(namespaces: None) -> None:
+    data = {"size": 256, "channels": 200, "dumps": 2, "w_depth": 1, "directions": 0.005}
+    found = figures_of("journey", "--nodes=4 --cores-per-node=1", **data)
+    assert 0 < found["error"] <= PROMISED_ERROR
+    names = {"cpu_s_per_gb", "wire_bytes", "disk_bytes", "catalog_calls_per_gb"}
+    assert names <= found["push"].keys() & found["fetch"].keys()
+    stored = 12  # bytes, of a visibility and its weight
+    assert found["push"]["wire_bytes"] > 1.9 * stored and found["push"]["disk_bytes"] > 3 * stored
+
+
+def test_a_day_takes_each_observation_to_its_deletion(namespaces: None) -> None:
+    flags = "--nodes=4 --cores-per-node=1 --at-once=1 --rounds=2 --facet-memory=2GiB"
+    data = {"antennas": 40, "channels": 16, "dumps": 8, "size": 128, "sources": 8, "extended": 0}
+    found = figures_of("day", flags + " --small-jobs-per-second=0.1", **data)
+    assert 0 < found["error"] <= PROMISED_ERROR and found["noise_over_thermal"] <= 1.2
+    assert found["mb_per_second_per_core"] > 0 and found["upload_p99_seconds"] > 0
+    assert found["observations"] == 2 and found["small_runs"] and len(found["store_peaks_gb"]) == 2
+
+
+def test_the_check_of_a_residual_sees_a_slightly_wrong_spectrum() -> None:
+    options = {"size": 64, "antennas": 12, "channels": 20, "dumps": 2, "w_depth": 1}
+    recipe = SimulationRecipe(preset="karoo", seed=1, options=options)
+    simulation = simulation_of(recipe)
+    model, pixel = point_in_each_facet(simulation, 1), simulation.image.pixel
+    pixels = model.for_upload().read(slice(0, 64), slice(0, 64))
+    chunks = map(simulation.chunk, range(simulation.chunk_count))
+    data = [(e.sampling.uvw, e.sampling.frequencies, e.visibilities, e.weights) for e in chunks]
+    left = reference.minus_model(data, pixels, pixel, hertz=model.hertz)
+    image = [(0, 0, reference.invert_blocks(left, 64, pixel))]
+    assert SpotCheck(recipe, 32, partial(residual_blocks, model)).error(image) < 1e-8
+    wrong = replace(model, terms=model.terms * np.c_[[1, 1.001, 1]])
+    with pytest.raises(SystemExit, match="WRONG"):
+        require_right("it", SpotCheck(recipe, 32, partial(residual_blocks, wrong)).error(image))
