@@ -87,3 +87,18 @@ Some skies are worse. Variable sky 608 keeps 0.934 at 1.21 times the noise, for 
 [They now do](bugs/gains-flatten-a-variable-source.md), and it keeps 0.99. Variable sky 614 keeps 0.984 for 0.998, the noise of variable sky 11 went from 1.13 to 1.22, and the error of `no_harm` 5056 from 2.54 to 2.61.
 
 Seeds from 740 were run once, after [faint variable sources had been given curves](bugs/gains-flatten-a-variable-source.md). Twelve variable skies keep 0.98 to 1.00 of their changes, at up to 1.09 times the noise. Five of six absorption lines are within 5%, and one keeps 1.08.
+
+## The rules in detail
+
+A change of amplitude that all the antennas share is the sky's, unless the data show otherwise.
+
+| a shared change | belongs to |
+|---|---|
+| in time, which the other parts of the image show too, to three quarters or more | the common gains |
+| in time, of one source that is a direction | that source, whatever its shape, also where antennas that see little else have more of it. A turning beam's counts too |
+| in a few bins of a spectral window, unless it is worst at an end | a line, which the bandpass passes over |
+
+If a source clearly varies by over 5%, the last cycle solves its light curve at least four times. The final clean then begins again, since the cycles' model holds a part of the changes, which costs four to ten reads. It does not with `--model`, `--from`, or gains that are accepted on a sample.
+The core of a halo or a jet becomes a direction only if the sky around it changes. It then has a light curve, but the common gains.
+
+With 20 antennas or more that do not lie in a line, the model's next 64 peaks are also tested for changes, in the sample that is searched for sources outside. Up to four that vary by over 5%, at 10 sigma, and are not just dimmed by their own phases, become directions besides the `--directions` brightest. They are named `source-variable-1` and so on. `--directions 0` or `--no-outside` turns that off.

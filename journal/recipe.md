@@ -93,3 +93,17 @@ facets if that happens, but no test reaches that path, and the forecast leaves t
 minor cycles, and the gridders were busy for only 5 of the 33 core-hours. A thinned pass took 34 s, and a full one, with seven
 times the data, only 41. Finishing took 24 s in most thinned passes that refined directions or searched outside the image, and 9 s
 in the full ones. We did not find out why. Cycle 3 added nothing on this sky. `skyfacet verify` was stopped after 25 s, unfinished.
+
+## When each cycle ends
+
+| cycle | solves for | cleans | ends |
+|---|---|---|---|
+| 1 | phases and delays | to a fifth of the peak | after one major cycle |
+| 2 | also amplitudes, a bandpass and eight directions | to 3 sigma, in a mask of 7 | at 10 sigma, or when the residual falls by under 20% |
+| 3 | the same | to 1 sigma, in a mask of 5 | when it falls by under 5%, twice if it is above the noise and unthinned, and the gains are still |
+| 4, only after [thinning](../docs/selfcal.md#large-data-are-thinned) | the same, from all the data | the same | the same |
+| final | nothing | the same | at the noise |
+
+The model has a spectrum. It has Gaussians as well as points if the band is over 4% wide and the field under 20 degrees.
+Amplitudes wait for a model that explains the data. The sky keeps the data's flux scale and spectrum, and their
+position unless the antennas' delays, or phases that turn with the Earth, show that to be wrong.

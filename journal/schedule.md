@@ -54,3 +54,20 @@ So the checksum gains nothing by itself without a limit, but the early weights n
 - Flags that differ in one gain still cost a density and a PSF. Real data with millions of gains will probably differ so, and then have two PSFs. Keeping the earlier flags would save one, but would ignore an antenna that only all the data show to be bad.
 - The thinned passes are as many as before: nine in the recorded run, and one PSF.
 - Without a limit, the dirty image of all the data and its PSF take a seventh of the run. They are a promised product.
+
+## Thinning and the limit on reads, in detail
+
+Cycles 1 to 3 read one block of channels in k, and another block for each group of rows. k is the number of
+[ingest's sub-bands](../docs/planning.md#how-ingest-cuts-chunks), times one for every 32 antennas. It lies between 3 and 64, and leaves 8 visibilities for each pixel.
+Up to 64 antennas with up to 12 dumps are thinned only by 3, unless you give `--max-reads`. If that limit is tight, k rises until 14 thinned passes fit, as far as the sub-bands and antennas allow.
+
+With over 512 antennas, cycle 4 stops solving once a round finds all the data within 10% of the thermal noise, has cleaned to 5 sigma, and the gains are still.
+One more read then subtracts the model. Such runs [read everything two to four times](schedule.md) after thinning.
+
+**There is no limit on reads unless you give `--max-reads`.** A run keeps that limit, which can cost it quality. Passes over the weights alone do not count.
+The limit must allow three reads of all the data and 13 passes over the sample, and is otherwise refused with the least that would do. Data that cannot be thinned take no limit.
+Cycle 2 is left out if it would cost a whole read, and the last solves leave the sky where it is, since the model could not follow.
+If the limit cuts cleaning alone short, the gains must beat what its remaining rounds might have reached.
+
+Under a limit, or above 1e11 visibilities, the gains are judged on the thinned data. The only dirty image is `thin-dirty` if the limit is under
+7 reads, or if there is none and so much data have 2,048 channels or more. `plan --selfcal` gives the memory, reads and time, also for another cluster or a longer observation:

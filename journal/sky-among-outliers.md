@@ -119,3 +119,8 @@ The survey uses the second test too, where it had a limit of 0.3.
 One dump of n baselines has n phases. A burst with random ones fits some place in the image about as well as a flare whose gains are wrong, if n is small.
 With errors of 30 degrees on each antenna the mean cosine is 0.76, and each baseline gives evidence of 0.72. So 15 baselines give 11, and the best of a few thousand places reaches about 9 by chance.
 `test_a_flare_on_few_baselines_is_in_doubt_without_good_gains` shows both sides. The survey's own rule, which asks one point to explain the loudness, may still find such a flare.
+
+## The rules in detail
+
+**Outliers are rejected only if they are not sky.** The step `outliers` samples them, and tests each channel and each dump for a fringe that its baselines share, as a line or a flare has and interference has not. The fringe must explain them about as well as a free phase on each antenna does, which is all that a transmitter has. One dump of few antennas has too few phases for that, so it is also kept if it [shares the steady sky's gains](sky-among-outliers.md#beats). If that does not decide it, it is kept if its fringe is better than chance gives a transmitter, or as good as the gains' errors would leave a flare's. Otherwise it is left out. The run says which, and cleaning alone follows the same verdict.
+Where it finds one, images keep the residuals up to 1.5 times the size of that sky. Louder ones, and the outliers of all other channels and dumps, are still rejected, unless they are too few to raise the noise. Beside a line that the survey has found, every channel also keeps twice the line's mean over a sub-band, since the model spreads it that far. The step's manifest lists those limits, as `spared`.

@@ -61,3 +61,20 @@ An independent review put a bright, straight jet before 12 antennas in an east-w
 The survey took it for a flare, and the error was 7.1 sigmas where `111f88ec` had 2.4. But steady sky within the image changes little in half a uv cell, so samples of other times beside the run's see it too (`transients._flux_beside`).
 Two jets had 2.1 and 2.2 times the point's flux there, and the lines and flares of nine seeds at most 0.02. The error was then 3.0, and a later run of the test's jet gave 2.43, beside 2.38 at `111f88ec`. This came after the trial of seeds from 800000.
 The test is `test_a_jet_that_an_east_west_array_sees_only_briefly_is_no_flare`.
+
+## What is found, and when
+
+Gains absorb any sky that the model lacks. So the pass that makes the dirty image also searches a sample of the data
+for sky that no pixel can hold. If it finds any, the first gains are solved against its points. The step's manifest lists them, as `surveyed`.
+
+| it finds | if | the run then |
+|---|---|---|
+| a source beyond the edge, in a square 8.4 times as wide as the image, or of 1 radian | all times and baselines see it, and it has a fifth of the brightest flux. Later solves find fainter ones | subtracts it, with gains of its own, and restores whatever of it reaches into the image |
+| an unresolved point between the last two pixels, or under a quarter of a pixel beyond them | it is as bright, lies [surely on no pixel](points-on-the-edge.md), and there is no starting model | does the same, so the model lacks it and `--gains` subtracts it |
+| a spectral line or a flare | one point explains a run of loud channels or times | subtracts it in every pass. The restored image and the catalogue have it as a point, with its mean flux by the imaging weights. The model and the gains lack it, so `--subtract`, `--gains` and exports leave it whole in the data |
+| a fainter flare, with 6 to 20 antennas, or up to 40 on a line | [a fit](flares-on-few-antennas.md) of up to 32 compact sources and every dump's gains needs it by 8 sigmas, and it explains its dumps | does the same, with the flux of that fit. The fit takes a few seconds of one core |
+| any other faint flare, by one more read during the cycles | in a sample of the residuals one peak has 8 sigmas, no factor on the whole sky explains it, no fall shows that a source has only moved, and no known flare shines at that time. Beside a known line or flare it looks only between cycles | does the same. Each solve measures it again, and the last cycle goes on until five have and it has stopped growing |
+| such a flare on an east-west array | it also has 32 baselines or more, and other times show that it is no steady jet | does the same, and cleans the faintest sources again if the model may hold a part of it. The image usually has it as a short strip |
+| a flare of a source that has gains of its own, in all the data of each solve | it rises, and outshines the other sources by 8 times its noise and its usual scatter, in a run of at least 8 intervals | keeps it out of the gains, and does the same |
+| fainter lines, of any shape or sign | in a solve's sample, the image of one of 8 to 64 bins of channels has a peak of 8 sigmas that the pixel's smooth spectrum lacks | cleans on without those channels at the end, if it may read the data twice more. `--subtract` takes that product, `continuum`. The image, the model, predicts and exports keep the lines' mean flux |
+| such lines in data that are over twice the sample | the last solve leaves clearly more power in some bins, away from the band's ends. One more read shows a peak of 8 sigmas in their image, and another shows that the channels beside them lack it | does the same |

@@ -38,3 +38,9 @@ A finished step now takes what the run has come to be owed, in the commit that e
 | restoring | 59% | over 99% |
 
 We did not count the two changes apart.
+
+## Which images are kept
+
+A run keeps all its gains, and the images of each cycle's end, of the last two major cycles and of the quietest. It keeps two more
+major cycles unless it thins its data. Others expire, and so does `thin-image`, the restored image of the thinned data, once all the data have a residual.
+`plan --selfcal` gives the room in the store for these and the checkpoints. It also gives the quota that the run reserves until it ends, which allows for cleaning alone and going back as well.
