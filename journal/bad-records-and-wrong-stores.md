@@ -66,3 +66,14 @@ times first. The run is also tried afresh every ten minutes, in case the object 
 A chunk that is there but *damaged* still fails its run by name. The fault campaigns delete the chunk in three
 of ten cases of damage, so their users now cancel a suspended run, and the checker requires each suspension to
 name a chunk that the harness damaged, as it does for a failure.
+
+## Identities and marks, in detail
+
+The first node writes an object `identity/ID`, and commits the same ID to the catalog. Each node as it starts, and the leader every 5 s, then writes a **mark** and names it in the catalog.
+A store that lacks the identity is another cluster's, and one that lacks the mark is an old copy. Either counts as unavailable. A node with such a store accepts no data, fails no run and does not lead.
+To use a copy on purpose, see [the runbook](../docs/runbook.md#backup-and-restore).
+
+A folder can be swapped at any moment, as when a mount drops, so in a folder a mark also follows every write. A folder that is newly mounted takes no writes until another node's mark
+has arrived in it, or none has been made for 20 s. It is known by its `.incoming/`, so keep that when you copy it. Have it mounted on every node for the cluster's first start.
+
+Marks that are ahead of the catalog show that the catalog was restored, and users' tokens are then revoked. So an API that has just started answers users with 503 until it has reached the store.

@@ -112,3 +112,14 @@ At de8ae264, `python -m benchmarks.fuzz_cancelling --first 950000` ran all 3,000
 
 `--spectra` makes every case a dynamic spectrum. Of 300 seeds from 940000, 219 were over 1e-5 of their input, and the worst of those erred by 9.7e-8. Of the others, 35 missed or were exactly 0, and none warned. Such runs now warn.
 At de8ae264, 200 seeds from 960000 had no miss. The worst of the 134 that were over 1e-5 erred by 1.2e-7.
+
+## When a finer kernel is taken
+
+A kernel's error is a share of its input. So the usual kernel is too coarse for an image whose peak is under a fourteenth of a source outside it, and for a model that the baselines resolve out. Skyfacet then takes a finer one, which can be over ten times as slow.
+
+- A predict chooses when it is submitted, and is refused if memory is short. It then checks that choice against the visibilities that it makes. No chunk can be read, and no progress is saved, until
+  they are large enough beside the kernel's error, which usually takes about a tenth of them. If they never are, the step is renamed `coarse-predict` and is repeated with a finer kernel.
+- A run that subtracts a model chooses as a predict does, by the samples that have weight. It takes the finest kernel if fewer than about six baselines have any.
+- An invert finds out only when its image is finished. It then renames that product, as `coarse-image` for example, and makes it again. That also happens if sub-bands cancel in their mean, or the phases are nearly random.
+
+With a finer kernel, samples are also shifted, corrected and weighted in double precision.

@@ -46,3 +46,10 @@ that a refusal stores nothing. A `limit` on scans would have changed the contrac
 
 The times include clearing the rows. It has not been tried on etcd at these sizes. The list of
 received chunks, which a resumed ingest asks for, is still one answer.
+
+## The layout
+
+A request's chunks are checked, put end to end in one object, read back, and named in one commit. Only then are they acknowledged.
+That commit also counts their bytes for the owner's quota. While an ingest flows, a request costs etcd [that commit and one read](one-commit-an-upload.md), whatever its size.
+Each full page of 4,096 names moves from the catalog to a table in the store, which has a copy under `spare/`.
+A mended chunk is stored beside its object, under a key that ends in `-replaces-OFFSET`.

@@ -102,3 +102,62 @@ baselines to see them. Each place is cleaned at the scale whose matched filter i
 
 To use this loop on a narrow band, ask for `--sub-bands 2 --spectral-terms 1`.
 
+## The rules in detail
+
+| option | default | |
+|---|---|---|
+| `--niter` | | the most minor iterations, on all facets together; the other options need it |
+| `--nmiter` | 12 | the most major cycles, each of which is one pass over the data |
+| `--gain`, `--mgain` | 0.1, 0.8 | of a minor iteration, and of a major cycle |
+| `--threshold` | 0 | stop at this flux, such as `0.5mJy`. If the last pass finds over 1.25 times as much, cleaning goes on |
+| `--auto-threshold` | | or at this many times [the noise](../docs/cleaning.md#the-noise), once that has stopped falling |
+| `--auto-mask` | | below this many times the noise, clean only where the model has flux. The ripples of a given model's points do not count |
+| `--mask MASK.fits` | | clean only where it is not 0 |
+| `--multiscale` | | [extended components](../docs/cleaning.md#how-it-cleans) too |
+| `--spectral-terms` | by the band | terms of each component's polynomial in frequency; 1 is flat |
+| `--sub-bands` | twice the terms | the sub-bands that those are fitted to |
+| `--no-negative` | | add no negative components |
+| `--continue MODEL` | | go on from this model, which must have the image's pixels. `dirty` is then the image of the data without it |
+| `--subtract MODEL` | | clean what is left without this model, which [stays out](../docs/cubes.md#subtracting-the-continuum) |
+
+Components that are fitted to noise make the residual quieter than the image. The restored image keeps that noise, and is measured by its pixels on the side of 0 that has fewer sources.
+`--auto-mask` and `--auto-threshold` take the residual's noise, but no less than the restored image's or the thermal noise, whichever is lower. With both options, the last round comes once that has settled and no peak has 1.5 times the mask's level.
+It ignores `--mgain`, unless the peak's far sidelobes pass the noise. It goes only to 3 sigma if the residual is already under 0.8 of the thermal noise and 0.95 of the restored image's.
+
+A finished run's `noise` and `dynamic_range` are the restored image's, and `rms` and `residual_noise` are the residual's. After noise has been fitted, the thermal noise takes the restored image's place if it is up to 1.5 times as high. Emission of both signs that fills the image counts as noise there. In Q, U and V it counts only up to the thermal noise.
+
+1. Each facet reports its peak and noise, in boxes of up to 1,024 pixels.
+2. The coordinator sets one threshold for them all, above the sidelobes of any source that a box cannot see.
+3. Each box is cleaned with a margin of 256 pixels, and keeps only its own components, so a source on a seam is counted once. One band is
+   cleaned by radler, as in WSClean, and joined sub-bands by Clark's CLEAN. That [continues the PSF beyond its edge](cut-psf-and-edges.md), so that distant components see each other.
+   It also cleans a single band if a baseline too short to resolve the image lifts the whole PSF, or once points are fitted between pixels under far sidelobes of over 0.06.
+   With `--multiscale`, it does so in a field that comes near the horizon too.
+4. The next pass subtracts the whole model from the visibilities, and images what is left.
+
+- If a major cycle doubles the peak, it is left out with a warning, and the image is restored from the cycle before.
+  If `invert` ends with a higher peak and 1.2 times the rms of its best major cycle, it goes back to that one in the same way, unless it is at the thermal noise.
+  In a wide field, once a major cycle has raised the peak, the later ones take shorter steps towards the horizon.
+- Minor cycles see the residual in steps of at most a 64th of the noise. So two runs on one plan
+  [nearly always find the same components](repeatable-cleaning.md), in whatever order their passes added the data.
+- A round keeps no checkpoints. A box that takes over 30 minutes is tried on other nodes, and after four tries the run fails.
+- With `--auto-mask`, a bright point is fitted between pixels, where Hogbom alone leaves it [up to 2% too faint](between-pixels.md). That is not
+  done with `--no-negative`, with `--multiscale` on one band, on the image's last pixels, or within 7 pixels of a mask's edge. Under such sidelobes it begins only while the gains are fixed, and the residual is over twice the thermal noise.
+- On joined sub-bands, `--multiscale` adds Gaussians of 3, 6, 12 beams and so on, up to 150 pixels, if the baselines can see them. To have
+  them in a narrow band, ask for `--sub-bands 2 --spectral-terms 1`.
+- In a field of over 6 degrees, a Gaussian is left out [wherever the array is so foreshortened](bugs/wide-field-gaussians.md) that it would be 1.5 times as bright as the PSF says. Narrower ones and points clean there.
+- With those and `--auto-mask`, each deep round also [fits every diffuse source within its outline](diffuse-flux.md), which recovers flux that no baseline measures.
+  That is not done for a source that touches the image's edge, or whose outline is wider than half the image or about 230 pixels.
+
+| `noise` | the residual's deviation in Jy/beam, from its median absolute one, in cells of 20 by 20 beams and linear between them. A deep clean takes noise into its model, so each cell leaves out the pixels that were restored, up to half. After a clean to under 3 times the noise, no cell is below the thermal noise, which the run measures in the visibilities |
+
+`sky-catalogue.ecsv`, or `run.sources()` in [Python](../docs/python.md), is a summary, and is not fit to predict from. Components within a beam of each
+other make one island. After `--continue` or `--model`, its sources count as blended only if they touch above 3 times the noise. A source is listed if its peak and flux pass 5 times the noise. One that stands out from a halo or a jet is listed apart
+from that background. Sources whose wings overlap share their island's flux by a fit of an elliptical profile to each. If they are too faint or shapeless for that, they are split where the image dips to about half of the lesser peak.
+
+`noise` is measured within 10 beams of the source, in the same way as the product `noise`. Each source is also fitted with a Gaussian in the restored image, which gives `fit_ra`, `fit_dec`,
+`fit_flux`, the full widths `major` and `minor`, which include the beam, and `angle`, from north through east. Each has a standard error, such as
+`fit_flux_error`, and all are NaN if no Gaussian fits. Angles and the errors of position follow the image's axes. The errors count only noise,
+and match its scatter in simulations, except that those of the faintest sources' angles are too small.
+For a source that is no Gaussian, use `flux`, the sum of its components. Runs of earlier releases lack these columns.
+
+An image holds only the sum of its sources, so the shares of shapeless ones are rough, as are those in an island of hundreds of sources with wide wings, which is too large to fit. Such rows are marked `blended`, and `island_flux` gives their total, as far as 256 pixels beyond the cleaning box.

@@ -148,3 +148,41 @@ That needs no solver.
 ## Not tried
 
 Planes that are too large for a gridder but many, cleaning with a spectrum in each snapshot, and more than one machine.
+
+## How a cube runs, in detail
+
+They are written as the planes finish, with only a few in memory. `plan` gives the size of the results and of the scratch, and a time that supposes six major cycles. For five small cubes that was 0.9 to 2 times the truth.
+
+| step | what it does |
+|---|---|
+| `pieces` | reads the data once, corrects them, subtracts the model, and writes each plane's samples to scratch in the store. Its counts must equal ingest's |
+| `planes` | makes each plane on one gridder, by the steps that a run of its own would take. One receipt of about 400 bytes in the catalog names its images |
+| `common-beam` | smooths the images, if that is asked for |
+| `bins`, `continuum`, `lines` | average the planes in bins, fit those, and subtract the fit |
+| `sums`, `means` | average the sub-bands |
+
+The first step counts each plane's samples, and sums a hash of their baselines and frequencies. A plane must find the same two numbers, and `verify` compares them again.
+A plane saves its finished steps once `--checkpoint-seconds` have passed. So a crash, or a gridder that is lent to a small run, costs it at most that time, the step under way and one read of its samples, and changes no pixel.
+The step's statistics count `resumed_planes`. If the store loses a plane's saved images, that plane begins again. If it loses some scratch, the data are read again for the planes that lack it.
+They are also read again for a plane that [all but cancels](../docs/imaging.md#results-that-all-but-cancel), if its samples were corrected, shifted or had a model subtracted. That scratch has double precision, and 20 bytes a sample.
+Chunks that lie wholly off the planes' grid are only counted. The scratch of the rest takes 12 bytes a sample, counts against your quota while the run lasts, and is then deleted.
+
+Only a plane's pixels must fit in one gridder. Samples that do not are read again in each pass, the uv plane is transformed a strip at a time, and finished images wait in the store.
+So whether a cube is accepted depends on its image and its options, and never on its data. A gridder of 1 GiB cleans planes of 2,048 pixels, one of 2 GiB 4,096, and one of 4.3 GiB,
+the default for 8 cores and 64 GiB, 8,192. The list of a plane's pieces comes out of the same memory. That gridder has room for four million, and a plane with too many fails its run, saying so.
+
+## The standing benchmark's turns, and other timings
+
+`python -m benchmarks.cubes` times 512 planes of 1,024 pixels, dirty and cleaned, and 120 snapshots, from a Measurement Set to synced FITS files, and checks a plane of each.
+WSClean runs as one process for each core, with `-use-wgridder` and its other defaults. Skyfacet's cluster is up, and its ingest is given apart.
+The set has 1.2e8 visibilities. These seconds are from three turns on 32 cores of a Zen 3 VM, whose host was crowded during the first. The third turn of the cleaned planes was stopped for lack of time.
+
+| planes | ingest | Skyfacet | WSClean | times as fast, with the ingest |
+|---|---|---|---|---|
+| 512 channels, dirty | 5.4, 3.0, 2.9 | 39.9, 24.4, 24.9 | 37.9, 27.6, 27.4 | 0.84, 1.01, 0.99 |
+| 512 channels, Briggs weights, cleaned | 5.4, 2.9 | 224.5, 122.5 | 146.8, 138.0 | 0.64, 1.10 |
+| 120 snapshots, dirty | 5.1, 2.9, 2.8 | 15.5, 8.6, 9.0 | 8.7, 4.9, 5.0 | 0.43, 0.43, 0.42 |
+
+The aim was twice WSClean's speed, and all three miss it. The checked planes erred by under 1e-7, and WSClean's, at its defaults, by 5e-3 to 3e-2. The two cleaned to the same depth, within 1%.
+
+On a Zen 5, a plane costs about 0.1 s of a core however small it is. A run of 4,096 planes and their mean read its data once, and took 1.44 MB of the catalog. Dynamic spectra of 6.7e7 visibilities at 200 places took 9.5 s on four cores.

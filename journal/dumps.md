@@ -19,3 +19,8 @@ A row's length is limited by the step to the next on its baseline, since files o
 
 **Not changed.** Ingest still cuts its blocks for sorting at any change of time, which affects no result. Redundant baselines count as one neighbour of an outlier only if their times are equal.
 Observations that were stored earlier have no middles. Their times are joined by the stored `interval`, which can give a very short row to the dump before, and `--interval` still counts their distinct times.
+
+## The rule for rows whose times differ
+
+**The rows of a dump may differ in `TIME`**, as after averaging. Ingest takes the time that most baselines share as a dump's middle, with their `INTERVAL` as its length, and each row belongs to the nearest middle.
+After baseline-dependent averaging, dumps therefore have the commonest length. Pushed data can declare `middles` or an `interval` in their contents. Over 131,072 dumps need `--seconds`.

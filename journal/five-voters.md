@@ -116,3 +116,8 @@ A server that ends now keeps its place in that first quorum, unless its disk [pr
 | two are away, and a third restarts | waits for one of them | waits for both, since only two that are proved answer |
 
 `skyfacet site status` prints what each member, monitor and OSD waits for. A new site of five machines must still name five voters, for the second and third rows.
+
+## Replaced members and unreadable disks
+
+Once they have all joined, every commit is on a majority of the members that `site.toml` names, even while some are being replaced. Until its successor votes, `etcdctl member list` may show a replaced member at `unixs://retired:0`.
+A disk counts as unreadable if its server fails to start three times although there is room for a second copy and 170 MB more. A monitor also needs 1% of its disk to be free.

@@ -46,3 +46,11 @@ S3 needs no queue, since its deadline is for a lack of progress.
 - A put of several stripes makes one more read of the index.
 - At 80 Mbit/s the links still carried 1.8 times what they had to.
 - The effect on fast links was not measured, nor were links below 80 Mbit/s. One stripe must still reach its copies within 20 s.
+
+## Slow requests, in detail
+
+On Ceph and S3, a request of up to 64 MiB that takes eight times as long as usual, and at least 0.5 s, is sent again by another route. The first answer wins.
+A process has at most eight such second attempts at once, and a gridder [makes none of a large write](writing-to-a-busy-store.md#second-attempts-at-a-gridders-writes).
+A request fails after 10 s, plus a second for each 4 MiB, or longer while the whole store is slow. An etcd member that is silent for 1.5 s is left for the next, and no commit is sent twice.
+
+On a [full link](full-links.md), an ingest slows down. A process gives Ceph only about a second's worth of writes at once, and an attempt that loses deletes its own copy.

@@ -149,3 +149,17 @@ Whole self-calibrations at the size above, one seed each.
 - **The simulation of faults found** that a solve of several passes answered with its latest step, whichever was asked for.
 - That simulation's first check of a refined residual was relative to the residual alone, and failed at 1.0e-6 on one that lay 37 times
   below its model's image. The promise is relative to the larger of the two, and the check now is too. It sees 4e-8.
+
+## The rules in detail
+
+- The sky keeps its flux scale and its smooth spectrum, unless you give `--no-normalise`. Refining another run's gains begins with up to three passes that measure the model's scale.
+- Only what is significant is applied. Each term is shrunk towards 1 by as much as its noise explains, first over the whole observation and then over shorter stretches. So no interval need be chosen.
+- An antenna is flagged where its amplitude is clearly under a third of the median.
+- The antennas' mean phase is 0, unless you name a `--reference`. Where that is flagged, the next antenna stands in for its fast terms.
+- An antenna needs only one baseline, unless you give `--min-baselines`. Every refinement then counts them as a plain solve does.
+- A `--min-snr` above 3 holds for every refinement too. Otherwise a noisy gain is shrunk, and not flagged.
+- Any other flag is taken back if the antenna shows a signal, at any delay, in that interval and those around it. A noisier antenna must show more. Below a signal to noise of about 2 most flags stay: give longer intervals, or a lower `--min-snr`.
+
+| `--directions N` | the N brightest compact sources that one antenna sees at 3 sigma in one interval. Sources within 24 pixels share gains. In a self-calibration with 20 antennas or more, a point that outshines the extended emission beside it counts as compact. Unless those lie in a line, neighbours then also have their own light curves while fewer than N do |
+| `--regions FILE.reg` | the sources in each DS9 region, which is taken as its enclosing circle on the sky. One that crosses the image's edge names the sources on its brighter side |
+| `--search` | up to 12 steady sources above 8 sigma outside the image, in a field 8.4 times as wide. They are subtracted as points with spectra. In a self-calibration, up to four of the 12 may instead be [faint variable sources](../docs/selfcal.md#sources-that-change) in the image |

@@ -54,3 +54,14 @@ That change was timed only on a slower machine of 8 cores, where an ingest took 
 6.6 of the 8 cores busy, against 5.5 to 6 before, and reached 348 to 385 MB/s. Staging was to be timed there too, but its disk was too small.
 
 A native loop for reading and reducing to Stokes I might save 12 of the 75 ns. It was not written.
+
+## When each way is used
+
+Whole dumps are sorted by their uvw, and their samples are then fetched in one of [two ways](gathering-rows.md).
+
+| | when | scratch space |
+|---|---|---|
+| gathering | data, flags and weights are each tiled by themselves, in one shape of at least 128 channels; and the sorted dumps fit in the page cache, or a tile holds 256 kB of one row | none |
+| staging | otherwise | up to 13 GB in `TMPDIR` for each Stokes parameter, and for a Sisco column, room to decompress one file's |
+
+A dump of over 5e8 visibilities is staged in several passes, so write it in tiles of whole rows, or one file for each sub-band. A sending process holds under 1 GB, and the command about 200 bytes for each row that it is sorting.

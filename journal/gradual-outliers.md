@@ -92,3 +92,19 @@ With those bounds, `m87` stayed at 0.929 and `uvceti` went from 382 to 381. `lwa
 
 **Extreme weights.** With weights of 2^-140 or 2^120, a self-calibration differed by up to 2e-4 from that with weights of 1. Shares rounded the tiny weights, and logarithms
 of levels lost digits in single precision. A solve now brings such weights all the way to 1 first, by a power of four, and the images agree to 1e-6 again.
+
+## The rules in detail
+
+`--outliers X` rejects interference that nobody has flagged. A row's **level** is the median size of its weighted residuals.
+
+| an outlier is | and is left out of |
+|---|---|
+| a sample X times above its row's level, and that of rows of similar length | images and gains |
+| a row X times above its neighbours, both in length and in the uv plane | images; gains too if it is 2.5 times the model, which no wrong gain explains |
+| a burst of four dumps or more that has a sudden edge, and is 2.5 times the model | images and gains |
+| a row X times above the usual level at its length, if the last refinement found one of its antennas X times too loud in that interval | images; in gains it counts by the inverse of its variance |
+
+On an east-west array, a jet makes every antenna loud while the fan beam lies along it. There, the last rule also needs a sudden edge, a rough spectrum or 2.5 times the model.
+
+Rows are compared within one **neighbourhood**: a chunk, halved until it spans about 290 by 290 uv cells. Above 16,384 pixels that grows with the image, to 1,700 by 1,700 at 65,536. No plan cuts one, so outliers do not depend on the cluster.
+Chunks that were pushed in time order can leave a row with fewer than 31 neighbours. It is then also compared with its whole chunk's stored data and, in self-calibration, with the last refinement's levels.

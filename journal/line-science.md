@@ -91,3 +91,15 @@ A run that knows of one line or flare looks for another flare only between cycle
 
 Each of 109 channels of the OVRO-LWA set, 11 of the MWA's and 5 intervals of the VLBA's agreed with WSClean's dirty planes to 1.3e-6. The ALMA set's intervals begin at other times than WSClean's,
 which counts each distinct time as a dump, so those were not compared.
+
+## The rules of the fit, and what a missed flare loses
+
+Lines need not be named. The planes are averaged in up to 64 bins, and in each pixel a bin that is over three sigmas from a first, robust fit is left out, with its neighbours. So is a bin that has six sigmas within 12 pixels, unless that would leave out half of them.
+Where the fit would then be noisier than a bin, as at the band's ends, a bin stays out only if it is six sigmas clear of that noise too, or is in the wing of a line that is.
+If a line's wing reaches the last bins, it is inferred from a symmetrical profile that fits the line.
+That takes at least 2K + 4 planes. Name the lines if they fill over a quarter of the band, or peak at its end: a polynomial can then pass for them.
+With barely 2K + 4 planes, one of high order can also pass for a line of 20 sigmas or less.
+
+A flare that [the survey](../docs/selfcal.md#the-survey) does not find loses its mean too, and a share to the gains of its dumps, with no warning. On an east-west array the model then takes [about three quarters](flares-on-ridges.md), as that of a plain clean does.
+With about 8 antennas it takes nearly all. In empty sky, with N antennas, the gains' share is about 2 / N on average, and depends on the flare's place: by linear least squares on 60 skies with 32 antennas, it was 1 to 17%.
+[The journal](line-science.md) has more skies, and worse ones.

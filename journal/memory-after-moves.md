@@ -20,3 +20,14 @@ We did not repeat the run, so this is arithmetic and not a measurement.
 
 A plan now gives `facet_bytes`, and a run's statistics give `facet_worker_reserved_bytes` beside the peak. The test of draining a node holds the peak to it after
 two facets have moved. On 500 machines, with four facets on each host, the peak was 1,653 to 1,782 MiB of about 1,880.
+
+## The default caps, in detail
+
+By default, workers share 80% of the machine's memory (or its control group's), less 600 MiB.
+Gridders get 40% of that, or as much as 75% to have 1 GiB each. They grow to 2 GiB once the facet worker has 8, and further once it has 16.
+None gets over 12 GiB. The facet worker gets the rest. So 8 cores and 32 GiB give 2 and 9 GiB, and 64 GiB give 4.3 and 16.
+No default cap is below 640 MiB. A run keeps its plan for life, so `up` raises the default if a queued run was
+planned for larger gridders; elsewhere such a run waits, and its status names the cap that it needs.
+
+An idle gridder whose cap is 1 GiB or more keeps 448 MiB of it resident (704 MiB from 2 GiB up), so that a pass
+[does not wait for fresh pages](sparse-towers.md#memory-faulted-in-beforehand).

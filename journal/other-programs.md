@@ -70,3 +70,14 @@ No file from AIPS itself was to hand, so subarrays, several frequency setups and
 Converting the phase centre is not enough, because u and v point east and north of B1950. The two norths differ by up to
 0.28 degrees over the cosine of the declination, which is 10 pixels at the edge of an image of 4,096. So ingest turns the baselines, and
 everything after it is J2000. The test asks astropy where each pixel is in B1950, and sums the unturned data.
+
+## How far a solution holds
+
+The file is refused if it lacks an antenna or a selected channel that has unflagged data, or if its times are over a day away. Each selected time counts, but one between two solutions may be as far as half their usual step. Skyfacet's own solutions hold in their intervals and within 12 hours, which is enough for a calibrator's target but not for the next night. They hold for up to a day if the file's data run on from them with no pause of over six hours. A table of one time, such as a bandpass, holds for any. Another program's solutions are taken to be as wide as their spacing, unless they divide a window exactly. None holds beyond a factor of two in frequency, except a lone TEC or clock.
+
+## When a list is summed, and when it is drawn
+
+| a direct sum | `predict`, `solve` and `--subtract`, where drawing would be slower or impossible, or where the sources may cancel: their signs differ, or Gaussians outshine the points | 256 sources, anywhere on the sky; no very wide Gaussians. Not for cleaning, or a solve with directions, earlier gains or a residual image |
+| drawing on an image | otherwise | every source must lie within the image, which `predict` and `solve` choose themselves. A point between pixels needs a margin of three pixels or more, and baselines within the uv grid. A power law across an octave takes about nine images of memory, and more if the sources cancel. A drawing is tried on about 64 of the selected samples, within any uv limits, and is made finer or refused if it errs there |
+
+A drawing holds only for the band and the baselines that it was made for. If its id is given to a job on other data, as by `skyfacet settings`, it is refused beyond those: give the list again. The drawings of 61a1122a and earlier are not checked.

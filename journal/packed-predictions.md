@@ -86,3 +86,10 @@ The same benchmark, with the native loops, on a busy machine:
 
 No chunk was left plain. The error of a whole predict on the five machines rose from 8.0e-8 to 9.2e-8. **The size now depends on the model**, which it did not before, so one source
 flatters it. Our runs on separate machines have points in every facet, which are like the twelve.
+
+## What is stored, in short
+
+With Ceph or S3, a predict stores each row's coefficients in a band-limited basis, rounded to the bits that its accuracy needs. They take 2 to 3 bytes a visibility in place of 8.
+Each chunk is checked to agree to 0.4 of the run's accuracy, and otherwise is only rounded, to about 6 bytes.
+A predict into a folder does the same while its disk is behind, so two such predicts may differ by about 1e-7.
+Readers get ordinary visibilities, and quotas count 8 bytes.

@@ -42,3 +42,8 @@ on another pixel abandons little. The service keeps nothing between requests.
 
 The chart first appeared at the first click. That shrank the sky, so the source moved from under the pointer. Its room is now there from the start.
 A plane that was not finished still showed the last plane's value under the cursor. Screenshots showed both, and no test had.
+
+## What a spectrum reads
+
+The service reads and checks a 128th of one tile of each plane, or one whole tile if the sub-bands were [imaged one after another](../docs/cubes.md#how-it-runs). Those have a spectrum only once their run is complete.
+A spectrum of 16,384 planes of 1,024 pixels read 0.6 GB, and took 5 to 7 s on two cores from a store in the page cache.

@@ -128,3 +128,17 @@ The true run on 64 GiB is accepted in 1.3 s, where it took 1.1. These are single
 
 This is an argument with tests, and no formal proof: nine shapes stand for all neighbourhoods, and a chunk's channels are taken from the sample. Planning still has an hour and 16 GiB.
 A cube's planes are still judged by the sample's rows. With gridders below the bound, some runs that the old second try planned may now get a flat spectrum or be refused.
+
+## The rules in detail
+
+The sample is accepted only if the workers could also hold the worst that it may have missed. That is the largest possible [neighbourhood](../docs/glossary.md), the whole uv grid, and the finest kernel if the run has a model.
+If the whole does not fit as it is, its largest chunks are cut down to that size, which takes some minutes more.
+If it needs over a million parts, or would spend most of its time on the same w-planes, the run goes ahead and warns of that.
+A request is planned in full, while you wait, if it regroups or if its sample fits and that worst case does not.
+
+A run records the nodes' workers when it is accepted. If it is planned later, because it is vast, follows an ingest or begins again after an upgrade, it is planned for those same workers.
+So a node that is away just then changes nothing that the run computes, and the run waits for it if need be. A run that fits neither those workers nor the present ones fails, and says what would be enough.
+For five minutes after a node has been stopped, a new run that would be refused or get a flat model for want of memory is told to try again.
+A clean that the first have no room to give a spectrum gets one if the present ones have.
+
+A plan with [a finer kernel](../docs/imaging.md#results-that-all-but-cancel) is made only once a result has missed its accuracy. A worker makes that too.

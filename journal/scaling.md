@@ -75,3 +75,11 @@ Not tried: sending a unit's release with the next unit, and offers as arrays ins
 - That 640 cores would barely reach 2.5e9 visibilities/s. 536 gave three and a half times that.
   Narrower chunks ([karoo-chunks.md](karoo-chunks.md)) and more dumps made most of the difference.
 - That the capacity model needed terms for fixed costs and for folding. The fit set both to zero.
+
+## The load of 500 machines
+
+Among 500, the coordinator took 0.35 of a core, Ray's head up to 1.3, and each member of etcd 1.2. Freezing the leader added 47 s.
+
+**Give a large site a few larger machines for its facets.** A facet's host pulls from every gridder. A node whose `--facet-memory` is at least
+four times the median takes facets in proportion to it. A leader needs up to seven open files for each worker of the cluster, and a facet worker one for each gridder.
+The site's units allow a million. A node raises its limit to the hard one. If the leader's is still too low, it leaves some cores without a gridder, and its coordinator's log says so.

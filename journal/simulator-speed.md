@@ -86,3 +86,10 @@ To number its chunks, a process sorts each dump once, in about 0.06 s for a dump
 looks up a chunk's rows among the few baselines near its cell, and generates a visibility of `karoo`, with its
 weight, in about 6 ns. Finding the footprints for a plan takes about 0.25 s a dump, so for hundreds of
 dumps use `benchmarks.true_plan`, which shares that work among the cores.
+
+## Its accuracy and its noise
+
+- The presets for the transform have flat spectra and no beam. Their points are exact to one complex64 rounding. Gaussians agree with `model()` to about 1e-3 (1e-2 in
+  very wide fields), and real skies are summed to about 1e-5. So judge a predict against the reference, never against simulated data.
+- Noise comes from a seeded pool of half a million values, which each row reads from an offset of its
+  own, and weights from 256 seeded spectra. Rows therefore share both, at unrelated places in uvw.

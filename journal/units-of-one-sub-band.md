@@ -118,3 +118,11 @@ About a quarter of what is left is cutting, and most of the rest is reading and 
 
 The sampled tree's units cost 30% less than the whole plan's, since a few sparse regions weigh much. It ranks layouts well enough, as they differ by only 1%.
 So small a difference left the choice to chance, between 76 and 94 TB of exchange. A vast plan now also counts its links' time.
+
+## The rule, in short
+
+A pass of over 100,000 chunks, or of 16,384 pixels or more, gives each unit the chunks of one sub-band, which takes the least memory.
+The edges of its sub-bands move to where ingest cut the channels, if that is within half a sub-band, so they may differ in width.
+Smaller passes have even sub-bands, and units that mix them.
+
+A gridder's memory is limited for each unit as a whole. What its images, its model and its sums for gains leave is for its samples.
