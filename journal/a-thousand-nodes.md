@@ -101,3 +101,19 @@ The price is that among 8,000, a worker that died with the leader can hold the r
 - **A head that runs out of files stops answering.** That happened with TLS at 2,840 workers, which is seven files for each. Its supervisor replaced it, and the rest then joined. [That is mended](bugs/head-runs-out-of-files.md).
 - **In pass 6, five gridders passed their cap** of 620 MiB and were replaced. The plan said 570, and has no term for the number of sources that are generated, which we took for the cause. [It is not](bugs/head-runs-out-of-files.md#gridders-that-passed-their-cap).
 - We did not try 64 hosts or shards, a self-calibration, a lost rack, or gridders that read the store, at this size. More hosts would give a new head more to answer.
+
+## In short
+
+These figures are from single runs of 1,027 nodes and 8,096 workers on 90 machines, with 12 gridders to a core. Each pass inverted 5.2e11 generated visibilities.
+They show the load on the leader and the catalog, and not a real site's speed. Ray ran without TLS.
+
+| | |
+|---|---|
+| from starting every node until every worker ran | 92 s |
+| cores used in a pass by the coordinator, Ray's head and each member of etcd | 0.9, 1.6 and 1.0 to 1.3 |
+| from freezing the leader until the pass went on, with every worker and facet | 40 s |
+| the median and the slowest of the small runs beside a pass | 3.9 and 20 s |
+| the same, beside the pass that lost its leader | 7.4 and 62 s |
+
+Give each leader of such a site 8 cores and 16 GiB, and each member of etcd 4 cores.
+[The journal](a-thousand-nodes.md) has the commands, the worse runs, and a run of 3,014 workers with TLS.

@@ -52,3 +52,9 @@ So the smallest tenth of the workers are left out, and the smallest third only i
 
 **A vast spare plan now gets one faceting if gridders cannot hold it.** For the second seed, going from 64 facets to 81 took a gridder only from 1.65 to 1.47 times its cap, in 68 s.
 That run is now accepted after 583 s on a crowded machine. None of its three finer plans fits, so an image that missed its accuracy would warn, and not be made again.
+
+## The plan, in short
+
+The run that Skyfacet was designed for, of 400 TB and 65,536 pixels, is accepted with default settings on 500 nodes of 8 cores and 64 GiB.
+Its self-calibration has 3 spectral terms and 6 sub-bands there. By the planner's estimate, a full pass has about 130,000 units and exchanges 80 TB of subgrids.
+[Its plan](../docs/performance.md#the-plan-for-400-tb) has been checked against real units, and [a rehearsal](../docs/rehearsal.md) estimates its time.

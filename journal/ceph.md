@@ -139,3 +139,14 @@ machines under a code except on loopback, and the cost of `encrypt`.
 
 On a crowded machine, `test_one_bad_copy_is_passed_over_beside_an_object_with_no_sound_copy` once waited in vain for its group to become clean. The logs show the new primary trying the object's copies again in the second in which the test
 told it to give up its unfound objects. It had none yet, so the command did nothing. The test now waits until that primary lists the object, as an operator who reads `ceph health detail` does. It asserts what it did before.
+
+## Remains of writes, fences and keys, in detail
+
+When disks are lost, a write that was never acknowledged may be left with too few parts. The site deletes such remains by itself, unless a stored object in the same group has no sound copy either.
+
+One slow machine can hold up nearly every client, so the storage machines time each other. An OSD that keeps taking eight times as long as the next slowest is **fenced**:
+it is kept down, provided that everything can be read and written without it. The first fence lasts 20 s, and each later one three times as long, up to an hour.
+A fence ends early if the OSD is needed. `serve` logs each one. Ceph's flag `noup` on an OSD counts as a fence, so keep one down by stopping its `serve`.
+
+Later releases have a sound kind, `aes256k`, with which `prepare` has the monitors sign every ticket. `site keys` makes the nodes' key of that kind if its own machine has such a release, which the nodes then need too.
+`site status` says if the nodes' key should be replaced. The keys that stay on the storage machines are of the older kind, so Ceph's health still reports `AUTH_INSECURE_*`.

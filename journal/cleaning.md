@@ -148,6 +148,8 @@ A finished run's `noise` and `dynamic_range` are the restored image's, and `rms`
 - With those and `--auto-mask`, each deep round also [fits every diffuse source within its outline](diffuse-flux.md), which recovers flux that no baseline measures.
   That is not done for a source that touches the image's edge, or whose outline is wider than half the image or about 230 pixels.
 
+| product | what it is |
+|---|---|
 | `noise` | the residual's deviation in Jy/beam, from its median absolute one, in cells of 20 by 20 beams and linear between them. A deep clean takes noise into its model, so each cell leaves out the pixels that were restored, up to half. After a clean to under 3 times the noise, no cell is below the thermal noise, which the run measures in the visibilities |
 
 `sky-catalogue.ecsv`, or `run.sources()` in [Python](../docs/python.md), is a summary, and is not fit to predict from. Components within a beam of each

@@ -160,6 +160,8 @@ Whole self-calibrations at the size above, one seed each.
 - A `--min-snr` above 3 holds for every refinement too. Otherwise a noisy gain is shrunk, and not flagged.
 - Any other flag is taken back if the antenna shows a signal, at any delay, in that interval and those around it. A noisier antenna must show more. Below a signal to noise of about 2 most flags stay: give longer intervals, or a lower `--min-snr`.
 
+| option | gives gains of their own to |
+|---|---|
 | `--directions N` | the N brightest compact sources that one antenna sees at 3 sigma in one interval. Sources within 24 pixels share gains. In a self-calibration with 20 antennas or more, a point that outshines the extended emission beside it counts as compact. Unless those lie in a line, neighbours then also have their own light curves while fewer than N do |
 | `--regions FILE.reg` | the sources in each DS9 region, which is taken as its enclosing circle on the sky. One that crosses the image's edge names the sources on its brighter side |
 | `--search` | up to 12 steady sources above 8 sigma outside the image, in a field 8.4 times as wide. They are subtracted as points with spectra. In a self-calibration, up to four of the 12 may instead be [faint variable sources](../docs/selfcal.md#sources-that-change) in the image |

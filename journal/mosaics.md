@@ -75,3 +75,11 @@ Each tile reads whole tiles of its inputs, up to five times over. With the 256 M
 
 An independent review found that two runs of one observation doubled the weight, and that bands whose middles were 5% apart gave fluxes 6% too low. Both were accepted in silence.
 Runs that share an observation are now refused, and so are bands over 1% apart. We first compared their selections too, but two different selections can hold the same samples.
+
+## What is refused, in detail
+
+- All or none of them must lack a continuum, by `--subtract` or `--fit-order`. But a model may be subtracted from some alone if it does not show where their images and primary beams overlap the others' in the mosaic. A source shows out to 1% of its restored peak. Keep that model until then, so that this can be checked.
+- A dirty image lacks the sources that [its gains subtract](../docs/calibration.md), so it is refused if another run has one of them in the overlap. A restored image has them.
+- In Q and U, all or none must have had `--parang`. Data that [cannot be given it](../docs/polarisation.md), such as those that CASA has turned, are taken to be in the sky's frame, with a warning. Their observations must still be stored.
+- A primary beam cannot be given as a FITS cube.
+- Pointings are taken to have independent noise. Two runs that share an observation or its regrouped copy are refused, and so are two of one pointing whose data overlap under different names. Once an observation has been deleted, only an identical ingest is noticed.

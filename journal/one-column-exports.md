@@ -79,3 +79,8 @@ Reading found one fault. If the earlier export had corrected another column than
 
 A full disk aborted 2 of 66 more tries, and harmed nothing. Both failures were casacore's rewriting of the draft's `table.lock`. A link to memory would prevent them, as it does for `table.dat`.
 Every killed export would then leave a link into `/proc` inside the set, so [it was mended otherwise](bugs/full-disk-aborts.md).
+
+## Two cases that cannot be noticed
+
+- **A program without locks, on another machine or account.** If it writes its table back, the set stays whole, but may show an earlier export. Flags that it saves after `--write-flags` take effect only if it writes its table back.
+- **A part of a joined set that is stored far from it.** Joining leaves no trace in a part, so only the 256 nearest folders are searched. The joined set will not open until every part has had the same export. No value is lost.

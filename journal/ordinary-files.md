@@ -24,3 +24,9 @@ An independent review followed other imagers' public bug reports, and found file
 - **Text files** were rewritten in 166 ways that editors and spreadsheets use: source lists, regions, settings and a site's file. None crashed. One was misread: the new rule for trailing comments took a cell of `#N/A` for a comment, and the source lost its flux. That, and a source with no flux at all, are now refused. Three refusals were reworded to name their causes.
 
 No real ASKAP set, EHT file or measured beam was at hand. Those tests write their own files.
+
+## When a set gets no primary beam
+
+A set gets no beam if `POINTING` shows the antennas elsewhere but gives no one place; for azimuths and elevations, elsewhere means over 0.1 degrees away.
+It also gets none if that table is empty and its history shows CASA's `phaseshift`.
+The zenith, which pyuvdata writes there for any telescope, is believed only within 10 degrees of the phase centre.

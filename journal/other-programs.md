@@ -77,6 +77,8 @@ The file is refused if it lacks an antenna or a selected channel that has unflag
 
 ## When a list is summed, and when it is drawn
 
+| | when | limits |
+|---|---|---|
 | a direct sum | `predict`, `solve` and `--subtract`, where drawing would be slower or impossible, or where the sources may cancel: their signs differ, or Gaussians outshine the points | 256 sources, anywhere on the sky; no very wide Gaussians. Not for cleaning, or a solve with directions, earlier gains or a residual image |
 | drawing on an image | otherwise | every source must lie within the image, which `predict` and `solve` choose themselves. A point between pixels needs a margin of three pixels or more, and baselines within the uv grid. A power law across an octave takes about nine images of memory, and more if the sources cancel. A drawing is tried on about 64 of the selected samples, within any uv limits, and is made finer or refused if it errs there |
 

@@ -26,3 +26,11 @@ Copies that are known as such, by a regrouping or by equal chunks or rows, are r
 - A small shifted copy was proved equal and left out, with a warning. It is now refused like any other, so three tests of that proof became one that demands the refusal.
 - Dumps that overstate their length, sparse dumps with no length, second beams and windows that merely overlap were accepted. Their tests now demand a refusal, and then that `--independent` counts every sample.
 - The audit's two nights, the pairs of simulated sets in `tests/cli`, and the shifted set in `tests/test_other_directions.py`, are declared independent. Their data, seeds and checks are the same.
+
+## The rules in detail
+
+So is a window that lies mostly within another of its own observation, and a file that repeats unflagged rows exactly. Windows of one file whose edges overlap are accepted, and so is a recording's last average that reaches into the next one's first, as DP3 pads it.
+
+If the data were measured separately, as by two beams, give `--independent` to the ingest and to each job.
+You also need it to join observations that are split by baseline and exceed 2^25 rows, or whose dumps are interleaved and state no true length.
+Baselines are matched by antennas' names, or if those differ, by their lengths to 1e-6 in up to 262,144 rows. A copy with other times passes unnoticed, as may one that was both renamed and averaged in time, and an altered copy within one window of one file.

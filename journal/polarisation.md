@@ -49,3 +49,11 @@ A NumPy trial solved each dump of 28 antennas against a perfect model of I, with
 
 So this cheap solve suits fields of points, but would silently write an extended source's polarisation into the gains.
 A safe one probably needs cleaned models of Q and U, with their Faraday spectra, turned back to the feeds' frame. That was not tried.
+
+## The beam of a rotating Q or U, in detail
+
+With Faraday rotation, Q and U change sign within the band, so no one divisor corrects them. Where a pixel of Q, U or V departs from a power law by over 6 times the noise,
+that departure is divided by the beam in each [sub-band](../docs/cleaning.md), and its mean is added. `flux_pb` and mosaics have it too. Near the rim, such a pixel is noisier than its neighbours.
+
+- The pixel is blank if sub-bands in which the beam is under 2% could change it by 5% and by 3 times its noise. In a band of 60%, that begins where the mean beam is about 12%.
+- Rotation within one sub-band cannot be seen, nor any in an image or a plane that has no sub-bands. If the angle turns by a radian in one, give more `--sub-bands`, or make a mosaic of a cube.

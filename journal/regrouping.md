@@ -107,3 +107,22 @@ cancelled 169, compared every sample of 424 sealed copies, and found no violatio
   Doing a few blocks at a time would bound it at some terabytes.
 - The true run would have 1.5 million units, each with a receipt in the catalog, which the coordinator
   reads in one request at the end of a step. That has not been tried, nor has regrouping on separate machines.
+
+## What it costs, in short
+
+Chunks are read in **loads** of up to 1 GiB. Each is scattered to regions of the uv plane, which are
+then gathered and sorted. With `--no-shuffle`, each load is sorted by itself.
+
+| for each byte pushed | `--no-shuffle` | the default |
+|---|---|---|
+| written to the store | 1 | 2 |
+| stored at most, with the original | 2 | 3 |
+| rows sorted together | those of 1 GiB | those of 1 TiB |
+
+Use `--no-shuffle` only when the store lacks room and a dump is not much larger than a load, which
+rules out 2,000 antennas. Either way, a quota needs room for twice the observation until the run ends.
+[The journal](regrouping.md) has the measurements.
+
+Loads depend on the gridders' memory, so two clusters may cut their copies differently. Their images
+agree, but their [outliers](../docs/calibration.md#outliers) need not. Chunks of a few channels are joined only
+if they have the same rows and consecutive channels. Others are slower to grid.

@@ -83,3 +83,13 @@ Among 500, the coordinator took 0.35 of a core, Ray's head up to 1.3, and each m
 **Give a large site a few larger machines for its facets.** A facet's host pulls from every gridder. A node whose `--facet-memory` is at least
 four times the median takes facets in proportion to it. A leader needs up to seven open files for each worker of the cluster, and a facet worker one for each gridder.
 The site's units allow a million. A node raises its limit to the hard one. If the leader's is still too low, it leaves some cores without a gridder, and its coordinator's log says so.
+
+## The capacity model's factors
+
+`skyfacet plan` estimates an invert on the cluster at hand, leaving out planning, other runs and faults:
+
+    seconds = 2.31 x the plan's core-seconds / gridders
+            + 1.28 ns x bytes read / nodes + 3.76 ns x bytes fetched from the store / nodes
+
+Of 51 runs that were not in the fit, 28 were within 20%. The estimate was up to twice too long on small clusters, and at most 41% too short.
+`python -m benchmarks.capacity` refits the factors to your own machines.

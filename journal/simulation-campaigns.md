@@ -115,3 +115,21 @@ These ran with `--sick --keep-going`, on new seeds. Each seed had 10,000 faults 
 
 The violation was [a read-back that saw another writer's bytes](bugs/read-back-sees-a-rivals-write.md). These 159,750 faults come after
 [the earlier ones with sick nodes](bugs/one-bad-node-convicts-a-unit.md). None of them had a store that was nearly full, or one that hung on some objects.
+
+## The kinds of fault, by option
+
+With `--shards`, every plane of a facet is [a shard](../docs/architecture.md#shards), and `tests/simulation/shards.py` has bugs to plant in that protocol.
+With `--vast`, every run is accepted by a sample, and workers plan it and check its predictions.
+With both, minor cycles save every box, and units often lose a copy of the model. With `--upgrades`, nodes keep changing their build, and no call may pass between two builds.
+
+Single reads, writes and replies also fail by their kind, so that rare ones are tried too. A campaign should use all six settings of `--by-kind`:
+
+- `requests`, the default, makes requests to the store and the catalog fail or stall.
+- `replies` delays single replies of workers by up to 45 s, chosen by their method, and drains nodes.
+- `writes` has the store change, cut short or drop new objects while it acknowledges them, chosen by their kind.
+- `room` leaves the store full, or with room for at most eight images, for spells of up to 135 s.
+- `leaders` freezes a coordinator's node just before a run's commit, until another node leads, and wakes the coordinator first.
+- `nothing` adds no faults, so that more runs reach their later steps.
+
+With `--sick`, fewer than half of the nodes get a fault that never heals, such as misreading or killing their workers. Every run must still complete.
+`--late-commands fences` adds an admin whose commands are delayed, and none may take effect after a later answer.

@@ -93,3 +93,24 @@ dumps use `benchmarks.true_plan`, which shares that work among the cores.
   very wide fields), and real skies are summed to about 1e-5. So judge a predict against the reference, never against simulated data.
 - Noise comes from a seeded pool of half a million values, which each row reads from an offset of its
   own, and weights from 256 seeded spectra. Rows therefore share both, at unrelated places in uvw.
+
+## The shapes of the errors and of the skies
+
+| option | meaning |
+|---|---|
+| `windows` | spectral windows, with gaps between them. Their lengths and channel widths differ, and every other one descends |
+| `scans` | if there are several, gaps take 40% of the time |
+| `circular` | 1 writes a Measurement Set with circular feeds |
+| `delay` | rms nanoseconds of each antenna's clock, which drifts over about an hour |
+| `ripple` | the amplitude of a standing wave in each antenna's bandpass, with 3 to 8 cycles across the band |
+| `feed_phase` | rms degrees between an antenna's two feeds. No single gain can undo its effect on Stokes I |
+| `interference` | the share of samples that hold 4 to 100 times the noise, and no flag. A tenth of them fill whole rows |
+| `dead` | antennas that record only noise, and are not flagged |
+
+| option | meaning |
+|---|---|
+| `sources`, `extended` | faint points, and sources up to two beams wide. Their numbers go as flux to the power -0.9. With a beam, points also lie up to a quarter beyond the image's edge |
+| `bright` | sources that fall from the brightest by steps of 0.45. Every other one is near the beam's half power |
+| `outside` | sources outside the image, within twice its half-width. The first has 5% of the brightest's apparent flux |
+| `diffuse` | patches that are 14 to 38 pixels wide, and 8 to 30 times the noise |
+| `spectra` | a factor on every index (-0.7 ± 0.35) and curvature (-0.1 ± 0.15); 0 makes them flat |

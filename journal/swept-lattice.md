@@ -95,3 +95,8 @@ The profile is flat: no function is more than a seventh of a tower. In merging, 
 
 - That the prototype's 0.7 nodes a step were mostly the margins of its bands along v. They are the margins along w, which no choice of patch removes.
 - That the taps' tails would die within two layers of the ordinary kernel's. They are 1e-5 at seven layers from the ray, and 4e-7 at nine.
+
+## The sweep, in short
+
+**lattice** of rays at evenly spaced slopes, for a sixth of the cost of spreading it. A lattice is never stored. It is made for 16 planes and a **patch** of slopes at a time,
+in the cache, and three banded products take its nodes to the tower's cells. Each tower finds for itself which patches are worth that.

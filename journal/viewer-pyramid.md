@@ -102,3 +102,9 @@ other work, in a 1,600 by 1,000 window with no GPU:
 | the API process | grows from 95 MB to at most 407 |
 
 That is over loopback. A tile is 256 KB and a screenful about 30 of them, so a slow link sharpens slowly.
+
+## What a pyramid costs
+
+The first viewing of an image reads all of it once, and leaves a **pyramid** beside it in the
+store. That is a twelfth of the image's size, and as much again if someone asks for troughs. It
+does not count against quotas, is made again if it is damaged, and is deleted with its run.
