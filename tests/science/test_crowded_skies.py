@@ -12,7 +12,8 @@ def asked_and_taken(skies: np.ndarray, errors: np.ndarray) -> tuple[np.ndarray, 
     normal = skies.conj() @ skies.T
     asked = (normal @ errors / normal.diagonal()).reshape(1, 1, -1, 1)
     common = np.reshape((normal @ errors).sum() / normal.sum(), (1, 1, 1))
-    too_much = overshoot(asked, common, (normal.real + normal.imag)[None, None])
+    packed = (normal.real + normal.imag)[None, None]
+    too_much = overshoot(asked, common, packed, packed.diagonal(axis1=2, axis2=3))
     return asked.ravel(), (asked - too_much).ravel()
 
 
@@ -49,3 +50,12 @@ def test_the_common_gains_do_not_follow_the_remnant_of_two_neighbours():
     run = case.service.selfcal(**case.request)
     assert max(each.statistics.get("amplitude_rms", 0) for each in run.history.outcomes) < 0.07
     assert not has_diverged(run)
+
+
+def test_a_part_that_was_weighted_down_does_not_drown_the_steps_of_the_others():
+    """The rest of the sky holds a line, whose channel had almost no weight in its step."""
+    normal = np.array([[400, 6, 3], [6, 1, 0.2], [3, 0.2, 1]])
+    fitted = normal.diagonal() * [1e-5, 1, 1]
+    asked = 0.01 / np.sqrt(fitted).reshape(1, 1, -1, 1) + 0j  # the noise of each
+    too_much = overshoot(asked, np.zeros((1, 1, 1)), normal[None, None], fitted[None, None])
+    assert (np.abs(too_much) < np.abs(asked)).all()

@@ -57,7 +57,8 @@ def steps_of_parts(sums: Floats, trusted: NDArray[np.bool_]) -> tuple[list[Step]
     if not steps:
         return [whole], whole
     asked = np.stack([each.of_model for each in steps], axis=2)
-    too_much = overshoot(asked, whole.of_model, columns.overlaps_of(sums))
+    fitted = columns.parts_of(sums)[:, :, :-1, columns.POWER.start]
+    too_much = overshoot(asked, whole.of_model, columns.overlaps_of(sums), fitted)
     for part, step in enumerate(steps):
         step.linear[...] -= too_much[:, :, part] / step.scale
         # A flagged antenna's error is so large that it leaks from part to part.

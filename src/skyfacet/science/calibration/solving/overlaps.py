@@ -56,7 +56,7 @@ def along_rows(gains: RowGains, model: Visibilities, scale: float, antennas: int
     return out
 
 
-def overshoot(steps: Complex, common: Complex, overlaps: Floats) -> Complex:
+def overshoot(steps: Complex, common: Complex, overlaps: Floats, fitted: Floats) -> Complex:
     """Return how much too long the parts' steps are, if they are all taken at once.
 
     Scaled to a diagonal of 1, H has an eigenvalue for each mixture of the parts, which says how
@@ -67,17 +67,22 @@ def overshoot(steps: Complex, common: Complex, overlaps: Floats) -> Complex:
         steps: [interval, antenna, part, term], each found with the other parts held still.
         common: [interval, antenna, term], found for all the parts as one.
         overlaps: [interval, antenna, part, part], summed from `along_rows`.
+        fitted: [interval, antenna, part], the diagonal of H with the weights that gave the steps.
     """
     found = np.empty_like(steps)
     for interval, packed in enumerate(overlaps):
         mirrored, powers = packed.swapaxes(1, 2), np.einsum("add->ad", packed).clip(1e-100)
         roots = np.sqrt(powers)[..., None]
+        # A part that was weighted down, as a line's channel is, has a step that is mostly noise.
+        # With its whole power, that would drown the steps of the others.
+        kept = (fitted[interval] / powers).clip(1e-100)
+        says = roots * np.sqrt(kept / kept.max(axis=1, keepdims=True))[..., None]
         powers[:, 0] += _LEAST_REST * powers.max(axis=1)
         normal = (packed + mirrored + 1j * (packed - mirrored)) / 2
         counts, mixtures = np.linalg.eigh(normal / np.sqrt(powers[:, :, None] * powers[:, None]))
         counts, mixing = counts[..., None].clip(1), mixtures.conj().swapaxes(1, 2)
-        asked = mixing @ (roots * steps[interval])
-        shared = mixing @ (roots * common[interval, :, None])
+        asked = mixing @ (says * steps[interval])
+        shared = mixing @ (says * common[interval, :, None])
         taken = shared + (asked - counts * shared) / (1 + _ENDS * (counts - 1))
         found[interval] = mixtures @ (asked - taken) / roots
     return found * (np.einsum("...dd->...d", overlaps) > 0)[..., None]
