@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a stated limit, 19 are only partly fixed, and 8 are open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 596 bugs, 543 are fixed, 11 went with their feature, 3 were none, 31 leave a stated limit, 4 are only partly fixed, and 4 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -11,7 +11,7 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | bug | state |
 |---|---|
 | [An export left a compressed or a joined set impossible to open](dysco-set-destroyed.md) | fixed |
-| [An export damaged a set that another program had open](set-open-elsewhere.md) | partly fixed |
+| [An export damaged a set that another program had open](set-open-elsewhere.md) | a stated limit remains |
 | [A killed export could leave a set that would not open, or that hung every later export](killed-export-hangs.md) | fixed |
 | [An export onto a full disk aborted, and kept the room that it had taken](full-disk-aborts.md) | fixed |
 | [Any user could destroy any stored observation](regroup-deletes-anothers-observation.md) | fixed |
@@ -50,7 +50,7 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [Self-calibration rejected spectral lines and flares as outliers](outliers-erase-sources.md) | fixed |
 | [Multiscale cleaning took the cut sidelobes of points for a diffuse source](invented-diffuse-source.md) | fixed |
 | [Solves used the baselines that the image's uv limits left out](solves-ignore-uv-limits.md) | fixed |
-| [Good gains were given up because the model's total flux had fallen](good-gains-thrown-away.md) | **partly fixed** |
+| [Good gains were given up because the model's total flux had fallen](good-gains-thrown-away.md) | a stated limit remains |
 | [A pause made the estimate of the thermal noise several times too low](pause-spoils-thermal-noise.md) | fixed |
 | [Interference and far sources were counted as thermal noise, and some bursts were kept](interference-counted-as-thermal.md) | a stated limit remains |
 | [Flagging a joined set did not change its next image](joined-set-stale.md) | fixed |
@@ -193,7 +193,7 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [`site keys` made new keys for Ceph's administrator if their file was missing](site-keys-makes-a-new-admin-key.md) | fixed |
 | [Self-calibration ended early, or gave up, after a clean without gains](slight-errors-stay-in-the-model.md) | fixed |
 | [A slow node that spoilt its writes destroyed a chunk that another had acknowledged](slow-spoilt-put-replaces-a-chunk.md) | fixed |
-| [A snapshot from the last moments before a crash cannot be told from the disk itself](snapshot-after-the-last-count.md) | partly fixed |
+| [A snapshot from the last moments before a crash cannot be told from the disk itself](snapshot-after-the-last-count.md) | a stated limit remains |
 | [With a starting model, the gains could move a far source onto the model's brightest](starting-model-draws-a-far-source.md) | fixed |
 | [A run completed with its tiles in an old copy of the store](store-swapped-under-a-worker.md) | fixed |
 | [A thinned self-calibration of few dumps loses a part of the faint diffuse flux](thinned-run-loses-diffuse-flux.md) | fixed |
@@ -400,7 +400,7 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [A small run waited behind a large one](small-run-waits-behind-a-large-one.md) | fixed |
 | [The true run's self-calibration was refused](true-selfcal-is-refused.md) | fixed |
 | [Two listed sources could need a terabyte](two-listed-sources-need-a-huge-image.md) | fixed |
-| [UVFITS had its lower sideband reversed, or was called damaged](uvfits-lower-sideband.md) | fixed |
+| [UVFITS had its lower sideband reversed, or was called damaged](uvfits-lower-sideband.md) | a stated limit remains |
 | [A fence that was taken for a URL voided nothing](fence-for-a-url-voids-nothing.md) | fixed |
 | [A direct sum filled samples that were off the grid](direct-sum-fills-samples-off-the-grid.md) | fixed |
 | [An exported column no longer gives the run's image to 1e-6, if the run rejected outliers](export-cannot-hold-shares.md) | fixed |
@@ -408,12 +408,12 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [Rejected interference vouched for gains that had absorbed a line](interference-vouches-for-false-gains.md) | fixed |
 | [A cube failed when the store spoilt some writes](spoilt-scratch-fails-a-cube.md) | fixed |
 | [Interference alone can pass for a line or a flare, and is then kept](interference-passes-for-sky.md) | a stated limit remains |
-| [A flare that no search finds loses flux](unfound-flares-lose-flux.md) | partly fixed |
-| [Lines that are not named lose their mean](unnamed-lines-lose-their-mean.md) | partly fixed |
+| [A flare that no search finds loses flux](unfound-flares-lose-flux.md) | a stated limit remains |
+| [Lines that are not named lose their mean](unnamed-lines-lose-their-mean.md) | a stated limit remains |
 | [A line in thinned data made an image noisier](line-in-thinned-data-adds-noise.md) | no bug |
 | [Beside a flare on few antennas, gains made fluxes worse](flare-on-few-antennas-spoils-fluxes.md) | fixed |
 | [Gains make up for a bright point just past the last pixel](gains-make-up-for-a-point-past-the-edge.md) | fixed |
-| [On few antennas, a very bright point between pixels is cleaned badly](bright-point-near-the-edge.md) | partly fixed |
+| [On few antennas, a very bright point between pixels is cleaned badly, most of all near the edge](bright-point-near-the-edge.md) | a stated limit remains |
 | [A comparison takes a small array past its limit on reads](comparison-overruns-the-limit-on-reads.md) | fixed |
 | [A tight limit on reads can still cost a small array its diffuse flux](tight-limit-loses-diffuse-flux.md) | fixed |
 | [East-west arrays came to harm](east-west-arrays-come-to-harm.md) | fixed |
@@ -428,13 +428,13 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [A learner that went away kept every other member from rejoining](absent-learner-blocks-every-rejoin.md) | fixed |
 | [Runs were accepted that the store could not hold, and then waited for ever](accepted-runs-that-cannot-fit.md) | partly fixed |
 | [An alias beside a source at the edge missed 1e-6](alias-beside-a-source-at-the-edge.md) | fixed |
-| [`--parang` turned a field twice if CASA had since calibrated another](another-fields-applycal-clears-the-turning.md) | partly fixed |
+| [`--parang` turned a field twice if CASA had since calibrated another](another-fields-applycal-clears-the-turning.md) | a stated limit remains |
 | [An array given as a model lost its mask and failed on its unit](array-model-ignores-its-mask.md) | fixed |
-| [A jet's own sidelobes keep the automatic mask shut](auto-mask-never-opens.md) | open |
+| [A jet's own sidelobes keep the automatic mask shut](auto-mask-never-opens.md) | a stated limit remains |
 | [A backup from a stopped disk spoke to the running members in that member's name](backup-of-a-disk-dials-live-members.md) | fixed |
 | [A backup could lack what a restored run needed](backup-omits-what-a-restored-run-needs.md) | fixed |
 | [A backup that was made while the catalog was full could not be restored](backup-under-nospace-cannot-be-restored.md) | fixed |
-| [The bandpass fills an absorption line](bandpass-fills-an-absorption-line.md) | partly fixed |
+| [The bandpass fills an absorption line](bandpass-fills-an-absorption-line.md) | a stated limit remains |
 | [A beam cube of any scale was accepted](beam-cube-of-half-the-power-is-accepted.md) | fixed |
 | [A picture of the beam was moved without being turned](beam-picture-is-turned.md) | fixed |
 | [A residual that 61a1122a had begun kept its old kernel](begun-residual-keeps-its-old-kernel.md) | fixed |
@@ -475,16 +475,16 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [A monitor with an empty keyring kept its old secrets through a rotation](empty-keyring-skips-the-rotation.md) | fixed |
 | [A set that was ingested with an H5parm could not be exported to](export-after-an-h5parm-is-refused-for-ever.md) | fixed |
 | [An export kept interference if the solve's model had another scale](export-keeps-interference-if-the-model-has-another-scale.md) | fixed |
-| [An export took the first of two observations that had a set's rows](export-takes-the-first-of-two-ingests.md) | partly fixed |
+| [An export took the first of two observations that had a set's rows](export-takes-the-first-of-two-ingests.md) | fixed |
 | [Data that CASA had turned were turned again once Skyfacet had exported them](exported-copy-is-turned-twice.md) | fixed |
 | [An image under 1e-5 of its input missed without a warning](faintest-image-misses-without-a-warning.md) | fixed |
-| [A polynomial dims a line that touches the band's end](fit-order-dims-a-line-at-the-bands-end.md) | partly fixed |
+| [A polynomial dims a line that touches the band's end](fit-order-dims-a-line-at-the-bands-end.md) | a stated limit remains |
 | [A polynomial bent through a broad line](fit-order-eats-a-broad-line-in-mid-band.md) | fixed |
 | [A polynomial took the wing of a line near the band's end](fit-order-eats-the-wing-of-a-line-near-the-end.md) | fixed |
 | [A polynomial made lines out of noise](fit-order-makes-lines-out-of-noise.md) | fixed |
 | [A few users could hold every place for planning, or all the memory for transfers](five-users-hold-every-place.md) | fixed |
 | [A flagged NaN in a new set spread through CASA](flagged-nan-leaks-through-casa.md) | fixed |
-| [A flare of one dump was deleted as interference, or cost the run its gains](flare-is-deleted-as-interference.md) | partly fixed |
+| [A flare of one dump was deleted as interference, or cost the run its gains](flare-is-deleted-as-interference.md) | a stated limit remains |
 | [A run that waited for the seal was promised the room of one image](follower-is-promised-one-image.md) | fixed |
 | [A following run stopped an ingest that was sent in step, or lost its room to an unrelated one](follower-stops-an-ingest-in-step.md) | partly fixed |
 | [A run that followed an ingest kept the room that the ingest needed](follower-stops-its-own-ingest.md) | fixed |
@@ -494,7 +494,7 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [Frequencies of unknown or differing frames were taken to agree](frames-of-frequencies-are-guessed.md) | fixed |
 | [A user could not revoke a token while the catalog was nearly full](full-catalog-keeps-a-token-alive.md) | fixed |
 | [Members whose disks filled resigned, and two of five went on acknowledging](full-disks-leave-the-catalog-on-two-of-five.md) | fixed |
-| [A source's own gains take its changes](gains-flatten-a-variable-source.md) | partly fixed |
+| [A source's own gains take its changes](gains-flatten-a-variable-source.md) | a stated limit remains |
 | [A clean with another run's gains drew a source that is not in the sky](gains-restore-a-phantom-source.md) | fixed |
 | [A UVFITS file in galactic coordinates was taken for J2000](galactic-uvfits-is-called-j2000.md) | fixed |
 | [A self-calibration from a model lost its gains beside a point at the edge](given-model-hides-an-edge-point.md) | fixed |
@@ -555,7 +555,7 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [A source at a model's edge, or a part of one, was still subtracted twice](part-of-a-source-is-subtracted-twice.md) | fixed |
 | [A pause could not save a finished facet of a cube's scatter](pause-cannot-save-a-finished-scatter.md) | fixed |
 | [A pause that had found no room was not tried again when room was freed](pause-is-not-retried-when-room-is-freed.md) | fixed |
-| [The beam's correction is wrong for Q and U that rotate within the band](pb-of-a-rotating-q.md) | partly fixed |
+| [The beam's correction is wrong for Q and U that rotate within the band](pb-of-a-rotating-q.md) | a stated limit remains |
 | [A branch with plain solves dropped its parent's sources outside, and diverged](plain-branch-drops-sources-outside.md) | fixed |
 | [The plan of a cube needed a fence](plan-of-a-cube-needs-a-fence.md) | fixed |
 | [`--parang` kept the north of the pointing, and turned data twice](polarisation-keeps-the-old-north.md) | fixed |
@@ -569,7 +569,7 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [A raylet could kill another program that had taken a dead worker's id](raylet-kills-a-reused-id.md) | fixed |
 | [A source just outside a rectangle was neither cleaned nor subtracted](rectangle-keeps-a-source-outside.md) | fixed |
 | [Refinements ignored --reference and --min-baselines](refinements-ignore-reference-and-min-baselines.md) | fixed |
-| [A source that an ionosphere moves for one dump passes for a flare](refraction-passes-for-a-flare.md) | open |
+| [An ionosphere passed for a flare, and dimmed sources in silence](refraction-passes-for-a-flare.md) | partly fixed |
 | [A model that was refused half way kept its owner's quota](refused-model-holds-the-quota.md) | fixed |
 | [A region that crosses the image's edge fails the run](region-across-the-edge.md) | fixed |
 | [A regrouped copy forgot how its original was ingested](regrouped-copy-forgets-its-ingest.md) | fixed |
@@ -583,7 +583,7 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [A restored run that followed an ingest failed, if the ingest was open in the backup](restored-follower-fails-before-the-seal.md) | fixed |
 | [A restored run said that the store had damaged its checkpoints](restored-run-blames-the-store.md) | fixed |
 | [Two ways of restoring revived revoked tokens](restores-revive-tokens.md) | fixed |
-| [A bright point hid a faint subtracted source from a mosaic's check](ripples-hide-a-source-from-a-mosaic.md) | partly fixed |
+| [A bright point hid a faint subtracted source from a mosaic's check](ripples-hide-a-source-from-a-mosaic.md) | a stated limit remains |
 | [In a rolling upgrade, a node dropped an option, and the run completed with a wrong image](rolling-upgrade-drops-fields.md) | fixed |
 | [Rounded gains err alike in all of a baseline's samples](rounded-gains-err-alike-along-a-row.md) | fixed |
 | [Regions in a file of settings moved with the phase centre](saved-regions-move-with-the-centre.md) | fixed |
@@ -596,7 +596,7 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [Four silent nodes at the head of the list stopped a client, although others answered](silent-nodes-stop-a-client.md) | fixed |
 | [A slack of a quarter refused runs that fit](slack-refuses-runs-that-fit.md) | fixed |
 | [A clean that diverged slowly gave its worst image](slow-divergence-is-kept.md) | fixed |
-| [A small, crowded image is cleaned far below its noise](small-image-is-cleaned-below-its-noise.md) | open |
+| [Cleaning followed the noise down](small-image-is-cleaned-below-its-noise.md) | fixed |
 | [With four copies or more, small objects were acknowledged on three](small-objects-on-three-copies.md) | fixed |
 | [A deeply cleaned cube held every gridder, and another user's tiny run did not start](small-run-waits-for-planes.md) | fixed |
 | [Cleaned snapshots drew a variable source at a constant flux](snapshots-restore-a-constant-outside-source.md) | fixed |
@@ -605,11 +605,11 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [Aligning uneven channels smeared a line](spectral-frame-smears-uneven-channels.md) | fixed |
 | [A steady jet on a line of antennas was taken to vary, and good gains were given up](steady-jet-is-taken-to-vary.md) | fixed |
 | [Thinning dropped whole dumps of a large array](thinning-drops-whole-dumps.md) | fixed |
-| [Three finds that came too late to trace](three-late-finds.md) | open |
-| [A column in TiledCellStMan is called damaged](tiled-cells-are-called-damaged.md) | open |
+| [Finds that came too late to trace](three-late-finds.md) | open |
+| [A column in TiledCellStMan is called damaged](tiled-cells-are-called-damaged.md) | fixed |
 | [Times in TAI were labelled UTC](times-in-tai-are-labelled-utc.md) | fixed |
 | [With an erasure code, one unfinished write kept a site from healing](torn-coded-write-leaves-site-unhealthy.md) | fixed |
-| [A transmitter's interference passes for sky, and is put back for the final clean](transmitter-passes-for-sky.md) | partly fixed |
+| [A transmitter's interference passes for sky, and is put back for the final clean](transmitter-passes-for-sky.md) | a stated limit remains |
 | [After an orderly shutdown, two empty disks left sealed data unreadable](two-empty-disks-after-a-shutdown-strand-data.md) | fixed |
 | [An undecided transmitter cost a run its gains and a true flare, with a false warning](undecided-transmitter-costs-the-gains.md) | fixed |
 | [A monitor with a damaged database crashed for ever](unreadable-monitor-is-never-refilled.md) | fixed |
@@ -625,3 +625,24 @@ Of 580 bugs, 528 are fixed, 11 went with their feature, 2 were none, 12 leave a 
 | [Multiscale cleaning diverged in fields of 30 degrees](wide-field-gaussians.md) | fixed |
 | [A wider clean with another run's gains did not list its brightest source](wider-clean-lacks-its-brightest-source.md) | fixed |
 | [A run withheld its progress, and said that it had lost none](withheld-progress-with-none-lost.md) | fixed |
+
+## Found since 513317c5
+
+| bug | state |
+|---|---|
+| [Averaged files were said to overlap, and their gains were refused with advice that failed](averaged-data-are-refused.md) | a stated limit remains |
+| [etcd answered a commit of comparisons alone from stale state](comparisons-alone-may-be-stale.md) | fixed |
+| [An automatic mask and threshold never ended in a crowded field](crowded-clean-never-ends.md) | fixed |
+| [Self-calibration diverged on a steady, crowded sky](crowded-sky-diverges.md) | fixed |
+| [An H5parm amplified a dead antenna's noise, and its weights stayed](dead-antenna-keeps-its-weights.md) | fixed |
+| [A shifted run failed on an east-west array whose sub-bands were pushed in turn](east-west-chunks-fail-a-shifted-run.md) | fixed |
+| [`ingest --gains` crashed if it used several processes](h5parm-crashes-a-parallel-ingest.md) | fixed |
+| [An H5parm's direction was chosen in silence, and could be the wrong one](h5parm-direction-is-guessed.md) | fixed |
+| [A plane's header over HTTP did not say that it had no data](header-over-http-lacks-its-notes.md) | fixed |
+| [An ingest read every row's labels for each window](ingest-reads-every-row-for-each-window.md) | fixed |
+| [Large puts to S3 carried a header that their requests do not define](large-s3-puts-carry-an-undefined-header.md) | fixed |
+| [A source list's Q, U and V were dropped in silence](polarised-list-is-predicted-unpolarised.md) | fixed |
+| [A change of C++ mixed two methods in one run, and a changed comment restarted it](rules-miss-native-code.md) | fixed |
+| [Sisco columns could not be replaced, and were decompressed again and again](sisco-columns.md) | a stated limit remains |
+| [Spectral indices are too flat](spectral-indices-too-flat.md) | a stated limit remains |
+| [Unlike processors lost rows of a shifted run, and served uninitialised memory](unlike-processors-lose-rows-of-a-shifted-run.md) | fixed |

@@ -9,4 +9,4 @@ State: open. Found by: an independent review, as a lead.
 **Tried in vain.** We opened the mask at 0.8 of the peak whenever the noise was over ten times the thermal noise. The three models then had 10.1, 1.0 and 4.1 Jy, and were still 70 to 230 sigmas wrong.
 Data with errors of gain look the same to that rule. Three of four such cleans took 13 reads for 5, and two of the four had worse fluxes by a fifth or more.
 
-**Test.** The expected failure is `tests/science/test_convergence.py::test_a_jets_own_sidelobes_do_not_keep_the_automatic_mask_shut`.
+**Test.** The expected failure is `tests/science/test_convergence.py::test_a_jets_own_sidelobes_let_the_automatic_mask_open_a_little`.

@@ -31,7 +31,7 @@ Seeds 904217 and 904229, with one spectral term on a wide band, already ended at
 
 ## What is open
 
-- **Grating lobes beyond the PSF's edge.** An evenly spaced line of antennas with a few dumps has high sidelobes that lie over half the image from a bright source, and the PSF's known part does not foretell them. They are cleaned as sources, which later rounds undo only slowly. Seeds 904374 and 931045 end at 80 and 45 sigmas. Continuing the PSF did not help. A direct sum of the PSF at twice the width gave 9.9 and 0.96, but a run would need a second plan with four times the pixels for that, which was not built. The expected failure is `test_grating_lobes_beyond_the_psfs_edge_are_not_taken_for_sources`.
+- **Grating lobes beyond the PSF's edge.** An evenly spaced line of antennas with a few dumps has high sidelobes that lie over half the image from a bright source, and the PSF's known part does not foretell them. They are cleaned as sources, which later rounds undo only slowly. Seeds 904374 and 931045 end at 80 and 45 sigmas. Continuing the PSF did not help. A direct sum of the PSF at twice the width gave 9.9 and 0.96, but a run would need a second plan with four times the pixels for that, which was not built. The expected failure is `test_grating_lobes_beyond_the_psfs_edge_do_bounded_harm`.
   We also tried keeping each round within the PSF's reach of its highest peak, while that has over 300 sigmas. The two seeds, by then at 119 and 45, went to 34 and 1.3, so the test still failed.
   Nothing in the known PSF tells those arrays from others, since its highest sidelobe is only 0.11. On 18 other east-west skies none gained over 6%, six took one or two more reads, and one went from 4.3 sigmas to 5.8. So it was not kept.
   Making only a spoilt first round again in that way has not been tried.

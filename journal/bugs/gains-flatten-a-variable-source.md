@@ -160,7 +160,7 @@ In `test_a_branch_takes_over_its_parents_line_or_flare[varying0]`, the flare has
 - The final clean does not begin again after `--model` or `--from`, or where the gains are judged on a sample and need no comparison. The model then keeps its part, which was up to 7%.
 - A faint source gets no curve if it is the fifth to vary, is not among the next 64 peaks, or has under 10 sigmas in the sample, which in large data has a small share of the rows. Nor does it with under 20 antennas, or antennas in a line.
 - An extended source has no curve.
-  Five sources of 14 or 20 pixels kept 0.55 to 0.87, where the true gains keep 0.96 or more. The expected failure is `test_a_source_of_several_beams_keeps_its_changes`.
+  Five sources of 14 or 20 pixels kept 0.55 to 0.87, where the true gains keep 0.96 or more. The expected failure is `test_a_source_of_several_beams_keeps_most_of_its_changes`.
 - Neighbours still share one curve if the antennas lie in a line. They overlap in each dump, and with curves of their own two of eight east-west skies got a false second flare. Fitting the curves together should cure that, and was not tried.
 
 **Tried in vain, earlier.**

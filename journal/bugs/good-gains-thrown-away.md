@@ -57,7 +57,7 @@ The test is `test_the_ghosts_of_large_steady_errors_are_not_counted_as_lost_sour
 Seed 840215's final clean stopped at the noise after 7 rounds. Cleaning alone came later, had 12, and so won with a residual of 1.23 mJy/beam against 1.41. After 7 it had 2.46.
 A clean that began again and has reached the noise now also passes if it is over a round ahead of its rival at the same depth, by the 10% that the judge already takes for a round. The error is 1.67 sigmas, where it was 2.26 and the true gains give 1.37, and it costs no read.
 Skipping no round gave 1.51, for 3 more reads, but [again](../known-misses.md#what-failed) let seed 33103 keep harmful gains: 2.60 against 2.22. That seed still gives them up.
-At 32d87d02 seed 820145 has 15.2 sigmas. So has seed 871081, which had 8.9 at 4e43bd98, and whose true gains give 1.2. The expected failure is `test_eight_antennas_in_a_line_come_near_the_true_gains`.
+At 32d87d02 seed 820145 has 15.2 sigmas. So has seed 871081, which had 8.9 at 4e43bd98, and whose true gains give 1.2. The expected failure is `test_eight_antennas_in_a_line_leave_a_bounded_shift_of_the_sky`.
 
 ## The misses on sparse arrays are mostly a shift
 

@@ -21,4 +21,4 @@ No sub-band is divided by less than 2%. A pixel is blank if such sub-bands could
 
 **Not covered.** An image without sub-bands has no record of a rotation, nor has a sub-band of any within it. A mosaic that 61a1122a began is finished as it was begun.
 No correction of such an image can be right. Take a band of two equal halves, in which the beam is 0.8 and 0.4. A source whose Q is 1 and -2 Jy in them gives a pixel of 0, as empty sky does, but its true mean is -0.5 Jy. Only another pass over the data, with more sub-bands, can tell them apart, and that is what `--sub-bands` and `--channels-out` make.
-The expected failure is `test_so_is_one_in_an_image_without_sub_bands`, in `tests/mosaics/test_points.py`.
+The expected failure is `test_one_in_an_image_without_sub_bands_has_a_bounded_error`, in `tests/mosaics/test_points.py`.

@@ -57,7 +57,7 @@ It raised only five of each antenna's 23 baselines, so no antenna's mean level r
 We tried rejecting a raised row of 2.5 times the model if both its antennas are as loud as a fifth of their baselines at the threshold would make them. Six such skies went from 20, 1.5, 7.1, 35, 2.7 and 3.9 times the noise to 1.1 or less.
 But a bright jet that the model lacks also raises just the baselines among a few antennas, those that lie in a line across it. `test_a_ridge_of_sky_makes_no_antenna_loud` lost 8% of all its rows, where 0.5% is allowed, though four whole runs on jets did not change.
 That would lose sky in silence, while these runs warn of their noise, so it was not kept. A remedy needs each baseline's levels across the neighbourhoods, which no pass keeps.
-The expected failure is `test_a_lasting_transmitter_that_six_antennas_hear_stays_out`.
+The expected failure is `test_a_lasting_transmitter_that_six_antennas_hear_does_bounded_harm`.
 
 **A steady one beside slight gains is still open.** Sky 319 ends at 15 times the noise, with a warning. Cleaning alone puts its transmitter into the model from which the cycles start, so a false source seems to vary, and the judge gives up the gains.
 The cycles make their own model only if outliers rule the dirty image, where a bright sky's sidelobes hide them. We tried holding them against the noise at which cleaning alone ended, and the sky reached 1.2, in 58 reads for 49.
@@ -67,6 +67,6 @@ That sky now ends under 5 times the noise (`test_a_steady_transmitter_does_not_c
 **Open.** Of 24 transmitters in one dump of 8 to 16 antennas, two are still taken for flares, where five were. They are about as loud as the sky, and end at 5.3 and 5.4 times the noise, with a warning.
 The beats call at least one of them a transmitter, but its fringe is as good as that of a flare under an ionosphere, and so it is kept.
 Beside a steady sky that is under the noise of a sample, such a one can be far louder, and has left up to 232 times the noise, with a warning. The data [cannot tell it from a flare](flare-is-deleted-as-interference.md). If it stays among the outliers it may cost the run its gains too.
-A stricter test [deleted true flares](../sky-among-outliers.md#the-likelier-cause). The expected failure is `test_a_transmitter_whose_phases_fit_a_place_by_chance_stays_out`.
+A stricter test [deleted true flares](../sky-among-outliers.md#the-likelier-cause). The expected failure is `test_a_transmitter_whose_phases_fit_a_place_by_chance_does_bounded_harm`.
 
 **Tried in vain.** Judging a sample by its row's lower quartile would keep the clean half of the band for the solves. Three skies went from 9.0, 4.8 and 4.8 times the noise to 4.3, 1.9 and 4.4, but one of them gave up its gains, and a fourth went from 2.2 to 3.4.

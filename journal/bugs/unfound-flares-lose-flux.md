@@ -43,7 +43,7 @@ For large data, we had each solve name the intervals whose residuals were clearl
 The loudest times of large data are more often such weather than a flare. So this would have brought [a fault of small data](refraction-passes-for-a-flare.md) to large ones, and it was not kept. It is worth trying again once that is mended.
 With a sample of 2^8 it found none of the four flares, even when told their dumps.
 
-**Test.** The expected failures are `test_a_flare_in_empty_sky_is_found_though_the_sample_has_few_of_its_rows` in `tests/science/test_flaring_sources.py`, and `test_few_antennas_find_a_flare_beside_sources_with_errors_of_their_own` in `tests/science/test_sparse_flares.py`.
+**Test.** The expected failures are `test_a_flare_that_the_sample_all_but_misses_keeps_most_of_its_flux` in `tests/science/test_flaring_sources.py`, and `test_few_antennas_find_a_flare_beside_sources_with_errors_of_their_own` in `tests/science/test_sparse_flares.py`.
 
 `test_a_flare_keeps_its_flux_beside_sources_with_errors_of_their_own` passes since [the directions' steps are limited](crowded-sky-diverges.md). No other such sky was run again.
 

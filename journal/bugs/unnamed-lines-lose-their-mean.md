@@ -34,4 +34,4 @@ With a sample of 64, seeds 11, 12 and 13 lost 8.3, 8.5 and 7.6% of the galaxy, a
 Power is a weaker test the more rows there are. Only an image of every bin would find them all, which is the cube itself, and `--fit-order` uses that.
 A user's limit on reads may leave none for the second model. Nor does that model serve a field whose lines fill over two thirds of the band between them.
 
-**Test.** In `tests/cubes/test_line_science.py`, `test_a_line_that_is_neither_named_nor_fitted_keeps_its_flux` and `test_noisy_channels_are_imaged_and_not_taken_for_a_line`. The expected failure is `test_a_line_that_hardly_raises_its_channels_power_keeps_its_flux_in_large_data`.
+**Test.** In `tests/cubes/test_line_science.py`, `test_a_line_that_is_neither_named_nor_fitted_keeps_its_flux` and `test_noisy_channels_are_imaged_and_not_taken_for_a_line`. The expected failure is `test_a_line_that_hardly_raises_its_channels_power_loses_little_in_large_data`.
