@@ -8,8 +8,12 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks.rehearsal import observation
 from benchmarks.rehearsal.hardware import Hardware
 from benchmarks.rehearsal.observation import SimulatedTable, admit
+from skyfacet.admission.submission import quick_submission
+from skyfacet.api.schemas import NewSelfcal
+from skyfacet.simulate.presets import TRUE_DUMPS
 from skyfacet.state.records import SimulationSpec
 from tests.support.rehearsals import UNIT_SECONDS, rehearse
 
@@ -82,6 +86,16 @@ def test_a_lost_facet_costs_its_unsaved_work_and_a_lost_leader_does_not():
     added = {each.fault: each.seconds / UNIT_SECONDS for each in outcome.faults}
     assert added["leader"] < 1
     assert all(2 < added[fault] < 6 for fault in ("machine", "rack"))
+
+
+def test_the_true_self_calibration_is_accepted_by_a_sample_and_has_a_spectrum(monkeypatch):
+    """A sample is not enough if the solver's sums leave a gridder no room for a whole chunk."""
+    monkeypatch.setattr(observation, "DISTINCT_BLOCKS", 8)
+    table = SimulatedTable(SimulationSpec("karoo", 1, {"dumps": TRUE_DUMPS}))
+    api = observation.Api(table, Hardware(500, 8, 64))
+    request = NewSelfcal(**api.common, image=table.simulation.image, weighting=observation.BRIGGS)
+    run = quick_submission(api, "true", request).run
+    assert run.provisional and not run.warnings
 
 
 def test_nodes_of_4_gib_a_core_accept_a_self_calibration_of_16384_pixels():

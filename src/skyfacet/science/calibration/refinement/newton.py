@@ -1,6 +1,7 @@
 """One antenna's step of Newton's method, and the weighted means of such steps."""
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +13,7 @@ from skyfacet.science.calibration.gains.chain import (
     Floats,
 )
 from skyfacet.science.calibration.solving import antenna_sums as columns
-from skyfacet.science.calibration.solving.overlaps import overshoot
+from skyfacet.science.calibration.solving.overlaps import directions_in_matrix, overshoot
 from skyfacet.science.calibration.solving.shrinkage import times
 
 _RIDGE = 1e-5  # keeps a fit to one or two channels solvable
@@ -46,21 +47,29 @@ class Step(NamedTuple):
         return self.linear * self.scale + (self.scale - 1) * np.eye(FAST_TERMS)[0]
 
 
-def steps_of_parts(sums: Floats, trusted: NDArray[np.bool_]) -> tuple[list[Step], Step]:
+def steps_of_parts(
+    sums: Floats, trusted: NDArray[np.bool_], inside: Sequence[bool]
+) -> tuple[list[Step], Step]:
     """Return steps that the parts of the sky can all take at once, and that of the whole sky.
 
     Args:
         sums: [interval, antenna, column].
         trusted: [interval, antenna], whose old gains are unflagged.
+        inside: For each direction, whether it is in the image.
     """
     *steps, whole = (newton_step(e, trusted) for e in np.moveaxis(columns.parts_of(sums), 2, 0))
     if not steps:
         return [whole], whole
-    asked = np.stack([each.of_model for each in steps], axis=2)
-    fitted = columns.parts_of(sums)[:, :, :-1, columns.POWER.start]
-    too_much = overshoot(asked, whole.of_model, columns.overlaps_of(sums), fitted)
+    held = [0, *(1 + directions_in_matrix(inside)).tolist()]
+    asked = np.stack([steps[part].of_model for part in held], axis=2)
+    powers = columns.parts_of(sums)[..., columns.POWER.start]
+    too_much = overshoot(asked, whole.of_model, columns.overlaps_of(sums), powers[..., held])
     for part, step in enumerate(steps):
-        step.linear[...] -= too_much[:, :, part] / step.scale
+        if part in held:
+            step.linear[...] -= too_much[:, :, held.index(part)] / step.scale
+        elif inside[part - 1]:  # it is taken to overlap the others as much as they do on average
+            overlap = powers[..., -1] / powers[..., :-1].sum(axis=2).clip(1e-100)
+            step.linear[...] /= overlap.clip(1)[..., None]
         # A flagged antenna's error is so large that it leaks from part to part.
         step.linear[~trusted] = whole.linear[~trusted]
     return steps, whole

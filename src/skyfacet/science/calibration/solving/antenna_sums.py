@@ -86,14 +86,14 @@ _BALANCE = 2.0  # a row counts for no more than one with this many times the typ
 def columns_for(directions: int) -> int:
     """Count the columns. The parts are the rest of the sky, any directions, and then their sum.
 
-    The `overlaps` among all but that sum follow them.
+    The `overlaps` among the rest of the sky and some directions follow them.
     """
     parts, overlapping = _counts_of_parts(directions)
     return parts * PART_COLUMNS + overlapping**2 + SHARED_COLUMNS
 
 
 def _counts_of_parts(directions: int) -> tuple[int, int]:
-    return (2 + directions, 1 + directions) if directions else (1, 0)
+    return (2 + directions, 1 + overlaps.count_in_matrix(directions)) if directions else (1, 0)
 
 
 @lru_cache

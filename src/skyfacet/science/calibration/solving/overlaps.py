@@ -12,6 +12,7 @@ as the real matrix Re H + Im H. See journal/bugs/crowded-sky-diverges.md.
 """
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,8 +26,20 @@ _FEWEST_CHANNELS = 4  # which follow an overlap that turns across the band
 _SAMPLES_AT_ONCE = 2**11
 _LEAST_REST = 0.01  # of a direction's power: a fainter rest of the sky only follows the directions
 _ENDS = 2  # of a baseline, both of which correct what it shows
+_MOST_BY_DEFAULT = 10  # directions in H. With 20, the true run has no memory for its sub-bands
+_DEFAULT_DIRECTIONS = 20  # the most that a default run may have, inside the image and outside it
 
 Complex = NDArray[np.complex128]
+
+
+def count_in_matrix(directions: int) -> int:
+    """Return how many of so many directions H holds, since its size grows as their square."""
+    return min(directions, _MOST_BY_DEFAULT) if directions <= _DEFAULT_DIRECTIONS else directions
+
+
+def directions_in_matrix(inside: Sequence[bool] | NDArray[np.bool_]) -> NDArray[np.int64]:
+    """Choose those directions. Those outside the image overlap the least, so they come last."""
+    return np.sort(np.argsort(np.logical_not(inside), stable=True)[: count_in_matrix(len(inside))])
 
 
 def along_rows(gains: RowGains, model: Visibilities, scale: float, antennas: int) -> Singles:
@@ -41,8 +54,9 @@ def along_rows(gains: RowGains, model: Visibilities, scale: float, antennas: int
     rows, channels = model.shape
     count = min(max(math.ceil(_SAMPLES / antennas), _FEWEST_CHANNELS), channels)
     chosen = (2 * np.arange(count) + 1) * channels // (2 * count)
-    parts, step = 1 + len(gains.inside), _SAMPLES_AT_ONCE // count
-    members = np.eye(parts - 1, dtype=np.complex64).repeat(np.diff(gains.point_edges), axis=1)
+    held, step = directions_in_matrix(gains.inside), _SAMPLES_AT_ONCE // count
+    parts, points = 1 + len(held), np.diff(gains.point_edges)
+    members = np.eye(len(gains.inside), dtype=np.complex64).repeat(points, axis=1)
     spectra, basis = gains.spectra[:, chosen].astype(np.float32), gains.basis[:, chosen]
     out = np.empty((rows, parts, parts), np.float32)
     for some in (slice(first, first + step) for first in range(0, rows, step)):
@@ -50,7 +64,7 @@ def along_rows(gains: RowGains, model: Visibilities, scale: float, antennas: int
         rest = scale * model[some, chosen] - sources[:, gains.inside].sum(axis=1)
         own = gains.logarithms[1:, some].swapaxes(0, 1) @ basis
         sources *= np.exp(own.real, dtype=np.float32) * phasors(own.imag / math.tau)
-        skies = np.concatenate([rest[:, None], sources], axis=1)
+        skies = np.concatenate([rest[:, None], sources[:, held]], axis=1)
         products = skies.conj() @ skies.swapaxes(1, 2)
         out[some] = (products.real + products.imag) / count
     return out
