@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 596 bugs, 543 are fixed, 11 went with their feature, 3 were none, 31 leave a stated limit, 4 are only partly fixed, and 4 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 597 bugs, 544 are fixed, 11 went with their feature, 3 were none, 31 leave a stated limit, 4 are only partly fixed, and 4 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -641,6 +641,7 @@ Of 596 bugs, 543 are fixed, 11 went with their feature, 3 were none, 31 leave a 
 | [A plane's header over HTTP did not say that it had no data](header-over-http-lacks-its-notes.md) | fixed |
 | [An ingest read every row's labels for each window](ingest-reads-every-row-for-each-window.md) | fixed |
 | [Large puts to S3 carried a header that their requests do not define](large-s3-puts-carry-an-undefined-header.md) | fixed |
+| [The fix for crowded skies cost the true run its spectrum](overlaps-cost-the-true-run-its-spectrum.md) | fixed |
 | [A source list's Q, U and V were dropped in silence](polarised-list-is-predicted-unpolarised.md) | fixed |
 | [A change of C++ mixed two methods in one run, and a changed comment restarted it](rules-miss-native-code.md) | fixed |
 | [Sisco columns could not be replaced, and were decompressed again and again](sisco-columns.md) | a stated limit remains |
