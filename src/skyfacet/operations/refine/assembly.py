@@ -144,6 +144,7 @@ def new_gains(
         "variable_sources": max(total.variable_sources, faint_variables),
         "directions": len(directions),
         "new_directions": len(directions) - chain.solved,
+        "own_phase_squares": total.own_phase_squares / good,
         "outside_sources": sum(not each.inside for each in directions),
         "outside_flux": sum(
             float(flux_of(each, refinement.table.band, np.linspace(*refinement.table.band)).mean())

@@ -1,5 +1,6 @@
 """One cycle of self-calibration: major cycles that clean and solve in turn, and when they end."""
 
+import math
 from collections.abc import Callable
 from dataclasses import replace
 from itertools import takewhile
@@ -25,6 +26,7 @@ STALLED = 1.1
 
 _GIVING_BACK = 4  # solves: three `DAMPED_STEP`s leave under 3%, and the last may not be applied
 _GROWING = 1.005  # of a flare, in one solve: few antennas give it back that slowly
+_EMERGING = 2.0  # of the mean square of the directions' own phases, in one solve
 _SHALLOW_END = 10.0  # sigmas: a cycle before the last ends once it has cleaned this deep
 
 
@@ -62,13 +64,13 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     for place in range(stage.cycle.cleaning.nmiter):
         major_cycle = MajorCycle(stage, place)
         if attempt.in_cycle:
-            attempt = _checked(_clean(imager, attempt, major_cycle))
+            attempt = _checked(imager, _clean(imager, attempt, major_cycle))
         if not attempt.in_cycle:
             break
         major_cycle = MajorCycle(stage, place, _is_last(imager, attempt, major_cycle))
         attempt = _solve_and_subtract(imager, attempt, major_cycle)
         attempt = _with_faint_flares(imager, attempt, major_cycle)
-        must_follow = _has_moved_sky(attempt.solves[-1:]) or _changes_are_unsettled(attempt)
+        must_follow = _has_moved_sky(attempt.solves[-1:]) or _needs_more_solves(imager, attempt)
         if major_cycle.is_last and (imager.settings.max_reads or not must_follow):
             break
         if attempt.last.kind == "survey" and not _has_passes(imager, attempt, stage, 1):
@@ -126,10 +128,10 @@ def _clean(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt
     return imager.minor_cycle(attempt, major_cycle.label, cleaning, stage.series, lag)
 
 
-def _checked(attempt: Attempt) -> Attempt:
+def _checked(imager: Imager, attempt: Attempt) -> Attempt:
     """Go back if the round that has just ended has found divergence, or no source."""
     round, found = attempt.last, attempt.last.statistics
-    if found.get("nothing_to_gain") and not _changes_are_unsettled(attempt):
+    if found.get("nothing_to_gain") and not _needs_more_solves(imager, attempt):
         return replace(attempt, in_cycle=False)
     if is_empty(round) and attempt.first_cycle is FirstCycle.UNPROVEN:
         return attempt.without_first_cycle()  # deeper cleaning may yet find a source
@@ -234,6 +236,25 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
 def _has_moved_sky(solves: list[StepOutcome]) -> bool:
     """Return whether refinements have centred the sky, so that the model has yet to follow."""
     return any("change" in e.statistics and e.statistics.get("moved_sky") for e in solves)
+
+
+def _needs_more_solves(imager: Imager, attempt: Attempt) -> bool:
+    """Return whether the last cycle must go on, though cleaning has nothing more to gain."""
+    return _changes_are_unsettled(attempt) or _own_phases_are_emerging(imager, attempt)
+
+
+def _own_phases_are_emerging(imager: Imager, attempt: Attempt) -> bool:
+    """Return whether the last solve has found phases of directions that may lower the residual.
+
+    Large ones raise the noise by which they are judged, so the residual can stall before a solve
+    believes them. No residual has had that solve's gains yet.
+    """
+    squares = [each.statistics.get("own_phase_squares", 0) for each in attempt.solves[-2:]]
+    if attempt.stages or len(squares) < 2 or not attempt.rounds:
+        return False
+    thermal = imager.thermal_noise(attempt) or math.inf
+    is_noisy = attempt.rounds[-1].statistics["rms"] > safeguards.MAX_THERMAL_RATIO * thermal
+    return is_noisy and squares[1] > _EMERGING * squares[0]
 
 
 def _changes_are_unsettled(attempt: Attempt) -> bool:

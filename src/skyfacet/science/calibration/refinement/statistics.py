@@ -30,6 +30,7 @@ class RefinementStatistics(NamedTuple):
     kept: float  # the number of those
     precisions: Floats  # [1 + direction], of the mean amplitude of each part of the sky
     phase_squares: float
+    own_phase_squares: float  # of the directions, beyond G
     amplitude_squares: float
     phase_chi_squares: float
     amplitude_chi_squares: float
