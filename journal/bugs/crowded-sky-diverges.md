@@ -65,6 +65,28 @@ Ten with 14 points diverged in neither case. So the cause was probably the same,
 That remnant's step is the sources' own error, a hundred times enlarged. The solver took the difference for gains of the sources' own, gave them no say, and let the common gains follow the remnant, to errors of 36%.
 A lone direction now sets the common gains if the rest has under 3e-4 of its precision. Of eight such skies, two had risen to 5 and 9 times the noise, and now end at 1.05 and 0.99. Twenty new pairs were then run once. None diverged, and 18 end within 1.3 times the noise; the others at 1.32 and 1.43. One of the first eight stays at 2.5.
 
+## What the fix broke at first
+
+**Beside a line or a flare, it made the gains diverge.** The matrix counts the rest of the sky at its whole power, with any line in it, but the solve weights that line down.
+In `benchmarks.no_harm 5550028 5550029` the rest had 21 times the sky's power in the matrix, and 0.012 in its own step. That step is mostly noise, and it went into the directions' steps 40 times too large, which tripled them.
+Each part's step now enters the mixtures with the power that measured it, relative to the part that kept the most. The correction is still divided by the whole power, so it errs on the small side.
+
+| the image's error, in units of the noise | with no limit on the steps | with the first limit | now |
+|---|---|---|---|
+| seed 5550028 | 1.00 | 1.52, with no gains | 1.01 |
+| seed 7000 | 1.35 | 2.61 | 1.38 |
+| seed 7011 | 1.53 | 1.79, with no gains | 1.53 |
+| a line among loud interference, on 14 antennas | 1.45 | 11.06 | 2.29 |
+
+None of the first 16 crowded skies then diverged, and seeds 0, 1, 3 and 15 ended at 1.17, 1.28, 1.00 and 1.48.
+On seed 9, which cannot be cleaned, the judge keeps harmful gains by chance: in 3 of 4 draws of the noise, for 1 of 4 with the first limit and 3 of 4 at 513317c5.
+
+**A source with 75 degrees of its own phases lost 16% of the sky's flux.** Such phases raise the noise by which they are judged, so a solve believes them only narrowly, and the shorter steps put that off by one pass.
+The residual had stalled by then, and the last cycle ended with gains that no residual had used. It now goes on while a solve doubles the mean square of the directions' phases, if the residual is over 1.3 times the thermal noise.
+Of ten such runs, two had errors of 18, and now have 2.8. The others are at 2.5 to 5.7. At 513317c5 nine were at 2.4 to 5.2, and one gave up at 26.
+
+Still open: a shortened step is judged against the noise of a whole one, so overlapping directions need somewhat larger errors before they get gains at all.
+
 **Cost.** The sums of a refinement have (1 + directions)² more columns: 263 for 182 with eight directions, and a plan reserves 791 for 350. With 32 it reserves 2,711 for 686. The time was not measured on a true unit.
 
-**Tests.** `tests/science/test_crowded_skies.py`, and `tests/workflows/test_refining.py::test_a_stall_in_its_first_round_does_not_end_the_last_cycle`.
+**Tests.** `tests/science/test_crowded_skies.py`, `test_no_harm.py::test_a_source_that_its_own_phases_dim_for_a_while_is_not_taken_for_a_flare`, and `tests/workflows/test_refining.py::test_a_stall_in_its_first_round_does_not_end_the_last_cycle`.
