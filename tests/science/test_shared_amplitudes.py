@@ -64,3 +64,18 @@ def test_an_antenna_that_is_mostly_flagged_does_not_rule_what_follows_a_step(int
     )
     found = without_changes_of_sky(*variable, [steady, variable], SEEN)
     assert (found[..., 0] - ERRORS).std() < 2e-3
+
+
+def test_a_part_that_holds_only_a_flare_does_not_rule_the_other_intervals():
+    dice, first_term = np.random.default_rng(3), np.eye(3)[0]
+
+    def vote(noises: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        values = ERRORS[..., None] * first_term + noises * dice.normal(size=(12, 1, 3))
+        return values, np.tile(
+            np.eye(3) / (2 * ANTENNAS * noises[..., None] ** 2), (ANTENNAS, 1, 1)
+        )
+
+    flare, steady = np.full((12, 1, 1), 0.1), np.full((12, 1, 1), 3e-3)
+    flare[4] = 1e-4
+    found = without_changes_of_sky(*vote(steady), [vote(flare), vote(steady)], SEEN)
+    assert (found[..., 0] - ERRORS).std() < 4e-3

@@ -114,6 +114,7 @@ def _steadiest(curves: Floats, precisions: Floats) -> tuple[Floats, Floats]:
     """
     if not len(curves):
         return curves.sum(axis=0), precisions.sum(axis=0)
+    precisions = _alike_in_time(precisions)
     pairs, powers = list(zip(curves, precisions, strict=True)), precisions[..., 0, 0]
     sizes = np.array([_variance(*each) for each in pairs])  # with the noise, so no faint part wins
     best, noises = sizes.argmin(), np.count_nonzero(powers, axis=(1, 2)) / powers.sum(axis=(1, 2))
@@ -123,6 +124,19 @@ def _steadiest(curves: Floats, precisions: Floats) -> tuple[Floats, Floats]:
     shares = noises / (noises + misses.clip(0))
     mean = np.average(curves, axis=0, weights=shares / noises)
     return mean, np.tensordot(shares, precisions, 1)
+
+
+def _alike_in_time(precisions: Floats) -> Floats:
+    """Give the parts' [part, interval, 1, term, term] precisions the same course in time.
+
+    Each gets the size that its noise has over that course. A part that holds a flare and little
+    else would otherwise be judged in that one interval, where it cannot but be steady.
+    """
+    powers = precisions[..., :1, :1]
+    course = np.mean(powers / powers.sum(axis=1, keepdims=True), axis=0)
+    ratios = np.divide(course, powers, out=np.zeros_like(powers), where=powers > 0)
+    counts = np.count_nonzero(powers, axis=1, keepdims=True)
+    return precisions * ratios * counts / ratios.sum(axis=1, keepdims=True)
 
 
 def _following(amplitudes: Floats, precisions: Floats, curve: Floats, seen: Floats) -> Floats:
