@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 import scipy
+from numpy.typing import NDArray
 
 from skyfacet.science.calibration.gains.chain import Floats, Visibilities
 from skyfacet.science.calibration.gains.directions import PointSource
@@ -20,6 +21,8 @@ _PLACES_TRIED = 32
 PLACES_FITTED = 4
 CLEARLY_BETTER = 0.5  # of the misfit at the first place
 _NEARBY_SIGMAS = 4.0
+_REWEIGHTINGS = 6
+_INTERFERENCE = 8.0  # times the median misfit, which neither noise nor the beats reach
 _FEW_GAINS = 32  # the errors of more average away in an image
 
 
@@ -41,7 +44,10 @@ def placed_by_closure(
             The steady sky is then known well enough for any significant move nearby.
     """
     steady, flux, pixel = data - part.left, part.flux_of(point), part.image.pixel
-    ends, weights = gains_of(part.samples), part.samples["weight"]
+    ends, start = gains_of(part.samples), np.array([point.l, point.m]) / pixel
+    flare = part.wave(point.l, point.m)
+    is_clean = _is_free_of_interference(data, steady + flux * flare, part.samples["weight"], ends)
+    weights = part.samples["weight"] * is_clean
 
     def misfit(place: np.ndarray) -> float:
         model = steady + flux * part.wave(*(place * pixel))
@@ -51,9 +57,8 @@ def placed_by_closure(
         options = {"initial_simplex": place + np.eye(3, 2), "xatol": 0.02, "fatol": np.inf}
         return scipy.optimize.minimize(misfit, place, method="Nelder-Mead", options=options)
 
-    places = sorted(places_of_beats(part, data, part.wave(point.l, point.m)), key=misfit)
+    places = sorted(places_of_beats(part, data, flare, is_clean), key=misfit)
     best = min(map(fit, places[:PLACES_FITTED]), key=lambda each: each.fun, default=None)
-    start = np.array([point.l, point.m]) / pixel
     before = misfit(start)
     if best is None or best.fun >= CLEARLY_BETTER * before:
         best = fit(start) if is_corrected else None
@@ -63,14 +68,33 @@ def placed_by_closure(
     return replace(point, l=l, m=m)
 
 
-def places_of_beats(part: Pursuit, data: Visibilities, flare: Visibilities) -> list[Floats]:
-    """List the places, in pixels, from which such a `flare` might beat as the `data` do."""
+def places_of_beats(
+    part: Pursuit, data: Visibilities, flare: Visibilities, used: NDArray[np.bool_] | bool = True
+) -> list[Floats]:
+    """List the places, in pixels, from which such a `flare` might beat as the `used` data do."""
     # To first order, what the gains leave is the steady sky over the flare.
-    alone = best_gains(data, flare, part.samples["weight"], gains_of(part.samples)) * flare
+    alone = best_gains(data, flare, part.samples["weight"] * used, gains_of(part.samples)) * flare
     beats = part.samples.copy()
-    beats["value"] = ((data - alone) * alone.conj()).conj() * (data - part.left)
+    beats["value"] = ((data - alone) * alone.conj()).conj() * (data - part.left) * used
     peaks = Pursuit(beats, part.image, part.band, part.invert).peaks(1, 0)[:_PLACES_TRIED]
     return [np.array([each.l, each.m]) / part.image.pixel for each in peaks]
+
+
+def _is_free_of_interference(
+    data: Visibilities, model: Visibilities, weights: np.ndarray, ends: np.ndarray
+) -> NDArray[np.bool_]:
+    """Return which samples some gains can bring near a `model` with the flare at any place.
+
+    A burst that is slight beside the flare is still far louder than its beats. Least squares
+    would spread it over the other samples, so the gains are fitted again with less of its weight.
+    """
+    shares = np.ones(len(data))
+    for _ in range(_REWEIGHTINGS):
+        left = data - best_gains(data, model, weights * shares, ends) * model
+        sizes = np.abs(left) * np.sqrt(weights)
+        sizes /= np.median(sizes) or np.inf
+        shares = 1 / (1 + (sizes / 2) ** 2)
+    return np.asarray(sizes < _INTERFERENCE)
 
 
 def gains_of(samples: Samples) -> np.ndarray:
