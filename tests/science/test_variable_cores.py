@@ -95,7 +95,7 @@ def test_the_core_of_a_halo_keeps_a_ramp_on_an_array_with_a_core():
     sky += Source(17, -37, 0.1), Source(35, -5, 0.06), Source(29, 34, 0.03)
     ramp = Change(0, "time", tuple(np.linspace(-0.2, 0.2, 12)))
     case = ChangingCase(1, sky, "cored", 32, 12, hours=5, degrees=15, amplitude=0.05, change=ramp)
-    assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.12)  # and not 0.6
+    assert case.share_kept(case.selfcal()) == pytest.approx(1, abs=0.07)
 
 
 @pytest.mark.parametrize(("antennas", "seed", "least"), [(32, 4, 0.75), (128, 3, 0.93)])
