@@ -15,7 +15,8 @@ Found by: an independent review of commit 513317c5.
 | 24 | 15 | 32,000 to 139,000 | 0.91 to 0.97 |
 | 128 | 5 | 8,400 to 31,000 | 0.93 to 0.95 |
 
-The gains used to be applied to Stokes parameters, by mixing I with Q. That cannot give DP3's weights, since the lesser of two scaled weights is not the lesser weight times either scale. So each correlation is now read and corrected by itself, and the weights agree with `updateweights=true` to 1e-6.
+The gains are applied to Stokes parameters, by mixing I with Q. That cannot give DP3's weights, since the lesser of two scaled weights is not the lesser weight times either scale. So each correlation's weight is read and scaled by itself, and the weights agree with `updateweights=true` to 1e-6.
+At first the data were corrected by correlation too. That changed their last bits, so [no earlier ingest with an H5parm could be resumed or mended](../review-of-format-6.md).
 
 `invert FILE --gains FILE.h5` ingests in the same way. `--copy-to` already scaled its weights by the H5parm, and with `--no-scale-weights` it now gives the run's own. An export in place may not change weights, and says that they do not suit the column.
 

@@ -147,6 +147,18 @@ def test_a_dead_antennas_noise_is_weighted_down_as_it_is_amplified(path, dead):
         np.testing.assert_array_equal(unscaled.weights[usable], raw.weights[usable])
 
 
+def test_samples_are_rounded_as_format_5_did_so_that_its_ingests_can_be_resumed_and_mended(path):
+    """It multiplied Stokes I in double precision, and did not round each correlation first."""
+    amplitudes = np.linspace(0.5, 2, 9)
+    gains = write_gains(path, amplitude=amplitudes[:, None])
+    choices = {}, {"gains": gains, "scale_weights": False}
+    files = (all_chunks(open_chunked_file(path, **each)) for each in choices)
+    for raw, corrected in zip(*files, strict=True):
+        products = amplitudes[raw.sampling.antennas].prod(axis=1, keepdims=True)
+        expected = (raw.visibilities * (1 / products)).astype(np.complex64)
+        np.testing.assert_array_equal(corrected.visibilities, expected)
+
+
 @pytest.mark.parametrize("channels", [4, 5])
 def test_the_last_band_may_be_shorter_as_dp3_leaves_it(path, channels):
     band = [BAND[:channels].mean(), BAND[channels:].mean()]

@@ -5,8 +5,9 @@ holds only Stokes parameters.
 """
 
 from collections.abc import Iterator, Sequence
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from functools import partial
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
@@ -17,7 +18,7 @@ from skyfacet.data.sky import STOKES
 from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
 from skyfacet.formats.archive import Field, Rows, VisibilityReader
-from skyfacet.formats.correlations import Samples, empty_samples
+from skyfacet.formats.correlations import Samples, SpectralSetup
 from skyfacet.formats.h5parm import H5parm
 
 _PIECE_SAMPLES = 2**17
@@ -66,47 +67,61 @@ class WithGains(VisibilityReader):
         stokes: Sequence[str],
         channels: slice,
     ) -> list[Samples]:
-        """Read and correct each correlation by itself, and only then form the Stokes parameters."""
+        """Correct each Stokes parameter by way of its partner, which has the same correlations.
+
+        For I = (XX + YY) / 2 that is Q = (XX - YY) / 2. If XX and YY are to be multiplied by a and
+        b, then I becomes I (a + b) / 2 + Q (a - b) / 2. Any other rounding of that would change
+        the chunks' bytes, so that no stored ingest could be resumed or mended.
+        """
         own, labels = self.setups[setup], self._file.labels(setup, rows)
-        if not self._gains.is_scalar and set(own.correlations) <= set(STOKES):
-            raise BadInputError(
-                f"{self._gains.path} has a gain for each feed, but {self.path} holds Stokes "
-                "parameters: give data with the feeds' own correlations."
-            )
-        pairs = [own.hands(each) for each in stokes]
-        places = sorted({place for pair in pairs for place in pair[:2]})
-        names = [own.correlations[place] for place in places]
-        given = self._file.samples(setup, rows, excluded, names, channels)
-        pairs = [
-            pair._replace(first=places.index(pair.first), second=places.index(pair.second))
-            for pair in pairs
-        ]
-        frequencies = np.array(own.window.frequencies)
-        wanted = np.array(self._wanted.wanted(own.window.number, 0, own.window.frequencies))
-        for pair in pairs:
-            usable = (given[pair.first][1] > 0) & (given[pair.second][1] > 0)
+        partners = [self._partner(own, each) for each in stokes]
+        hands = [[own.correlations[place] for place in own.hands(each)[:2]] for each in stokes]
+        weighed = chain(*hands) if self.scaled_weights else ()  # each has a weight of its own
+        wanted = list(dict.fromkeys([*stokes, *partners, *weighed]))
+        read = self._file.samples(setup, rows, excluded, wanted, channels)
+        given, frequencies = dict(zip(wanted, read, strict=True)), np.array(own.window.frequencies)
+        out = [(given[each][0].copy(), given[each][1].copy()) for each in stokes]
+        for _, weights in out:
             used = np.zeros(len(frequencies), bool)
-            used[channels] = usable.any(axis=0) & wanted[channels]
-            antennas = labels["antennas"][usable.any(axis=1, where=used[channels])]
+            used[channels] = weights.any(axis=0)
+            used &= self._wanted.wanted(own.window.number, 0, own.window.frequencies)
+            antennas = labels["antennas"][weights.any(axis=1, where=used[channels])]
             self._gains.check_coverage(frequencies, used, antennas)
-        out = [empty_samples(len(rows), len(frequencies[channels])) for _ in pairs]
         step = max(1, _PIECE_SAMPLES // len(frequencies[channels]))
         for piece in (slice(first, first + step) for first in range(0, len(rows), step)):
             times, antennas = labels["time"][piece] + self.clock_offset, labels["antennas"][piece]
-            factors = np.stack(
-                [self._gains.corrections(times, frequencies, antennas, e, channels) for e in names],
-                axis=-1,
-            )
-            data = np.stack([values[piece] for values, _ in given], axis=-1)
-            weights = np.stack([each[piece] for _, each in given], axis=-1)
-            with np.errstate(all="ignore"):  # what overflows is unusable, like a flagged gain
-                data *= factors
-                if self.scaled_weights:
-                    weights /= factors.real**2 + factors.imag**2
-            for pair, (values, own_weights) in zip(pairs, out, strict=True):
-                results = values[piece], own_weights[piece]
-                pair.reduce(data, weights, factors == 0, excluded[piece], results)
+            for each, partner, pair, whole in zip(stokes, partners, hands, out, strict=True):
+                values, weights = whole[0][piece], whole[1][piece]
+                a, b = factors = [
+                    self._gains.corrections(times, frequencies, antennas, hand, channels)
+                    for hand in pair
+                ]
+                turn = own.hands(each).factor / own.hands(partner).factor
+                other, good = given[partner][0][piece] * turn, (a != 0) & (b != 0)
+                with np.errstate(all="ignore"):  # what overflows is unusable, like a flagged gain
+                    values[:] = (values * (a + b) + other * (a - b)) / 2 * good
+                    weights *= good
+                    if self.scaled_weights:
+                        first, second = (
+                            given[hand][1][piece] / (factor.real**2 + factor.imag**2)
+                            for hand, factor in zip(pair, factors, strict=True)
+                        )
+                        np.copyto(weights, np.minimum(first, second), where=weights > 0)
+                unusable = ~(np.isfinite(values) & np.isfinite(weights))
+                values[unusable] = weights[unusable] = 0
         return out
+
+    def _partner(self, setup: SpectralSetup, stokes: str) -> str:
+        if self._gains.is_scalar:
+            return stokes  # a and b are equal
+        for other in STOKES:
+            with suppress(BadInputError):  # the file need not have every parameter's correlations
+                if other != stokes and setup.hands(other)[:2] == setup.hands(stokes)[:2]:
+                    return other
+        raise BadInputError(
+            f"{self._gains.path} has a gain for each feed, but {self.path} holds Stokes "
+            "parameters: give data with the feeds' own correlations."
+        )
 
     def field(self) -> Field:
         return self._file.field()
@@ -137,8 +152,8 @@ class WithGains(VisibilityReader):
 
     def stamps(self) -> Sequence[object] | None:
         stamps = self._file.stamps()
-        own = self.gains, self._gains.stamp, self._gains.chosen, self._interval, self.scaled_weights
-        return None if stamps is None else [*stamps, *own]
+        own = self.gains, self._gains.stamp, self._gains.chosen, self._interval
+        return None if stamps is None else [*stamps, *own, *["scaled"] * self.scaled_weights]
 
     def any_order(self, keep: bool = False) -> AbstractContextManager[None]:
         return self._file.any_order(keep)
