@@ -1,6 +1,7 @@
 """A node of an earlier version that was left running cannot go on with upgraded data."""
 
 import time
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -9,6 +10,7 @@ from skyfacet.catalog import MAX_KEYS
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.state.cluster import nodes
+from skyfacet.state.cluster.builds import build_to_lead
 from skyfacet.state.cluster.identity import open_cluster_store
 from skyfacet.state.cluster.users import User, Users
 from skyfacet.state.cluster.versions import FORMAT_VERSION
@@ -74,6 +76,13 @@ def test_a_frozen_earlier_node_can_carry_out_no_command(earlier, monkeypatch):
             time.sleep(float(catalog.get(f"fences/{name}").value))
     with pytest.raises(ValueError, match="invalid literal"):
         list(map(int, catalog.get("expired-fences").value.split()))
+
+
+def test_the_lead_is_not_given_to_an_earlier_format_however_many_cores_it_has():
+    new = Node("new", "host", 1, 1, 1, 1, "new/", 0.0, build="new")
+    other = replace(new, name="other", cores=8, build="other")
+    assert build_to_lead([new, other], (), "new") == "other"
+    assert build_to_lead([new, replace(other, format=FORMAT_VERSION - 1)], (), "new") == "new"
 
 
 def test_this_version_neither_needs_nor_mends_what_shuts_earlier_ones_out(tmp_path):

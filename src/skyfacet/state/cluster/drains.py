@@ -9,6 +9,7 @@ from functools import partial
 
 from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.state.cluster.nodes import LEADER
+from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.state.records import Drain, Node, decode, decode_readable_entries, encode
 
 DRAINS = "drains/"
@@ -52,5 +53,9 @@ def advance_drain(catalog: Catalog, node: str, drain: Drain, version: int, fence
 
 
 def possible_next_leaders(live: Iterable[Node], drained: Collection[str]) -> list[Node]:
-    """List the nodes that could take over from a leader that is being drained."""
-    return [n for n in live if n.may_lead and n.reaches_store and n.name not in drained]
+    """List the nodes that could take over from a leader that is being drained.
+
+    One of an earlier format may still report, but its coordinator refuses the upgraded catalog.
+    """
+    able = (n for n in live if n.may_lead and n.reaches_store and n.format >= FORMAT_VERSION)
+    return [n for n in able if n.name not in drained]
