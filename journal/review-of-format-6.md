@@ -18,8 +18,8 @@ If the old leader wakes before a new node has taken its lease, it still holds th
 
 | change | tried | verdict |
 |---|---|---|
-| the rotation in whole numbers | 1,000 angles against 400 digits; a redundant array cut into parts, at three centres, between nodes with and without FMA | Sound. Every sine was correctly rounded, and predicts erred by 1.4e-7. Angles beyond 4 pi or under 1e-57 are not correctly rounded, but are still the same everywhere. Any edit of that code changes what stored plans mean |
-| the digest of rules | ten edits that look like comments, or lie in literals | Each changed it |
+| the rotation in whole numbers | 1,000 angles against 400 digits; a redundant array cut into parts, at three centres, between nodes with and without FMA | Sound. Every sine was correctly rounded, and predicts erred by 1.4e-7. Angles beyond 4 pi or under about 1e-40 may not be correctly rounded, but are still the same everywhere. Any edit of that code changes what stored plans mean |
+| the digest of rules | ten edits that a stripper of comments could miss | Each changed it |
 | FITS headers | four products of two runs, exported and over HTTP | The same cards |
 | an H5parm's direction and weights | DP3's three directions, with a dead antenna and a dead feed | 1.5e-7 from DP3's `updateweights`. The header names the direction |
 | polarised lists | V alone, a default Q in the format line, a rotation measure | Each is refused in a sentence. Zeros are accepted |
