@@ -7,10 +7,13 @@ import numpy as np
 import pytest
 
 from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.operations.fitting import coarse_image
 from skyfacet.science.calibration.safeguards import PEAKS_ARE_LOW, scattering_warning
 from skyfacet.science.calibration.samples import SAMPLE
+from skyfacet.science.calibration.sources.pursuit import Pursuit
 from skyfacet.science.calibration.sources.scattering import typical_loss
 from skyfacet.science.transients import light_curves
+from skyfacet.science.transients.faint_flares import find_flares
 from skyfacet.science.transients.variables import clear_changes, sampled_loss
 from skyfacet.workflows.selfcal.surveying import HAS_TRANSIENTS
 from tests.support.line_skies import LineSky
@@ -46,7 +49,7 @@ def sample_of(case: ScreenedCase, share: float = 1.0) -> np.ndarray:
     samples["uvw"] = at.uvw[:, None] * (at.frequencies / SPEED_OF_LIGHT)[:, None]
     samples["time"], samples["antennas"] = at.times[:, None], at.antennas[:, None]
     samples["value"], samples["weight"] = chunk.visibilities - model, 1 / NOISE**2
-    samples["run"]["model"] = model
+    samples["run"]["model"], samples["frequency"] = model, at.frequencies
     return samples.ravel()
 
 
@@ -77,6 +80,38 @@ def test_a_source_that_is_dimmed_less_than_the_others_is_no_flare():
     assert not light_curves._flaring_excess(curves, curves, *fit).any()
     curves[:, 9] /= 0.6
     assert np.argwhere(light_curves._flaring_excess(curves, curves, *fit)).tolist() == [[0, 9]]
+
+
+@pytest.mark.parametrize(("dimmed", "flares"), [(0, 1), (1, 1), (2, 0)])
+def test_light_that_several_sources_have_lost_is_no_flare(dimmed, flares):
+    case = replace(behind("screen", 0), layout="Y")
+    sample = sample_of(case)
+    sky = Pursuit(sample.copy(), case.request["image"], case.band, coarse_image)
+    change = 0.3 * sky.wave(17 * PIXEL, 0) - sum(0.26 * sky.wave(*e) for e in PLACES[:dimmed])
+    sample = sky.samples
+    sample["value"] += change * (sample["time"] == np.unique(sample["time"])[5])
+    assert len(find_flares(Pursuit(sample, sky.image, case.band, coarse_image), [])) == flares
+
+
+@pytest.mark.parametrize(
+    ("seed", "degrees"), [(1045, 10), (2005, 25)], ids=["lands on a direction", "spares one source"]
+)
+def test_a_storm_of_three_dumps_makes_no_flare(seed, degrees):
+    case = ScreenedCase.of(seed, degrees)
+    run = case.service.selfcal(**case.request)
+    assert not any(each.statistics.get("transients") for each in run.history.outcomes)
+
+
+def test_a_spell_of_bad_dumps_counts_in_full():
+    losses = np.r_[0.02, 0.03, 0.02, 0.7, 0.5, 0.6, 0.03, 0.02, 0.04, 0.04]
+    assert typical_loss(losses[:, None, None] * np.ones((3, 2))) == pytest.approx(0.2)
+
+
+def test_an_image_without_gains_has_lost_what_they_would_have_saved_too():
+    solve = {"peaks_lost": 0.025, "phase_rms": 15}
+    assert scattering_warning([solve]) is None
+    assert "has no gains" in scattering_warning([solve], has_gains=False)
+    assert scattering_warning([solve | {"peaks_lost": 0.002}], has_gains=False) is None
 
 
 def test_a_large_loss_counts_although_it_scatters_widely():

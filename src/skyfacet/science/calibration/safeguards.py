@@ -46,9 +46,11 @@ Cleaning would have more to take out of it than to put into an empty one."""
 MAX_THERMAL_RATIO = 1.3
 """A run warns if its residual is more than this many times the thermal noise."""
 
-MAX_PEAKS_LOST = 0.05
+MAX_PEAKS_LOST = 0.03
 """A run warns if a solve finds that sources lose more of their peaks. A tenth that is lost in a few
-bad dumps shows as only half of that, and skies with no ionosphere have shown under 0.002."""
+bad dumps may show as only a third of that."""
+
+_LEAST_PEAKS_LOST = 0.02  # that shows an ionosphere: a faint sky without one has shown 0.012
 
 PEAKS_ARE_LOW = "The phases differ from source to source, as they do behind an ionosphere."
 
@@ -347,12 +349,21 @@ def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = Fals
     )
 
 
-def scattering_warning(solves: Sequence[Figures]) -> str | None:
-    """Return a warning if the last of these solves to measure it found the sources smeared."""
-    lost = next((each["peaks_lost"] for each in solves[::-1] if "peaks_lost" in each), 0)
-    if lost <= MAX_PEAKS_LOST:
+def scattering_warning(solves: Sequence[Figures], has_gains: bool = True) -> str | None:
+    """Return a warning if the last of these solves to measure it found the sources smeared.
+
+    Args:
+        solves: The statistics of a run's refinements, in order.
+        has_gains: Whether the image has gains. If not, it loses what those would have saved too.
+    """
+    solve = next((each for each in solves[::-1] if "peaks_lost" in each), {})
+    lost, kept = solve.get("peaks_lost", 0), 1 if has_gains else coherence(solve)
+    if lost <= _LEAST_PEAKS_LOST or 1 - (1 - lost) * kept <= MAX_PEAKS_LOST:
         return None
-    return (
+    warning = (
         f"{PEAKS_ARE_LOW} Those without gains of their own are smeared, and have lost about "
         f"{lost:.0%} of their peaks or more: name those that matter with --regions."
     )
+    if has_gains:
+        return warning
+    return f"{warning} The image has no gains, so errors that they all share lower them further."

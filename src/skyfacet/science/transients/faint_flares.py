@@ -21,6 +21,11 @@ from skyfacet.science.calibration.gains.directions import PointSource, Transient
 from skyfacet.science.calibration.refinement.newton import MIN_SCALE
 from skyfacet.science.calibration.samples import Samples, lengths_of, rough_images
 from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES, Pursuit
+from skyfacet.science.calibration.sources.scattering import (
+    FEWEST_SOURCES,
+    MOST_MEASURED,
+    losses_in_sample,
+)
 from skyfacet.science.transients import points as transients
 from skyfacet.science.transients import ridges
 
@@ -178,10 +183,10 @@ def _flare_in(sky: Pursuit, edges: Floats, number: int) -> Transient | None:
     part = transients.part_of(sky, "time", tuple(edges[number : number + 2]))
     if not (part and (point := _risen_point(copy(part), edges[number : number + 2]))):
         return None
-    if _has_only_moved(part, point):
+    if _has_only_moved(copy(part), point) or _is_scattered(part, point, edges):
         return None
     fluxes, sigmas = _rises(sky, point.l, point.m, edges)
-    if sigmas[number] <= CLEAR:
+    if sigmas[number] <= CLEAR or fluxes[number] < _scattered_light(sky, edges)[number]:
         return None
     return Transient(
         float(point.l), float(point.m), "time", *_lit_run(edges, fluxes, sigmas > LIT, number)
@@ -236,6 +241,32 @@ def _has_only_moved(part: Pursuit, point: PointSource) -> bool:
     falls = part.peaks(1, CLEAR / 2)  # which noise hardly ever makes so near
     near = (e for e in falls if math.dist((e.l, e.m), (point.l, point.m)) < reach)
     return any(each.height > _LEFT_BEHIND * flux > 0 for each in near)
+
+
+def _is_scattered(part: Pursuit, point: PointSource, edges: Floats) -> bool:
+    """Return whether several sources have each lost over half as much light as a point has gained.
+
+    A bad spell of the ionosphere throws their light far from them. One source may truly have
+    faded, and gains may have dimmed all of them alike, so neither of those counts.
+    """
+    flux = float(np.average(part.seen_at(point.l, point.m), weights=part.weights))
+    part.left = _beside_model(part.samples, flux * part.wave(point.l, point.m) - part.left, edges)
+    return sum(2 * each.height > flux > 0 for each in part.peaks(1, 2 * LIT)) > 1
+
+
+def _scattered_light(sky: Pursuit, edges: Floats) -> Floats:
+    """Return the Jy that phases clearly take from the model in each bin, beyond the usual.
+
+    A factor on the model would turn that into a rise of the source that is dimmed least.
+    """
+    model = copy(sky)
+    model.left = sky.samples["run"]["model"]
+    if len(peaks := model.peaks(1, CLEAR)[:MOST_MEASURED]) < FEWEST_SOURCES:
+        return np.zeros(len(edges) - 1)
+    losses = losses_in_sample(sky.samples, np.array([(each.l, each.m) for each in peaks]), edges)
+    typical = np.median(np.nan_to_num(losses), axis=1).max(axis=1)
+    excess = typical - np.median(typical)
+    return np.asarray(excess * (excess > CLEAR * _spread(excess)) * sum(e.height for e in peaks))
 
 
 def _lone_point(part: Pursuit) -> PointSource | None:

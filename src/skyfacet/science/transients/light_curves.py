@@ -16,6 +16,7 @@ from skyfacet.science.calibration.gains.gain_table import logarithms_of
 from skyfacet.science.calibration.residuals.loudness import mean_levels
 from skyfacet.science.calibration.solving import antenna_sums as columns
 from skyfacet.science.calibration.solving.antenna_sums import parts_of
+from skyfacet.science.calibration.sources.scattering import losses_of_directions
 from skyfacet.science.transients.faint_flares import CLEAR, FEWEST_BINS, LIT, LOUD
 
 _LEAST_VARIANCE = 1e-10  # of a brightness: an exact model leaves rounding
@@ -53,22 +54,41 @@ def without_flares(
     excess = _flaring_excess(curves / levels, common, weights, is_known)
     is_brief = excess.mean(axis=1) <= MOST_FILLED * excess.max(axis=1)
     excess *= np.c_[is_brief | is_known.any(axis=1)]
-    excess *= is_known | ~_are_drowned(sums[present], seen[1:] * excess / (1 + excess))
+    fluxes = _fluxes(sums[present])
+    janskys = fluxes * seen[1:] * excess / (1 + excess)
+    scattered = _scattered_light(sums[present], old[present], inside, fluxes)
+    excess *= is_known | ((janskys >= scattered) & ~_are_drowned(sums[present], janskys))
     more[:, present] = excess * levels[1:] / np.median(gains[0])
     taken[:, present] = seen[1:] * excess / (1 + excess)
     return _less(sums, taken) if excess.any() else sums, more
+
+
+def _fluxes(sums: Floats) -> Floats:
+    """Return the Jy of each direction's model, as [direction, 1]."""
+    powers = parts_of(sums)[:, :, 1:-1, columns.POWER.start].sum(axis=1).T
+    return np.median(powers / sums[..., columns.WEIGHT].sum(axis=1), axis=1, keepdims=True) ** 0.5
+
+
+def _scattered_light(
+    sums: Floats, old: NDArray[np.void], inside: list[bool], fluxes: Floats
+) -> Floats:
+    """Return the Jy that phases take from the directions in each interval, beyond the usual.
+
+    That light lands all over the image, so any source may rise by a part of it.
+    """
+    losses = np.nan_to_num(losses_of_directions(sums, old, inside)[..., -1])
+    janskys = losses @ fluxes[inside, 0]
+    return np.asarray(janskys - np.median(janskys)).clip(0)
 
 
 def _are_drowned(sums: Floats, rises: Floats) -> Mask:
     """Return which [direction, interval] rises would leave most of a loud interval's power.
 
     Gains that follow a transmitter turn a part of it into the model's brightest source.
-    The rises are shares of each source's model, in the data as the old gains correct them.
+    The rises are in Jy, in the data as the old gains correct them.
     """
     janskys = mean_levels(sums[..., columns.LEVELS].sum(axis=1))[:, 1]
-    powers = parts_of(sums)[:, :, 1:-1, columns.POWER.start].sum(axis=1).T
-    fluxes = np.median(powers / sums[..., columns.WEIGHT].sum(axis=1), axis=1, keepdims=True) ** 0.5
-    return np.asarray(janskys > np.maximum(LOUD * np.median(janskys), 2**0.5 * fluxes * rises))
+    return np.asarray(janskys > np.maximum(LOUD * np.median(janskys), 2**0.5 * rises))
 
 
 def _brightness(

@@ -11,7 +11,11 @@ from numpy.typing import NDArray
 from skyfacet.science.calibration.gains.chain import Floats, towards
 from skyfacet.science.calibration.samples import Samples, phasors
 from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES
-from skyfacet.science.calibration.sources.scattering import losses_in_sample, typical_loss
+from skyfacet.science.calibration.sources.scattering import (
+    MOST_MEASURED,
+    losses_in_sample,
+    typical_loss,
+)
 from skyfacet.science.transients.faint_flares import FEWEST_BINS
 from skyfacet.science.transients.light_curves import MOST_FILLED
 from skyfacet.science.transients.points import MAX_BINS, edges_of
@@ -20,13 +24,12 @@ _CLEAR = 10.0  # sigmas, of all a source's changes together
 _LEAST_VARIANCE = 2.0  # beyond that of the noise, over which it is given
 _RIDGE = 1e-3  # keeps the fit solvable where a bin cannot tell two places apart
 _AT_ONCE = 2**12  # samples
-_MOST_MEASURED = 16  # places, for their typical loss
 
 
 def sampled_loss(residuals: Samples, places: Floats) -> float | None:
     """Return the `typical_loss` of the brightest of some places, with arguments as below."""
     edges = _time_edges(residuals, len(places))
-    brightest = places[:_MOST_MEASURED]
+    brightest = places[:MOST_MEASURED]
     return typical_loss(losses_in_sample(residuals, brightest, edges)) if len(edges) else None
 
 

@@ -111,10 +111,15 @@ def _final_clean(imager: Imager, attempt: Attempt) -> Attempt:
     return imager.major_cycles(attempt, FINAL, imager.settings.data)
 
 
+def _is_calibrated(restored: Attempt) -> bool:
+    """Return whether it has other gains than those of 1, which only subtract sources."""
+    return restored.gains not in (None, restored.outside)
+
+
 def _with_scattering_told(imager: Imager, restored: Attempt) -> Attempt:
     """Warn of smeared sources. Gains that were given up show them too, unless they began from 1."""
     refined = (e for e in imager.history.outcomes if "gains" in e.operation.inputs)
-    warning = scattering_warning([each.statistics for each in refined])
+    warning = scattering_warning([each.statistics for each in refined], _is_calibrated(restored))
     return restored.warn(warning) if warning else restored
 
 

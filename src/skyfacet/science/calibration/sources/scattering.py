@@ -25,7 +25,9 @@ from skyfacet.science.calibration.solving.antenna_sums import parts_of
 
 _LARGEST_ERROR = 0.05  # of one source's loss, if that is to count
 _CLEAR = 3.0  # sigmas: a large loss also scatters widely
-_FEWEST_SOURCES = 3  # of which most must agree, since a turning beam may spoil any one
+_FEWEST_TIMES = 8  # that have a usual scatter, apart from a spell
+FEWEST_SOURCES = 3  # of which most must agree, since a turning beam may spoil any one
+MOST_MEASURED = 16  # sources of a sample, for their typical loss
 
 
 def losses_of_directions(sums: Floats, old: NDArray[np.void], inside: list[bool]) -> Floats:
@@ -90,15 +92,20 @@ def typical_loss(losses: Floats) -> float | None:
     for by_formula in losses.T:
         curves = (own[~np.isnan(own)] for own in by_formula)
         means = [each.mean() for each in curves if _is_measured(each)]
-        medians += [float(np.median(means))] if len(means) >= _FEWEST_SOURCES else []
+        medians += [float(np.median(means))] if len(means) >= FEWEST_SOURCES else []
     return max(medians, default=None)
 
 
 def _is_measured(losses: Floats) -> bool:
-    """Return whether the mean of a source's [time] losses has a small error, or is clear."""
+    """Return whether the mean of a source's [time] losses has a small error, or is clear.
+
+    A spell of bad dumps is no error of measurement, so the scatter is that of most of the times.
+    """
     if len(losses) < 2:
         return False
-    error = losses.std(ddof=1) / math.sqrt(len(losses))
+    usual = 1.4826 * np.median(np.abs(losses - np.median(losses)))
+    error = min(usual if len(losses) >= _FEWEST_TIMES else math.inf, losses.std(ddof=1))
+    error /= math.sqrt(len(losses))
     return bool(error < max(_LARGEST_ERROR, losses.mean() / _CLEAR))
 
 
