@@ -53,8 +53,20 @@ Both sets of seeds were drawn once, after the last change to the step.
 
 No crowded sky is worse than at 513317c5, and seven are better. But only 12 of the 20 have a whole error within 1.5 times the true gains', for 11 before. Most of the others have true errors of amplitude, and bright fluxes that are 0.3 to 1.4% off.
 
-**The two misses** have two dumps, over 430 antennas, and sources that fill 128 pixels. Their residuals reach the noise, but the model has taken a part of the gains' errors. Seed 5010 ends at 1.48, and seed 5007 at 3.25 with no warning.
+**The two misses** have two dumps, over 430 antennas, and sources that fill 128 pixels. Their residuals reach the noise, but the model has taken a part of the gains' errors.
 Where a core's wide beam makes the sources run together, cleaning stalls on a shut mask even with the true gains, as on seed 9.
+
+| image's error in its emptiest tenth, over the thermal noise | seed 5007 | seed 5010 |
+|---|---|---|
+| 513317c5 | 15.0, diverged | 6.4, with its gains given up |
+| with the fix above | 3.25 | 1.48 |
+| and with no directions | 4.77 | |
+| and with the last cycle made to run for 24 solves | 3.55 | 1.13 |
+| the true gains | 1.06 | 0.99 |
+
+So the true gains share neither miss. Seed 5010's last cycle ended at one rise of its residual, from 2.7 to 3.1 times the noise, while its amplitudes were still settling. It reports 1.21 times the noise, and so gives no warning.
+More solves do nothing for seed 5007. Its beam is 25 pixels wide, so the image has about 25 beams for 41 points, and its emptiest tenth reaches 190 sigma. Nine tenths of its errors of phase are steady, and the model and the gains share them at no cost to the residual. Its fluxes are 0.5% off.
+Such an image has no negative pixels, so its noise cannot be measured, and the thermal noise was reported in silence. A run with gains now warns that sources fill its image.
 
 ## Small runs that diverged
 

@@ -59,3 +59,10 @@ def test_a_part_that_was_weighted_down_does_not_drown_the_steps_of_the_others():
     asked = 0.01 / np.sqrt(fitted).reshape(1, 1, -1, 1) + 0j  # the noise of each
     too_much = overshoot(asked, np.zeros((1, 1, 1)), normal[None, None], fitted[None, None])
     assert (np.abs(too_much) < np.abs(asked)).all()
+
+
+def test_a_run_says_if_no_empty_sky_is_left_to_show_its_errors():
+    sky = Source(5, 3, 3), Source(-8, -9, 2), Source(12, -12, 1), Source(-12, 12, 1)
+    case = Case(0, sky, "cored", 200, 2, 4, size=48, degrees=15)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and any("no empty sky" in each for each in run.history.warnings)

@@ -27,7 +27,7 @@ from skyfacet.science.calibration.gains.chain import flux_of
 from skyfacet.science.calibration.gains.gain_table import Floats, GainTable
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.calibration.sources.outside import on_pixels
-from skyfacet.science.deconvolution import reported_noise
+from skyfacet.science.deconvolution import reported_noise, restored_noise
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import (
     LARGEST_CORE,
@@ -184,6 +184,8 @@ class Restore(ResidualOperation):
         noise = self._noise(gathered.job, gathered.reports)
         statistics = residual_statistics(gathered.job, gathered.reports, noise)
         statistics[LEAST_NOISE] = self.decide(gathered.job, materials, gathered.reports)[1]
+        if self.gains and restored_noise(box_statistics(gathered.reports)) == math.inf:
+            statistics["is_filled"] = 1.0
         if self.rival_model or self.rival_residual:
             sums = (sums for each in gathered.reports for sums in each.compared)
             statistics |= SourceSums.shares(sums)

@@ -37,6 +37,11 @@ _CUT_SHORT = (
     "The limit on reads ended cleaning before it had converged, so faint diffuse sources may lack "
     "a part of their flux. If those matter, raise --max-reads."
 )
+_FILLED = (
+    "Sources fill the image, so it has no empty sky in which to measure its noise. Errors that the "
+    "model and the gains have absorbed between them may be many times the noise that is given. "
+    "If the image is only a few beams wide, use a lower robustness, or a larger --size."
+)
 _DIMMED_FLARE = (
     "The sky may have a faint flare, and the limit on reads left too few to keep it out of the "
     "gains. If its flux matters, raise --max-reads."
@@ -133,4 +138,6 @@ def _with_thermal_warning(imager: Imager, restored: Attempt) -> Attempt:
     rounds = restored.rounds
     if out_of_reads and rounds and not rounds[-1].statistics["converged"]:
         warning = warning or _CUT_SHORT  # diffuse flux hardly shows in the residual's rms
+    if _is_calibrated(restored) and restored.last.statistics.get("is_filled"):
+        warning = warning or _FILLED
     return restored.warn(warning) if warning else restored
