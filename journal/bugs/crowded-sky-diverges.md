@@ -73,6 +73,9 @@ Such an image has no negative pixels, so its noise cannot be measured, and the t
 **With a faint variable source.** Two multiscale runs on 128 pixels had diverged in earlier trials, whose skies were not kept. Of eight new ones, with 40 points on 32 antennas, two diverge without the fix above, and none with it.
 Ten with 14 points diverged in neither case. So the cause was probably the same, but that is not proved.
 
+**A core with a step of 20% each way**, on a Y of 128 antennas, only seemed to diverge. The noise rose 3.3 times just as a solve first gave the core a light curve, and the run went back before any residual had that curve.
+Such a solve now gets one more round. The core keeps 0.99 of its step for 0.30, at 1.39 times the noise for 2.68. Four new skies of that kind never showed the rise, and are unchanged.
+
 **Two points on 20 cored antennas** had a cause of their own. If they are under 24 pixels apart they share their gains, and the rest of the sky is only what their points leave: 4e-5 of the power in one sky.
 That remnant's step is the sources' own error, a hundred times enlarged. The solver took the difference for gains of the sources' own, gave them no say, and let the common gains follow the remnant, to errors of 36%.
 A lone direction now sets the common gains if the rest has under 3e-4 of its precision. Of eight such skies, two had risen to 5 and 9 times the noise, and now end at 1.05 and 0.99. Twenty new pairs were then run once. None diverged, and 18 end within 1.3 times the noise; the others at 1.32 and 1.43. One of the first eight stays at 2.5.

@@ -145,6 +145,18 @@ def test_the_last_cycle_ends_above_the_noise_only_after_two_stalls(thermal, stal
     assert len(rounds) == 2 + stalls
 
 
+@pytest.mark.parametrize(
+    ("variables", "later", "diverges"), [(0, 1, True), (1, 1, False), (1, 4, True)]
+)
+def test_a_new_light_curve_gets_one_round_to_lower_the_noise(variables, later, diverges):
+    state = Stepped(workflow())
+    while state.name != "residual-3-1":
+        state = end(state, noise=1)
+    state = end(end(state, variable_sources=variables), noise=4)
+    state = finished(state, noise=later)
+    assert any("diverged" in each for each in state.history.warnings) == diverges
+
+
 def test_a_stall_in_its_first_round_does_not_end_the_last_cycle():
     state = Stepped(workflow())
     while state.name != "model-3-1":

@@ -64,7 +64,7 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     for place in range(stage.cycle.cleaning.nmiter):
         major_cycle = MajorCycle(stage, place)
         if attempt.in_cycle:
-            attempt = _checked(imager, _clean(imager, attempt, major_cycle))
+            attempt = _checked(imager, _clean(imager, attempt, major_cycle), major_cycle)
         if not attempt.in_cycle:
             break
         major_cycle = MajorCycle(stage, place, _is_last(imager, attempt, major_cycle))
@@ -128,7 +128,7 @@ def _clean(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt
     return imager.minor_cycle(attempt, major_cycle.label, cleaning, stage.series, lag)
 
 
-def _checked(imager: Imager, attempt: Attempt) -> Attempt:
+def _checked(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
     """Go back if the round that has just ended has found divergence, or no source."""
     round, found = attempt.last, attempt.last.statistics
     if found.get("nothing_to_gain") and not _needs_more_solves(imager, attempt):
@@ -139,14 +139,36 @@ def _checked(imager: Imager, attempt: Attempt) -> Attempt:
         return replace(
             attempt, stages=attempt.stages[-1:], sample=None, in_cycle=not attempt.stages
         )
-    best = attempt.quietest_round
-    rise = found["noise"] / (best.statistics["noise"] or 1)
-    if rise > NOISIER:
+    may_wait = _has_just_found_a_variable(attempt) and _has_room(imager, attempt, major_cycle)
+    if (rise := _rise_of_noise(attempt)) > NOISIER and not may_wait:
         cause = f"it diverged, and the noise rose {rise:.1f} times"
-        return attempt.rolled_back(best, cause, "longer intervals or a lower --mgain")
+        return attempt.rolled_back(
+            attempt.quietest_round, cause, "longer intervals or a lower --mgain"
+        )
     if _has_no_sky(attempt, round):
         return attempt.rolled_back(round, "no source is bright enough", "a lower auto_mask")
     return attempt
+
+
+def _rise_of_noise(attempt: Attempt) -> float:
+    """Return the noise of the last step, which is a round, over that of the quietest."""
+    return attempt.last.statistics["noise"] / (attempt.quietest_round.statistics["noise"] or 1)
+
+
+def _has_room(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
+    """Return whether the limits allow another major cycle after this one."""
+    stage = major_cycle.stage
+    has_rounds = major_cycle.place < stage.cycle.cleaning.nmiter - 1
+    return has_rounds and _has_passes(imager, attempt, stage, 2)
+
+
+def _has_just_found_a_variable(attempt: Attempt) -> bool:
+    """Return whether the last solve was the first to explain the residual by a light curve.
+
+    No residual has had that curve yet, so the next round is the one to judge.
+    """
+    varies = [each.statistics.get("variable_sources", 0) > 0 for each in attempt.solves]
+    return any(varies[-1:]) and not any(varies[:-1])
 
 
 def _has_no_sky(attempt: Attempt, round: StepOutcome) -> bool:
@@ -214,6 +236,8 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     is_own = round is attempt.last and round.data.thin == data.thin
     if not is_own or round is imager.round_after_cleaning_alone:
         return False  # the cycle has yet to see a residual of its own
+    if _has_just_found_a_variable(attempt) and _rise_of_noise(attempt) > NOISIER:
+        return False  # the next round must show whether it has diverged
     rounds = attempt.rounds_like(round)
     if not stage.solver.refinement:
         return bool(round.statistics["converged"]) or _has_stalled(rounds)
