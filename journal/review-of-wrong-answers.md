@@ -8,11 +8,11 @@ Each figure is one run. "Noise" is the rms of the empty sky over the thermal noi
 | [Divergence on crowded skies](bugs/crowded-sky-diverges.md) | Closed for steady skies |
 | [The floor on cleaning](bugs/small-image-is-cleaned-below-its-noise.md) | Closed, with one false warning |
 | [A crowded clean ends](bugs/crowded-clean-never-ends.md) | Closed |
-| [A variable core](bugs/gains-flatten-a-variable-source.md) | Not closed: one of 14 on large arrays keeps 0.30 |
+| [A variable core](bugs/gains-flatten-a-variable-source.md) | Closed, after a further fix |
 | [Spectral indices](bugs/spectral-indices-too-flat.md) | Closed, but close pairs are worse |
 | [A line at the band's end](bugs/fit-order-dims-a-line-at-the-bands-end.md) | Not closed: smoothed noise makes more false lines |
 | [Absorption on 520 antennas](bugs/bandpass-fills-an-absorption-line.md) | Closed |
-| [The warning of smeared sources](bugs/refraction-passes-for-a-flare.md) | Not closed: it is false on real data, and missed one loss |
+| [The warning of smeared sources](bugs/refraction-passes-for-a-flare.md) | Not closed: it is false on real data |
 
 ## Crowded skies
 
@@ -26,7 +26,7 @@ Six more gave their three to eight brightest sources true gains of their own, of
 | 513317c5 | 3.74 | 3.25 | 7.79 | 1.61 | 1.46 | 0.92 |
 | now | 1.74 | 1.06 | 2.11 | 1.67 | 1.52 | 0.90 |
 
-The first gave no warning, and reported 1.12.
+The first gave no warning, and reported 1.12. The later warning that sources fill the image also comes on a sound one, at 0.96 times the noise.
 
 ## The floor
 
@@ -42,8 +42,9 @@ With 2,500 sources on 1,024 pixels, `--auto-mask 5 --auto-threshold 1` took 5 cy
 Cores in halos had steps, eclipses, flicker and ramps, beside 0 to 25 points. On 128 to 200 antennas, 11 of 14 kept 0.97 or more. Two kept 0.92 and 0.93, where the true gains keep 0.89 and 0.91. On 27 to 40 antennas all four kept 0.97 or more.
 The eleven that were also run at 513317c5 kept as much as there within 0.02, or more. The best gains were from 0.07 to 0.93, and from 0.38 to 0.97.
 
-**The miss** is a step of 20% each way, on a Y of 128 antennas with natural weights. It keeps 0.30 in both versions, at 2.7 times the noise, and the true gains keep 0.89.
+**The miss** is a step of 20% each way, on a Y of 128 antennas with natural weights. It kept 0.30 in both versions, at 2.7 times the noise, and the true gains keep 0.89.
 The rms rose once in cycle 3, from 6 to 10 mJy. The run warned that it had diverged, and went back to earlier gains. If the core is steady, that sky ends at 1.01.
+22238123 mended that. The sky now keeps 0.99 at 1.39 times the noise, and two new ones like it keep 0.97 and 0.99.
 
 ## Spectra
 
@@ -71,9 +72,9 @@ Another seed gave 1 and 93 for the third column's first row.
 
 Forty simulated runs with no ionosphere gave no such warning. They included pointing errors, interference, rings, and 8 to 200 antennas. No loss was measured on M87 or UV Ceti.
 
-**It is false on ALMA's HD 142527,** a ring a few arcseconds wide. All four cases of `benchmarks.real_selfcal` that were tried blame an ionosphere, for 11 to 21% of the peaks.
+**It is false on ALMA's HD 142527,** a ring a few arcseconds wide. All four cases of `benchmarks.real_selfcal` that were tried blame an ionosphere, for 11 to 21% of the peaks. The case with natural weights still does at 22238123, where the threshold is 3%.
 
-Behind eight screens of 25 degrees, no source was called a flare. Five skies lost a tenth of their peaks, and four said so. The other, `ScreenedCase.of(69010, 25)`, gave up its gains and lost 17%, but measured 2.7%.
+Behind eight screens of 25 degrees, no source was called a flare. Five skies lost a tenth of their peaks, and four said so. The other, `ScreenedCase.of(69010, 25)`, gave up its gains and lost 17%, but measured 2.7%. It has warned since 57687b32.
 On cored arrays the figure is too high: 32% for a true 9.5%, and 7% for 1.7%.
 
 ## Changed tests
