@@ -155,3 +155,7 @@ def test_a_run_says_if_its_limit_left_no_reads_to_seek_a_flare(monkeypatch):
     sky = WideBandSky(906002, flare=True, channels=128, antennas=24, dumps=16)
     run = sky.service.selfcal(image=sky.image, strategy=Strategy(max_reads=3))
     assert run.reads <= 3 and any("may have a faint flare" in e for e in run.history.warnings)
+
+
+def test_the_final_model_keeps_no_part_of_a_faint_flare():
+    assert error_of_flux(LineSky(2005, flare=True, channels=4)) < 0.02  # 0.032 in the cycles' model

@@ -125,7 +125,8 @@ def without_doubtful_model(imager: Imager, attempt: Attempt) -> Attempt:
     if alone or not (solve and safeguards.errors_are_clear(solve)):
         is_complete = _reached_the_noise(imager, attempt) or _alone_had_stalled(imager, attempt)
         is_doubtful |= settings.cleaning.multiscale or not is_complete
-    if not (is_doubtful or solve.get("variable_sources")):
+    # The model has also cleaned a part of any change that the first solves did not know of.
+    if not (is_doubtful or solve.get("variable_sources") or solve.get("flare_peaks")):
         return attempt
     return imager.make_residual(replace(attempt, model=None), CORRECTED_DIRTY, settings.data, FINAL)
 
