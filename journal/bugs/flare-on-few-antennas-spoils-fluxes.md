@@ -36,3 +36,10 @@ A place must now keep half the highest peak's flux. Asking only for a positive f
 **A wrong move could not be taken back.** In draw 5 the first solve moved the sky, which ended 0.25 beams off, where cleaning alone has 0.10. Every later solve saw that shift, at 8 to 12 sigmas, but left it as too large to be anything but another source.
 Once the run has itself moved the sky, a significant shift is now taken out up to `FARTHEST`. The draw ends 0.19 beams off, just within the trial's allowance, and its error goes from 14.7 to 12.2 sigmas. The shift that its phases still show is 1 sigma.
 The first move's own cause was not traced. The new rule never acted in 51 other skies with up to nine antennas and errors of 30 degrees.
+
+**It was the flare that was out of place.** Measured one by one, the steady sources of draw 5 are within 0.03 beams, and the flare, which rules that figure, was 0.27 off. One channel of its dump has interference of 32 Jy. That is slight beside the flare's 210, but the beats that place it have under 1.
+Closure now leaves out the samples that no gains bring within eight times the median misfit. The draw ends 0.04 beams off for 0.20, its error is 7.5 sigmas for 12.1, and its fluxes are 2.8% off for 14.5%.
+
+**Open.** In draws 1, 2, 8 and 10 the interference is on one of the 15 baselines. The first three still end at 38 to 162 sigmas, for 38 to 105 at 513317c5 and 156 to 182 for cleaning alone. Draw 1 gives up its gains.
+In the two that were traced the flare is put on a sidelobe. One trial weighted the samples anew at every place that is tried, and also placed the flare again in each later survey. It brought those two to 16 and 9 sigmas, and draw 4 from 6.8 to 3.8.
+But it left draw 5 at 0.24 beams, and fits the gains three times at each place. The two ways were not tried together.

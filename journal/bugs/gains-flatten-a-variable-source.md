@@ -136,9 +136,28 @@ One bound was added after these runs, for an antenna that is flagged during most
 
 **Tests.** `tests/science/test_shared_amplitudes.py` has the rule. `test_the_common_gains_leave_a_core_its_changes` has two whole runs, which kept 0.15 and 0.88 without the fix.
 
-Two older tests that passed before this fix fail after it, and neither was changed.
-In `test_a_flare_among_interference_on_six_antennas_does_no_harm[5]`, the sky is 0.20 beams out of place both before and after, which is just at the limit. Seven other draws come to no harm. It passes if the shared amplitudes stay in the vote, which was not tried on the cores.
-In `test_a_branch_takes_over_its_parents_line_or_flare[varying0]`, the flare has its 0.400 Jy, but the model has a component of half a sigma in its pixel, where the test allows none. That was not traced.
+**What the rule left to mend.** Two older tests failed after it, and two medians were worse than 513317c5's. Neither test was changed.
+
+*A part that held only a flare passed for the steadiest.* `test_a_branch_takes_over_its_parents_line_or_flare[varying0]` found half a sigma of model in a flare's pixel, which looked like chance. It was not.
+Once the three steady sources were directions, the rest of the sky was the flare and a remnant. Each part's steadiness was judged with its own weights, so this one's in a single dump, where it cannot but be steady.
+Its noise in the other 23 then became a drift of 9% in the common gains, which the next solve took back. The parts are now judged over the same intervals (`test_a_part_that_holds_only_a_flare_does_not_rule_the_other_intervals`).
+Cores 101 to 120 on 32 antennas then kept 0.93 to 1.00, and 121 to 124 on 128 kept 0.97 to 1.01. The halo of `test_the_core_of_a_halo_keeps_a_ramp_on_an_array_with_a_core` keeps 0.944, so its bound is 7% again, after a spell at 12%.
+
+*The flare on six antennas* only tipped over a limit at which it had always stood. [Interference had misplaced it](flare-on-few-antennas-spoils-fluxes.md).
+Leaving the shared amplitudes in the vote had also passed that test, by chance. On ten cores it kept 0.00 to 0.01 more, but seven were noisier, by up to 7%, so they stay out.
+
+*The model kept 1% of a faint flare.* The deep rounds clean part of a flare before it is found, as they do of a variable source. At 513317c5 the cleaning that followed the noise down probably took that out again.
+The final clean now begins again from the dirty image after such a flare too (`test_the_final_model_keeps_no_part_of_a_faint_flare`). These are medians of the flares 2000 to 2011, on which the change was chosen.
+
+| | flux kept | change kept | reads |
+|---|---|---|---|
+| 513317c5 | 0.996 | 0.997 | 14 |
+| with solves that go on while a flare grows by 0.5% | 0.984 | 0.991 | 14 |
+| or by 0.2%, which was not kept | 0.986 | 0.992 | 14 |
+| with no limit on the steps of overlapping directions, only as a trial | 0.990 | 0.994 | 14 |
+| **with a final clean that begins again** | 0.998 | 0.996 | 19 |
+
+*The noise beside a true drift was the scatter between seeds.* The eight jets and halos above still give 1.08 for 1.04, but the next eight give 1.06 for 1.10, and all sixteen 1.073 for 1.077.
 
 **Tried in vain, for the core.** These were trials of a few lines each.
 
@@ -156,7 +175,8 @@ In `test_a_branch_takes_over_its_parents_line_or_flare[varying0]`, the flare has
 ## Limits
 
 - A change of a few percent of all the sky's flux is no more than few antennas' errors share by chance. Of the 16 jets and halos that were used for tuning, two with a ramp of 10% then kept 0.30 and 0.73 on 32 antennas, and 0.99 and 0.92 on 128. A third, whose patch probably held a knot of its jet, kept 0.72 on 32.
-- A true drift that happens to follow a source's curve cannot be told from it. With a drift as large as the change, and twelve intervals, four cores on 32 antennas kept 1.06, 1.10, 1.20 and 0.00. With `agreed_change`, two such skies kept 0.00 and 0.42.
+  513317c5 keeps 0.02 and 0.30 of those two ramps. After the later changes to the solver they keep 0.99 and 0.89, the first at 1.56 times the noise for 1.07. Why was not traced, so others may still lose most.
+- A true drift that happens to follow a source's curve cannot be told from it. With a drift as large as the change, and twelve intervals, four cores on 32 antennas keep 0.54, 1.06, 1.22 and 1.11, where 513317c5 keeps -0.21, 0.88, 1.24 and 0.99. The first has also kept 0.00 under this rule.
 - The final clean does not begin again after `--model` or `--from`, or where the gains are judged on a sample and need no comparison. The model then keeps its part, which was up to 7%.
 - A faint source gets no curve if it is the fifth to vary, is not among the next 64 peaks, or has under 10 sigmas in the sample, which in large data has a small share of the rows. Nor does it with under 20 antennas, or antennas in a line.
 - An extended source has no curve.
