@@ -144,7 +144,7 @@ Its noise in the other 23 then became a drift of 9% in the common gains, which t
 Cores 101 to 120 on 32 antennas then kept 0.93 to 1.00, and 121 to 124 on 128 kept 0.97 to 1.01. The halo of `test_the_core_of_a_halo_keeps_a_ramp_on_an_array_with_a_core` keeps 0.944, so its bound is 7% again, after a spell at 12%.
 
 *The flare on six antennas* only tipped over a limit at which it had always stood. [Interference had misplaced it](flare-on-few-antennas-spoils-fluxes.md).
-Leaving the shared amplitudes in the vote had also passed that test, by chance. On ten cores it kept 0.00 to 0.01 more, but seven were noisier, by up to 7%, so they stay out.
+Leaving the shared amplitudes in the vote had also passed that test, by chance. On ten cores it kept about 0.005 more, but seven were noisier, by up to 7%, than on nearby commits. So they stay out.
 
 *The model kept 1% of a faint flare.* The deep rounds clean part of a flare before it is found, as they do of a variable source. At 513317c5 the cleaning that followed the noise down probably took that out again.
 The final clean now begins again from the dirty image after such a flare too (`test_the_final_model_keeps_no_part_of_a_faint_flare`). These are medians of the flares 2000 to 2011, on which the change was chosen.
