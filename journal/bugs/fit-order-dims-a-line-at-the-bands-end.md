@@ -103,3 +103,9 @@ The later fix stands. These are the pixels of pure noise that pass 6 sigmas in a
 61a1122a kept them, and so made lines from noise in up to 8% of all pixels. Name such a line with `--line-channels`.
 
 **Tests.** In `tests/cubes/test_fitting.py`: `test_a_line_that_touches_the_bands_end_keeps_its_flux`, and for the first two fixes `test_a_fit_of_high_order_does_not_climb_a_line_that_touches_the_bands_end` and `test_a_line_that_peaks_in_the_last_plane_is_seldom_lost`.
+
+## Smoothed noise
+
+An independent review found that this fix made false lines from Hanning-smoothed noise, since it took the bins to be independent. With 32 planes and order 3, 47 pixels of 22,500 stood over 6 sigmas, where 513317c5 had 1.
+The fit now measures the correlation r between neighbouring bins about each pixel, and a profile must stand (1 + r) / (1 - r) times higher. That gave 1 again. Independent bins have r under 0, and are treated as before.
+What a true line at the band's end keeps in smoothed data was not measured.

@@ -65,6 +65,16 @@ def test_a_fit_makes_no_false_lines_from_noise_or_beside_a_true_one(count, order
     assert abs(noise - continuum)[profile < 1].max() < 7
 
 
+def test_smoothed_noise_does_not_pass_for_a_line_at_the_bands_end():
+    white = np.random.default_rng(5).normal(size=(34, 120, 120))
+    noise = (white[:-2] + 2 * white[1:-1] + white[2:]) / 6**0.5  # by a Hanning window
+    basis = polynomials(np.arange(32.0), 3)
+
+    left = noise - np.tensordot(basis, fit_continuum(noise, basis, np.ones(32)), 1)
+
+    assert (abs(left).max(axis=0) > 6).sum() <= 3  # and about 30 if the bins are taken as unlike
+
+
 def fitted_gaussians(count, order, place, height=100, side=12):
     """Return lines of `height` sigmas so far along the band, and what a fit leaves with noise."""
     places = np.arange(float(count))

@@ -40,6 +40,7 @@ _MOST_LEVERAGE = 1.0  # the fit's variance at a bin that it lacks, over that of 
 _OVERSHOOT = 4  # how many more times such a miss counts: see `_cost_of_lines`
 _MOST_OVERSHOOT = 20.0  # times what is left of the line that is to explain it
 _LIKELY_LINE = 2.0  # sigmas of a loose fit's miss at the band's end
+_MOST_LIKENESS = 0.9
 _TINY = np.finfo(float).tiny
 _ODDS = 1e4  # by which such a fit must be likelier than the first
 
@@ -62,14 +63,19 @@ def fit_continuum(bins: NDArray[np.floating], basis: Floats, counts: Floats) -> 
     basis, out = roots[:, None] * basis, np.empty((len(pixels), basis.shape[1]))
     batches = [slice(e, e + _PIXELS_AT_ONCE) for e in range(0, len(pixels), _PIXELS_AT_ONCE)]
     lines, clear = np.zeros((2, *pixels.shape), bool)
-    sigmas = typical = np.zeros(len(pixels))
+    sigmas = typical = broad = np.zeros(len(pixels))
+    likeness = np.zeros(len(pixels))
     if len(basis) >= 2 * basis.shape[1] + 2:  # enough to tell a line from the rest
         for own in batches:
             lines[own], clear[own], sigmas[own] = _lines_and_noise(roots * pixels[own], basis)
+            likeness[own] = _likeness_of_bins(roots * pixels[own], basis, lines[own])
     if bins.ndim == 3:
         image = clear.reshape(*bins.shape[1:], -1)
         scipy.ndimage.maximum_filter(image, 2 * REACH + 1, output=image, axes=(0, 1))
         typical = _typical_nearby(sigmas.reshape(bins.shape[1:])).ravel()
+        alike = scipy.ndimage.uniform_filter(likeness.reshape(bins.shape[1:]), 2 * REACH + 1)
+        alike = alike.ravel().clip(0, _MOST_LIKENESS)
+        broad = typical * (1 + alike) / (1 - alike)
     for own in batches:
         wider = lines[own] | clear[own]
         left_out = np.where(wider.mean(axis=1, keepdims=True) < 0.5, wider, lines[own])
@@ -78,10 +84,21 @@ def fit_continuum(bins: NDArray[np.floating], basis: Floats, counts: Floats) -> 
         for way in slice(None), slice(None, None, -1):  # from either end
             near = np.flatnonzero(left_out[:, way][:, :2].any(axis=1) & (noise > 0))
             misses = spectra[near] - _fit(spectra[near], basis, weights[near])[0] @ basis.T
-            given = misses[:, way], basis[way], weights[near, way], noise[near]
+            given = misses[:, way], basis[way], weights[near, way], broad[near]
             spectra[near, way] -= lines_at_start(*given)
         out[own] = _fit(spectra, basis, weights)[0]
     return out.T.reshape(-1, *bins.shape[1:])
+
+
+def _likeness_of_bins(spectra: Floats, basis: Floats, lines: NDArray[np.bool_]) -> Floats:
+    """Return each pixel's correlation between the noise of neighbouring bins, outside its lines.
+
+    Smoothed noise, as after a Hanning window, looks like a broad line, and its fit hides a part of
+    it. So a profile must stand further above it. Independent bins give under 0, by that fit.
+    """
+    found = _fit(spectra, basis, np.where(lines, _LEFT_OUT, 1.0))[0]
+    misses = (spectra - found @ basis.T) * ~lines
+    return (misses[:, 1:] * misses[:, :-1]).sum(axis=1) / ((misses**2).sum(axis=1) + _TINY)
 
 
 def _typical_nearby(sigmas: Floats) -> Floats:
