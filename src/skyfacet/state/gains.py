@@ -106,7 +106,7 @@ def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.
         )
     calibration = stored.solving.calibration
     if not stored.amplitudes_applied:
-        solutions["gain"] /= np.abs(solutions["gain"])
+        solutions["gain"] /= np.abs(solutions["gain"].astype(complex))  # alike with and without FMA
     elif calibration.normalise and calibration.mode == "amplitude":
         solutions["gain"][solutions["flag"] == Flag.GOOD] /= stored.summary.mean_amplitude
     return solutions.reshape(-1, len(stored.solving.intervals.antennas))

@@ -20,7 +20,8 @@ def referred(tile: NDArray, reference: int) -> NDArray:
     out, good = tile.copy(), tile["flag"] == Flag.GOOD
     standing = (reference + np.roll(good, -reference, axis=1).argmax(axis=1)) % tile.shape[1]
     own = tile[np.arange(len(tile)), standing].repeat(good.sum(axis=1))
-    out["gain"][good] *= np.exp(-1j * np.angle(own["gain"]))
+    out["gain"][good] *= np.exp(-1j * np.angle(own["gain"].astype(complex)))
+    out["gain"].imag[good & (np.arange(tile.shape[1]) == standing[:, None])] = 0  # but for rounding
     for name in {"slopes", "directions"}.intersection(tile.dtype.names):
         out[name][good] -= 1j * own[name].imag
     return out
