@@ -171,6 +171,7 @@ WAYS = {
         | {
             "--column": Row("--column OTHER_DATA", NO_SET, changes="conduct"),
             "--field": Row("--field 1", NO_SET, changes="conduct"),
+            "--stokes": Row("--stokes I", "--model ../polarised.txt", "refusal"),
         },
     ),
     "solve": Way(SOLVE, "--directions --regions --search", MODEL_AWAY),

@@ -217,6 +217,8 @@ def _write_inputs(folder: Path) -> dict[str, str]:
             fields.putcol(column, np.reshape(near, (1, 1, 2)))
     _write_twice(folder / "twice.ms")
     (folder / "places.txt").write_text("{}rad {}rad\n".format(*far))
+    source = "c, POINT, {}rad, {}rad, 1, 0.1, 0, 0".format(*bright)
+    (folder / "polarised.txt").write_text(f"Format = Name, Type, Ra, Dec, I, Q, U, V\n{source}\n")
     (folder / "low.toml").write_text('priority = "low"')
     (folder / "leave.toml").write_text("detach = true")
     places = {"near": near, "far": far, "bright": bright}

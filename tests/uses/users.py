@@ -46,7 +46,9 @@ def named(case, form):
 
 def predict(case, model, wanted):
     found = np.zeros_like(case.data)
-    for chunk in case.client.visibilities(case.result(case.client.predict("obs", model))):
+    stokes = None if case.kind.stokes == "I" else "I"  # which a polarised list needs
+    run = case.result(case.client.predict("obs", model, stokes=stokes))
+    for chunk in case.client.visibilities(run):
         found[chunk.sampling.rows] = chunk.visibilities
     return found, wanted()
 
