@@ -157,6 +157,8 @@ The final clean now begins again from the dirty image after such a flare too (`t
 | with no limit on the steps of overlapping directions, only as a trial | 0.990 | 0.994 | 14 |
 | **with a final clean that begins again** | 0.998 | 0.996 | 19 |
 
+Flares 2100 to 2111 were then run once. They keep a median 0.997 of their flux, and at least 0.86, in 18 reads. 513317c5 keeps 0.994, and at least 0.78, in 13.5.
+
 *The noise beside a true drift was the scatter between seeds.* The eight jets and halos above still give 1.08 for 1.04, but the next eight give 1.06 for 1.10, and all sixteen 1.073 for 1.077.
 
 **Tried in vain, for the core.** These were trials of a few lines each.
