@@ -100,6 +100,9 @@ On seed 9, which cannot be cleaned, the judge keeps harmful gains by chance: in 
 The residual had stalled by then, and the last cycle ended with gains that no residual had used. It now goes on while a solve doubles the mean square of the directions' phases, if the residual is over 1.3 times the thermal noise.
 Of ten such runs, two had errors of 18, and now have 2.8. The others are at 2.5 to 5.7. At 513317c5 nine were at 2.4 to 5.2, and one gave up at 26.
 
+**Seed 1 later ended on a swing of cleaning**, at 1.80 times the noise. Its rms had risen while its robust noise stood still, and that counted as the floor. More solves alone made it 2.01, since a round at the floor cleans nothing.
+A residual whose rms has just risen, to 1.3 times both noises, is now no floor, and the cycle goes on while the gains are still. It ends at 1.16, and two other draws of its noise at 1.06 and 1.24.
+
 Still open: a shortened step is judged against the noise of a whole one, so overlapping directions need somewhat larger errors before they get gains at all.
 
 **Cost.** The sums of a refinement have (1 + directions)² more columns: 263 for 182 with eight directions, and a plan reserves 791 for 350. With 32 it reserves 2,711 for 686. The time was not measured on a true unit.

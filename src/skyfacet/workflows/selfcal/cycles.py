@@ -26,6 +26,7 @@ STALLED = 1.1
 
 _GIVING_BACK = 4  # solves: three `DAMPED_STEP`s leave under 3%, and the last may not be applied
 _GROWING = 1.005  # of a flare, in one solve: few antennas give it back that slowly
+_STILL = 0.1  # the significance of a solve's change: a tenth of what noise alone would ask
 _EMERGING = 2.0  # of the mean square of the directions' own phases, in one solve
 _SHALLOW_END = 10.0  # sigmas: a cycle before the last ends once it has cleaned this deep
 
@@ -264,21 +265,30 @@ def _has_moved_sky(solves: list[StepOutcome]) -> bool:
 
 def _needs_more_solves(imager: Imager, attempt: Attempt) -> bool:
     """Return whether the last cycle must go on, though cleaning has nothing more to gain."""
-    return _changes_are_unsettled(attempt) or _own_phases_are_emerging(imager, attempt)
+    if _changes_are_unsettled(attempt):
+        return True
+    if attempt.stages or len(attempt.solves) < 2 or len(attempt.rounds) < 2:
+        return False
+    thermal = imager.thermal_noise(attempt) or math.inf
+    is_noisy = attempt.rounds[-1].statistics["rms"] > safeguards.MAX_THERMAL_RATIO * thermal
+    return is_noisy and (_own_phases_are_emerging(attempt) or _cleaning_has_overshot(attempt))
 
 
-def _own_phases_are_emerging(imager: Imager, attempt: Attempt) -> bool:
+def _cleaning_has_overshot(attempt: Attempt) -> bool:
+    """Return whether the rms has swung up while the gains were still, as a crowded sky's does."""
+    before, last = (each.statistics for each in attempt.rounds[-2:])
+    is_still = attempt.solves[-1].statistics.get("change_significance", math.inf) < _STILL
+    return is_still and last["rms"] > STALLED * max(before["rms"], last["noise"])
+
+
+def _own_phases_are_emerging(attempt: Attempt) -> bool:
     """Return whether the last solve has found phases of directions that may lower the residual.
 
     Large ones raise the noise by which they are judged, so the residual can stall before a solve
     believes them. No residual has had that solve's gains yet.
     """
     squares = [each.statistics.get("own_phase_squares", 0) for each in attempt.solves[-2:]]
-    if attempt.stages or len(squares) < 2 or not attempt.rounds:
-        return False
-    thermal = imager.thermal_noise(attempt) or math.inf
-    is_noisy = attempt.rounds[-1].statistics["rms"] > safeguards.MAX_THERMAL_RATIO * thermal
-    return is_noisy and squares[1] > _EMERGING * squares[0]
+    return squares[1] > _EMERGING * squares[0]
 
 
 def _changes_are_unsettled(attempt: Attempt) -> bool:

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from skyfacet.operations import Density, InvertAndSurvey, MinorCycle
 from skyfacet.operations.base import Dataset, Input, Operation
-from skyfacet.science.calibration.safeguards import AT_THE_NOISE, STILL_CHANGING
+from skyfacet.science.calibration.safeguards import AT_THE_NOISE, MAX_THERMAL_RATIO, STILL_CHANGING
 from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, LARGE_ARRAY, UNCALIBRATED
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
@@ -119,6 +119,12 @@ class Imager(Cleaner[Attempt]):
         before, last = (each.statistics["rms"] for each in rounds[-2:])
         return AT_THE_NOISE * (self.thermal_noise(attempt) or math.inf) < last < DEEP_GAIN * before
 
+    def _has_swung_up(self, attempt: Attempt) -> bool:
+        """Return whether the last round found the rms risen, and well above either noise."""
+        before, last = (each.statistics for each in (attempt.rounds[-2:][0], attempt.rounds[-1]))
+        noise = max(last["noise"], self.thermal_noise(attempt) or math.inf)
+        return last["rms"] > max(before["rms"], MAX_THERMAL_RATIO * noise)
+
     def _is_large_array(self, attempt: Attempt) -> bool:
         antennas = max((each.statistics.get("antennas", 0) for each in attempt.solves), default=0)
         return bool(self.settings.thinned) and antennas > LARGE_ARRAY
@@ -161,6 +167,8 @@ class Imager(Cleaner[Attempt]):
         deep = bool(found["converged"] or found.get("nothing_to_gain") or nearly)
         was_last = len(candidate.rounds_like(before)) >= earlier.nmiter and found["iterations"]
         if solves and self.was_gaining(candidate, candidate.rounds_like(before)):
+            deep = False
+        if solves and self._has_swung_up(candidate):
             deep = False
         if was_last or found.get("out_of_iterations"):
             deep = False  # a limit ended that cycle, and not the noise
