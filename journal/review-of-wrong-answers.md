@@ -10,7 +10,7 @@ Each figure is one run. "Noise" is the rms of the empty sky over the thermal noi
 | [A crowded clean ends](bugs/crowded-clean-never-ends.md) | Closed |
 | [A variable core](bugs/gains-flatten-a-variable-source.md) | Closed, after a further fix |
 | [Spectral indices](bugs/spectral-indices-too-flat.md) | Closed, but close pairs are worse |
-| [A line at the band's end](bugs/fit-order-dims-a-line-at-the-bands-end.md) | Not closed: smoothed noise makes more false lines |
+| [A line at the band's end](bugs/fit-order-dims-a-line-at-the-bands-end.md) | Closed, after a further fix |
 | [Absorption on 520 antennas](bugs/bandpass-fills-an-absorption-line.md) | Closed |
 | [The warning of smeared sources](bugs/refraction-passes-for-a-flare.md) | Not closed: it is false on real data |
 
@@ -57,14 +57,14 @@ The rms rose once in cycle 3, from 6 to 10 mJy. The run warned that it had diver
 
 **Lines at the band's end.** Gaussians of 10 sigmas or more keep 1.00 to 1.06 of their flux, where they kept 0.84 to 0.97. No lopsided or double-horned line keeps less than before, though one pixel's error is up to 5% of the flux larger. Two horns of which one is in the last plane still keep as little as 0.21.
 
-White noise makes no more false lines, but `end_lines.py` takes the planes' noise to be independent, and often it is not. These are the pixels of pure noise, among 40,000, that pass 6 sigmas after `fit_continuum`.
+White noise made no more false lines, but `end_lines.py` took the planes' noise to be independent, and often it is not. These are the pixels of pure noise, among 40,000, that pass 6 sigmas after `fit_continuum`.
 
 | planes, order | 24, 1 | 24, 2 | 32, 3 | 48, 3 |
 |---|---|---|---|---|
-| Hanning smoothing, 513317c5 and now | 1, 7 | 7, 27 | 1, 106 | 27, 92 |
+| Hanning smoothing, 513317c5 and 88d38364 | 1, 7 | 7, 27 | 1, 106 | 27, 92 |
 | the mean of two channels | 0, 0 | 2, 4 | 0, 17 | 10, 19 |
 
-Another seed gave 1 and 93 for the third column's first row.
+Another seed gave 1 and 93 for the third column's first row. Since d5e0fdf7 every count is that of 513317c5, on those seeds and a new one. Three Gaussian lines in smoothed noise then keep 0.95 to 0.98, where they kept 0.88 to 0.95.
 
 **Absorption.** Four new skies on 520 antennas keep what the true gains keep, or up to 0.035 more. With no ripple, sky 401 keeps 0.956 on 128 antennas, and the true gains 0.959.
 
