@@ -183,3 +183,38 @@ Given the parent's, it finds no breach in the same record, and every table that 
 | 83b33f5c | Stricter. One expected failure now passes, and a new one is disclosed. |
 | 3b14ee41 | `tests/workflows/test_comparison.py` is again exactly as before 09ca3e0c. The test of the least limit on reads is **looser, and disclosed**: it is an expected failure again, at 3.75 reads for 3. That also hides its checks of the gains and the image, which held when made by hand. |
 | 6a551bbd, 84fe958f | Stricter. |
+
+## An independent check of format 6
+
+A review by a model that wrote none of the product ran four soaks. Their seeds were drawn at once, and each ran once. The nodes' libraries acted as on three generations of processor.
+No acknowledged data were lost, no fault failed a run, and no answer was beyond its limit. Two soaks **failed** one check, for one cause: [a table of gains differed by a rounding between nodes](bugs/gains-differ-between-processors.md). It was fixed after the last soak began.
+
+| seed | commit | store and nodes | faults | requests | runs | worst error | outcome |
+|---|---|---|---|---|---|---|---|
+| 10618 | 88d38364 | a folder, 5 | 46 | 19,302 | 86 | 2.3e-7 | **failed**: one tile of gains had other bytes |
+| 17797 | 224a7822 | a folder, 5 | 31 | 24,041 | 110 | 2.7e-7 | **failed**: three tiles had |
+| 18814 | b0136e1b | Ceph, 3 | 30 | 16,996 | 102 | 3.0e-7 | no breach; 3 faults struck the store |
+| 17916 | 22238123 | Ceph, 4 | 33 | 12,314 | 240 | 3.3e-7 | no breach; 8 faults struck the store |
+
+Users cancelled 12 runs, and one rightly failed because they abandoned its ingest. The worst errors leave out smoothed planes and mosaics, which have wider limits. Another 28 faults found nothing to strike.
+The load average reached 230, and with no fault in force the longest stall was 6 s. The judge named all 16 errors that were planted in a copy of the first record.
+
+The last three soaks gained predicts about another centre, which are held to a direct sum, and 33 kills of a facet's worker or host that were aimed at a solve or a density. The last had mostly such passes, and only faults of workers, nodes, their files and storage machines. No check was loosened.
+
+| new or changed promise | verdict | evidence |
+|---|---|---|
+| A run with `--centre` is right on unlike processors | kept | 104 such runs completed, among them 36 with several planes, and 46 predicts. At least 9 of those predicts had chunks that were cut into parts. |
+| A mosaic does not depend on the processor | kept | The twins among 24 mosaics agreed within 3.3e-10. |
+| `--parang` turns Q and U rightly | kept | 38 such runs completed. |
+| A facet that is lost in a solve or a density catches up from the gridders' logs | kept, on **little evidence** | 144 plain solves were within 2.0e-7 of least squares. But the passes were so short that only 3 solves and 7 densities counted units from logs, and that count includes the outbox. Two of those solves were in self-calibrations, whose gains have no oracle. |
+| etcd confirms no stale comparison | **not shown** | No request makes such a commit. Loss of etcd's quorum broke no other promise. |
+| A change of C++ changes the build, and one of comments restarts no run | **not tried** | No soak changed a build or a format. |
+| Large puts to S3, an H5parm's weights and directions, the noise of a cleaned image, spectral indices, light curves and `peaks_lost` | **not tried** | The soaks use no S3 or files, and do not judge how good an estimate is. |
+
+**Promises that became weaker.** After an ingest with an H5parm's amplitudes, another program makes the run's own image only from `--copy-to --no-scale-weights`. An H5parm with several directions, and a predict of a polarised list, are refused unless one direction or Stokes parameter is named.
+A killed node can leave parts of an upload in S3, which only a rule of the bucket removes. A client of 513317c5 cannot export the data of a run that rejected outliers.
+
+**A correction of the judge.** It looked for a mosaic's input under the name `residual`, which a single image lists only as its last `residual-N`. The correction follows [the guide](../docs/mosaics.md), and keeps the limit of 2e-2.
+It changed no verdict, and the first record's worst mosaic went from 4.9e-3 to 2.6e-4.
+
+**What else these records do not test.** The folder was in memory, so nothing is shown of syncing. There was no restore, lasting fault, damaged input, loss of both copies of a checkpoint, lost rack or TLS. The images were small, so nothing is shown of memory, skew or fairness at scale.
