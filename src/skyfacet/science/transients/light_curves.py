@@ -20,6 +20,7 @@ from skyfacet.science.calibration.sources.scattering import losses_of_directions
 from skyfacet.science.transients.faint_flares import CLEAR, FEWEST_BINS, LIT, LOUD
 
 _LEAST_VARIANCE = 1e-10  # of a brightness: an exact model leaves rounding
+_MOST_KEPT = 0.9  # of the usual weight: an interval with less has lost it to interference
 MOST_FILLED = 0.25
 """A flare's mean over its peak. A longer rise is left to its direction's light curve, since the
 model holds so much of it that subtracting it too would spoil the next solve."""
@@ -84,11 +85,14 @@ def _scattered_light(
 def _are_drowned(sums: Floats, rises: Floats) -> Mask:
     """Return which [direction, interval] rises would leave most of a loud interval's power.
 
-    Gains that follow a transmitter turn a part of it into the model's brightest source.
+    Gains that follow a transmitter turn a part of it into the model's brightest source. And where
+    interference has raised the limit on outliers, a line that is rejected elsewhere gets through.
     The rises are in Jy, in the data as the old gains correct them.
     """
     janskys = mean_levels(sums[..., columns.LEVELS].sum(axis=1))[:, 1]
-    return np.asarray(janskys > np.maximum(LOUD * np.median(janskys), 2**0.5 * rises))
+    weights = sums[..., columns.WEIGHT].sum(axis=1)
+    is_loud = (janskys > LOUD * np.median(janskys)) | (weights < _MOST_KEPT * np.median(weights))
+    return np.asarray(is_loud & (janskys > 2**0.5 * rises))
 
 
 def _brightness(
