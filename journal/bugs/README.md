@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 597 bugs, 544 are fixed, 11 went with their feature, 3 were none, 31 leave a stated limit, 4 are only partly fixed, and 4 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 598 bugs, 545 are fixed, 11 went with their feature, 3 were none, 31 leave a stated limit, 4 are only partly fixed, and 4 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -636,6 +636,7 @@ Of 597 bugs, 544 are fixed, 11 went with their feature, 3 were none, 31 leave a 
 | [Self-calibration diverged on a steady, crowded sky](crowded-sky-diverges.md) | fixed |
 | [An H5parm amplified a dead antenna's noise, and its weights stayed](dead-antenna-keeps-its-weights.md) | fixed |
 | [A shifted run failed on an east-west array whose sub-bands were pushed in turn](east-west-chunks-fail-a-shifted-run.md) | fixed |
+| [A finished table of gains had other bytes on a node with another processor](gains-differ-between-processors.md) | fixed |
 | [`ingest --gains` crashed if it used several processes](h5parm-crashes-a-parallel-ingest.md) | fixed |
 | [An H5parm's direction was chosen in silence, and could be the wrong one](h5parm-direction-is-guessed.md) | fixed |
 | [A plane's header over HTTP did not say that it had no data](header-over-http-lacks-its-notes.md) | fixed |

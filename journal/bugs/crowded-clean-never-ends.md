@@ -32,3 +32,7 @@ The run's own estimate of the thermal noise was 0.86 to 1.06 of the truth here, 
 **Test.** `tests/science/test_noise_floor.py::test_a_peak_just_above_the_mask_costs_no_further_major_cycle`
 
 **Cost.** The last round may take more of a peak than `--mgain` says.
+
+**What the fix broke at first.** It also ended cleans whose "noise" was still sidelobes. A jet on a line of ten antennas stopped after 8 rounds at 9 times the thermal noise, where 513317c5 made 12 and reached 5. Its error over eight draws was 13.8 to 15.8 sigmas, against 12.8 to 13.9.
+We first blamed the limit on the directions' steps, since one draw moved with that, and nearly took it for chance. Bisecting two draws that had no overlap showed this rule. It now holds only below twice the thermal noise, or where that is unknown, and four draws give 13.8 to 14.3.
+So a crowded field that errors of calibration hold above that level can still make all its cycles.

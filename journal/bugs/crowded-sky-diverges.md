@@ -103,9 +103,11 @@ Of ten such runs, two had errors of 18, and now have 2.8. The others are at 2.5 
 **Seed 1 later ended on a swing of cleaning**, at 1.80 times the noise. Its rms had risen while its robust noise stood still, and that counted as the floor. More solves alone made it 2.01, since a round at the floor cleans nothing.
 A residual whose rms has just risen, to 1.3 times both noises, is now no floor, and the cycle goes on while the gains are still. It ends at 1.16, and two other draws of its noise at 1.06 and 1.24.
 
-**The line among loud interference is not settled.** After later changes to the search for flares, that one draw of the noise ends at 3.44, with 0.126 Jy for 0.1, and its test fails. With no limit on the steps it still passes.
+**The line among loud interference failed once more.** After later changes to the search for flares, one draw of the noise in ten ended at 3.44, with 0.126 Jy for 0.1.
 The line is mostly rejected, and what is left of it becomes a direction. That direction then gets a false flare in one dump, which grows from 0.15 to 0.65 Jy and spoils the gains.
 Refusing hosts that most intervals show at under half their model did not help, since this one is at 0.54. The threshold was not moved to fit it.
+The rises came only in the three dumps that had interference. There the limit on outliers is higher, and the line gets through. So an interval that has lost a tenth of its weight now counts as loud, and a new flare in it must account for its residuals. That draw gives 1.45, as in 513317c5.
+A true flare that is fainter than the residuals is therefore not found in such an interval. That cost was not measured.
 
 Still open: a shortened step is judged against the noise of a whole one, so overlapping directions need somewhat larger errors before they get gains at all.
 
