@@ -78,3 +78,9 @@ Only five of the 20 are Kolmogorov storms. About one such storm in four had a fa
 - **The search for lines is unchanged.** None of these skies was given a line, but they have only eight channels.
 
 **Tests.** `tests/science/test_screens.py`.
+
+## A false warning on real data
+
+An independent review found the warning on every variant of ALMA's HD 142527 that it tried, where it claimed losses of 11 to 21%. Those "sources" are peaks of one disk, in an image 20 arcseconds wide.
+No atmosphere differs across that, so the loss is no longer reported for an image under an arcminute wide. The peaks of one extended source in a wider image were not tried on real data.
+The warning had also said "or more", but on an array with a core it gave 32% for a true 9.5%.

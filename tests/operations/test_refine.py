@@ -18,10 +18,12 @@ from skyfacet.science.calibration.gains.gain_table import ChainTable, chain_dtyp
 from skyfacet.science.calibration.solving import antenna_sums
 from skyfacet.state.gains import open_gains, read_shown_tile
 from skyfacet.state.records import SimulationSpec
+from skyfacet.store.memory import MemoryStore
 from skyfacet.system.killable import StoppedError
 from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workflows.calibrate import Calibrate
 from tests.support.inline import WHOLE, InlineCluster
+from tests.support.processors import on_old_processor
 from tests.support.workflows import WHOLE as DATA
 
 SMALL = {"antennas": 24, "dumps": 8, "channels": 48, "size": 128, "extended": 0, "bandwidth": 0.5}
@@ -741,3 +743,17 @@ def test_a_refinement_flags_by_a_least_signal_to_noise_only_if_that_is_raised() 
     flags = cluster.gains(after).sampled()[1]["flag"]
     assert (flags == Flag.LOW_SNR).mean() == pytest.approx(0.25, abs=0.02)
     assert snr[flags == Flag.LOW_SNR].max() <= snr[flags == Flag.GOOD].min()
+
+
+def shown_bytes(store, stored) -> bytes:
+    return read_shown_tile(store, stored, 0)["gain"].tobytes()
+
+
+def test_a_table_is_shown_with_the_same_bytes_on_any_processor() -> None:
+    cluster = cluster_of(noise=0.1, **ERRORS)
+    calibration = replace(AMPLITUDES, reference=cluster.simulation.contents.antennas[5])
+    stored = refined(cluster, CHAIN, calibration=calibration).read(cluster.store).gains
+    store = MemoryStore()
+    for ref in stored.tiles:
+        store.put(ref.key, cluster.store.get(ref.key))
+    assert on_old_processor(shown_bytes, store, stored) == shown_bytes(store, stored)

@@ -129,6 +129,7 @@ def new_gains(
     losses = np.vstack([each for shard in shards for each in shard.losses])
     # A sample sees sources that are too faint to be directions, but the model hides more of theirs.
     lost = scattering.typical_loss(losses) or last.sampled_loss
+    lost = lost if image.size * image.pixel > scattering.NARROWEST_FIELD else None
     return StoredGains(refinement.solving, summary, tiles, amplitudes, chain), {
         "scale": scale,
         "brightness": refinement.scale * total.brightness,

@@ -362,7 +362,7 @@ def scattering_warning(solves: Sequence[Figures], has_gains: bool = True) -> str
         return None
     warning = (
         f"{PEAKS_ARE_LOW} Those without gains of their own are smeared, and have lost about "
-        f"{lost:.0%} of their peaks or more: name those that matter with --regions."
+        f"{lost:.0%} of their peaks: name those that matter with --regions."
     )
     if has_gains:
         return warning

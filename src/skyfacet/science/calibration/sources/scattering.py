@@ -27,6 +27,8 @@ _LARGEST_ERROR = 0.05  # of one source's loss, if that is to count
 _CLEAR = 3.0  # sigmas: a large loss also scatters widely
 _FEWEST_TIMES = 8  # that have a usual scatter, apart from a spell
 FEWEST_SOURCES = 3  # of which most must agree, since a turning beam may spoil any one
+NARROWEST_FIELD = math.radians(1 / 60)
+"""A narrower image is seen through one column of air, so what seems a loss is its model's error."""
 MOST_MEASURED = 16  # sources of a sample, for their typical loss
 
 
