@@ -12,7 +12,7 @@ Each figure is one run. "Noise" is the rms of the empty sky over the thermal noi
 | [Spectral indices](bugs/spectral-indices-too-flat.md) | Closed, but close pairs are worse |
 | [A line at the band's end](bugs/fit-order-dims-a-line-at-the-bands-end.md) | Closed, after a further fix |
 | [Absorption on 520 antennas](bugs/bandpass-fills-an-absorption-line.md) | Closed |
-| [The warning of smeared sources](bugs/refraction-passes-for-a-flare.md) | Not closed: it is false on real data |
+| [The warning of smeared sources](bugs/refraction-passes-for-a-flare.md) | Not closed: it was false on real data. The later fix for that has not been reviewed |
 
 ## Crowded skies
 

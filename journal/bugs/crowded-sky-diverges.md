@@ -1,6 +1,6 @@
 # Self-calibration diverged on a steady, crowded sky
 
-State: fixed. Found by: an independent review, on arrays that were larger than any in [the trial of harm](../no-harm-trial.md).
+State: partly fixed. Found by: an independent review, on arrays that were larger than any in [the trial of harm](../no-harm-trial.md).
 
 **How it showed.** With 40 points on 128 antennas, the residual fell to 3.5 times the noise, and rose again once there were directions. The run gave up its gains, and ended at 5.7 times the noise.
 Of the first 16 crowded skies of the trial, three diverged, and one of those ended at 24 times.
