@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import TypeVar
 
 import httpx
 import msgspec
@@ -26,9 +27,10 @@ from tests.support.clusters import ROLES
 from tests.support.servers import wait_until
 
 _PORT = 7400
-_VOTERS = 3  # members of etcd, and as many monitors
 _DISK_GB = 16  # of each OSD, which takes only what is written
 _STARTING_SECONDS = 300
+
+T = TypeVar("T")
 
 
 class Site:
@@ -46,10 +48,10 @@ class Site:
         self.machines = [network.add(f"machine{number}") for number in range(arguments.nodes)]
         self._leader, self._servers = network.add("leader"), list[Server]()
         names = [each.address for each in self.machines]
-        members = [self._leader, *self.machines][:_VOTERS]
+        members = _voters([self._leader, *self.machines])
         self._tables = {"members": [each.address for each in members], "apis": names}
         if redundancy:
-            ceph = {"monitors": names[-_VOTERS:], "osds": names, "redundancy": redundancy}
+            ceph = {"monitors": _voters(names[::-1]), "osds": names, "redundancy": redundancy}
             disks = {"disk_gb": _DISK_GB, "reserve_disk": False, "osd_memory_gb": 1}
             self._tables["ceph"] = ceph | disks
         self._storing = [self._leader, *self.machines] if redundancy else members
@@ -131,6 +133,11 @@ class Site:
 
     def _command(self, verb: str) -> str:
         return subprocess.check_output([*SKYFACET, "site", verb, self._file], text=True)
+
+
+def _voters(machines: list[T]) -> list[T]:
+    """A new site is refused unless it has five, if it has the machines for so many."""
+    return machines[: 5 if len(machines) >= 5 else 3]
 
 
 def command_of(process: psutil.Process) -> str:

@@ -39,7 +39,7 @@ def test_the_calibrated_pass_has_every_part_and_is_right() -> None:
 
 
 def test_both_passes_of_the_exchange_are_right(namespaces: None) -> None:
-    flags = "--nodes=2 --cores-per-node=1 --facet-memory=1500MiB"
+    flags = "--cores-per-node=1 --facet-memory=1500MiB"
     found = figures_of("exchange", flags, size=1024, antennas=30, dumps=4)
     for own in (found["residual"], found["predict"]):
         assert 0 < own["error"] <= PROMISED_ERROR
