@@ -226,3 +226,52 @@ Each has four channels, and two to six dumps that make about 50,000 rows or more
 
 Every case now also gives the noise of its empty sky, over that of a dirty image of the noise alone. It has diverged if it says so, or if its last cycle ends at 1.3 times both its lowest rms and the thermal noise. Cleaning's own swings can reach that too.
 `--save` and `--compare` hold two checkouts against each other, case by case, with the allowances for harm.
+
+## After the fixes for crowded skies
+
+The trial was run once, at 298f8819 and at 513317c5, on seeds that were drawn once: 300 of the older kind and 40 crowded ones, each from 34086000.
+
+| | older kind: 513317c5 | now | crowded: 513317c5 | now |
+|---|---|---|---|---|
+| worse than cleaning alone | 0 | 0 | 0 | **1** |
+| good gains given up | 0 of 74 | 1 of 74 | 2 of 34 | 0 of 34 |
+| within 1.5 times the true gains' error | 275 | 276 | 15 | 19 |
+| diverged | 4 | 1 | 9 | **2** |
+| within 1.3 times the thermal noise | 269 | 269 | 24 | 33 |
+| worse, and better, than 513317c5 | | 25, 10 | | 2, 17 |
+
+The aim was that no crowded sky diverges. 34086012 did, and ended at 1.51 times the noise. 34086031 counts as diverged too, though it ended at 0.98 with a lower error than 513317c5's.
+34086022 kept gains that raised its error from 2.36 to 2.83, where 513317c5 gave them up. None of the three was traced.
+
+Over the 300, the median ratio of the errors is 1.001, and its geometric mean 1.013. Runs made 14.7 reads for 15.4. Of the 25 that are worse, 22 made fewer reads.
+So we suspect that [the floor on cleaning](bugs/small-image-is-cleaned-below-its-noise.md) ends some cycles too soon. That was not traced either.
+
+| seed | sky | error at 513317c5 | now |
+|---|---|---|---|
+| 34086002 | east-west 41x5x128 4 deg 4% briggs thinned | 1.13 | 1.19 |
+| 34086003 | east-west 43x4x128 15 deg 10% briggs thinned | 4.79 | 6.85, and gives up its gains |
+| 34086013 | compact 10x75x8 4 deg 4% briggs min-uv | 1.46 | 1.59 |
+| 34086020 | Y 39x5x128 15 deg 0% briggs thinned | 2.74 | 3.04 |
+| 34086035 | east-west 7x161x16 30 deg 10% natural min-uv | 1.48 | 1.57 |
+| 34086036 | compact 25x8x4 0 deg 0% natural far | 0.95 | 1.01, and gives up its gains |
+| 34086039 | compact 13x50x16 4 deg 0% briggs | 1.27 | 1.39 |
+| 34086045 | compact 13x51x4 30 deg 10% natural taper | 1.51 | 1.65 |
+| 34086067 | compact 6x86x16 0 deg 0% natural interference flare | 0.77 | 0.82 |
+| 34086086 | east-west 37x6x128 1 deg 0% briggs min-uv thinned | 1.13 | 1.36 |
+| 34086123 | east-west 28x8x16 0 deg 0% briggs far | 0.79 | 1.17, and gives up its gains |
+| 34086133 | Y 6x208x16 1 deg 0% natural flare | 0.86 | 0.90 |
+| 34086147 | compact 5x130x4 4 deg 0% natural max-uv diffuse | 6.39 | 9.55, and gives up its gains |
+| 34086156 | east-west 7x116x16 30 deg 10% natural | 0.95 | 1.08 |
+| 34086166 | east-west 25x12x128 15 deg 10% briggs max-uv thinned | 1.45 | 1.64, and gives up its gains |
+| 34086178 | east-west 25x8x16 0 deg 0% briggs line | 1.60 | 1.80 |
+| 34086197 | east-west 11x30x8 30 deg 0% natural interference | 6.03 | 6.93 |
+| 34086207 | compact 13x45x128 30 deg 10% natural edge thinned | 1.16 | 1.33 |
+| 34086209 | compact 11x29x16 15 deg 0% briggs | 1.54 | 1.94 |
+| 34086216 | east-west 57x8x8 1 deg 1% briggs | 0.72 | 1.08 |
+| 34086221 | east-west 9x96x128 1 deg 0% natural taper thinned | 0.96 | 1.02 |
+| 34086250 | compact 8x56x32 1 deg 0% natural line diffuse | 1.12 | 1.19 |
+| 34086278 | compact 8x74x32 4 deg 4% natural | 0.93 | 1.11 |
+| 34086279 | Y 8x115x16 30 deg 0% natural taper diffuse | 2.58 | 2.90 |
+| 34086284 | compact 6x230x128 30 deg 10% natural max-uv thinned | 30.71 | 33.70 |
+
+Default self-calibration of the four real sets, at 9fb9d495, gave the residuals and fluxes of 513317c5. Three were the same to every digit, and UV Ceti's within 0.03%.

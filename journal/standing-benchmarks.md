@@ -22,7 +22,7 @@ That release itself was not run. The VM's processors waited for the host's for 9
 | 466729560 | 196 | 0.528 | 0.86 | 4.3 | 4.82, 4.22 | 2.2e-7 | 1.00 |
 | 673664260 | 207 | 0.501 | 1.91 | 4.6 | 4.92, 4.78 | 2.0e-7 | 1.01 |
 
-`true_pass` had 16 of the cores. It was stopped each time by a limit of 200 s that I had set too low, so there is no figure for the whole run.
+`true_pass` had 16 of the cores. It was stopped each time by a limit of 200 s that we had set too low, so there is no figure for the whole run.
 Its last finished pass was the full one that solves:
 
 | ns | native sweep | towers | rows and rays | gains in NumPy | all | the transform's roofline |
@@ -32,7 +32,7 @@ Its last finished pass was the full one that solves:
 | third | 45.3 | 35.9 | 14.5 | 13.3 | 118.1 | 19.4 |
 
 `exchange` and `journey` failed in all nine runs, within 7 s. They named three voters, and a new site of five machines or more is refused unless it has five.
-I had tried them only on fewer machines. They now name five.
+We had tried them only on fewer machines. They now name five.
 
 ## Small runs on a crowded machine
 
@@ -54,7 +54,7 @@ where the plan exchanges 12 GB for each term. That its passes take 20 s, with gr
 - **The check of the residual is not wholly independent.** Weights, corrections and sums are its own, but outliers are found by the export's code. The sky has no errors that differ between directions, so their gains are near 1.
   Its first version gave 0.25, since it blanked only the real parts of rejected samples.
 - **A sender with one process ignores its own machine's API.** A push with three copies then took 39 bytes a visibility on the wire, which is one trip more than it needs. `journey` gives each sender two.
-- **Small wedges have chunks of 2.1e5 visibilities** in every shape that I tried, against the true run's 6.8e5. So `journey` overstates the calls for each GB.
+- **Small wedges have chunks of 2.1e5 visibilities** in every shape that we tried, against the true run's 6.8e5. So `journey` overstates the calls for each GB.
 - **`day` is a closed loop**, since a search for the highest open rate would take many runs. Only six observations at once were tried, and another number may sustain more.
 
 ## Figures that left the guide

@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 598 bugs, 545 are fixed, 11 went with their feature, 3 were none, 31 leave a stated limit, 4 are only partly fixed, and 4 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 599 bugs, 544 are fixed, 11 went with their feature, 3 were none, 32 leave a stated limit, 4 are only partly fixed, and 5 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -569,7 +569,7 @@ Of 598 bugs, 545 are fixed, 11 went with their feature, 3 were none, 31 leave a 
 | [A raylet could kill another program that had taken a dead worker's id](raylet-kills-a-reused-id.md) | fixed |
 | [A source just outside a rectangle was neither cleaned nor subtracted](rectangle-keeps-a-source-outside.md) | fixed |
 | [Refinements ignored --reference and --min-baselines](refinements-ignore-reference-and-min-baselines.md) | fixed |
-| [An ionosphere passed for a flare, and dimmed sources in silence](refraction-passes-for-a-flare.md) | partly fixed |
+| [An ionosphere passed for a flare, and dimmed sources in silence](refraction-passes-for-a-flare.md) | a stated limit remains |
 | [A model that was refused half way kept its owner's quota](refused-model-holds-the-quota.md) | fixed |
 | [A region that crosses the image's edge fails the run](region-across-the-edge.md) | fixed |
 | [A regrouped copy forgot how its original was ingested](regrouped-copy-forgets-its-ingest.md) | fixed |
@@ -630,10 +630,11 @@ Of 598 bugs, 545 are fixed, 11 went with their feature, 3 were none, 31 leave a 
 
 | bug | state |
 |---|---|
+| [Something killed a new head during the full suite](a-stray-kill-fails-a-test.md) | open |
 | [Averaged files were said to overlap, and their gains were refused with advice that failed](averaged-data-are-refused.md) | a stated limit remains |
 | [etcd answered a commit of comparisons alone from stale state](comparisons-alone-may-be-stale.md) | fixed |
 | [An automatic mask and threshold never ended in a crowded field](crowded-clean-never-ends.md) | fixed |
-| [Self-calibration diverged on a steady, crowded sky](crowded-sky-diverges.md) | fixed |
+| [Self-calibration diverged on a steady, crowded sky](crowded-sky-diverges.md) | partly fixed |
 | [An H5parm amplified a dead antenna's noise, and its weights stayed](dead-antenna-keeps-its-weights.md) | fixed |
 | [A shifted run failed on an east-west array whose sub-bands were pushed in turn](east-west-chunks-fail-a-shifted-run.md) | fixed |
 | [A finished table of gains had other bytes on a node with another processor](gains-differ-between-processors.md) | fixed |
