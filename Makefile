@@ -14,9 +14,9 @@ PEERS := $(patsubst tests/support/%-requirements.txt,.venv/%/stamp,\
 export OPENBLAS_NUM_THREADS := 1
 export OMP_NUM_THREADS := 1
 
-# A test worker gets a core and 3.2 GiB. tests/support/schedule.py rests some while others run clusters.
+# A test worker gets 3.2 GiB. A quarter of the cores stay free, or tests that wait for a server fail.
 WORKERS ?= $(shell $(BIN)/python -c 'from skyfacet.system.machine import *; \
-	print(max(1, min(usable_cores(), usable_memory() * 5 >> 34)))')
+	print(max(1, min(usable_cores() * 3 // 4, usable_memory() * 5 >> 34)))')
 SEED ?= $(shell date +%s)
 SEED := $(SEED)
 CHAOS ?= --faults 40

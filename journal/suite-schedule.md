@@ -35,7 +35,9 @@ The whole suite was not run. The list now has 26,800 s at 1.3 cores and 26,100 s
 | at the list's pace | 53 minutes | 32 and 3 of set-up: 35 |
 | at the pace of the quickest runs, whose tests took 0.52 as long | 30 minutes | 17 and 3: 20, or 22 if fuller cores are a tenth slower |
 
-The machine is fuller than it was, with up to 22 tests of clusters at once beside the others. `make test WORKERS=26` leaves more slack.
+**Measured.** A fresh clone of 9fb9d495 took 24 min 56 s with 32 workers, while five or more other processes kept cores busy. Two tests failed, and each passed alone.
+One met [a stray kill](bugs/a-stray-kill-fails-a-test.md). In the other, a server had 0.5 s to free the room of 64 closed uploads, and answered 429; several clusters had just been started beside the suite.
+So there are now workers for three quarters of the cores. That has not been timed.
 
 ## Options, and what is left
 
