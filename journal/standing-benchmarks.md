@@ -3,7 +3,8 @@
 **The problem.** A plain invert was the only job that was timed whole. Nothing timed the pass that users queue, a pass that waits for its
 facet workers, the cost of the way in and out, or a day's work. [The guide](../docs/benchmarks.md) describes the benchmarks that now do.
 
-**The outcome.** `calibrated_pass` and `day` have figures. `exchange` and `journey` have run only at small sizes, so it is not known whether `exchange` meets its aim.
+**The outcome.** `calibrated_pass` and `day` have figures. `exchange` was then run once at its default size, with seed 839263101 at 9fcf8160. Its gridders are under half busy, as was meant, but its predict is a second short of 20 s.
+`journey --redundancy 4+2` was stopped after 170 s at its default size, for lack of time, and has no figure.
 
 ## Every run on 32 cores
 

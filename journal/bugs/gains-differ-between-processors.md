@@ -19,3 +19,5 @@ Found by: [an independent check](../promises-audit.md#an-independent-check-of-fo
 Double precision alone left up to 1,000 differences of 1e-16 in the last row, hence the 0. A double that falls on a tie of single precision can still round either way, which should take hundreds of millions of gains. Light curves were not tried.
 
 **Test.** None yet, and no soak has run since the fix.
+
+**After the fix.** `test_a_table_is_shown_with_the_same_bytes_on_any_processor` fails without it. One short soak on unlike processors at 9fcf8160, with seed 23321, had 16 faults and 25 runs, and no breach.
