@@ -16,8 +16,9 @@ import psutil
 from astropy.io import fits
 
 from tests.audit import files, sky
-from tests.audit.outsider import Outsider, family, send
+from tests.audit.outsider import Outsider, send
 from tests.audit.team_judge import SOLUTION
+from tests.support.clusters import family_of
 
 SIZE, ARCSECONDS, ROWS = 1500, 70, 12_000
 PIXEL = np.radians(ARCSECONDS / 3600)
@@ -65,7 +66,7 @@ class Stranger(Outsider):
         return json.loads(self._succeeds("status", run, "--json"))
 
     def _is_private(self) -> None:
-        sockets = [s for each in family(self.cluster.pid) for s in each.net_connections()]
+        sockets = [s for each in family_of(self.cluster) for s in each.net_connections()]
         hosts = {each.laddr.ip for each in sockets if each.status == psutil.CONN_LISTEN}
         self._hold(all(host.endswith("127.0.0.1") for host in hosts), "loopback only", hosts)
         url = json.loads((self.home / "cluster.json").read_text())["urls"][0]
@@ -86,7 +87,7 @@ class Stranger(Outsider):
         with self.start(*arguments) as ingest:
             while ingest.poll() is None and not any(self.home.glob("store/*/*/chunks/*/*")):
                 time.sleep(0.002)
-            send(family(ingest.pid), signal.SIGKILL)
+            send(family_of(ingest), signal.SIGKILL)
         self.kill_everything()
         self._hold(not self.survivors(), "killing `up` leaves nothing")
         stored = len(list(self.home.glob("store/*/*/chunks/*/*")))
@@ -184,7 +185,7 @@ class Stranger(Outsider):
                 try:
                     export.wait(delay)
                 except subprocess.TimeoutExpired:
-                    send(family(export.pid), signal.SIGKILL)
+                    send(family_of(export), signal.SIGKILL)
             if (column := files.model_column(self._set)) is None:
                 self._hold(delay is not None, "a killed export leaves no MODEL_DATA")
                 continue
@@ -236,7 +237,7 @@ class Stranger(Outsider):
                 try:
                     export.wait(300 if delay in (None, "cluster") else delay)
                 except subprocess.TimeoutExpired:
-                    send(family(export.pid), signal.SIGKILL)
+                    send(family_of(export), signal.SIGKILL)
             allowed, held = {run, held} if export.returncode else {run}, holder()
             kept = held is not None and held in allowed
             kept &= export.returncode == 0 or delay not in (None, "cluster")
@@ -255,7 +256,7 @@ class Stranger(Outsider):
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGKILL):
             self._succeeds("invert", "obs", *GEOMETRY, "--detach")
             paused = json.loads(self._succeeds("nodes", "--json"))[0]["pid"]
-            send(family(paused), signal.SIGSTOP)
+            send(self.node_processes(paused), signal.SIGSTOP)
             self.cluster.send_signal(number)
             code, left = self.cluster.wait(60), self.survivors()
             self._hold(not left, f"{number.name} with a node paused leaves nothing", (code, left))

@@ -12,7 +12,7 @@ import numpy as np
 
 from skyfacet.science.calibration.selfcal import default_cycles
 from tests.audit import calibrators, sky
-from tests.audit.outsider import Outsider, family, send
+from tests.audit.outsider import Outsider, send
 from tests.audit.team import IMAGE, Astronomer, Team
 from tests.audit.users import POINTING, Line, Record
 
@@ -144,7 +144,8 @@ class Corners:
         self._user.submit("stuck", dict(CLEANING))
         self._rest_before("stuck", "model")
         *others, leader = sorted(self._ask("GET", "/nodes"), key=lambda node: node["leader"])
-        victims = [p for p in family(others[0]["pid"]) if "FacetWorker" in "".join(p.cmdline())]
+        node = self._outsider.node_processes(others[0]["pid"])
+        victims = [each for each in node if "FacetWorker" in "".join(each.cmdline())]
         send(victims, signal.SIGSTOP)
         self._ask("POST", "/runs/stuck/resume")
         time.sleep(1)

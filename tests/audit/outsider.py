@@ -16,6 +16,7 @@ import psutil
 from skyfacet.catalog import Catalog
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.store import Store
+from tests.support.clusters import family_of, tree
 
 
 class Outsider:
@@ -34,7 +35,7 @@ class Outsider:
             try:
                 out, err = process.communicate(timeout=seconds)
             except subprocess.TimeoutExpired:
-                send(family(process.pid), signal.SIGKILL)
+                send(family_of(process), signal.SIGKILL)
                 out, err = "", f"Still going after {seconds} s."
         return subprocess.CompletedProcess(arguments, process.returncode, out, err)
 
@@ -52,8 +53,14 @@ class Outsider:
         catalog, store = open_catalog(f"sqlite://{home}/catalog.sqlite"), open_store(home / "store")
         return urls, (home / "token").read_text().strip(), catalog, store
 
+    def node_processes(self, pid: int) -> list[psutil.Process]:
+        """Those of the node that has reported this id, unless it is no longer the cluster's."""
+        with suppress(psutil.NoSuchProcess):
+            return next((tree(each) for each in family_of(self.cluster) if each.pid == pid), [])
+        return []
+
     def kill_everything(self) -> None:
-        send(family(self.cluster.pid), signal.SIGKILL)
+        send(family_of(self.cluster), signal.SIGKILL)
         self.cluster.wait()
 
     def survivors(self, seconds: float = 5) -> list[str]:
@@ -73,7 +80,7 @@ class Outsider:
             time.sleep(0.005)
         (store / ".incoming").rename(store / ".away")
         if dice.random() < 0.3:
-            gridders = [each for each in family(self.cluster.pid) if "Gridder" in _command(each)]
+            gridders = [each for each in family_of(self.cluster) if "Gridder" in _command(each)]
             send(gridders[:1], signal.SIGKILL)
         time.sleep(dice.choice([0.02, 0.3, 3]))
         (store / ".away").rename(store / ".incoming")
@@ -94,13 +101,6 @@ def survivors(home: Path, seconds: float) -> list[str]:
         if not found or time.monotonic() > deadline:
             return found
         time.sleep(0.5)
-
-
-def family(pid: int) -> list[psutil.Process]:
-    try:
-        return [root := psutil.Process(pid), *root.children(recursive=True)]
-    except psutil.NoSuchProcess:
-        return []
 
 
 def send(processes: Iterable[psutil.Process], number: int) -> None:

@@ -15,7 +15,7 @@ import psutil
 
 from skyfacet.system.tether import command_that_dies_with_parent
 from tests.faults.network import CLIENTS, Host
-from tests.support.clusters import await_end, signal_all, tree
+from tests.support.clusters import await_end, family_of, signal_all, tree
 from tests.support.servers import REPOSITORY, wait_until
 
 _parent = ThreadPoolExecutor(1, "parent")
@@ -54,8 +54,7 @@ class Server:
 
     def processes(self) -> list[psutil.Process]:
         """With the program itself first."""
-        running = self._process is not None and self._process.poll() is None
-        return family(self._process.pid) if running else []
+        return family_of(self._process) if self._process else []
 
     def kill(self) -> None:
         kill(self.processes())

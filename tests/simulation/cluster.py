@@ -103,7 +103,9 @@ class Cluster:
             patch.object(supervisor, "redis_server", lambda: self._redis_server),
             patch.object(membership, "own_build", lambda: self._own_node().build),
             patch.object(membership, "redis_server", lambda: self._redis_server),
-            patch.multiple(dismissals, children_of=_children_of, name_of_process=_name, kill=_kill),
+            patch.multiple(
+                dismissals, children_of=_children_of, name_of_process=_name, kill_child_of=_kill
+            ),
             patch.object(supervisor.MemoryLimitEnforcer, "enforce", _nothing),
             patch.multiple(ForkServer, start=_nothing, fork=lambda *_: nullcontext(_Child())),
             patch.object(planning, "_context_of_node", self._open_context),
@@ -363,7 +365,7 @@ def _name(pid: int) -> str:
     return _relative(pid).name
 
 
-def _kill(pid: int) -> None:
+def _kill(parent: int, pid: int) -> None:
     if process := _relative(pid):
         process.kill()
 

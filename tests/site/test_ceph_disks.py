@@ -246,7 +246,7 @@ def test_a_coded_stripe_is_final_as_soon_as_its_writer_goes_on(tmp_path, monkeyp
 
         def cut_power(*_) -> bool:
             for daemon in daemons:
-                os.kill(daemon.pid, signal.SIGSTOP)
+                daemon.send_signal(signal.SIGSTOP)
             return True
 
         put_objects(ceph)

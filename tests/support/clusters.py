@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -62,7 +63,8 @@ class Nodes:
         return read_view(self.catalog).fence
 
     def supervisor(self, node: str) -> psutil.Process:
-        return psutil.Process(self.nodes()[node].pid)
+        report = self.nodes()[node]  # which outlives its supervisor by many seconds
+        return process_born_by(report.pid, report.seen)
 
     def processes(self, node: str, role: str | None = None) -> list[psutil.Process]:
         """The node's processes of one of `ROLES`, or all of them with the supervisor first."""
@@ -101,7 +103,7 @@ class LocalCluster(Nodes):
         address = json.loads((home / "cluster.json").read_text())
         self.home, self.holds = home, Holds(home)
         self.urls: list[str] = address["urls"]
-        self.up = psutil.Process(address["pid"])
+        self.up = process_born_by(address["pid"], (home / "cluster.json").stat().st_mtime)
         self.token = (home / "token").read_text().strip()
         self.environment = client_environment(home)
 
@@ -130,6 +132,23 @@ def wait_for(condition: Callable[[], T | None], what: str, seconds: float = 120.
         assert time.monotonic() < deadline, f"Waited {seconds} s for {what}."
         time.sleep(0.1)
     return outcome
+
+
+def process_born_by(pid: int, moment: float) -> psutil.Process:
+    """The process that had this id at a Unix time. On a busy machine ids come round in seconds."""
+    process = psutil.Process(pid)
+    age = time.clock_gettime(time.CLOCK_BOOTTIME) - (process.create_time() - psutil.boot_time())
+    if time.time() - age > moment:
+        raise psutil.NoSuchProcess(pid)
+    return process
+
+
+def family_of(child: subprocess.Popen[Any]) -> list[psutil.Process]:
+    """A child and its descendants, or nothing if it has been waited for, which frees its id."""
+    with suppress(psutil.NoSuchProcess):
+        found = tree(psutil.Process(child.pid))
+        return found if child.poll() is None else []
+    return []
 
 
 def tree(process: psutil.Process) -> list[psutil.Process]:

@@ -11,7 +11,7 @@ import psutil
 from skyfacet.client import Client
 from skyfacet.site import secrets_file
 from skyfacet.site.description import Site
-from tests.support.clusters import tree
+from tests.support.clusters import family_of
 from tests.support.commands import Shell
 from tests.support.servers import REPOSITORY, Server, fetch, reserve_ports, wait_until
 
@@ -101,7 +101,7 @@ class RunningSite:
 
     def processes(self) -> list[psutil.Process]:
         launchers = [server.process for server in self.nodes + self.machines if server.process]
-        return [each for launcher in launchers for each in tree(psutil.Process(launcher.pid))]
+        return [each for launcher in launchers for each in family_of(launcher)]
 
     def _node(self, host: str, port: int) -> Server:
         scratch = self.root / f"node{port}"

@@ -5,12 +5,9 @@ coordinator cannot write a roster, so it cannot kill anything when it wakes.
 """
 
 import logging
-import os
-import signal
 import time
-from contextlib import suppress
 
-from skyfacet.node.processes import children_of
+from skyfacet.node.processes import children_of, kill_child_of
 from skyfacet.runtime import name_of_process
 from skyfacet.state.cluster.nodes import is_dismissed
 from skyfacet.state.records import Roster
@@ -49,11 +46,11 @@ class DismissedWorkerKiller:
         self._count_waits(raylet, roster)
         self.killed.intersection_update(children)
         for pid, name in list(self._names.items()):
-            if name and roster and is_dismissed(name, roster):
+            if raylet and name and roster and is_dismissed(name, roster):
                 log.info("killing %s, which the coordinator has retired", name)
                 del self._names[pid]
                 self.killed.add(pid)
-                kill(pid)
+                kill_child_of(raylet, pid)
 
     @property
     def raylet_is_stuck(self) -> bool:
@@ -79,8 +76,3 @@ class DismissedWorkerKiller:
         wanted = roster.workers if roster else ()
         self._awaited = {name: waited.get(name, 0.0) + elapsed for name in wanted}
         self._seen = self._awaited.keys() & {*self._seen, *self._names.values()}
-
-
-def kill(pid: int) -> None:
-    with suppress(ProcessLookupError):
-        os.kill(pid, signal.SIGKILL)

@@ -176,6 +176,13 @@ def children_of(pid: int) -> list[int]:
         return []
 
 
+def kill_child_of(parent: int, pid: int) -> None:
+    """Kill another process's child, unless its id has passed to a stranger since it was listed."""
+    with suppress(psutil.NoSuchProcess):
+        if (process := psutil.Process(pid)).ppid() == parent:
+            process.kill()  # which checks that it is still the same process
+
+
 def kill_unmanaged_children(managed_processes: Iterable[ManagedProcess] = ()) -> bool:
     """Kill and reap each child of this process that is not managed.
 
