@@ -49,8 +49,27 @@ These are the biases on 20 new skies, seeds 8100 to 8119, at 513317c5 and now. T
 
 With Briggs weights the scatter fell by a quarter or more. Twenty more skies on 128 antennas, seeds 8300 to 8319, now give +0.036, +0.017 and +0.007 inside half power.
 
-**Cost.** The map of indices has the resolution of the lowest sub-band, which is 20 to 40% coarser than the image's, so close pairs share more of their indices. With natural weights the scatter is up to a tenth higher.
+**Cost.** With natural weights the scatter is up to a tenth higher.
 Restoring takes one more convolution for each sub-band.
+
+**What the fix broke at first.** It gave the map the resolution of the lowest sub-band, which is 20 to 40% coarser than the image's. [A review](../review-of-wrong-answers.md#spectra) found that close pairs then shared their indices.
+
+We first expected that only the residuals needed one resolution, since a model that is too wide should then err alike in every sub-band. But restoring the model with the image's beam brought back two thirds of the bias.
+So did a kernel that had the coarse beam's peak and the image's beam's wings, wherever the change came early enough to part a pair. The model's error evidently lies about a beam from the point, which is where a neighbour lies too, so no one kernel serves both.
+
+The model is now restored with the image's beam only where the coarse beam would mix two peaks of over 10 sigmas. These are mean errors on new seeds, with Briggs 0 and a beam of 2.5 pixels. Each pair has indices of -1 and +0.5, and its error is towards the other's. The standard errors are 0.01 to 0.03.
+
+| | 513317c5's method | one coarse beam | the image's beam for all of the model | **now** |
+|---|---|---|---|---|
+| single points | +0.095 | +0.016 | +0.054 | +0.016 |
+| pairs 1.0 beams apart | 0.07 | 0.33 | 0.08 | 0.11 |
+| 1.3 beams | 0.03 | 0.19 | 0.03 | 0.03 |
+| 1.7 beams | -0.01 | 0.05 | -0.01 | -0.01 |
+| 1.3 beams, in a band of 60% | 0.01 | 0.31 | 0.01 | 0.01 |
+| the bias that both of a pair have | +0.10 | +0.02 | +0.07 | +0.06 |
+| Gaussians of up to three beams | -0.22 | -0.17 | -0.09 | -0.13 |
+
+A pair that is only one beam apart is sometimes cleaned as one peak, and then gets the coarse beam. That adds up to 0.05 to its mean error, where one source scatters by 0.2.
 
 **What is left.** Below 30 sigmas the bias is up to 0.09, which is a fifth of the scatter there. The benchmark at first asked for 0.05 there too, which these seeds missed. It now judges the range that was reported, from 30 sigmas up.
 With Briggs weights, Gaussian sources of up to three beams were 0.20 to 0.22 too steep, and are now 0.11 to 0.15 too steep. That is on four skies that were cleaned with points alone. The likely cause is their wings, which lie outside the mask. It was not traced.

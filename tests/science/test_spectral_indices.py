@@ -22,18 +22,26 @@ def test_cleaning_does_not_flatten_the_spectra_of_points():
     assert np.count_nonzero(sigmas > 30) > 40 and abs(errors[sigmas > 30].mean()) < 0.04
 
 
-def test_a_sub_band_with_only_short_baselines_does_not_blur_the_others():
+def _indices_of_a_pair(columns, widths):
+    """Return the indices of two points whose true ones are -1 and 0, under a beam of 3 pixels."""
     bands = [ImagedBand.even(each, 5e7) for each in HERTZ]
     spectra, terms = BandModel(TaylorTerms(1e9, 2), bands, 2), np.zeros((2, 64, 64), np.float32)
-    terms[:, 32, 26], terms[:, 32, 38] = (1, -1), (1, 0)
+    terms[:, 32, columns] = (1, 1), (-1, 0)
     residuals, model = np.zeros((8, 64, 64), np.float32), terms[0]
     box = CleaningBox.around((slice(0, 64), slice(0, 64)), 64)
     scene = JoinedBoxImages(box, residuals[0], model, None, 3, residuals, terms, spectra)
-    widths = 3e9 / HERTZ * [1, 1, 1, 10, 1, 1, 1, 1]
+    beams = Beam(3, 3, 0), [Beam(e, e, 0) for e in widths]
+    return index_map(scene, model, *beams, 1, 1e-4, lambda *_: None)[32, columns]
 
-    found = index_map(scene, model, [Beam(e, e, 0) for e in widths], 1, 1e-4, lambda *_: None)
 
-    assert found[32, [26, 38]] == pytest.approx([-1, 0], abs=0.03)
+def test_a_sub_band_with_only_short_baselines_does_not_blur_the_others():
+    found = _indices_of_a_pair([26, 38], 3e9 / HERTZ * [1, 1, 1, 10, 1, 1, 1, 1])
+    assert found == pytest.approx([-1, 0], abs=0.03)
+
+
+def test_points_that_the_image_resolves_keep_their_own_indices():
+    found = _indices_of_a_pair([30, 34], 3.5e9 / HERTZ)
+    assert found == pytest.approx([-1, 0], abs=0.03)  # the coarsest beam would mix them by 0.08
 
 
 @pytest.mark.parametrize("sigmas", [50, 1000])

@@ -145,7 +145,8 @@ class Restore(ResidualOperation):
             add_wings = partial(state.add_far_wings, scene)
             add_wings(materials.beam, pixels)
             if isinstance(scene, JoinedBoxImages):
-                indices = index_map(scene, pixels, materials.band_peaks, pixel, noise, add_wings)
+                beams = materials.beam, materials.band_peaks
+                indices = index_map(scene, pixels, *beams, pixel, noise, add_wings)
             cores = [x[scene.box.inner].copy() for x in (pixels, indices) if x is not None]
             model = with_points(scene.model, scene.box.whole, points, facet.job.layout.image)
             flat = BoxImages(

@@ -34,6 +34,8 @@ from skyfacet.science.noise_map import CELL_BEAMS, local_noise
 _REACH = 3  # widths of the beam, where it is 1e-11
 _FITS_AT_ONCE = 8192  # pixels
 _ODD_BEAM = 1.5  # times what its frequency suggests: a sub-band so flagged must not blur the rest
+_PARTING = 0.5  # of the beam: so narrow a one parts close sources, but not one point's components
+_MIXED = 0.002  # of a beam's peak: a neighbour that adds less hardly changes an index
 _POINT_EXCESS = 0.3  # of a flux over its peak, below which a source is nearly a point
 _UNALIASED_BEAM = 3.2  # pixels: a wider beam restores a point between pixels without ringing
 _RINGING_POINT = 500.0  # sigmas: the ripples of a fainter point are below the noise
@@ -173,7 +175,7 @@ def _remove_ringing(
     flux = components.sum(dtype=np.float64)
     if not flux > components.max() / 2:
         return
-    drawn = _add_convolved(np.zeros_like(components), components, beam_pixels(beam, pixel))
+    drawn = _convolved(components, beam, pixel)
     passed = np.interp(np.abs(np.fft.fftfreq(len(offsets))), _SEEN_SCALES, [1, 0])
     smoothing = scipy.linalg.circulant(np.fft.ifft(passed).real)  # along either axis
 
@@ -205,6 +207,7 @@ def restore_sub_band(scene: JoinedBoxImages, band: int, beam: Beam, pixel: float
 def index_map(
     scene: JoinedBoxImages,
     restored: Pixels,
+    restoring: Beam,
     peaks: Sequence[Beam],
     pixel: float,
     noise: float,
@@ -214,11 +217,14 @@ def index_map(
 
     The sub-bands are first given one resolution, their residuals too. Cleaning makes a point a
     little too wide, and then gives it too flat a spectrum, since higher frequencies resolve more of
-    it. Only residuals of one resolution undo that. See journal/bugs/spectral-indices-too-flat.md.
+    it. Only residuals of one resolution undo that. But that resolution is coarser than the image's,
+    and would mix the spectra of close sources, so their model keeps the restoring beam. See
+    journal/bugs/spectral-indices-too-flat.md.
 
     Args:
         scene: The box.
         restored: [y, x], its image of the whole band, in Jy/beam.
+        restoring: The beam of that image.
         peaks: The Gaussian that curves as each sub-band's PSF does at its peak.
         pixel: In radians.
         noise: Of `restored`, in Jy/beam.
@@ -232,8 +238,11 @@ def index_map(
     widths = frequencies * [each.major for each in peaks]
     is_usual = widths <= _ODD_BEAM * np.median(widths)
     beam = common_beam(compress(peaks, is_usual))
-    kernel = beam_pixels(beam, pixel)
-    terms = [_add_convolved(np.zeros_like(each), each, kernel)[bright] for each in scene.terms]
+    is_close = _near_several_sources(scene.model, restoring, beam, pixel, noise)[bright]
+    terms = np.array([_convolved(each, beam, pixel)[bright] for each in scene.terms])
+    if is_close.any():
+        sharper = [_convolved(each, restoring, pixel)[bright] for each in scene.terms]
+        terms = np.where(is_close, sharper, terms)
     brightness = spectra.in_bands @ terms
     for band, (residual, own) in enumerate(zip(scene.residuals, peaks, strict=True)):
         rest = smoothed(residual, own, beam, pixel) if is_usual[band] else residual.copy()
@@ -245,6 +254,21 @@ def index_map(
     blocks = zip(np.array_split(brightness, count, 1), np.array_split(noises, count), strict=True)
     out[bright] = np.concatenate([spectral_indices(own, frequencies, *fit, e) for own, e in blocks])
     return out
+
+
+def _near_several_sources(
+    model: Pixels, restoring: Beam, beam: Beam, pixel: float, noise: float
+) -> NDArray[np.bool_]:
+    """Return the pixels where `beam` mixes two or more of a model's peaks that get an index."""
+    narrow = Beam(_PARTING * restoring.major, _PARTING * restoring.minor, restoring.angle)
+    heights = np.abs(_convolved(model, narrow, pixel))
+    are_peaks = heights >= scipy.ndimage.maximum_filter(heights, 3).clip(FAINTEST_INDEX * noise)
+    within = (beam_pixels(beam, pixel) > _MIXED).astype(np.float64)
+    return _add_convolved(np.zeros_like(model), are_peaks.astype(np.float32), within) > 1.5
+
+
+def _convolved(model: Pixels, beam: Beam, pixel: float) -> Pixels:
+    return _add_convolved(np.zeros_like(model), model, beam_pixels(beam, pixel))
 
 
 def _add_convolved(restored: Pixels, model: Pixels, kernel: NDArray[np.float64]) -> Pixels:
