@@ -6,10 +6,10 @@ Each figure is one run. "Noise" is the rms of the empty sky over the thermal noi
 | fix | verdict |
 |---|---|
 | [Divergence on crowded skies](bugs/crowded-sky-diverges.md) | Closed for steady skies |
-| [The floor on cleaning](bugs/small-image-is-cleaned-below-its-noise.md) | Closed, with one false warning |
+| [The floor on cleaning](bugs/small-image-is-cleaned-below-its-noise.md) | Closed, with one false warning. The later fix for that has not been reviewed |
 | [A crowded clean ends](bugs/crowded-clean-never-ends.md) | Closed |
 | [A variable core](bugs/gains-flatten-a-variable-source.md) | Closed, after a further fix |
-| [Spectral indices](bugs/spectral-indices-too-flat.md) | Closed, but close pairs are worse |
+| [Spectral indices](bugs/spectral-indices-too-flat.md) | Closed, but close pairs were worse. The later fix for that has not been reviewed |
 | [A line at the band's end](bugs/fit-order-dims-a-line-at-the-bands-end.md) | Closed, after a further fix |
 | [Absorption on 520 antennas](bugs/bandpass-fills-an-absorption-line.md) | Closed |
 | [The warning of smeared sources](bugs/refraction-passes-for-a-flare.md) | Not closed: it was false on real data. The later fix for that has not been reviewed |

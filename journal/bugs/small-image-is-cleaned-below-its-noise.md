@@ -59,6 +59,19 @@ The next figures are from before the rule of 0.95 and the condition on settling.
 
 With every change, the four real observations kept their residuals and fluxes within 0.1%, but for the plain clean of UV Ceti, at +1.4% and -1.5%.
 
+**What the fix broke at first.** It took every negative pixel of Stokes I for an error, so [a review](../review-of-wrong-answers.md#the-floor) found a false warning on a sky of both signs. On new skies of 20 positive and 20 negative points it was far worse than the review's 1.69.
+
+Each side's sources of over 10 sigmas are now left out, with a beam around them. Clipping the pixels alone would not do: by arithmetic, their wings below 5 sigmas leave a third too much. That mended all but two skies of 14, whose beams of over 20 pixels left no empty sky, and which still reported 63 and 225 times the noise.
+So if the highest peak of one sign passes a quarter of the other's, the image is treated as Q, U and V are. These are eight further skies, on 128 or 256 pixels and 30 to 60 antennas.
+
+| over the thermal noise | seven flawless skies | one with phase errors of 4 degrees |
+|---|---|---|
+| the true error | 1.02 to 1.07 | 1.44 |
+| reported before | 1.17 to 15.7 | 3.04 |
+| reported now | 0.99 to 1.01 | 1.00 |
+
+The last column is the cost: under a sky of both signs, errors that the model has absorbed go unreported, as they did at 513317c5. Three skies of one sign, with such errors, report what they did.
+
 **What remains.**
 
 - A threshold of under 1 sigma still asks for noise to be fitted, and left 0.56 to 0.59 of it. The reported noise is the image's.

@@ -45,6 +45,21 @@ def test_errors_that_the_model_has_absorbed_count_in_the_reported_noise():
     assert "image's noise is" in thermal_warning(found, {"thermal_noise": NOISE})
 
 
+@pytest.mark.parametrize("factor", [-1, -0.1], ids=["as bright", "fainter"])
+def test_negative_sources_are_not_reported_as_noise(factor):
+    sky = tuple(e._replace(flux=e.flux * (factor if n % 2 else 1)) for n, e in enumerate(CROWD))
+    case = replace(CROWDED, sources=sky)
+    run = case.service.clean(**case.request, cleaning=FINAL_CLEANING)
+    found = run.history.outcomes[-1].statistics
+    assert found["noise"] == pytest.approx(case.errors(run).image * NOISE, rel=0.15)
+    assert thermal_warning(found, {"thermal_noise": NOISE}) is None
+
+
+def test_a_sky_of_both_signs_that_fills_the_image_is_not_reported_as_noise():
+    survey = ResidualStatistics(0.8, 4, 4, 1, brightest=900, faintest=-700, restored_noise=60)
+    assert reported_noise([survey], 1, "I") == 1
+
+
 @pytest.mark.parametrize("sign", [1, -1], ids=["emission", "absorption"])
 def test_sources_on_most_of_the_pixels_are_not_taken_for_noise(sign):
     pixels = np.random.default_rng(0).normal(size=(128, 128)).astype(np.float32)

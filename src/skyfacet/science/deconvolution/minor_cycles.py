@@ -34,6 +34,8 @@ _PADDING = 2.0  # with radler's 1.1, the wings of a smoothed PSF wrap round, and
 _FEWEST_PIXELS = 2**14  # whose noise is known to about 2%, though neighbours share it
 _SIGMAS_PER_DEVIATION = 1.4826
 _LEAST_SIDE = 0.01  # of the pixels
+_SURELY_SKY = 10.0  # sigmas. A beam further out, such a point has fallen below the noise
+_CLIPPINGS = 3  # each lowers the noise, so that fainter sources stand out
 _PEDESTAL = 0.75  # of the rms sidelobe on the PSF's rim: harm began at a mean there of 0.95
 _SPARSE = 0.06  # a far sidelobe: with more, deep rounds diverge if the PSF is cut off
 
@@ -164,7 +166,7 @@ class BoxImages:
 
     def restored_noise(self, restored: Pixels) -> float:
         """Measure the noise of the core's `restored` pixels, about the residual's own level."""
-        return sky_free_deviation(restored - _median(self.residual[self.box.inner]))
+        return sky_free_deviation(restored - _median(self.residual[self.box.inner]), self.beam)
 
     def survey(self, negative: bool) -> ResidualStatistics:
         inner = self.box.inner
@@ -279,16 +281,32 @@ def robust_deviation(pixels: Pixels) -> float:
     return _SIGMAS_PER_DEVIATION * _median(np.abs(pixels - _median(pixels)))
 
 
-def sky_free_deviation(restored: Pixels) -> float:
+def sky_free_deviation(restored: Pixels, beam: float = 1.0) -> float:
     """Estimate the noise of a restored image about 0, however crowded it is.
 
-    Noise has both signs, and sources mostly one. So this measures the pixels on each side of 0,
-    and returns the lesser figure. It is infinite if the sky leaves hardly any on one side.
+    Noise has both signs, and sources mostly one. So this measures the pixels on the quieter side
+    of 0, away from any sources that stand out on that side too. It is infinite if the sky leaves
+    hardly any such pixels.
+
+    Args:
+        restored: [y, x], in Jy/beam.
+        beam: Its beam's width, in pixels.
     """
-    sides = -restored[restored < 0], restored[restored > 0]
-    if min(each.size for each in sides) <= _LEAST_SIDE * restored.size:
+
+    def deviation(side: Pixels) -> float:
+        is_enough = side.size > _LEAST_SIDE * restored.size
+        return _SIGMAS_PER_DEVIATION * _median(side) if is_enough else math.inf
+
+    below, above = deviation(-restored[restored < 0]), deviation(restored[restored > 0])
+    if max(below, above) == math.inf:
         return math.inf
-    return _SIGMAS_PER_DEVIATION * min(map(_median, sides))
+    heights, noise = -restored if below < above else restored, min(below, above)
+    for _ in range(_CLIPPINGS):
+        if not (sources := heights > _SURELY_SKY * noise).any():
+            break
+        near = scipy.ndimage.maximum_filter(sources, 2 * math.ceil(beam) + 1)
+        noise = min(noise, deviation(heights[(heights > 0) & ~near]))
+    return noise
 
 
 def _median(pixels: Pixels) -> float:
