@@ -24,6 +24,9 @@ from typing import Any
 
 FOLDER = "SKYFACET_TEST_HOLDS"
 
+EVERY_RUN = "every run"
+"""Gate this to stop runs whose ids are not known yet."""
+
 _GATES = "gates"
 _GROWTH = 32
 """Over a whole pass on two gridders, the waits would grow by about e to a quarter of this."""
@@ -115,11 +118,12 @@ def install() -> None:
         return _PROBE_SECONDS if any(folder.glob("*")) else probe(self)
 
     def gated_open(self: FacetWorker, job: Any) -> Any:
-        gate = folder.with_name(_GATES) / job.run / job.id.replace("/", "-")
-        with suppress(FileNotFoundError):  # the run is not gated
-            gate.touch()
-            while not gate.read_text():
-                time.sleep(0.01)
+        for run in job.run, EVERY_RUN:
+            gate = folder.with_name(_GATES) / run / job.id.replace("/", "-")
+            with suppress(FileNotFoundError):  # the run is not gated
+                gate.touch()
+                while not gate.read_text():
+                    time.sleep(0.01)
         return open_job(self, job)
 
     open_job = FacetWorker._open
