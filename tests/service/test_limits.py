@@ -2,9 +2,11 @@ import shutil
 from contextlib import ExitStack
 
 import pytest
+from prometheus_client.parser import text_string_to_metric_families
 
 from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.service.limits import MIB, Limits
+from tests.support.servers import wait_until
 from tests.support.service import NEW, running_service
 
 ANY_CHECKSUM = f"{CHECKSUM_HEADER}: {'0' * 32}"
@@ -18,6 +20,16 @@ def stall_upload(service, size):
     return peer
 
 
+def uploads_that_have_ended(service):
+    """A request is counted only after it has given back its room."""
+    return sum(
+        sample.value
+        for family in text_string_to_metric_families(service.http.get("/metrics").text)
+        for sample in family.samples
+        if sample.name == "skyfacet_api_requests_total" and "/chunks/" in sample.labels["route"]
+    )
+
+
 def test_uploads_beyond_the_budget_are_told_to_retry_and_other_calls_go_on(tmp_path):
     limits = Limits(upload_bytes=64 * MIB, wait_seconds=0.5, stall_seconds=600)
     with running_service(tmp_path, limits) as service:
@@ -29,6 +41,7 @@ def test_uploads_beyond_the_budget_are_told_to_retry_and_other_calls_go_on(tmp_p
             assert (refusal.status_code, refusal.headers["Retry-After"]) == (429, "1")
             assert service.client.observation("obs") == observation
             assert service.client.received("obs") == []
+        wait_until(lambda: uploads_that_have_ended(service) == 65)
         assert service.put_chunk("obs", 0).status_code == 204
         assert service.client.received("obs") == [0]
 

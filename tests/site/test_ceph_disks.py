@@ -471,7 +471,7 @@ def test_an_old_monitor_cannot_help_a_lagging_one_to_forget(tmp_path, disk):
         old, lagging, informed = ceph.monitors
         lagging.kill()
         with old.snapshot_restored():
-            ceph.admin.monitor_command("config-key set", key="later", val="kept")
+            ceph.through_elections("config-key set", key="later", val="kept")
             let_count(old)
             informed.kill()
         if disk == "snapshot":
@@ -485,7 +485,7 @@ def test_an_old_monitor_cannot_help_a_lagging_one_to_forget(tmp_path, disk):
         assert not has_daemon(old)
         informed.start()
         ceph.wait_until_whole()
-        assert ceph.admin.monitor_command("config-key dump", key="later") == {"later": "kept"}
+        assert ceph.through_elections("config-key dump", key="later") == {"later": "kept"}
         wait_until(lambda: not disk_of(old).predecessors())
 
 
@@ -494,7 +494,7 @@ def test_a_monitors_snapshot_from_after_the_last_count_cannot_help_another_to_fo
         old, lagging, informed = ceph.monitors
         lagging.kill()
         with old.last_moments_lost():
-            ceph.admin.monitor_command("config-key set", key="later", val="kept")
+            ceph.through_elections("config-key set", key="later", val="kept")
             informed.kill()
         old.start()
         lagging.start()
@@ -503,7 +503,7 @@ def test_a_monitors_snapshot_from_after_the_last_count_cannot_help_another_to_fo
             for _ in range(3):
                 assert ceph.site.problems(ceph.keys) == ["Ceph's monitors have no quorum"]
         ceph.wait_until_whole()
-        assert ceph.admin.monitor_command("config-key dump", key="later") == {"later": "kept"}
+        assert ceph.through_elections("config-key dump", key="later") == {"later": "kept"}
 
 
 def test_disks_from_before_there_were_records_still_start(tmp_path):
@@ -527,12 +527,26 @@ def test_disks_from_before_there_were_records_still_start(tmp_path):
 def test_a_monitor_that_is_replaced_may_have_another_address(tmp_path):
     with Ceph(tmp_path, monitors=3) as ceph:
         replaced, host = ceph.monitors[2], ceph.site.monitors[2]
+        name, port = bucket_name(host), ceph.site.port
+        earlier = f"{host.rpartition('.')[0]}.250:{port}"  # as if its name had meant that until now
+
+        def address_in_map() -> str:
+            [own] = (x for x in ceph.through_elections("mon dump")["mons"] if x["name"] == name)
+            return own["public_addrs"]["addrvec"][0]["addr"]
+
+        def is_moved() -> bool:
+            """Ceph answers before it commits the change, and may then lose it in an election."""
+            if address_in_map() == earlier:
+                return True
+            ceph.through_elections("mon set-addrs", name=name, addrs=f"[v2:{earlier}]")
+            return False
+
         replaced.wipe()
-        earlier = f"[v2:192.0.2.1:{ceph.site.port}]"  # as if its name had meant that until now
         wait_until(lambda: "Only 2 of Ceph's monitors vote" in ceph.site.problems(ceph.keys))
-        ceph.admin.monitor_command("mon set-addrs", name=bucket_name(host), addrs=earlier)
+        wait_until(is_moved)
         replaced.start()
         ceph.wait_until_whole()
+        assert address_in_map() == f"{host}:{port}"
 
 
 def test_an_osd_without_room_does_not_try_to_reserve_it(tmp_path):

@@ -84,7 +84,7 @@ def test_the_store_waits_for_a_late_machine_whose_disks_alone_remember(tmp_path)
         late, old, emptied = ceph.osds
         let_count(old)
         with ceph.monitors[1].last_moments_lost(), old.last_moments_lost():
-            ceph.admin.monitor_command("config-key set", key="later", val="kept")
+            ceph.through_elections("config-key set", key="later", val="kept")
             refs = put_objects(ceph)
             cut_power(ceph.monitors + ceph.osds)
         emptied.wipe()
@@ -97,7 +97,7 @@ def test_the_store_waits_for_a_late_machine_whose_disks_alone_remember(tmp_path)
         assert not is_up(ceph, old)
         late.start()
         wait_until(lambda: list(find_damage(open_store(ceph.url), refs)) == [])
-        assert ceph.admin.monitor_command("config-key dump", key="later") == {"later": "kept"}
+        assert ceph.through_elections("config-key dump", key="later") == {"later": "kept"}
 
 
 def test_a_site_of_three_grows_to_five_with_its_data_in_place(tmp_path):

@@ -65,8 +65,8 @@ def test_new_monitors_join_on_the_sites_port_and_dropped_ones_are_named(tmp_path
         alone.stop()
         with ceph:  # which gives --bootstrap to all three
             assert all(each.has_logged("founds none") for each in ceph.monitors[1:])
-            assert ceph.admin.monitor_command("config-key dump", key="earlier")
-            for monitor in ceph.admin.monitor_command("mon dump")["mons"]:
+            assert ceph.through_elections("config-key dump", key="earlier")
+            for monitor in ceph.through_elections("mon dump")["mons"]:
                 [address] = monitor["public_addrs"]["addrvec"]
                 assert address["addr"] in ceph.site.monitor_addresses
             problems = " ".join(small.problems(ceph.keys))
@@ -79,11 +79,11 @@ def test_a_monitor_that_was_dropped_joins_again_with_its_folder(tmp_path):
 
         def is_removed() -> bool:
             """Ceph may answer, and then lose the change in an election."""
-            ceph.admin.monitor_command("mon remove", name=name)
-            return len(ceph.admin.monitor_command("mon dump")["mons"]) == 2
+            ceph.through_elections("mon remove", name=name)
+            return len(ceph.through_elections("mon dump")["mons"]) == 2
 
         dropped.stop()
         wait_until(is_removed)
         dropped.start()
-        wait_until(lambda: name in ceph.admin.monitor_command("quorum_status")["quorum_names"])
+        wait_until(lambda: name in ceph.through_elections("quorum_status")["quorum_names"])
         assert dropped.has_logged("This monitor was dropped")

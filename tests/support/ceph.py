@@ -3,6 +3,7 @@
 import random
 import shutil
 import uuid
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -60,6 +61,22 @@ class Ceph:
     @cached_property
     def admin(self) -> Connection:
         return self.site.connect(self.keys, 20)
+
+    def through_elections(self, command: str, **arguments: object) -> Any:
+        """Send a command that is safe to repeat until it is answered, as the launchers do.
+
+        Use it when a monitor has just left or joined. The others then answer nothing until they
+        have elected a leader, which on a busy machine may take several tries.
+        """
+        answers = list[Any]()
+
+        def is_answered() -> bool:
+            with suppress(TimeoutError):
+                answers.append(self.admin.monitor_command(command, **arguments))
+            return bool(answers)
+
+        wait_until(is_answered)
+        return answers[0]
 
     def number_of(self, osd: Server) -> int:
         return int((osd.directory / "data" / "whoami").read_text())
