@@ -8,25 +8,32 @@ Reading and sending are left out. The last line is JSON.
 
 import argparse
 import json
+import pickle
 from collections import Counter
+from collections.abc import Callable
+from functools import cache, partial
 from pathlib import Path
+from typing import TypeVar
 
 from threadpoolctl import threadpool_limits
 
 from benchmarks import stages
 from benchmarks.rehearsal.director import Settings
 from benchmarks.rehearsal.hardware import Hardware
-from benchmarks.rehearsal.observation import SimulatedTable, admit_or_reuse
+from benchmarks.rehearsal.observation import SimulatedTable, admit
 from benchmarks.rehearsal.workload import stage_of
-from benchmarks.true_pass.steps import draw_units, passes_of
+from benchmarks.true_pass.steps import DrawnUnit, draw_units, passes_of
 from benchmarks.true_pass.units import PassCost, cost_of_pass
 from skyfacet.cli.parsing import settings
+from skyfacet.planning import Plan
 from skyfacet.simulate.presets import TRUE_DUMPS
-from skyfacet.state.records import SimulationSpec
-from skyfacet.store import write
+from skyfacet.state.records import SimulationSpec, Step, encode
+from skyfacet.store import checksum, write
 from skyfacet.store.memory import MemoryStore
 from skyfacet.system.machine import usable_cores
 from skyfacet.transform import _native
+
+T = TypeVar("T")
 
 TRUE_CLUSTER = Hardware(500, 8, 64)
 
@@ -40,8 +47,18 @@ def parse() -> argparse.Namespace:
     add("--suspects", action="store_true", help="count the read that looks for a suspected line")
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change `karoo`")
     add("--seed", type=int, default=1)
-    add("--keep", type=Path, metavar="FOLDER", help="keep the plans here, or use those kept")
+    add("--keep", type=Path, metavar="FOLDER", help="for the plans and units, to be used again")
     return parser.parse_args()
+
+
+def kept(folder: Path | None, name: str, make: Callable[[], T]) -> T:
+    """Return what takes minutes to make, from the folder if an earlier run has left it there."""
+    if not folder:
+        return make()
+    if not (path := folder / f"{name}.pickle").exists():
+        folder.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(pickle.dumps(make()))
+    return pickle.loads(path.read_bytes())
 
 
 def print_cost(kind: str, steps: int, reads: float, cost: PassCost) -> None:
@@ -55,8 +72,10 @@ def print_cost(kind: str, steps: int, reads: float, cost: PassCost) -> None:
 
 def main(arguments: argparse.Namespace) -> None:
     options = {"dumps": TRUE_DUMPS} | settings(arguments.set)
-    table = SimulatedTable(SimulationSpec("karoo", arguments.seed, options))
-    submission = admit_or_reuse("selfcal", table, TRUE_CLUSTER, arguments.keep).submission
+    recipe, cluster = SimulationSpec("karoo", arguments.seed, options), TRUE_CLUSTER
+    table, keep = cache(partial(SimulatedTable, recipe)), partial(kept, arguments.keep)
+    name = f"selfcal-{checksum(encode((recipe, cluster.nodes, cluster.cores, cluster.caps)))}"
+    submission = keep(name, lambda: admit("selfcal", table(), cluster)).submission
     store, rate = MemoryStore(), stages.peak_rate(_native.instruction_sets()[-1])
     for ref, document in submission.documents.items():
         write(store, ref.key, document)
@@ -65,17 +84,19 @@ def main(arguments: argparse.Namespace) -> None:
     for step, plan in passes_of(submission.run, store, Settings.reads, arguments.suspects):
         last[kind := stage_of(step)] = step, plan  # which has all its gains and directions
         steps[kind] += 1
-        reads[kind] += plan.visibilities / table.accepted.visibilities
+        reads[kind] += plan.visibilities / submission.run.observation.accepted.visibilities
     if unknown := set(arguments.only or ()) - last.keys():
         raise SystemExit(f"The run has no pass {min(unknown)}: choose from {', '.join(last)}.")
+
+    def draw(step: Step, plan: Plan) -> list[DrawnUnit]:
+        return draw_units(step, plan, table(), store, arguments.units, arguments.cores)
 
     drawn, costs = {}, dict[str, PassCost]()
     for kind in arguments.only or last:
         step, plan = last[kind]
         if step.plan not in drawn:
-            drawn[step.plan] = draw_units(
-                step, plan, table, store, arguments.units, arguments.cores
-            )
+            name = f"units-{arguments.units}-{step.plan.checksum}"
+            drawn[step.plan] = keep(name, partial(draw, step, plan))
         costs[kind] = cost_of_pass(step, plan, store, drawn[step.plan], arguments.cores, rate)
         print_cost(kind, steps[kind], reads[kind], costs[kind])
     whole = sum(reads[kind] * cost.spent.total() for kind, cost in costs.items())
