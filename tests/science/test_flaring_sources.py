@@ -83,6 +83,31 @@ def test_the_common_gains_give_back_a_flare_of_the_brightest_source():
     assert error_of_flux(sky, strategy=Strategy(directions=0)) < 0.04
 
 
+class PartlyFlagged(LineSky):
+    """A faint flare, during which three antennas are flagged."""
+
+    @cached_property
+    def targets(self):
+        flare = super().targets["flare"]
+        return {"flare": flare._replace(flux=0.02 * flare.flux / flare.flux.max())}
+
+    @cached_property
+    def _observation(self):
+        new, chunks = super()._observation
+        lit = self.times[self.targets["flare"].flux[:, 0] > 0]
+        for each in chunks:
+            rows = each.sampling
+            is_flagged = np.isin(rows.times, lit) & (rows.antennas < 3).any(axis=1)
+            each.weights[is_flagged] = 0
+        return new, chunks
+
+
+def test_flagged_antennas_are_not_taken_for_interference_that_hides_a_flare(crowded):
+    sky = PartlyFlagged(8104, flare=True, channels=8, host=0)
+
+    assert error_of_flux(sky) < LIMITS["flare"]  # and 0.12 if the flare is missed
+
+
 def test_a_flare_is_measured_again_as_few_gains_give_it_back(crowded):
     assert error_of_flux(LineSky(11, flare=True, antennas=14, channels=8)) < LIMITS["flare"]
 

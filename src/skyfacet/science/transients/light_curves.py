@@ -20,7 +20,7 @@ from skyfacet.science.calibration.sources.scattering import losses_of_directions
 from skyfacet.science.transients.faint_flares import CLEAR, FEWEST_BINS, LIT, LOUD
 
 _LEAST_VARIANCE = 1e-10  # of a brightness: an exact model leaves rounding
-_MOST_KEPT = 0.9  # of the usual weight: an interval with less has lost it to interference
+_MOST_KEPT = 0.9  # of a row's usual samples: an interval with fewer has lost them to interference
 MOST_FILLED = 0.25
 """A flare's mean over its peak. A longer rise is left to its direction's light curve, since the
 model holds so much of it that subtracting it too would spoil the next solve."""
@@ -89,9 +89,12 @@ def _are_drowned(sums: Floats, rises: Floats) -> Mask:
     interference has raised the limit on outliers, a line that is rejected elsewhere gets through.
     The rises are in Jy, in the data as the old gains correct them.
     """
-    janskys = mean_levels(sums[..., columns.LEVELS].sum(axis=1))[:, 1]
-    weights = sums[..., columns.WEIGHT].sum(axis=1)
-    is_loud = (janskys > LOUD * np.median(janskys)) | (weights < _MOST_KEPT * np.median(weights))
+    totals = sums.sum(axis=1)
+    weighted, janskys = mean_levels(totals[:, columns.LEVELS]).T
+    # Samples for each row, since flagged antennas and lower weights are no sign of interference.
+    kept = totals[:, columns.WEIGHT] / totals[:, columns.ROWS]
+    kept *= (janskys / weighted.clip(1e-100)) ** 2
+    is_loud = (janskys > LOUD * np.median(janskys)) | (kept < _MOST_KEPT * np.median(kept))
     return np.asarray(is_loud & (janskys > 2**0.5 * rises))
 
 
