@@ -83,3 +83,30 @@ On cored arrays the figure is too high: 32% for a true 9.5%, and 7% for 1.7%.
 - **The halo's bound** of 0.12 was too loose. Three draws of the noise keep 0.940 to 0.949, and b0136e1b has put 0.07 back.
 - No other test in `tests/science` that passed at 513317c5 was loosened. Several expected failures became tests of their measured bounds.
 - In `tests/cli/test_every_option.py`, many options of `selfcal` need now only change its stored workflow, and not its results. That is weaker, though another job or a branch still runs each.
+
+## Five later fixes
+
+A second independent review tried these on new seeds, at ed3e8ad10. Each figure is one run.
+
+| fix | verdict |
+|---|---|
+| No warning of an ionosphere in an image under an arcminute wide | Not closed, and now mended |
+| Smoothed noise at the band's end | Closed |
+| Cleaning goes on while its noise is over twice the thermal | No harm was found |
+| No faint flare where a tenth of the weight is lost | It lost true flares, and is now mended |
+| Overlaps for at most ten directions | No harm was found |
+
+**The ionosphere.** HD 142527 had the false warning again, for 18%, once its image was widened to 64 arcseconds. The image's width says nothing of where its sources are. The sources whose losses are measured must now span an arcminute, and that image has no warning.
+
+**Smoothed noise.** With five numbers of planes and orders, and with Hanning, boxcar or no smoothing, 0 to 4 pixels of 10,000 passed 6 sigmas. Each count is that of 513317c5.
+Lines of 30 sigmas near the band's end kept 1.00 to 1.12 of their flux, where they kept 0.83 to 1.00. The 1.12 is for order 4, so smoothed data can now overshoot.
+
+**Cleaning.** Four fields of 150 points, on four layouts, were cleaned with the rule and without it. Their errors agreed to four digits, and one took a round fewer. None of them ends far above the thermal noise, so the jet that prompted the fix is still its only such case.
+
+**Flares.** The rule compared each interval's whole weight with the usual one, so anything that lowers weights passed for interference. We flagged 3 antennas of 32 during a flare of 40 sigmas, and left the search to the solves, as a crowded sky does.
+On the brightest source it was missed in both skies, and lost 8.5 and 12% of its flux in silence. On fainter sources it was found.
+The rule now counts the samples that each row has kept, which neither flagged rows nor lower weights change. Those two skies are within 0.3 and 3.3%, as with no rule, and the line among interference still passes.
+An interval in which a tenth more of the channels are flagged still counts as loud. `test_flagged_antennas_are_not_taken_for_interference_that_hides_a_flare` is the test.
+
+**Ten directions.** Thirty points on 96 antennas, with 18 and 12 directions, ended at 0.98 and 1.03 times the noise. A third such sky, on a cored array with 14 directions, ended at 3.3 with the cap and without it, and at 2.9 with eight directions.
+It warns of its noise, but also says falsely that some outliers are sky. The cap is not its cause, which is not known.

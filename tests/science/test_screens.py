@@ -22,6 +22,7 @@ from tests.support.screens import ScreenedCase
 
 POINTS = tuple(Source(x, y, 0.3) for x in (-35, 0, 35) for y in (-30, 30))
 PLACES = np.array([(-each.x * PIXEL, each.y * PIXEL) for each in POINTS])
+APART = np.radians([[0, 0], [1, 0], [0, 1]])
 
 
 class Refracted(LineSky):
@@ -104,7 +105,13 @@ def test_a_storm_of_three_dumps_makes_no_flare(seed, degrees):
 
 def test_a_spell_of_bad_dumps_counts_in_full():
     losses = np.r_[0.02, 0.03, 0.02, 0.7, 0.5, 0.6, 0.03, 0.02, 0.04, 0.04]
-    assert typical_loss(losses[:, None, None] * np.ones((3, 2))) == pytest.approx(0.2)
+    assert typical_loss(losses[:, None, None] * np.ones((3, 2)), APART) == pytest.approx(0.2)
+
+
+def test_the_peaks_of_one_disk_are_behind_no_ionosphere_however_wide_the_image():
+    losses = np.full((10, 4, 2), 0.2)
+    losses[:, 3] = np.nan  # of the only source that is far from the others
+    assert typical_loss(losses, np.vstack([APART / 1000, [0.1, 0]])) is None
 
 
 def test_an_image_without_gains_has_lost_what_they_would_have_saved_too():
@@ -116,8 +123,8 @@ def test_an_image_without_gains_has_lost_what_they_would_have_saved_too():
 
 def test_a_large_loss_counts_although_it_scatters_widely():
     swings = np.resize([-0.3, 0.3], 16)[:, None, None] * np.ones((3, 2))
-    assert typical_loss(0.35 + swings) == pytest.approx(0.35)
-    assert typical_loss(0.1 + swings) is None
+    assert typical_loss(0.35 + swings, APART) == pytest.approx(0.35)
+    assert typical_loss(0.1 + swings, APART) is None
 
 
 def test_the_last_solve_to_measure_the_loss_decides_on_the_warning():

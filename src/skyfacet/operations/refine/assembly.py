@@ -127,9 +127,9 @@ def new_gains(
     tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
     least_shift, possible_shift = total.possible_shifts(antennas)
     losses = np.vstack([each for shard in shards for each in shard.losses])
+    places = np.array([(each.l, each.m) for each in refinement.table.directions if each.inside])
     # A sample sees sources that are too faint to be directions, but the model hides more of theirs.
-    lost = scattering.typical_loss(losses) or last.sampled_loss
-    lost = lost if image.size * image.pixel > scattering.NARROWEST_FIELD else None
+    lost = scattering.typical_loss(losses, places) or last.sampled_loss
     return StoredGains(refinement.solving, summary, tiles, amplitudes, chain), {
         "scale": scale,
         "brightness": refinement.scale * total.brightness,

@@ -30,7 +30,9 @@ def sampled_loss(residuals: Samples, places: Floats) -> float | None:
     """Return the `typical_loss` of the brightest of some places, with arguments as below."""
     edges = _time_edges(residuals, len(places))
     brightest = places[:MOST_MEASURED]
-    return typical_loss(losses_in_sample(residuals, brightest, edges)) if len(edges) else None
+    if not len(edges):
+        return None
+    return typical_loss(losses_in_sample(residuals, brightest, edges), brightest)
 
 
 def clear_changes(residuals: Samples, places: Floats, has_flare: bool) -> Floats:

@@ -27,8 +27,8 @@ _LARGEST_ERROR = 0.05  # of one source's loss, if that is to count
 _CLEAR = 3.0  # sigmas: a large loss also scatters widely
 _FEWEST_TIMES = 8  # that have a usual scatter, apart from a spell
 FEWEST_SOURCES = 3  # of which most must agree, since a turning beam may spoil any one
-NARROWEST_FIELD = math.radians(1 / 60)
-"""A narrower image is seen through one column of air, so what seems a loss is its model's error."""
+_LEAST_SPREAD = math.radians(1 / 60)
+"""Closer sources are seen through one column of air, so what seems a loss is the model's error."""
 MOST_MEASURED = 16  # sources of a sample, for their typical loss
 
 
@@ -82,19 +82,21 @@ def losses_in_sample(residuals: Samples, places: Floats, edges: Floats) -> Float
     return losses
 
 
-def typical_loss(losses: Floats) -> float | None:
+def typical_loss(losses: Floats, places: Floats) -> float | None:
     """Return the median source's mean loss, or None if too few are well measured.
 
     Either formula comes out too low where it does not hold, so the larger counts.
 
     Args:
         losses: [time, source, formula].
+        places: [source, (l, m)]. Those that are measured must not all be close together.
     """
     medians = []
     for by_formula in losses.T:
-        curves = (own[~np.isnan(own)] for own in by_formula)
-        means = [each.mean() for each in curves if _is_measured(each)]
-        medians += [float(np.median(means))] if len(means) >= FEWEST_SOURCES else []
+        curves = [own[~np.isnan(own)] for own in by_formula]
+        measured = [number for number, each in enumerate(curves) if _is_measured(each)]
+        if len(measured) >= FEWEST_SOURCES and np.ptp(places[measured], 0).max() > _LEAST_SPREAD:
+            medians.append(float(np.median([curves[number].mean() for number in measured])))
     return max(medians, default=None)
 
 
