@@ -12,6 +12,7 @@ import psutil
 from benchmarks import setting
 
 SKYFACET = sys.executable, "-m", "skyfacet"
+_DP3 = sys.executable, "-c", "import sys, dp3; sys.exit(dp3.entrypoint())"
 
 
 def await_idle_cluster() -> None:
@@ -43,7 +44,7 @@ def timed(command: str, folder: Path, cores: int) -> float:
 def run(command: str, folder: Path) -> None:
     """Run a command in `folder`, whose subfolder `home` is that of the cluster."""
     program, *words = command.split()
-    words = [*(SKYFACET if program == "skyfacet" else [program]), *words]
+    words = [*{"skyfacet": SKYFACET, "DP3": _DP3}.get(program, [program]), *words]
     environment = os.environ | {"SKYFACET_URL": "", "SKYFACET_HOME": str(folder / "home")}
     environment["OPENBLAS_NUM_THREADS"] = "1"  # WSClean refuses to start otherwise
     subprocess.run(words, cwd=folder, env=environment, stdout=subprocess.DEVNULL, check=True)

@@ -65,6 +65,13 @@ def test_a_day_takes_each_observation_to_its_deletion(namespaces: None) -> None:
     assert found["observations"] == 2 and found["small_runs"] and len(found["store_peaks_gb"]) == 2
 
 
+def test_a_row_of_each_kind_beside_other_programs_is_right() -> None:
+    rows = ["dirty", "joined", "cleaned-cube", "solve"]
+    data = {"size": 128, "antennas": 24, "channels": 4, "dumps": 12}
+    found = figures_of("beside_others", " ".join([*rows, "--cores-per-node=2"]), **data)
+    assert list(found["times_as_fast"]) == rows and not found["wrong"]
+
+
 def test_the_check_of_a_residual_sees_a_slightly_wrong_spectrum() -> None:
     options = {"size": 64, "antennas": 12, "channels": 20, "dumps": 2, "w_depth": 1}
     recipe = SimulationRecipe(preset="karoo", seed=1, options=options)

@@ -1,0 +1,1 @@
+"""Whole commands beside WSClean's and DP3's, on the same data and cores."""
