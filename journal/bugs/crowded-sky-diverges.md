@@ -114,3 +114,45 @@ Still open: a shortened step is judged against the noise of a whole one, so over
 **Cost.** The sums of a refinement have (1 + directions)² more columns: 263 for 182 with eight directions, and a plan reserves 791 for 350. With 32 it reserves 2,711 for 686. The time was not measured on a true unit.
 
 **Tests.** `tests/science/test_crowded_skies.py`, `test_no_harm.py::test_a_source_that_its_own_phases_dim_for_a_while_is_not_taken_for_a_flare`, and `tests/workflows/test_refining.py::test_a_stall_in_its_first_round_does_not_end_the_last_cycle`.
+
+## The three misses of the last trial
+
+[That trial](../no-harm-trial.md#after-the-fixes-for-crowded-skies) left three crowded skies untraced. One was a defect. Errors below are the image's, in units of the noise.
+
+**Seed 34086022 kept what its model had fitted to a sample.** Its four channels are one block, so thinning could only leave out whole parts of the uv plane, and kept 13 of 47. The sample's PSF had sidelobes of 0.42, where that of all the data has 0.11.
+The cycle on all the data brought the residual to the noise, and so the final clean went on from that model. But what a sample with holes puts into a model lies partly where no baseline does, and no residual shows it. The gains were good.
+
+| seed 34086022 | error | reads |
+|---|---|---|
+| cleaning alone; the true gains | 2.36; 1.72 | |
+| 513317c5, which gave up its gains in four draws of the noise | 2.19 to 2.36 | 26 to 42 |
+| as found, in two draws | 2.83; and 2.29, with its gains given up | 15 to 16 |
+| with chunks cut smaller, so that the sample had 25, 50 and 100 parts | 2.33; 2.36, given up; 1.98 | 15 |
+| not thinned | 1.77 | 13 |
+| the cycle on all the data begun with no model, in two draws | 1.87; and 2.29, given up | 16 to 17 |
+| **the same gains, and a final clean that begins again**, in four draws | 1.88 to 1.92 | 19 to 20 |
+
+A final clean already began again if the errors were not clear and the model had Gaussians, as it has in any band that is over 4% wide. It now does so if that model saw a sample too, unless the gains are judged on the sample.
+So only thinned runs in narrow bands with slight errors change, and they pay about four reads. The test is `test_crowded_skies.py::test_the_image_keeps_nothing_that_was_fitted_to_the_holes_of_a_sample`.
+
+We first meant not to thin such data at all. Fourteen other crowded skies, whose samples had 8 to 17 parts, were run both ways. Without thinning, eight had a lower error and six a higher one, by factors of up to 2.5 and 2.0, and they made 16 reads for 20.
+Seed 5007 ended at 11 times the noise, for the 3.25 above. That is no clear gain, so thinning is as it was, and a sky with clear errors still keeps its sample's model. A fifteenth, seed 161, is so confused that cleaning finds no source, with the true gains and at 513317c5 too.
+
+**Seed 34086031 did not diverge.** A refinement moved the sky to its true place, and the next residual was 1.4 times the noise until the model had followed. The round that followed it brought the rms to 0.78 of the noise.
+The trial takes a cycle's levels from its rounds, each of which measures the residual *before* it, so it saw the rise and not the fall. Four draws end at 0.96 to 0.98 times the noise, with errors of 2.78 to 2.89, whether or not they count as diverged.
+One pass is wasted there, since a peak of 11 sigma that has just appeared passes for one that will not fall. The trial's measure was left as it is.
+
+**Seed 34086012 stalls, and is better than at 513317c5.** Its first solve is not clear, so its cycles go on from cleaning alone, whose twelve rounds have fitted the errors to 0.7 of the noise. The trial counts that as the level from which it rose.
+What then stays is the residual's mean, which changes its sign in each round: +2.9, -2.2, +2.4 and -2.4 times the noise. Cleaning overshoots that mean with the true gains too: -5.2, +3.8, +0.7 and -1.4. The directions' amplitudes keep the swing up, since it dies without them or with the gains held still.
+The final clean begins again, so the swing does not reach the image. But it ends the cycle while the gains are still slowly taking back what the model had absorbed, which with two dumps is much.
+
+| seed 34086012 | noise over thermal | error |
+|---|---|---|
+| 513317c5 | 2.05 | 3.15 |
+| now, in two draws | 1.51, 1.43 | 2.94, 2.96 |
+| not thinned | 1.41 | 2.80 |
+| no directions | 1.37 | 2.73 |
+| twelve solves in place of five | 1.27 | 2.59 |
+| the true gains | 1.17 | 1.26 to 1.40 |
+
+No one change comes near the true gains' error, so this is the limit that seeds 5007 and 5010 met, and it stays. The run warns that its noise is 1.4 times the thermal noise.

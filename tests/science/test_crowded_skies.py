@@ -66,3 +66,11 @@ def test_a_run_says_if_no_empty_sky_is_left_to_show_its_errors():
     case = Case(0, sky, "cored", 200, 2, 4, size=48, degrees=15)
     run = case.service.selfcal(**case.request)
     assert run.has_gains and any("no empty sky" in each for each in run.history.warnings)
+
+
+def test_the_image_keeps_nothing_that_was_fitted_to_the_holes_of_a_sample():
+    """The sample has 13 of the 47 parts of the uv plane. Its model made the error 2.83."""
+    case = Case.crowded(34086022)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and any(each.data.thin for each in run.history.outcomes)
+    assert case.errors(run).image < 2.1  # 2.36 with no gains, and 1.72 with the true ones

@@ -124,7 +124,8 @@ def without_doubtful_model(imager: Imager, attempt: Attempt) -> Attempt:
         return attempt
     if alone or not (solve and safeguards.errors_are_clear(solve)):
         is_complete = _reached_the_noise(imager, attempt) or _alone_had_stalled(imager, attempt)
-        is_doubtful |= settings.cleaning.multiscale or not is_complete
+        saw_a_sample = any(each.data.thin for each in attempt.rounds) and not settings.judges_sample
+        is_doubtful |= settings.cleaning.multiscale or saw_a_sample or not is_complete
     # The model has also cleaned a part of any change that the first solves did not know of.
     if not (is_doubtful or solve.get("variable_sources") or solve.get("flare_peaks")):
         return attempt
