@@ -244,7 +244,7 @@ The aim was that no crowded sky diverges. 34086012 did, and ended at 1.51 times 
 34086022 kept gains that raised its error from 2.36 to 2.83, where 513317c5 gave them up. All three [were traced later](bugs/crowded-sky-diverges.md#the-three-misses-of-the-last-trial), and the last was a defect.
 
 Over the 300, the median ratio of the errors is 1.001, and its geometric mean 1.013. Runs made 14.7 reads for 15.4. Of the 25 that are worse, 22 made fewer reads.
-So we suspect that [the floor on cleaning](bugs/small-image-is-cleaned-below-its-noise.md) ends some cycles too soon. That was not traced either.
+We suspected [the floor on cleaning](bugs/small-image-is-cleaned-below-its-noise.md). [Tracing them](bugs/small-arrays-take-short-steps.md) showed that most had another cause, which has since been mended.
 
 | seed | sky | error at 513317c5 | now |
 |---|---|---|---|

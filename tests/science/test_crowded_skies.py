@@ -34,6 +34,11 @@ def test_parts_that_overlap_lower_the_misfit_together():
     assert together < before / 2 and alone > 3 * before
 
 
+def test_a_small_array_solves_as_fast_as_if_its_parts_did_not_overlap():
+    case = Case.random(34086279)
+    assert case.errors(case.service.selfcal(**case.request)).image < 2.75  # 2.90 by short steps
+
+
 def test_a_steady_sky_on_an_array_with_a_core_does_not_diverge():
     cells = np.random.default_rng([0, 9]).permutation(np.indices((4, 4)).reshape(2, -1).T - 1.5)
     fluxes = 10, *np.geomspace(2, 0.5, 11)

@@ -146,6 +146,12 @@ def test_the_final_clean_repeats_no_cycle_that_has_converged(noise, peak, pixels
     assert not has_nothing_to_gain(Stepped(deeper, state.finished), noise, peak, pixels)
 
 
+def test_a_peak_that_new_gains_have_bared_is_cleaned_although_the_noise_stands_still():
+    state = begun().until("model-3-2", noise=1, peak=5).end(noise=1, peak=5, converged=1).end()
+    assert has_nothing_to_gain(state, 1, 6.5, 256**2)
+    assert not has_nothing_to_gain(state, 1, 8, 256**2)
+
+
 def test_no_cycle_is_skipped_before_its_own_solve_has_been_applied():
     """It may solve for more than the last did, such as amplitudes or more bands."""
     state = begun().end().end(snr=3)  # so that all the data are read

@@ -42,9 +42,12 @@ class NoiseFloor:
             return True
         before = self.noise_before
         settled = self.went_deep and _GAINING * before <= noise <= _NEAR * before
-        if not (settled or noise <= _NEAR * self.thermal_noise):
+        is_thermal = noise <= _NEAR * self.thermal_noise
+        if not (settled or is_thermal):
             return False
         by_chance = chance_peak(noise, pixels)
+        if not is_thermal and 0 < self.peak_before < _FALLING * peak:
+            return peak <= by_chance  # new gains have bared it, and no round has tried it yet
         return peak <= by_chance or _FALLING * self.peak_before < peak <= _HARMLESS * by_chance
 
 

@@ -16,6 +16,10 @@ from skyfacet.science.calibration.solving import antenna_sums as columns
 from skyfacet.science.calibration.solving.overlaps import directions_in_matrix, overshoot
 from skyfacet.science.calibration.solving.shrinkage import times
 
+_FEW_ANTENNAS = 13
+"""On so few, any two parts of the sky overlap by chance, and shorter steps only leave more of the
+gains' errors to the model. See journal/bugs/small-arrays-take-short-steps.md."""
+
 _RIDGE = 1e-5  # keeps a fit to one or two channels solvable
 RELIABLE_VARIANCE = 0.04  # of a step across the band, below which its logarithm can be taken
 _COHERENT_VARIANCE = 0.2  # of the phases' steps, in square radians: more would lower the amplitudes
@@ -64,6 +68,7 @@ def steps_of_parts(
     asked = np.stack([steps[part].of_model for part in held], axis=2)
     powers = columns.parts_of(sums)[..., columns.POWER.start]
     too_much = overshoot(asked, whole.of_model, columns.overlaps_of(sums), powers[..., held])
+    too_much[(powers[..., -1] > 0).sum(axis=1) <= _FEW_ANTENNAS] = 0
     for part, step in enumerate(steps):
         if part in held:
             step.linear[...] -= too_much[:, :, held.index(part)] / step.scale
