@@ -67,7 +67,6 @@ Reply = Future[Any]
 class StandInRuntime:
     """A `Runtime` whose workers are stand-ins, on the machines of a rehearsal."""
 
-    reply_buffers = None
     most_processes = float("inf")
 
     def __init__(self, clock: VirtualClock, hardware: Hardware, store: Store, seed: int) -> None:
@@ -125,9 +124,6 @@ class StandInRuntime:
 
     def is_lost(self, worker: str) -> bool:
         return self._workers[worker].is_lost
-
-    def adopt(self, name: str) -> None:
-        self.clock.charge(self.hardware.call_seconds)
 
     def start(self, role: type, name: str, node_id: str, memory: int) -> None:
         kind = _Gridder if role is Gridder else _FacetWorker

@@ -10,6 +10,6 @@ Found by: the independent audit of the promises.
 
 **Fix.** The runtime raises `ForgottenError`, a kind of `TransportError`. A coordinator that cannot look a worker up starts another in its place. One that already knows the worker would find it healthy, so peers report the reason, and it replaces the worker instead of taking the link for cut. With the script, the run after a change of coordinator took 8 s where it had taken 36 s, once each on a busy machine.
 
-**Test.** `tests/runtime/test_forgotten.py`.
+**Test.** It had one until [calls left Ray](../streams.md). No process looks a worker up any more, so the fault, its fix and that test are all gone.
 
 **Cost.** The worker's unsaved work is done again. Reports of unreachable peers have the new field `forgotten`.

@@ -19,10 +19,10 @@ NODES = [f"n{number:02}" for number in range(12)]
 class Takeover:
     """A fleet that has inherited a facet worker on each node, and a clock that the test sets."""
 
-    def __init__(self, adopt: Any = lambda _: None) -> None:
+    def __init__(self, start: Any = lambda *_: None) -> None:
         self.now = 0.0
         self._greetings: dict[str, Future[Any]] = {}
-        runtime = SimpleNamespace(adopt=adopt, start=lambda *_: None, send=self._send)
+        runtime = SimpleNamespace(start=start, send=self._send)
         clock = SimpleNamespace(now=lambda: self.now)
         self._tasks: list[asyncio.Task[None]] = []
         self.fleet = WorkerFleet(runtime, 2, clock, self._spawn, print)
@@ -45,7 +45,7 @@ class Takeover:
 
         self.staffing.adopt_earlier_workers({node: roster(node) for node in NODES}, None)
         fields = {"cores": 1, "facet_memory": 1, "gridder_memory": 1, "overflowed": 0}
-        fields |= {"reaches_store": True, "failed_starts": 0, "rack": None}
+        fields |= {"reaches_store": True, "failed_starts": 0, "rack": None, "router": None}
         nodes = [SimpleNamespace(name=n, host=n, **fields) for n in NODES]
         self.staffing.sync_with_live_nodes({node: node for node in NODES}, nodes)
         while len(self._greetings) < count:
@@ -117,11 +117,13 @@ def test_a_slow_ray_leaves_threads_for_the_catalog(monkeypatch) -> None:
     async def scenario() -> None:
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(4))
         committed, waits = threading.Event(), []
-        takeover = Takeover(lambda _: waits.append(committed.wait(10)))
+        takeover = Takeover(lambda *_: waits.append(committed.wait(10)))
         greeting = asyncio.create_task(takeover.greet())
         await asyncio.sleep(0.02)
         await asyncio.to_thread(committed.set)
         await greeting
+        while len(waits) < len(NODES):  # each node lacks its gridder
+            await asyncio.sleep(0.01)
         assert waits == [True] * len(NODES)
 
     monkeypatch.setattr(staffing, "RAY_THREADS", 2)

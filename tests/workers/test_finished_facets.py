@@ -7,7 +7,6 @@ import pytest
 from skyfacet import runtime
 from skyfacet.operations import Invert
 from skyfacet.operations.base import Job
-from skyfacet.runtime.ray import RayRuntime
 from skyfacet.scheduler.messages import FacetIncarnation, WorkAbandonedError, Worker
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.workers.facet_worker import FacetWorker
@@ -16,8 +15,8 @@ from tests.support.plans import observe, plan_of
 FACET = FacetIncarnation(0, 0, Worker("worker", "node", 0))
 
 
-def test_a_finished_facet_is_adopted_with_its_tile_and_without_its_memory(tmp_path):
-    runtime.use(RayRuntime(str(tmp_path / "store"), ""))
+def test_a_finished_facet_is_adopted_with_its_tile_and_without_its_memory(monkeypatch, tmp_path):
+    monkeypatch.setattr(runtime, "_current", runtime.PendingCalls())
     store, operation = open_store(str(tmp_path / "store")), replace(Invert(), may_be_empty=True)
     observation = observe(open_catalog(f"sqlite:///{tmp_path}/catalog"), store)
     job = Job("run/1", "run", observation, plan_of().layout, 1, 8, 0, 0, operation)

@@ -43,7 +43,7 @@ def test_a_lost_host_is_asked_once_and_reported(reading: SimpleNamespace) -> Non
     reading.lost.add(host := reading.asked[-1])
     reading.asked.clear()
     assert [reading.reader.next() for _ in range(5)] == [[0, 1]] * 2 + [[10, 11]] * 3
-    assert host not in reading.asked and reading.reader.missed == {host: False}
+    assert host not in reading.asked and reading.reader.missed == [host]
 
 
 def test_the_unit_fails_once_a_term_has_no_copy_left(reading: SimpleNamespace) -> None:

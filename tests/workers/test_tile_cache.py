@@ -5,10 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from skyfacet import runtime
 from skyfacet.operations import Invert
 from skyfacet.operations.base import Job
-from skyfacet.runtime.ray import RayRuntime
 from skyfacet.scheduler.messages import FacetIncarnation, PeerUnreachableError, Worker
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.backends import open_catalog, open_store
@@ -47,7 +45,6 @@ class Scene:
 
 @pytest.fixture
 def scene(tmp_path) -> Scene:
-    runtime.use(RayRuntime(str(tmp_path / "store"), ""))
     return Scene(tmp_path)
 
 

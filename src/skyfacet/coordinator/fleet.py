@@ -220,14 +220,11 @@ class WorkerFleet:
             else:
                 self.pacer.add((*lane, "reply"), partial(_pass_on, reply, outcome))
 
-    async def check_on(self, worker: Worker, forgotten: bool = False) -> None:
+    async def check_on(self, worker: Worker) -> None:
         """Ping a worker now, and return once it has answered or has been given up.
 
         Do this before believing that two workers cannot reach each other, since one may be dead.
-        A `forgotten` worker is replaced, since it would answer us and yet no new peer.
         """
-        if forgotten:
-            self.retire(worker, "its peers cannot look it up")
         with suppress(WorkerLostError):
             await self.ping(worker)
 

@@ -37,14 +37,14 @@ ADOPTION_LULL_SECONDS = 1.5
 
 SLOWEST_GREETING = 0.004
 """That wait, and the deadline of each greeting, are at least this times the number of workers.
-A new head of Ray finds none for the coordinator until their peers have all asked for them again."""
+Each needs a handshake, and thousands of nodes are joining the new head of Ray meanwhile."""
 
 GREETINGS_AT_ONCE = 512
-"""The most inherited workers that are being looked up or called for the first time. Ray connects
-to about a thousand a second, and its backlog must not count against their deadlines."""
+"""The most inherited workers that are being called for the first time. The backlog of handshakes
+must not count against their deadlines."""
 
 RAY_THREADS = 16
-"""The most threads that start or look up workers. The rest are for the catalog and the store."""
+"""The most threads that start workers. The rest are for the catalog and the store."""
 
 REPLACEMENT_SECONDS = 5.0
 """The longest that facets wait for a replacement facet worker on a node that is otherwise well."""
@@ -83,6 +83,7 @@ class Staffing:
         self._processes: dict[tuple[str, int], Worker] = {}  # facet workers, by node and process id
         self._raylets: dict[str, list[Worker]] = {}  # living ones, by Ray's id
         self._node_of: dict[str, str] = {}  # the name of each
+        self._routers: dict[str, str | None] = {}  # by node, as it last reported
         self._joining: dict[str, float] = {}  # nodes with no facet worker yet, and a deadline
         self._replacing: dict[str, float] = {}  # the same, for nodes that have had one
         self._spare_places = math.inf  # for gridders beyond the first of each node
@@ -141,6 +142,7 @@ class Staffing:
     def sync_with_live_nodes(self, raylets: Mapping[str, str], nodes: Iterable[Node]) -> None:
         """Start workers on each node that has joined Ray, and give up the workers of dead nodes."""
         working = {node.name: node for node in nodes if node.cores}
+        self._routers |= {name: node.router for name, node in working.items()}
         idle_raylets = sum(name not in working for name in raylets.values())
         needed = NEEDED_PROCESSES * len(working) + idle_raylets
         self._spare_places = self._runtime.most_processes - needed
@@ -294,12 +296,15 @@ class Staffing:
     async def _engage(
         self, role: Role, worker: Worker, raylet: str, staff: list[Worker], is_inherited: bool
     ) -> bool:
-        """Find or start a worker, add it to `staff` and greet it. Return whether Ray has it."""
-        start = partial(self._runtime.start, role, worker.name, raylet, worker.memory)
-        adopt = partial(self._runtime.adopt, worker.name)
+        """Start a worker unless it is inherited, add it to `staff` and greet it.
+
+        Returns False if Ray would not start it.
+        """
         try:
-            async with self._ray_threads:
-                await asyncio.to_thread(adopt if is_inherited else start)
+            if not is_inherited:
+                start = partial(self._runtime.start, role, worker.name, raylet, worker.memory)
+                async with self._ray_threads:
+                    await asyncio.to_thread(start)
         except TransportError as error:
             log.warning("Ray does not have %s: %s", worker.name, error)
             self._remove_from_roster(worker)
@@ -318,7 +323,8 @@ class Staffing:
         killed. It is on every roster from now on, so none can have it killed.
         """
         self._serial += 1
-        name = worker_name(node, role.__name__, self._fleet.fence, self._serial)
+        age = self._fleet.fence, self._serial
+        name = worker_name(node, role.__name__, *age, raylet, self._routers[node])
         self._rosters[node][name] = raylet
         self._note_change(node)
         return name

@@ -322,6 +322,7 @@ class Membership:
             gridder_memory=node.gridder_memory,
             facet_memory=node.facet_memory,
             url=node.url,
+            router=node.router,
             seen=time.time(),
             epoch=condition.epoch,
             beat=beat,

@@ -21,7 +21,7 @@ REDIS_SERVER = "SKYFACET_REDIS_SERVER"
 ENGINE_TLS = "SKYFACET_ENGINE_TLS"
 
 _NAME = re.compile(r"[A-Za-z0-9]([\w.-]{0,61}[A-Za-z0-9])?", re.ASCII)  # a valid Ray label
-_SPARE_PORTS = 14  # for the facet worker, the coordinator, and workers being replaced
+_SPARE_PORTS = 13  # for the facet worker, the coordinator, and workers being replaced
 
 
 @dataclass(frozen=True)
@@ -33,6 +33,7 @@ class Ports:
     redis: int
     relay: int = 0  # on loopback only
     objects: int = 0
+    router: int = 0  # for calls to its workers. With 0, only its own machine can call them.
     first_worker: int = 0
     last_worker: int = 0
 
@@ -40,7 +41,7 @@ class Ports:
     def above(cls, base: int, cores: int) -> "Ports":
         """Return a node's ports, numbered from `base` + 1 to `base` + `cores` + 19."""
         ports = replace(
-            cls(*range(base + 1, base + 7)), last_worker=base + 5 + cores + _SPARE_PORTS
+            cls(*range(base + 1, base + 8)), last_worker=base + 6 + cores + _SPARE_PORTS
         )
         if base < 1024 or ports.last_worker > 65535:
             raise BadInputError(
@@ -95,6 +96,11 @@ class NodeSettings:
     def engine(self) -> str:
         """The `host:port` at which Ray's head listens when this node leads."""
         return f"{self.host}:{self.ports.head}"
+
+    @property
+    def router(self) -> str | None:
+        """The `host:port` at which other machines call this node's workers, if they may."""
+        return f"{self.host}:{self.ports.router}" if self.ports.router else None
 
     @property
     def redis(self) -> str:

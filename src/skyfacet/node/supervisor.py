@@ -47,6 +47,7 @@ from skyfacet.node.settings import (
     reserve_private_port,
 )
 from skyfacet.node.tls import client_hello
+from skyfacet.runtime.streams.router import Router
 from skyfacet.state.backends import NODE_CATALOG, NODE_STORE, open_catalog
 from skyfacet.state.cluster.identity import open_cluster_store
 from skyfacet.state.cluster.versions import require_known_format
@@ -109,6 +110,7 @@ class Supervisor:
             for on_redis in (False, True)
         }
         self._relay, self._dismissals = RayHeadRelay(ports.relay), DismissedWorkerKiller()
+        self._router = Router(host, ports.router) if settings.router else None
         self._keys, self._subscribed = keys, 0
         self._wall_offset = time.time() - time.monotonic()
         ray_greeting = client_hello("h2") if keys else GRPC_GREETING
@@ -204,6 +206,8 @@ class Supervisor:
         for managed in self._managed:
             managed.stop()
         self._relay.close()
+        if self._router:
+            self._router.close()
         if self._state:
             self._state.close()
 
@@ -352,7 +356,7 @@ def run_node(settings: NodeSettings) -> None:
     ports = settings.ports
     if settings.may_lead and not redis_server():
         log.warning("There is no redis-server, so a new leader will restart every worker")
-    for port in filter(None, (ports.head, ports.raylet, ports.redis)):
+    for port in filter(None, (ports.head, ports.raylet, ports.redis, ports.router)):
         reserve_port(settings.host, port).close()
     api_port = None if settings.api_port_is_reserved else settings.api_port
     reservation = reserve_private_port(settings.host, api_port) if api_port else nullcontext()

@@ -1,6 +1,6 @@
 """The runtime: how worker processes are started and called.
 
-There are two implementations. `ray` runs workers as Ray actors. `simulated` runs a whole cluster
+`ray` starts the workers of a cluster, and calls them over `streams`. The tests run a whole cluster
 in one process, in virtual time. The product takes its clock, random numbers, threads and locks
 from the standard library, and the simulated runtime replaces those while it is in use. So code
 needs to do nothing special to be simulated.
@@ -14,7 +14,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, ClassVar, Concatenate, ParamSpec, Protocol, TypeVar
 
-from skyfacet.runtime.shared_memory import ReplyBufferPool
 from skyfacet.store import Store
 
 T = TypeVar("T")
@@ -33,10 +32,6 @@ NODE_LABEL = "skyfacet/node"
 
 class TransportError(Exception):
     """A request or its reply was lost. The worker may or may not have carried the request out."""
-
-
-class ForgottenError(TransportError):
-    """The worker may be alive, but no process that has not called it yet will ever be able to."""
 
 
 class FencedError(Exception):
@@ -66,10 +61,6 @@ class Runtime(Protocol):
     """
 
     @property
-    def reply_buffers(self) -> ReplyBufferPool | None:
-        """The shared memory for peers' replies, or None if this runtime's workers share none."""
-
-    @property
     def most_processes(self) -> float:
         """How many nodes and workers there may be in all, while this machine leads."""
 
@@ -85,12 +76,10 @@ class Runtime(Protocol):
     def launch_processes(self, node_id: str, count: int) -> None:
         """Have a node launch processes for workers whose first ones died while starting."""
 
-    def adopt(self, name: str) -> None:
-        """Find a worker that another process started. Raises `TransportError` if it is unknown."""
-
     def send(self, name: str, method: Method[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         """Call a worker. The future gets its result, its exception, or `TransportError`.
 
+        Any process that knows its name can call it, whichever started it.
         Calls may overtake each other, and a call to a paused worker may never be answered. A
         coordinator's calls carry its fence, and get `FencedError` once a later one has called.
         """
@@ -100,9 +89,6 @@ class Runtime(Protocol):
 
         With `only`, any others that were given up may be called again.
         """
-
-    def forget_peers(self) -> None:
-        """Close this worker's connections to other workers."""
 
 
 class FencedWorker:
@@ -197,7 +183,7 @@ def served_by_thread_pool(pool: str) -> Callable[[F], F]:
     return mark
 
 
-def thread_pool_of(method: Callable[..., Any]) -> str:
+def thread_pool_of(method: Callable[..., Any] | None) -> str:
     """Return the name of the pool of threads that serves a worker's method."""
     return getattr(method, "thread_pool", DEFAULT_POOL)
 

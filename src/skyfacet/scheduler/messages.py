@@ -1,6 +1,6 @@
 """The messages between the coordinator, the gridders and the facet workers."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -50,9 +50,8 @@ class UnitCoreTime:
     awaiting_facets: float = 0.0
 
 
-MissedHosts = Mapping[Worker, bool]
-"""The facet workers that a unit could not reach, though other copies of the model served it. Each
-comes with whether it was forgotten: see `runtime.ForgottenError`."""
+MissedHosts = Sequence[Worker]
+"""The facet workers that a unit could not reach, though other copies of the model served it."""
 
 
 @dataclass(frozen=True)
@@ -68,7 +67,7 @@ class UnitGriddedReport:
     spent: UnitCoreTime
     logged: bool = False  # they will probably be in the gridder's log, after their release too
     read: Mapping[str, int] = field(default_factory=dict)  # bytes of chunks, by statistic
-    missed: MissedHosts = field(default_factory=dict)
+    missed: MissedHosts = ()
 
 
 @dataclass(frozen=True)
@@ -108,7 +107,6 @@ class DeliveryReport:
     applied: list[FacetIncarnation] = field(default_factory=list)
     broken: dict[FacetIncarnation, str] = field(default_factory=dict)  # with the reason
     unreachable: bool = False
-    forgotten: bool = False  # see `runtime.ForgottenError`
 
     @property
     def flawless(self) -> bool:
@@ -131,7 +129,7 @@ class UnitPredictedReport:
     contributions: int
     pulls: dict[Worker, tuple[float, int]]  # seconds and bytes, by facet worker
     read: Mapping[str, int] = field(default_factory=dict)  # bytes of chunks, by statistic
-    missed: MissedHosts = field(default_factory=dict)
+    missed: MissedHosts = ()
 
 
 class WorkAbandonedError(Exception):
@@ -143,9 +141,9 @@ class WorkAbandonedError(Exception):
 class PeerUnreachableError(Exception):
     """Another worker does not answer this one, though it may well answer others."""
 
-    def __init__(self, peer: Worker, forgotten: bool = False) -> None:
+    def __init__(self, peer: Worker) -> None:
         super().__init__(peer)
-        self.peer, self.forgotten = peer, forgotten  # see `runtime.ForgottenError`
+        self.peer = peer
 
 
 def describe_error(error: BaseException) -> str:

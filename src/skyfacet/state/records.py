@@ -155,6 +155,7 @@ class Node:
     build: str = ""  # see `builds`
     format: int = FORMAT_VERSION  # that it stores
     outside_kills: int = 0  # workers that another program has killed
+    router: str | None = None  # the `host:port` at which other machines call its workers
 
     @property
     def can_work(self) -> bool:

@@ -10,14 +10,13 @@ from collections import deque
 from collections.abc import Mapping
 from concurrent.futures import as_completed
 from contextlib import suppress
-from typing import Any, ClassVar, Generic, TypeVar
+from typing import ClassVar, Generic, TypeVar
 
 import psutil
 
 from skyfacet import runtime
 from skyfacet.operations.base import Job
 from skyfacet.runtime import served_by_thread_pool
-from skyfacet.runtime.shared_memory import SharedBufferAddress, copy_reply_to_shared_buffer
 from skyfacet.scheduler.messages import WorkAbandonedError, WorkerHoldings
 from skyfacet.state.upkeep.probes import is_damaged, probe_store
 from skyfacet.store import Ref, Store
@@ -138,19 +137,6 @@ class WorkerActor(ABC, Generic[State]):
         self._tidy_soon()
         return allocator.peak_memory()
 
-    @served_by_thread_pool("serve")
-    def reply_in_buffer(
-        self,
-        address: SharedBufferAddress,
-        method: str,
-        args: tuple[Any, ...],
-        kwargs: dict[str, Any],
-    ) -> Any:
-        """Call another method for a peer, and return its arrays through shared memory
-        if possible.
-        """
-        return copy_reply_to_shared_buffer(getattr(self, method)(*args, **kwargs), address)
-
     @abstractmethod
     def _new_state(self, job: Job) -> State: ...
 
@@ -177,11 +163,7 @@ class WorkerActor(ABC, Generic[State]):
         threading.Timer(TIDY_AFTER, self._tidy).start()
 
     def _tidy(self) -> None:
-        if not self._jobs:
-            runtime.current().forget_peers()
         gc.collect()
-        if buffers := runtime.current().reply_buffers:
-            buffers.release()
         self._return_memory()
 
     def _return_memory(self) -> None:

@@ -309,8 +309,8 @@ class FacetWorker(WorkerActor[_State]):
                     _apply(state, delivery, group, _pull_contributions(state.job, offer, group))
             except WorkAbandonedError:
                 break
-            except PeerUnreachableError as error:
-                delivery.unreachable, delivery.forgotten = True, error.forgotten
+            except PeerUnreachableError:
+                delivery.unreachable = True
                 break
             except Exception as error:
                 log.exception("Pulling unit %d failed", offer.unit, extra={"run": state.job.run})

@@ -42,7 +42,7 @@ class ModelReader:
         self.pulls: dict[Worker, tuple[float, int]] = {}
         """The seconds and bytes of all reads so far, by facet worker."""
         self.waited = 0.0
-        self.missed: dict[Worker, bool] = {}
+        self.missed: list[Worker] = []
         """See `MissedHosts`."""
         self._job, self._shards = job, job.shards
         self._usable = [each for own in hosts.values() for each in own]
@@ -102,8 +102,8 @@ class ModelReader:
         servers = _servers_of(self._shards, copies, failed.batch[0].image_plane)
         if sum(map(len, servers.values())) < len(failed.shards):
             return False
-        if isinstance(error, PeerUnreachableError):
-            self.missed[error.peer] = error.forgotten
+        if isinstance(error, PeerUnreachableError) and error.peer not in self.missed:
+            self.missed.append(error.peer)
         self._requests.extend(self._request(failed.batch, servers))
         return True
 

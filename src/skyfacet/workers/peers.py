@@ -3,6 +3,7 @@
 import time
 from concurrent.futures import Future, wait
 from copy import copy
+from functools import partial
 from typing import Any, Generic, Protocol
 
 import numpy as np
@@ -10,13 +11,11 @@ from numpy.typing import NDArray
 
 from skyfacet import runtime
 from skyfacet.operations.contributions import ContributionMessage
-from skyfacet.runtime import ForgottenError, Method, P, T, TransportError
-from skyfacet.runtime.shared_memory import SharedMemoryReply
+from skyfacet.runtime import Method, P, T, TransportError
 from skyfacet.scheduler.messages import FacetIncarnation, PeerUnreachableError, Worker
 from skyfacet.state.images import Region
 from skyfacet.store import Ref
 from skyfacet.transform import Subgrid
-from skyfacet.workers.actor import WorkerActor
 
 MESSAGE_BYTES = 4 << 20
 """The target size of a reply: enough to hide the cost of a call, and little enough to copy
@@ -62,57 +61,51 @@ class FacetWorkerPeerMethods(Protocol):
 
 
 class PeerCall(Generic[T]):
-    """A pending call from one worker to another, whose reply should have about `size` bytes."""
+    """A pending call from one worker to another, whose reply should have about `size` bytes.
+
+    The method must change nothing, since the call may be made twice.
+    """
 
     def __init__(
         self, peer: Worker, size: int, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
     ) -> None:
         self.peer = peer
         self.size = size
-        self._times = times = [time.monotonic()]
-        send, self._buffers = runtime.current().send, runtime.current().reply_buffers
-        # A call with a buffer is served by the common threads, which must not wait for a disk.
-        buffers = (
-            None if method.__name__ == GridderPeerMethods.cut_logged.__name__ else self._buffers
-        )
-        self._buffer = buffers.take(peer.name) if buffers else None
-        self._reply: Future[Any]
-        if self._buffer:
-            request = self._buffer.address, method.__name__, args, kwargs
-            self._reply = send(peer.name, WorkerActor.reply_in_buffer, *request)
-        else:
-            self._reply = send(peer.name, method, *args, **kwargs)
-        # Were the callback to refer to us, the reply's arrays would wait for the cycle collector.
-        self._reply.add_done_callback(lambda _: times.append(time.monotonic()))
+        self._send = partial(runtime.current().send, peer.name, method, *args, **kwargs)
+        self._ask()
 
     @property
     def seconds(self) -> float:
         return self._times[-1] - self._times[0]
 
     def result(self) -> T:
-        """Wait for the reply, or the peer's exception, for as long as the peer answers pings."""
+        """Wait for the reply, or the peer's exception, for as long as the peer answers pings.
+
+        A call whose connection fails is made once more. That connection may have been kept through
+        an outage that is long over, or have been closed while this process was paused.
+        """
+        is_repeat = False
         for _ in range(MAX_PINGS + int(self.size / SLOWEST_LINK / QUIET_SECONDS)):
-            if _reply_arrives_within(self._reply, QUIET_SECONDS):
-                error = self._reply.exception()
-                if error is None:
-                    return self._unpacked(self._reply.result())
-                if not isinstance(error, TransportError):
-                    raise copy(error)  # the original would tie our caller's frame in a cycle
-                raise PeerUnreachableError(self.peer, isinstance(error, ForgottenError))
-            ping = runtime.current().send(self.peer.name, FacetWorkerPeerMethods.ping)
-            if not (_reply_arrives_within(ping, PING_SECONDS) and not ping.exception()):
+            if not _reply_arrives_within(self._reply, QUIET_SECONDS):
+                ping = runtime.current().send(self.peer.name, FacetWorkerPeerMethods.ping)
+                if not (_reply_arrives_within(ping, PING_SECONDS) and not ping.exception()):
+                    break
+            elif (error := self._reply.exception()) is None:
+                return self._reply.result()
+            elif not isinstance(error, TransportError):
+                raise copy(error)  # the original would tie our caller's frame in a cycle
+            elif is_repeat:
                 break
+            else:
+                is_repeat = True
+                self._ask()
         raise PeerUnreachableError(self.peer)
 
-    def _unpacked(self, reply: T | SharedMemoryReply) -> T:
-        buffer, self._buffer = self._buffer, None
-        if not isinstance(reply, SharedMemoryReply):
-            if buffer and self._buffers:
-                self._buffers.stop_offering(self.peer.name)
-            return reply
-        assert buffer and self._buffers, "a result may be taken only once"
-        value: T = self._buffers.open(buffer, reply)
-        return value
+    def _ask(self) -> None:
+        self._times = times = [time.monotonic()]
+        self._reply: Future[T] = self._send()
+        # Were the callback to refer to us, the reply's arrays would wait for the cycle collector.
+        self._reply.add_done_callback(lambda _: times.append(time.monotonic()))
 
 
 def _reply_arrives_within(reply: Future[Any], seconds: int) -> bool:

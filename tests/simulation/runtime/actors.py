@@ -93,7 +93,6 @@ class _Actor:
 class SimulatedRuntime:
     """One `Runtime` for all simulated processes. It sees for itself which of them is calling."""
 
-    reply_buffers = None
     most_processes = float("inf")
 
     def __init__(self, network: Network, open_store: Callable[[], Store]) -> None:
@@ -142,10 +141,6 @@ class SimulatedRuntime:
 
     def launch_processes(self, node_id: str, count: int) -> None:
         """Do nothing, since the death of a simulated worker always fails its calls."""
-
-    def adopt(self, name: str) -> None:
-        if name not in self._ask_head().state.actors:
-            raise TransportError("The head does not know this worker.")
 
     def start(self, role: type[WorkerRole], name: str, node_id: str, memory: int) -> None:
         state = self._ask_head().state
@@ -225,9 +220,6 @@ class SimulatedRuntime:
 
     def give_up(self, names: Iterable[str], only: bool = False) -> None:
         self._open_calls().give_up(names, only)
-
-    def forget_peers(self) -> None:
-        pass
 
     def _open_calls(self) -> PendingCalls:
         if (process := this_thread().process) not in self._calls:

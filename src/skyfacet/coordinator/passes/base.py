@@ -387,7 +387,7 @@ class Pass(ABC, Generic[S, O]):
         except (WorkerLostError, WorkAbandonedError):
             self.schedule.on_attempt_abandoned(attempt)
         except PeerUnreachableError as error:
-            await self._fleet.check_on(error.peer, error.forgotten)
+            await self._fleet.check_on(error.peer)
             self.schedule.on_facet_worker_unreachable(attempt, error.peer, self._now())
         except UnavailableError as error:
             self._pause_for_store(attempt.gridder.node, error)
@@ -421,8 +421,8 @@ class Pass(ABC, Generic[S, O]):
 
     async def _report_missed_hosts(self, attempt: UnitAttempt, missed: MissedHosts) -> None:
         """Tell the schedule of broken connections, on which every unit would otherwise wait."""
-        for host, forgotten in missed.items():
-            await self._fleet.check_on(host, forgotten)
+        for host in missed:
+            await self._fleet.check_on(host)
             self.schedule.on_facet_worker_missed(attempt, host, self._now())
 
     async def _retry_facet_call(

@@ -177,8 +177,8 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                 call = self._fleet.command(host, CONTROL_SECONDS, FacetWorker.collect, *arguments)
                 deliveries = await call
                 unreachable = (each for each in deliveries.flawed if each.unreachable)
-                for suspect in sorted({(one.offer.gridder, one.forgotten) for one in unreachable}):
-                    await self._fleet.check_on(*suspect)
+                for suspect in sorted({one.offer.gridder for one in unreachable}):
+                    await self._fleet.check_on(suspect)
                     if host not in self._fleet.facet_workers:
                         raise WorkerLostError
                 self.schedule.on_offers_answered(host, deliveries, self._now())

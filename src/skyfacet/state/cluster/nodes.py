@@ -132,14 +132,26 @@ def write_rosters(catalog: Catalog, fence: int, rosters: Mapping[str, Roster]) -
     return catalog.commit({LEADER: fence}, put) is not None
 
 
-def worker_name(node: str, role: str, fence: int, serial: int) -> str:
-    """Return a worker's unique name, from its node, role, coordinator and serial number."""
-    return f"{node}/{role}/{fence}.{serial}"
+def worker_name(
+    node: str, role: str, fence: int, serial: int, raylet: str = "", router: str | None = None
+) -> str:
+    """Return a worker's name, which is also its address: see `runtime.streams.addresses`.
+
+    Args:
+        node: Its node's name.
+        role: Its class's name.
+        fence: That of the coordinator that starts it.
+        serial: Its number among that coordinator's workers.
+        raylet: The random id of its raylet, which tells it from a worker of a cluster's copy.
+        router: The `host:port` at which other machines call it, if there are any.
+    """
+    name = f"{node}/{role}/{raylet[:12]}/{fence}.{serial}"
+    return f"{name}@{router}" if router else name
 
 
 def is_dismissed(worker: str, roster: Roster) -> bool:
     """Return whether a worker should be killed: it is older than its node's roster, and
     not on it.
     """
-    fence, serial = map(int, worker.rpartition("/")[2].split("."))
+    fence, serial = map(int, worker.partition("@")[0].rpartition("/")[2].split("."))
     return (fence, serial) <= (roster.fence, roster.serial) and worker not in roster.workers
