@@ -7,6 +7,7 @@ from pathlib import Path
 SCRIPT = """
 import runpy
 from dataclasses import replace
+from skyfacet.operations.refine.unit_sums import FacetTerms
 from skyfacet.workers import unit_log
 from tests.simulation import data, faults, users
 
@@ -18,7 +19,8 @@ def kill_facet_worker(self):
             process.kill()
 
 def doubled(stored, read=unit_log._read_sums):
-    terms = read(stored)
+    if not isinstance(terms := read(stored), FacetTerms):  # of another step of the same run
+        return terms
     return terms._replace(fast=terms.fast._replace(sums=2 * terms.fast.sums))
 
 for name in "kill_process", "kill_node", "pause_node", "isolate_node", "cut_off_backend":
