@@ -93,10 +93,8 @@ class InlineWorkers:
         facets, models, cache = self._facets(job), [], {}
         if job.operation.model:
             image, layout = job.operation.model.image(self.store), job.layout
-            for plane in image.term_planes:
-                tiles = (
-                    f.read(image, layout.facet_region(f.index), "model", plane) for f in facets
-                )
+            for term in range(len(image.term_planes)):
+                tiles = (job.operation.model_pixels(each, image, term) for each in facets)
                 models.append([FacetModel(layout, *each, job.slots) for each in enumerate(tiles)])
         shards = [
             WorkerFacet.of_shard(self.store, job, shard, TileCache())
@@ -116,6 +114,7 @@ class InlineWorkers:
                 model_images=partial(images_of_model, job.layout, models) if models else None,
                 band_edges=job.operation.band_edges,
                 bundles=self.plan.unit_bundles(index),
+                index=index,
             )
             gridding = job.operation.grid(unit)
             for number, (shard, own) in enumerate(zip(shards, resident, strict=True)):

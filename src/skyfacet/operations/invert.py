@@ -186,6 +186,10 @@ class Invert(Reduce):
     ) -> Accumulator:
         return _SubBandSums(facet, sums, self, band)
 
+    def completed(self, facet: Facet, plane: int, pixels: Pixels) -> Pixels:
+        """Return a plane's [y, x] pixels, given a facet's image of the samples that were summed."""
+        return pixels
+
     def sub_band_weights(self, tally: Tally) -> list[float]:
         if not self.band_edges:
             return [float(tally.gridded_weight)]
@@ -354,6 +358,7 @@ class ImageSums:
             precision = self._invert.precision
             real = np.float64 if precision and precision.keeps_remainder else np.float32
             pixels = self._bands[0].finish(float(tally.gridded_weight or 1), real)
+            pixels = self._invert.completed(self._facet, 0, pixels)
             return (write(pixels),), pixels
         bands = imaged_bands(self._invert.band_edges, tally.band_sums)
         whole, tiles = np.zeros(self._bands[0].shape), list[Ref | None]()
@@ -361,7 +366,7 @@ class ImageSums:
             if not band.weight:
                 tiles.append(None)
                 continue
-            pixels = sums.finish(band.weight)
+            pixels = self._invert.completed(self._facet, 1 + len(tiles), sums.finish(band.weight))
             tiles.append(write(pixels, 1 + len(tiles)))
             for total, row in zip(whole, pixels, strict=True):
                 total += share * row
@@ -404,8 +409,11 @@ class _SubBandSums:
 
     def finish(self, tally: Tally) -> SubBandPart:
         weight = self._invert.sub_band_weights(tally)[self._band]
-        tile = self._facet.write_tile(self._sums.finish(weight)) if weight else None
-        return SubBandPart(tile, weight)
+        if not weight:
+            return SubBandPart(None, weight)
+        plane = self._band + bool(self._invert.band_edges)
+        pixels = self._invert.completed(self._facet, plane, self._sums.finish(weight))
+        return SubBandPart(self._facet.write_tile(pixels), weight)
 
 
 class _SumsWithPeak(ImageSums):

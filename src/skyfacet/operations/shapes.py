@@ -90,7 +90,17 @@ class Accumulator(Protocol):
 
 
 @dataclass(frozen=True, kw_only=True)
-class Reduce(Operation):
+class _Predicting(Operation):
+    """An operation whose gridders may predict a model that the facets hold."""
+
+    def model_pixels(self, facet: Facet, model: StoredImage, term: int) -> Pixels:
+        """Return the [y, x] pixels in Jy that a facet is to hold of one term of the `model`."""
+        region = facet.job.layout.facet_region(facet.index)
+        return facet.read(model, region, "model", model.term_planes[term])
+
+
+@dataclass(frozen=True, kw_only=True)
+class Reduce(_Predicting):
     """An operation in which gridders turn work units into contributions, and facets add them up.
 
     Sums are checkpointed.
@@ -139,7 +149,7 @@ class Reduce(Operation):
 
 
 @dataclass(frozen=True, kw_only=True)
-class Map(Operation):
+class Map(_Predicting):
     """An operation in which gridders write new visibilities for each chunk, from a
     model in facets.
     """

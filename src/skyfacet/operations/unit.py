@@ -64,6 +64,7 @@ class Unit(_AnyUnit):
     band_edges: tuple[float, ...] = ()  # Hz, of the sub-bands that are gridded apart
     bundles: Sequence[int] = ()
     """The bundle of each chunk, as in `planning.bundles`. Without any, each chunk is alone."""
+    index: int = 0  # among its plan's units
 
     def with_model(self) -> Iterator[tuple[Chunk, Visibilities]]:
         """Yield each chunk with the model's predicted [row, channel] visibilities, in Jy."""

@@ -26,7 +26,7 @@ from skyfacet.data.chunks import Tally
 from skyfacet.operations.base import Job, Pixels
 from skyfacet.operations.contributions import ContributionMessage, FacetShare
 from skyfacet.operations.minor_cycle import MINOR_CYCLE_PROCESSES
-from skyfacet.operations.shapes import PerFacet
+from skyfacet.operations.shapes import Map, PerFacet, Reduce
 from skyfacet.planning.memory import FOLD_THREADS
 from skyfacet.runtime import served_by_thread_pool
 from skyfacet.scheduler.messages import (
@@ -383,15 +383,15 @@ class FacetWorker(WorkerActor[_State]):
     def load(self, job: Job, incarnation: FacetIncarnation, model: StoredImage) -> None:
         state = self._open(job)
         facet = self._facet(job, incarnation)
-        region = job.layout.facet_region(facet.index)
+        assert isinstance(job.operation, Map | Reduce)
         with state.stays.setdefault(incarnation, threading.Lock()):
             if incarnation in state.models and state.model == model:
                 return  # an earlier coordinator had it loaded
             state.model = model
             terms = {}
-            for number, plane in enumerate(model.term_planes):
+            for number in range(len(model.term_planes)):
                 if number in facet.holding.terms:
-                    pixels = facet.read(model, region, "model", plane)
+                    pixels = job.operation.model_pixels(facet, model, number)
                     term = FacetModel(job.layout, facet.index, pixels, job.slots, self._spread)
                     terms[number] = term, threading.Lock()
             _keep_loaded_facet(state, state.models, incarnation, terms)

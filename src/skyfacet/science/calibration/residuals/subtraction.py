@@ -54,6 +54,7 @@ class Losses(NamedTuple):
     places: NDArray[np.int32]  # their flat indices
     shares: Singles  # that they keep of their weights in a solve
     are_outliers: NDArray[np.bool_]  # whether they lost `least_lost` of their residuals
+    lost: Singles  # the share of its residual that each has lost in the image
 
 
 class Residuals(NamedTuple):
@@ -199,7 +200,7 @@ class Subtraction:
                 rejected += float(lost.sum(dtype=float, where=counted))
                 down, along = np.arange(shape[0])[rows][down], channels.start + along
                 places = (down * shape[1] + along).astype(np.int32)
-                losses.append(Losses(places, shares, lost >= self.least_lost))
+                losses.append(Losses(places, shares, lost >= self.least_lost, lost))
             if len(blocks) > 1:
                 out[rows, channels] = swept.residuals
             else:
