@@ -82,6 +82,7 @@ class _Gridder:
     def __init__(self, step: Step, plan: Plan, store: Store, units: list[DrawnUnit]) -> None:
         self._plan, self._store, self._units = plan, store, units
         self._job, self._solves = job_of(step, plan, store), "gains" in step.makes
+        self.layout = self._job.layout
         self._workspace, self._cache = Workspace(), dict[str, object]()
 
     def time(self, place: int) -> tuple[Counter[str], Counter[str]]:
@@ -128,7 +129,8 @@ def _work_of(unit: Unit, visibilities: int) -> Counter[str]:
     job, work = unit.job, Counter[str]()
     for part in whole._units.values() if isinstance(whole, SubBandUnit) else [whole]:
         work += stages.work_of(part, job.layout)
-    terms = bool(unit.model_images) * (job.terms.count if job.terms else 1)
+    degridder = whole.model if isinstance(whole, SubBandUnit) else whole
+    terms = degridder.degridded_terms if unit.model_images else 0
     once = {"steps gridded", "steps merged", "points"}  # whose terms could be summed first
     counts = {name: (1 + (bool(terms) if name in once else terms)) * n for name, n in work.items()}
     resampled = (1 + bool(terms)) * visibilities
@@ -159,7 +161,7 @@ def cost_of_pass(
     for unit, (own_seconds, own_work) in zip(units, timings, strict=True):
         seconds.update({name: unit.stands_for * each for name, each in own_seconds.items()})
         work.update({name: unit.stands_for * each for name, each in own_work.items()})
-    least, to_ns = stages.multiply_adds(work, plan.layout), 1e9 / work["visibilities"]
+    least, to_ns = stages.multiply_adds(work, _gridder[0].layout), 1e9 / work["visibilities"]
     return PassCost(
         Counter({name: to_ns * each for name, each in seconds.items()}),
         Counter({name: to_ns * each / rate for name, each in least.items()}),

@@ -40,6 +40,17 @@ def test_checkpoints_hold_the_noise_of_the_units_that_they_cover() -> None:
     assert found == pytest.approx(statistics(), rel=1e-12)
 
 
+def test_a_pass_with_a_tolerance_is_within_it_and_says_so() -> None:
+    cluster = InlineCluster(RECIPE, facets=4, units=4)
+    model = cluster.model(cluster.simulation.model(*WHOLE))
+    brightest, exact = cluster.pixels(cluster.run(Invert())).max(), Residual(model=model)
+    wanted, found = cluster.run(exact), cluster.run(replace(exact, tolerance=5e-4), restarts=True)
+
+    error = np.abs(cluster.pixels(found) - cluster.pixels(wanted)).max() / brightest
+    assert 1e-6 < error < found.image(cluster.store).tolerance == cluster.statistics["tolerance"]
+    assert cluster.statistics["tolerance"] <= 5e-4 and not wanted.image(cluster.store).tolerance
+
+
 def test_a_checkpoint_from_before_tallies_held_the_noise_gives_no_partial_figure(monkeypatch):
     apply = ResidentFacet.apply
 

@@ -40,7 +40,7 @@ def image_label(
         said |= borders_of(axes(), [which.plane % names.channels])
     if not beam and has_one_restored_image(status):  # source finders refuse a file that has none
         beam = image_named("image").beam
-    return ImageMetadata(beam, said, image.unit)
+    return ImageMetadata(beam, said, image.unit, image.tolerance)
 
 
 def require_cube(status: RunStatus, axes: PlaneAxes) -> None:

@@ -116,7 +116,8 @@ def label_keywords(label: ImageMetadata) -> dict[str, str | float]:
     beam = label.beam
     angles = {"BMAJ": beam.major, "BMIN": beam.minor, "BPA": beam.angle} if beam else {}
     degrees = {name: math.degrees(angle) for name, angle in angles.items()}
-    return {"BUNIT": label.unit.upper(), **degrees}
+    inexact = {"TOLERANC": label.tolerance} if label.tolerance else {}
+    return {"BUNIT": label.unit.upper(), **degrees, **inexact}
 
 
 def _history_lines(name: str, value: Any) -> Iterator[str]:

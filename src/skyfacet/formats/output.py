@@ -31,6 +31,7 @@ class ImageMetadata:
     beam: Beam | None = None
     provenance: dict[str, Any] = field(default_factory=dict)  # as JSON
     unit: str = "Jy/beam"
+    tolerance: float | None = None  # as in `StoredImage`
 
 
 UNLABELLED = ImageMetadata()

@@ -89,7 +89,7 @@ class Job:
     id: str  # new each time that the run is admitted, but kept by a coordinator that adopts it
     run: str
     observation: Observation
-    layout: Layout
+    layout: Layout  # given that of the plan, it is the `Operation.layout`
     slots: int
     unit_count: int
     credit_bytes: int
@@ -102,6 +102,9 @@ class Job:
     listed: tuple[ListedSource, ...] = ()  # the sources that that model has besides its pixels
     by_plane: bool = False  # the plan makes a shard of each sub-band and each term
     term_copies: int = 1
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "layout", self.operation.layout(self.layout))
 
     @property
     def keeps_doubles(self) -> bool:
@@ -155,7 +158,8 @@ class PassResults:
         """Assemble a stored image from its planes, each given as one tile from each facet."""
         layout, tiles = self.job.layout, tuple(tile for plane in planes for tile in plane)
         pointing = self.job.observation.pointing
-        return StoredImage(layout.image, pointing, layout.facet_size, "float32", tiles)
+        image = StoredImage(layout.image, pointing, layout.facet_size, "float32", tiles)
+        return replace(image, tolerance=layout.tolerance or None)
 
 
 class Result(NamedTuple):
@@ -204,6 +208,10 @@ class Operation(ABC):
         """How it rejects outliers, if it does. Its step's record states this."""
         return None
 
+    def layout(self, planned: Layout) -> Layout:
+        """Return the layout on which it is carried out, given that of its plan."""
+        return planned
+
     def keeps_doubles(self, layout: Layout) -> bool:
         """Tell whether samples are shifted, corrected and weighted in double precision."""
         return False
@@ -232,4 +240,6 @@ class Operation(ABC):
         manifest, statistics = self.result(gathered)
         if weight := manifest.counted[0].gridded_weight:
             statistics = statistics | {"gridded_weight": float(weight)}
+        if tolerance := gathered.job.layout.tolerance:
+            statistics = statistics | {"tolerance": tolerance}
         return Result(manifest, statistics)

@@ -85,8 +85,9 @@ class InProcess:
         assert isinstance(operation, Reduce) and not operation.band_edges
         sums, model = list[Accumulator](), list[FacetModel]()
         tally, cache = Tally(), dict[str, Any]()
-        for chunks, layout, slots in units:
+        for chunks, planned, slots in units:
             self.check()
+            layout = operation.layout(planned)
             if not sums or layout != job.layout:
                 model.clear()
                 job, earlier = replace(job, layout=layout, slots=slots), sums

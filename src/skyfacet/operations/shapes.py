@@ -26,6 +26,7 @@ from skyfacet.planning.shards import Shards
 from skyfacet.state.artifacts import ArtifactKind, Receipt, StoredImage
 from skyfacet.state.images import Region
 from skyfacet.store import Bytes, Ref, Store
+from skyfacet.transform import Layout
 from skyfacet.transform.facets import Spread
 
 T = TypeVar("T")
@@ -114,6 +115,12 @@ class Reduce(_Predicting):
     """An image that the facets hold as well, so that `Unit.with_model` can be used."""
     band_edges: tuple[float, ...] = ()
     """The edges in Hz of the sub-bands that `Unit.invert` keeps apart, ascending, if any."""
+    tolerance: float = 0.0
+    """The error that it may have, as a share of the brightest of its data and its model, for the
+    sake of a coarser kernel: see `transform.coarse`. With 0 it has the kernel of its plan."""
+
+    def layout(self, planned: Layout) -> Layout:
+        return planned.coarsened(self.tolerance)
 
     @property
     def sub_band_count(self) -> int:

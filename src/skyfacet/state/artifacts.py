@@ -56,6 +56,8 @@ class StoredImage:
     max_uv: float | None = None  # wavelengths, if it is a list that is wrong on longer baselines
     listed: tuple[ListedSource, ...] = ()  # which a direct sum adds to a model's pixels
     drawing: ListDrawing | None = None  # if an upload's pixels stand for a list
+    tolerance: float | None = None
+    """If a coarse kernel made it, its error as a share of the brightest that went into it."""
 
     @property
     def planes(self) -> int:

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from skyfacet.transform import _native
 from skyfacet.transform._native import GROUP, MOST_TAPS, TERMS
+from skyfacet.transform.coarse import COARSE_KERNELS
 from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.layout import Faceting
 
@@ -38,18 +39,20 @@ def is_single(faceting: Faceting) -> bool:
 
 def lattice_kernel(faceting: Faceting) -> _native.LatticeKernel:
     """Return all the taps between rays and the cells and layers of a grid."""
-    axes = _resampling(faceting.kernel), _resampling(faceting.w_kernel)
-    return _native.LatticeKernel(_merging_terms(), axes, is_single(faceting), STEP_SAVING)
+    coarse = COARSE_KERNELS.get(faceting.tolerance)
+    merging = Kernel(GROUP, coarse.lattices) if coarse else KERNEL
+    axes = _resampling(faceting.kernel, merging), _resampling(faceting.w_kernel, merging)
+    return _native.LatticeKernel(_merging_terms(merging), axes, is_single(faceting), STEP_SAVING)
 
 
-def node_spacing(kernel: Kernel) -> float:
+def node_spacing(kernel: Kernel, merging: Kernel = KERNEL) -> float:
     """Return the most cells between two nodes, along an axis that has this kernel."""
-    return min(kernel.oversampling / KERNEL.oversampling, 1)
+    return min(kernel.oversampling / merging.oversampling, 1)
 
 
 @cache
-def _merging_terms() -> NDArray[np.float64]:
-    return KERNEL.polynomial_coefficients
+def _merging_terms(merging: Kernel) -> NDArray[np.float64]:
+    return merging.polynomial_coefficients
 
 
 @cache
@@ -58,18 +61,18 @@ def _error_of(kernel: Kernel) -> float:
 
 
 @cache
-def _resampling(kernel: Kernel) -> tuple[NDArray[np.float64], float, float]:
+def _resampling(kernel: Kernel, merging: Kernel) -> tuple[NDArray[np.float64], float, float]:
     """Fit the fewest taps from a node to the cells that are as accurate as the axis's own kernel.
 
     Returns:
         The taps as [power of 2 (h / spacing)^2 - 1, power of the offset from -1 to 1, tap], with
         the highest powers first; the greatest spacing of nodes; and the cells that a ray reaches.
     """
-    spacing, allowed = node_spacing(kernel), max(_error_of(kernel), _error_of(KERNEL))
+    spacing, allowed = node_spacing(kernel, merging), max(_error_of(kernel), _error_of(merging))
     x = chebyshev.chebpts1(48) / (2 * kernel.oversampling)
     offsets, shares = chebyshev.chebpts1(24), chebyshev.chebpts1(TERMS)
-    weights = 1 / KERNEL.correction(x * spacing)
-    gains = KERNEL.correction(np.outer(x, spacing * np.sqrt((shares + 1) / 2))) * weights[:, None]
+    weights = 1 / merging.correction(x * spacing)
+    gains = merging.correction(np.outer(x, spacing * np.sqrt((shares + 1) / 2))) * weights[:, None]
     exact = np.exp(1j * np.pi * np.outer(x, offsets))
     wanted = (exact[:, :, None] * gains[:, None, :]).reshape(len(x), -1)
     for count in range(GROUP + 2, MOST_TAPS + 1, 2):

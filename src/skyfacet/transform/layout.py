@@ -16,15 +16,17 @@ kernel, and the smear of its tower.
 """
 
 import math
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import lru_cache
+from typing import Self
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import ConflictError
-from skyfacet.transform._native import TILE, Screen
+from skyfacet.transform._native import GROUP, TILE, Screen
+from skyfacet.transform.coarse import COARSE_KERNELS
 from skyfacet.transform.kernel import Kernel
 
 FORMAT_VERSION = 3
@@ -98,6 +100,8 @@ class Faceting:
     """Whether it serves a result that all but cancels. Rays are then too coarse to be used."""
     margin_quanta: int = field(default=1, kw_only=True)
     """The padding on each side of a facet. With more, the window magnifies rounding by less."""
+    tolerance: float = field(default=0.0, kw_only=True)
+    """That of its kernel among `COARSE_KERNELS`, or 0 if it has the kernel of its plan."""
 
     def check_format_version(self) -> None:
         if self.format_version != FORMAT_VERSION:
@@ -249,6 +253,39 @@ class Layout(Faceting):
     @property
     def plane_count(self) -> int:
         return (self.high[2] - self.low[2]) // self.plane_slabs + 1
+
+    def coarsened(self, tolerance: float) -> Self:
+        """Return the same facets and w-planes, with the coarsest kernel within a tolerance.
+
+        Subgrids keep their width in wavelengths, so the plan's units and memory still serve. A
+        layout is unchanged if it is `fine` or already coarse, or if no kernel is within that.
+        """
+        within = max((each for each in COARSE_KERNELS if each <= tolerance), default=0.0)
+        if not within or self.fine or self.tolerance:
+            return self
+        kernel = COARSE_KERNELS[within]
+        period = max(kernel.grid * FACET_QUANTA * self.facets_per_axis, self.covered_quanta)
+        coarse = replace(
+            self,
+            period=int(fast_size(period)),
+            support=GROUP,
+            w_support=GROUP,
+            w_oversampling=kernel.grid,
+            window_bins=kernel.window_bins,
+            tolerance=within,
+        )
+        scales = coarse.cells_per_wavelength / self.cells_per_wavelength
+        starts = np.array([0, 0, 0.5])  # slabs are centred on their numbers
+        u, v, slab = (math.floor(each) for each in (self.low - starts) * scales + starts)
+        ends = (self.high - starts + 1) * scales + starts
+        last_u, last_v, last_slab = (math.ceil(each) - 1 for each in ends)
+        return replace(
+            coarse,
+            low=(u, v, slab),
+            high=(last_u, last_v, last_slab),
+            plane_slabs=math.ceil((last_slab - slab + 1) / self.plane_count),
+            subgrid_tiles=max(math.floor(self.subgrid_tiles * scales[0]), 1),
+        )
 
     def plane_height(self, plane: int) -> float:
         """Return a w-plane's position along w, in slabs. It lies in the middle of its own."""

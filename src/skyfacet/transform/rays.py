@@ -26,6 +26,7 @@ from numpy.typing import NDArray
 
 from skyfacet.transform import _native
 from skyfacet.transform._native import BLOCK, GROUP, MAX_DENSITY, PHASE_TAPS, ROW_TERMS, TILE
+from skyfacet.transform.coarse import COARSE_KERNELS
 from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.lattices import is_single
 from skyfacet.transform.layout import Layout
@@ -87,7 +88,7 @@ def trace_rays(
         across, up = np.where(rates[1:] == 0, 0, rates[1:] / rates[0])
     sigma = layout.kernel.oversampling
     w_rate = np.maximum(2 * np.abs(up) / layout.w_oversampling, _MIN_W_RATE / sigma)
-    per_cell = OVERSAMPLING * ((1 + np.abs(across)) / sigma + w_rate)
+    per_cell = _oversampling(layout) * ((1 + np.abs(across)) / sigma + w_rate)
     per_cell = np.maximum(per_cell, np.maximum(np.abs(across) / _MAX_ACROSS, np.abs(up) / _MAX_UP))
     far = np.abs(rates[0] * highest).mean() > _FAR_CELLS
     multiple = BLOCK // 2 if far else BLOCK
@@ -113,13 +114,21 @@ def stored_sizes(rays: NDArray[np.void]) -> NDArray[np.int64]:
 
 def row_resampler(layout: Layout) -> _native.RowResampler:
     """Make the native object that resamples a row's channels to even steps on its ray, and back."""
-    return _native.RowResampler(*_row_kernel(), layout.turns_per_cell, is_single(layout))
+    kernel = _row_kernel(_oversampling(layout))
+    return _native.RowResampler(*kernel, layout.turns_per_cell, is_single(layout))
+
+
+def _oversampling(layout: Layout) -> float:
+    return COARSE_KERNELS[layout.tolerance].rays if layout.tolerance else OVERSAMPLING
 
 
 @cache
-def _row_kernel() -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Design the kernel and filter that resample a row's channels along its ray, to 1.2e-8 at
-    worst.
+def _row_kernel(
+    oversampling: float = OVERSAMPLING,
+) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Design the kernel and filter that resample a row's channels along its ray.
+
+    At the usual oversampling they err by 1.2e-8 at worst.
 
     Channels are spread over half steps by a kernel of 8 taps. A filter then undoes that kernel's
     taper, and removes what would alias when every second value is dropped.
@@ -128,8 +137,8 @@ def _row_kernel() -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         The kernel's taps as polynomials, [power, tap], and the filter's taps for even and for odd
         half steps, [2, tap]. Single precision holds both exactly.
     """
-    kernel = Kernel(GROUP, 2 * OVERSAMPLING)
-    kept = np.cos(np.linspace(0, np.pi / 2, 200)) / (4 * OVERSAMPLING)  # turns for each half step
+    kernel = Kernel(GROUP, 2 * oversampling)
+    kept = np.cos(np.linspace(0, np.pi / 2, 200)) / (4 * oversampling)  # turns for each half step
     rates = np.r_[kept, 0.5 - kept]
     wanted = np.r_[np.full(len(kept), 2.0), np.zeros(len(kept))]
     # The filter undoes any scale, so the kernel takes the one that rounding changes least.

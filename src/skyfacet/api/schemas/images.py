@@ -68,6 +68,10 @@ class ImageInfo(ResponseBody):
     band_weights: list[ImagedBand] = Field(
         default=[], description="If it has no sub-bands, how its weights are spread in frequency."
     )
+    tolerance: float | None = Field(
+        default=None,
+        description="If it only steers, its error as a share of the brightest source. Else null.",
+    )
 
 
 class ModelInfo(ResponseBody):

@@ -1,0 +1,29 @@
+"""Coarser kernels, for passes that need not be exact: see `Layout.coarsened`.
+
+Such a pass may only steer later cleaning and solving, or may image a change that is small beside
+the image that it is added to. Each kernel has 8 taps along every axis. A tolerance bounds the
+error for a source in a corner, as a share of that source. So it is relative to the brightest of
+the data and the model, and not to their difference. See journal/coarse-kernels.md.
+"""
+
+from typing import NamedTuple
+
+
+class CoarseKernel(NamedTuple):
+    """How many times as finely as they strictly need to be, each of these is sampled."""
+
+    grid: float  # along u, v and w
+    rays: float
+    lattices: float
+    window_bins: int  # as in `Faceting`
+
+
+STEERING = 2e-3
+"""The tolerance at which a unit of a narrow band also degrids one term fewer of a model."""
+
+COARSE_KERNELS = {
+    1e-5: CoarseKernel(1.5, 1.3, 1.75, 15),
+    2e-4: CoarseKernel(1.25, 1.3, 1.5, 13),
+    STEERING: CoarseKernel(1.25, 1.3, 1.5, 13),
+}
+"""The kernels by their tolerances. A checkpoint depends on them, as on `FORMAT_VERSION`."""
