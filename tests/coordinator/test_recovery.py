@@ -70,6 +70,20 @@ def test_the_other_nodes_facets_outlive_a_frozen_leader_and_its_waking(service, 
     assert figures["facets_adopted"] == 4 - len(placement.get(leader, ()))
 
 
+def test_a_pass_goes_on_before_the_new_head_answers(service):
+    cluster, (id, _) = service.cluster, begin(service, "invert")
+    fence, old = cluster.fence(), cluster.process(node := cluster.leader().node, "head")
+    old.kill()
+    new = wait_for(lambda: set(cluster.processes(node, "head")) - {old}, "a new head")
+    signal_all(new, signal.SIGSTOP)
+    try:
+        resumed(service, id, fence)
+        assert [each.status() for each in new] == ["stopped"]
+    finally:
+        signal_all(new, signal.SIGCONT)
+    assert service.checked(id).statistics["facets_adopted"] == 4
+
+
 def test_a_lost_facet_is_rebuilt_from_the_logs(service):
     if not has_room(str(service.cluster.home), 2**30):
         pytest.skip("The disk is too full for gridders to keep logs.")

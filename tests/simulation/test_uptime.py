@@ -2,18 +2,22 @@
 
 import time
 from collections import Counter
+from itertools import count
 
 import pytest
 
 from skyfacet import reference
+from skyfacet.coordinator import loop
 from skyfacet.operations.minor_cycle import MinorCycle
 from skyfacet.planning import memory
 from skyfacet.scheduler import attention
+from skyfacet.scheduler.messages import PeerUnreachableError
 from skyfacet.state.cluster.nodes import all_rosters
 from skyfacet.state.runs import saved_parts
 from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
+from skyfacet.workers.peers import PeerCall
 from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.shards import reuse_boxes_of_any_round
@@ -97,3 +101,64 @@ def a_seldom_pinged_worker_falls_silent(desk: Desk) -> None:
 
 def test_a_neighbour_finds_a_silent_worker_that_the_coordinator_seldom_pings() -> None:
     play(a_seldom_pinged_worker_falls_silent, 4)
+
+
+def the_new_head_is_silent(desk: Desk, has_bug: bool) -> None:
+    cluster, heads = desk.cluster, []
+    launch = cluster._launch
+
+    def with_silent_head(name, spec):
+        process, check = launch(name, spec)
+        if name == "head":
+            heads.append(process)
+            process.pause(45)
+        return process, check
+
+    def lose_the_leader(*_: object) -> None:
+        if cluster._launch != with_silent_head:
+            cluster._launch = with_silent_head
+            cluster.nodes[desk.leader].supervisor.pause(1000)
+            for each in cluster.nodes[desk.leader].processes.values():
+                each.kill()
+
+    if has_bug:
+        loop.raylets_of_session = lambda *_: {}
+    before(Gridder, "grid", lose_the_leader)
+    desk._run("invert", "run")  # which checks the image
+    assert [each.running for each in heads] == [False], "The run waited for the head."
+
+
+def test_a_run_ends_while_the_new_leaders_head_is_still_silent() -> None:
+    play(the_new_head_is_silent, 4, False)
+
+
+def test_waiting_for_the_new_head_is_caught() -> None:
+    with pytest.raises(AssertionError, match="The run waited for the head"):
+        play(the_new_head_is_silent, 4, True)
+
+
+def a_peers_call_is_lost(desk: Desk, method: str, kind: str, has_bug: bool) -> None:
+    """A request and a reply are lost, as when a kept connection turns out to be dead."""
+    calls, unreachable = count(1), list[object]()
+
+    def loss_of(name: str) -> str | None:
+        number = next(calls) if name == method else 0
+        return {3: "request", 23: "reply"}.get(number)
+
+    if has_bug:
+        PeerCall.REPEATS = 0
+    desk.cluster.runtime.loss_of = loss_of
+    before(PeerUnreachableError, "__init__", unreachable.append)
+    desk._run(kind, "run")  # which checks the result
+    assert next(calls) > 4
+    assert not unreachable, "A peer was reported."
+
+
+@pytest.mark.parametrize(("method", "kind"), [("cut", "invert"), ("extract", "predict")])
+def test_a_dead_connection_between_workers_costs_no_unit(method: str, kind: str) -> None:
+    play(a_peers_call_is_lost, 3, method, kind, False)
+
+
+def test_giving_up_on_a_peer_at_the_first_dead_connection_is_caught() -> None:
+    with pytest.raises(AssertionError, match="A peer was reported"):
+        play(a_peers_call_is_lost, 3, "cut", "invert", True)

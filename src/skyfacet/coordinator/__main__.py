@@ -5,6 +5,9 @@ import asyncio
 import gc
 import logging
 import os
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from skyfacet.coordinator.loop import Coordinator
@@ -33,19 +36,33 @@ def main() -> None:
     flags = parser.parse_args()
     log_to_stderr("INFO", "coordinator")
     gc.set_threshold(OBJECTS_BETWEEN_COLLECTIONS)
-    try:
+    with _ending_the_process(flags.node):
         catalog = open_catalog(flags.catalog)
         runs = Runs(catalog, open_cluster_store(flags.store, catalog))
         identity = asyncio.run(retry_until_available(establish_store, flags.store, catalog))
-        RayRuntime.attach(flags.engine, flags.host, flags.folder)
         runtime = RayRuntime(flags.store, identity, flags.fence)
         coordinator = Coordinator(runs, runtime, flags.node, flags.fence, flags.heartbeat)
+        loop = threading.Thread(target=_coordinate, args=(coordinator, flags.node), daemon=True)
+        loop.start()
+        runtime.attach(flags.engine, flags.host, flags.folder)  # which wants the main thread
+        loop.join()
+
+
+def _coordinate(coordinator: Coordinator, node: str) -> None:
+    with _ending_the_process(node):
         asyncio.new_event_loop().run_until_complete(coordinator.run())
+
+
+@contextmanager
+def _ending_the_process(node: str) -> Iterator[None]:
+    try:
+        yield
     except* DeposedError:
-        log.info("The coordinator on %s has been deposed", flags.node)
+        log.info("The coordinator on %s has been deposed", node)
     except* Exception:
-        log.exception("The coordinator on %s failed", flags.node)
-    os._exit(1)  # without waiting for threads that are stuck in an outage
+        log.exception("The coordinator on %s failed", node)
+    finally:
+        os._exit(1)  # without waiting for threads that are stuck in an outage
 
 
 if __name__ == "__main__":

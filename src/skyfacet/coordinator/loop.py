@@ -50,10 +50,11 @@ from skyfacet.state.cluster.nodes import (
     all_rosters,
     leader_of,
     live_nodes,
+    raylets_of_session,
     write_rosters,
 )
 from skyfacet.state.cluster.users import Users
-from skyfacet.state.records import QueueState
+from skyfacet.state.records import Node, QueueState
 from skyfacet.state.runs import Runs
 from skyfacet.state.runs.commits import (
     DeposedError,
@@ -108,6 +109,8 @@ class Coordinator:
     ) -> None:
         self._runs, self._fence, self._heartbeat = runs, fence, heartbeat
         self._runtime, self._node = runtime, node
+        self._has_head = False
+        """Whether Ray's head has answered. The heartbeat tells the supervisor that, too."""
         self._tasks, spawn = asyncio.TaskGroup(), self._spawn
         self._clock = clock = PauseAwareClock()
         self._sharing = sharing = ClusterSharingPolicy(QueueState(), clock.now())
@@ -188,10 +191,12 @@ class Coordinator:
         self._staffing.adopt_earlier_workers(rosters, leader)
         nodes = await retry_until_available(live_nodes, catalog)
         self._drainer.heed(await retry_until_available(all_drains, catalog), nodes, build)
+        if leader and (raylets := raylets_of_session(rosters, leader)):
+            # Their workers need no head, and a new one is silent while a large cluster joins it.
+            self._sync_with_live_nodes(raylets, nodes, build)
         while True:
-            self._watch.note_nodes(nodes)
-            alike = [node for node in nodes if node.build == build]
-            self._staffing.sync_with_live_nodes(await asyncio.to_thread(self._runtime.nodes), alike)
+            self._sync_with_live_nodes(await asyncio.to_thread(self._runtime.nodes), nodes, build)
+            self._has_head = True
             await asyncio.sleep(max(NODES_SECONDS, len(nodes) / 200))
             with suppress(UnavailableError):
                 await asyncio.to_thread(check_fence, catalog, self._fence)
@@ -200,6 +205,12 @@ class Coordinator:
                 self._drainer.heed(await asyncio.to_thread(all_drains, catalog), nodes, build)
                 if not any(entry.is_starting_or_ending for entry in self._queue.entries.values()):
                     await self._drainer.report([each.schedule for each in self._queue.passes])
+
+    def _sync_with_live_nodes(self, raylets: dict[str, str], nodes: list[Node], build: str) -> None:
+        self._watch.note_nodes(nodes)
+        self._staffing.sync_with_live_nodes(
+            raylets, [each for each in nodes if each.build == build]
+        )
 
     async def _keep_rosters(self) -> None:
         while True:
@@ -234,7 +245,7 @@ class Coordinator:
     async def _tick(self) -> None:
         ticks = count()
         while True:
-            if self._heartbeat:
+            if self._heartbeat and self._has_head:
                 self._heartbeat.touch()
             self._staffing.speed_watch.busy = bool(self._queue.passes)
             hosts = {host for each in self._queue.passes for host in each.schedule.facets.counts()}

@@ -66,6 +66,10 @@ class PeerCall(Generic[T]):
     The method must change nothing, since the call may be made twice.
     """
 
+    REPEATS = 1
+    """How often a call is made again if its connection fails. That connection may have been kept
+    through an outage that is long over, or have been closed while this process was paused."""
+
     def __init__(
         self, peer: Worker, size: int, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
     ) -> None:
@@ -79,12 +83,8 @@ class PeerCall(Generic[T]):
         return self._times[-1] - self._times[0]
 
     def result(self) -> T:
-        """Wait for the reply, or the peer's exception, for as long as the peer answers pings.
-
-        A call whose connection fails is made once more. That connection may have been kept through
-        an outage that is long over, or have been closed while this process was paused.
-        """
-        is_repeat = False
+        """Wait for the reply, or the peer's exception, for as long as the peer answers pings."""
+        repeats = 0
         for _ in range(MAX_PINGS + int(self.size / SLOWEST_LINK / QUIET_SECONDS)):
             if not _reply_arrives_within(self._reply, QUIET_SECONDS):
                 ping = runtime.current().send(self.peer.name, FacetWorkerPeerMethods.ping)
@@ -94,10 +94,10 @@ class PeerCall(Generic[T]):
                 return self._reply.result()
             elif not isinstance(error, TransportError):
                 raise copy(error)  # the original would tie our caller's frame in a cycle
-            elif is_repeat:
+            elif repeats == self.REPEATS:
                 break
             else:
-                is_repeat = True
+                repeats += 1
                 self._ask()
         raise PeerUnreachableError(self.peer)
 

@@ -126,6 +126,20 @@ def all_rosters(catalog: Catalog) -> dict[str, Roster]:
     return {key.removeprefix(ROSTERS): roster for key, roster in rosters.items()}
 
 
+def raylets_of_session(rosters: Mapping[str, Roster], leader: Leader) -> dict[str, str]:
+    """Return the node of each raylet that had workers since the last cold start, by its id.
+
+    A leader that has just been deposed is left out, since it may be silent.
+    """
+    return {
+        raylet: node
+        for node, roster in rosters.items()
+        if roster.epoch >= leader.session
+        and (node != leader.deposed or roster.epoch == leader.epoch)
+        for raylet in roster.workers.values()
+    }
+
+
 def write_rosters(catalog: Catalog, fence: int, rosters: Mapping[str, Roster]) -> bool:
     """Replace these nodes' rosters of workers. Return False if the caller has been deposed."""
     put = {ROSTERS + node: encode(roster) for node, roster in rosters.items()}
