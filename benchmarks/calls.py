@@ -33,7 +33,7 @@ from skyfacet.transform.layout import FourierBinRange, Subgrid
 from tests.faults import network, sandbox
 
 SIZES = 1 << 10, 1 << 17, 1 << 20, 1 << 22
-IN_FLIGHT = 16
+IN_FLIGHT, LONE_SECONDS = 16, 0.004
 SECRET, PORT = b"only this sandbox can reach it", 7406
 VALUES = np.arange(1 << 22) * (1 + 1j)  # too many for the cache, like a model's
 SUBGRIDS = [Subgrid(1, FourierBinRange(i, 20, 120), FourierBinRange(7, 20, 120)) for i in range(4)]
@@ -53,17 +53,24 @@ class Host:
         return time.process_time(), psutil.Process().memory_info().rss
 
 
-def cost_of_calls(sends: list[Send], size: int, seconds: float) -> dict[str, float]:
-    """Keep calls in flight over each connection in turn, and return what one costs."""
+def cost_of_calls(
+    sends: list[Send], size: int, seconds: float, is_lone: bool = False
+) -> dict[str, float]:
+    """Make calls over each connection in turn, and return what one costs.
+
+    They overlap, unless each `is_lone` and so must wake every thread, with cold caches.
+    """
     there, here = sends[0](Host.used).result()[0], time.process_time()
     began, calls, waiting, turns = time.monotonic(), 0, deque(), cycle(sends)
     while (is_early := time.monotonic() < began + seconds) or waiting:
-        if is_early and len(waiting) < IN_FLIGHT:
+        if is_early and len(waiting) < (1 if is_lone else IN_FLIGHT):
             start, calls = calls * size // 16 % (len(VALUES) // 2), calls + 1
             waiting.append((start, next(turns)(Host.extract, start, size, *REQUEST)))
         else:
             start, reply = waiting.popleft()
             assert reply.result()[-1][-1] == VALUES[start + size // 16 - 1], "A reply is wrong."
+            if is_lone:
+                time.sleep(LONE_SECONDS)
     wall, here = time.monotonic() - began, time.process_time() - here
     there = sends[0](Host.used).result()[0] - there
     return {
@@ -84,11 +91,13 @@ def measure(sends: list[Send], seconds: float) -> dict[str, object]:
     for size in SIZES:
         costs[size] = cost_of_calls(sends, size, seconds)
         print(f"{size >> 10:5} KiB: {costs[size]}", flush=True)
+    lone = cost_of_calls(sends, SIZES[0], seconds, is_lone=True)
     small, large = costs[SIZES[0]], costs[SIZES[-1]]
     figures = {"connections": len(sends), "gb_per_second": large["gb_per_second"]}
     for end in ("caller", "host"):
         each_byte = (large[f"{end}_ms"] - small[f"{end}_ms"]) / (SIZES[-1] - SIZES[0])
         figures |= {f"{end}_ms": small[f"{end}_ms"], f"{end}_ns": round(1e6 * each_byte, 2)}
+        figures[f"{end}_lone_ms"] = lone[f"{end}_ms"]
     return figures
 
 
