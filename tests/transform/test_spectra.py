@@ -126,6 +126,24 @@ def test_terms_are_summed_at_the_steps_of_rays_that_are_long_enough(power: int) 
     assert reference.error(predicted, true_visibilities(samples, pixels, terms)) <= BOUND
 
 
+@pytest.mark.parametrize("method", ["rays", "lattices"])
+@pytest.mark.parametrize(("count", "kind"), [(2, "dense"), (3, "corner")])
+@pytest.mark.parametrize("memory", [2**30, 2**20])
+def test_the_terms_of_long_rays_share_one_store(method, count, kind, memory) -> None:
+    samples = Samples.scattered(geometry(512, 1), 400, band(400, 0.8), reach=0.98, w_depth=2)
+    lengths = np.abs(samples.uvw[:, :2]).max(axis=1)
+    samples = replace(samples, uvw=samples.uvw[lengths > 0.6 * lengths.max()])
+    pixels, terms = spectral_model(samples, count, kind)
+    layout, whole = samples.plan().layout, samples.chunk().sampling
+    halves = whole.take(slice(100)), whole.take(slice(100, None))
+    with forced(method):
+        unit = Unit(layout, halves, "predict", memory=memory, terms=terms)
+        unit._stores.view(np.float32).fill(np.nan)  # as an earlier unit may have left it
+        predicted = np.vstack(list(degridded(layout, unit, pixels)))
+    assert len(unit._stores) == 1 and unit.keeps_model == (memory < 2**30)
+    assert reference.error(predicted, true_visibilities(samples, pixels, terms)) <= BOUND
+
+
 @pytest.mark.parametrize("width", [1, 7, 25, 26, 60, 200])
 def test_a_plan_allows_for_every_sub_band_that_a_chunk_reaches(width: int) -> None:
     frequencies = band(200, 0.6)

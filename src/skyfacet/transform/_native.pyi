@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 GROUP: int  # layers that are finished together, and the kernel's taps along w
 WIDEST: int  # the most taps along u and v
 TERMS: int
+STEPS_PER_POWER: float
 TILE: int
 MAX_NODES: int  # samples of one track
 BLOCK: int  # steps of a ray that are stored and spread together
@@ -257,5 +258,9 @@ class Tracks:
         scratch: NDArray[np.uint8],
         lattice: LatticeKernel,
         volume: NDArray[np.float64],
+        reference: float = 0.0,
     ) -> int:
-        """The adjoint of `grid`: sets the values of those runs and steps from the image."""
+        """The adjoint of `grid`: sets the values of those runs and steps from the image.
+
+        With a `reference`, each step also keeps its old value times (its waves / reference - 1).
+        """

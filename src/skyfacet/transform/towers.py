@@ -15,7 +15,7 @@ data.
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -218,11 +218,14 @@ class SortedBatch:
         self._transform_tower(self._tracks.grid, tower, image)
         return image.T if self._towers.swapped else image
 
-    def degrid(self, tower: WTower, image: Image) -> None:
-        """Give the tower's samples their values from its [y, x] image: the adjoint of `grid`."""
-        self._transform_tower(
-            self._tracks.degrid, tower, image.T if self._towers.swapped else image
-        )
+    def degrid(self, tower: WTower, image: Image, reference: float = 0.0) -> None:
+        """Give the tower's samples their values from its [y, x] image: the adjoint of `grid`.
+
+        With a `reference`, in wavelengths for each metre, this is a step of Horner's rule. The rays
+        then also keep their old values, times (waves / reference - 1).
+        """
+        step = partial(self._tracks.degrid, reference=reference)
+        self._transform_tower(step, tower, image.T if self._towers.swapped else image)
 
     def _transform_tower(self, step: Callable[..., int], tower: WTower, image: Image) -> None:
         layout, bands, slabs = self._towers.layout, self._towers.bands(tower), tower.box[2]

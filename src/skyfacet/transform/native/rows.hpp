@@ -544,10 +544,6 @@ void to_rays(const RowKernel& kernel, const Ray* rays, size_t count, const doubl
   finish_streaming();
 }
 
-// The filter passes a polynomial times a ray's values only if the polynomial changes slowly. With so
-// many steps for each power, from the reference to the farthest channel, that errs by 1.5e-7 at worst.
-constexpr double STEPS_PER_POWER = 50;
-
 // Terms that are filtered apart stay in double precision, since their sum may cancel.
 void from_rays(const RowKernel& kernel, const Ray* rays, size_t count, const double* waves, double* store,
                const SubBand& band, const Terms& terms) {
