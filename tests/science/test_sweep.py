@@ -24,6 +24,7 @@ CHANNELS = {
     "few": np.linspace(*BAND, 21),
     "even": np.linspace(*BAND, 1100),
     "narrow": np.linspace(1.39e9, 1.4e9, 2000),
+    "two windows": np.r_[1e9 + 1e5 * np.arange(320), 1.04e9 + 1e5 * np.arange(301)],
     "descending": np.linspace(*BAND, 200)[::-1],
     "all but even": np.linspace(1.1e9, 1.3e9, 300) + RANDOM.normal(size=300),
     "in no order": RANDOM.uniform(*BAND, 150),
@@ -40,8 +41,9 @@ def _instruction_set(request):
 class Case:
     """Random rows, and directions with these numbers of points. The last is outside the image."""
 
-    def __init__(self, frequencies, points=(3, 1, 2)):
+    def __init__(self, frequencies, points=(3, 1, 2), apart=None):
         self.random = random = np.random.default_rng(1)
+        self._apart = apart
         self.frequencies, self.shape = frequencies, (ROWS, len(frequencies))
         self.pairs = random.integers(ANTENNAS, size=(ROWS, 2))
         uvw, labels = random.normal(0, 5000, (ROWS, 3)), (np.zeros(ROWS), self.pairs)
@@ -66,6 +68,7 @@ class Case:
 
     def _direction(self, count, patches):
         places = self.random.uniform(-0.1, 0.1, (count, 2))
+        places = places[0] + 10 * self._apart * places if self._apart else places
         return Direction("", 0, 0, tuple(PointSource(*e, (1, -0.3, 0.1)) for e in places), patches)
 
     def gains(self, direction=None):
@@ -121,6 +124,16 @@ def test_a_corrected_sample_is_rounded_only_once(channels, points):
     exact = case.table.exact_residuals(chunk, np.zeros(case.shape))
     misses = np.abs(case.table.correct(chunk).visibilities - exact)
     assert (misses <= np.abs(exact.astype(np.complex64) - exact) + 1e-8).all()
+
+
+@pytest.mark.parametrize("channels", [256, 1001, 4000, 16000])
+@pytest.mark.parametrize("apart", [1e-6, 1e-5, 1e-4, 1e-3])
+def test_so_is_one_beside_close_points_whether_or_not_their_envelope_is_smooth(channels, apart):
+    case = Case(np.linspace(1e9, 1.1e9, channels)[::-1], (9, 1, 2), apart)
+    chunk = Chunk(case.sampling, case.rows.visibilities, np.ones(case.shape, np.float32))
+    exact = case.table.exact_residuals(chunk, np.zeros(case.shape))
+    misses = np.abs(case.table.correct(chunk).visibilities - exact)
+    assert (misses <= np.abs(exact.astype(np.complex64) - exact) + 12 * 5e-9).all()  # of the flux
 
 
 @pytest.mark.parametrize("bands", [(BAND,), ((1e9, 1.2e9), (1.2001e9, 1.4e9))])
@@ -248,3 +261,18 @@ def test_residuals_in_double_precision_are_those_of_the_sweep(outliers):
     assert found.dtype == complex and np.array_equal(double.chunk.weights, single.chunk.weights)
     assert np.abs(found - single.chunk.visibilities)[used].max() < 1e-3
     assert double.rejected == single.rejected and bool(single.rejected) == bool(outliers)
+
+
+@pytest.mark.parametrize("octaves", [0, 120, -120])
+@pytest.mark.parametrize("channels", ["one", "few", "even"])
+def test_rows_that_were_swept_before_they_had_limits_have_the_same_outliers(channels, octaves):
+    case = Case(CHANNELS[channels])
+    rows, limits = replace(case.rows, weights=case.rows.weights * 2.0**octaves), case.limits()
+    limits.scales[10:] /= 4  # so that some have none
+    limits = limits._replace(scales=limits.scales * 2.0 ** (-octaves / 2))
+    digested, step = rows.digested(), -(-case.shape[1] // 128)
+
+    np.testing.assert_equal(digested.sweep(limits), rows.sweep(limits))
+    np.testing.assert_equal(digested.weight_totals, rows.weight_totals)
+    wanted = np.where(rows.weights > 0, rows.residuals, 0)[:, ::step]
+    np.testing.assert_equal(digested.glimpse.residuals, wanted)

@@ -20,7 +20,7 @@ struct Runs {
   Index count;
 };
 
-// These three follow the records of sweep.py. Each is left out if its first pointer is null.
+// These four follow the records of sweep.py. Each is left out if its first pointer is null.
 struct Gains {
   const double *logarithms, *basis, *offsets, *spectra, *paths, *waves;
   const float* bandpass;
@@ -33,6 +33,13 @@ struct Limits {
   const float *scales, *caps, *factors;
   const bool* whole_rows;
   float kept, gone;
+  const float* peaks;  // of a `Digest`, if the data are its residuals already, and only outliers are wanted
+};
+struct Digest {
+  float *peaks, *weights;
+  Single* residuals;
+  double* totals;
+  Index step;
 };
 struct Sums {
   float *parts, *totals, *by_bin, *by_delay, *by_channel;
@@ -49,6 +56,7 @@ struct Job {
   Gains gains;
   Limits limits;
   Sums sums;
+  Digest digest;
   float* residuals;
   std::vector<int32_t>* places;
   std::vector<float>* shares;

@@ -52,6 +52,9 @@ struct ComplexOf {
   INLINE ComplexOf operator+(const ComplexOf& b) const { return {real + b.real, imag + b.imag}; }
   INLINE ComplexOf operator-(const ComplexOf& b) const { return {real - b.real, imag - b.imag}; }
   INLINE ComplexOf operator*(const ComplexOf& b) const { return {real * b.real - imag * b.imag, real * b.imag + imag * b.real}; }
+  INLINE ComplexOf times_plus(const ComplexOf& b, const ComplexOf& c) const {
+    return {real * b.real + (c.real - imag * b.imag), real * b.imag + (c.imag + imag * b.real)};
+  }
   template <typename Factor>
   INLINE ComplexOf operator*(Factor factor) const { return {real * factor, imag * factor}; }
 };
@@ -119,6 +122,24 @@ INLINE Wide times_exponential(const Wide& factor, const Wide& x) {
   return factor + factor * x * sum;
 }
 
+void total_weights(Plane weights, Index rows, Index channels, double* totals, double* counts) {
+  for (Index row = 0; row < rows; ++row) {
+    const float* own = weights.start + row * weights.row_step;
+    Doubles sums[2] = {};
+    Vector nonzero = {};
+    Index c = 0;
+    for (; weights.step == 1 && c + WIDTH <= channels; c += WIDTH) {
+      for (int half = 0; half < 2; ++half) sums[half] += __builtin_convertvector(*(const Half*)(own + c + half * WIDTH / 2), Doubles);
+      nonzero += at(own, c) != 0 ? 1 - Vector{} : 0;
+    }
+    double sum = 0, count = total(nonzero);
+    for (int lane = 0; lane < WIDTH / 2; ++lane) sum += sums[0][lane] + sums[1][lane];
+    if (weights.step == 0) sum = double(*own) * channels, count = (*own != 0) * channels, c = channels;
+    for (; c < channels; ++c) sum += own[weights.step * c], count += own[weights.step * c] != 0;
+    totals[row] = sum, counts[row] = count;
+  }
+}
+
 #define EACH_VECTOR _Pragma("GCC unroll 4") for (size_t v = 0, c = first; v < Count; ++v, c += HALF)
 
 class Sweep {
@@ -146,14 +167,22 @@ class Sweep {
       from_middle.imag[c] = basis.imag[c] - (middles.imag[c / SPAN] = basis.imag[middle]);
       most_x = std::max(most_x, std::abs(from_middle.real[c])), most_y = std::max(most_y, std::abs(from_middle.imag[c]));
     }
+    if (n >= 8 * LONG) prepare_nodes();
   }
 
   void run() {
     for (row = 0; row < job.rows; ++row) {
-      load(job.data, residuals), load(job.model, model), load(job.weights, weights);
+      if (job.limits.peaks && has_no_outliers()) continue;
+      load(job.data, residuals), load(job.weights, weights);
+      if (job.limits.peaks) {
+        weigh_outliers();
+        continue;
+      }
+      load(job.model, model);
       if (job.gains.directions) predict_directions();
       if (job.gains.logarithms) correct();
       subtract();
+      if (job.digest.peaks) digest();
       if (job.sums.parts) load(job.sums.weights, kept), job.sums.totals[2 * row + 1] = sum(kept);
       if (job.limits.scales) weigh_outliers();
       if (job.sums.parts) make_sums();
@@ -171,6 +200,13 @@ class Sweep {
   static constexpr double NEGLIGIBLE_TURNS = 1e-10;
   static constexpr double SMALL_CHANGE = 0.03;  // in the logarithm, for which the quartic errs by 2e-10
 
+  // Where channels are close, a direction is one fringe, its carrier, times a smooth envelope that holds
+  // its points' spectra, their offsets and its gain. That is worked out only at nodes, LONG channels apart,
+  // and is a cubic between them. Node 1 is at the first channel.
+  static constexpr Index LONG = 32;
+  static constexpr double RESOLVED = 0.1;  // its greatest change from node to node, so that the nodes show its shape
+  static constexpr double SMOOTH = 1e-7;   // their fourth differences over its flux, for which a cubic errs by 2e-9
+
   // The logarithm of a row's G, or of one direction's E: three complex coefficients.
   struct FastTerm {
     double k[2 * TERMS];
@@ -184,13 +220,16 @@ class Sweep {
     WideLine table, of_spans;
     double path = 0;
     bool is_even = false;
+    const double* at_nodes = nullptr;
+    double peak = 0;  // of its fluxes
   };
 
   struct Direction {
     Line seen, over_rows;
     WideLine of_spans;
     FastTerm fast = {};
-    bool is_slow = false;
+    bool is_slow = false, is_smooth = false;
+    WideLine carrier = {}, added_terms = {}, seen_terms = {};  // within a long span, and [power][long span]
   };
 
   // Zeros, with room for a vector beyond their end.
@@ -269,34 +308,120 @@ class Sweep {
     }
   }
 
-  void predict_directions() {
-    for (Index p = 0; p < job.gains.points; ++p) {
-      Point& point = points[p];
-      point.path = job.gains.paths[row * job.gains.points + p];
-      point.is_even = n > 2 * SPAN && std::abs(point.path) * unevenness < NEGLIGIBLE_TURNS;
-      if (!point.is_even) continue;
-      for (Index c = 0; c < SPAN; c += HALF) point.table.set(c, fringe(point.path, &within_span[c]));
-      for (Index s = 0; s < spans; s += HALF) point.of_spans.set(s, fringe(point.path, &firsts[s]));
+  void prepare_nodes() {
+    within_long = blank<double>(LONG), positions = blank<double>(LONG);
+    for (Index c = 0; c < LONG; ++c) within_long[c] = waves[c] - waves[0], positions[c] = double(c) / LONG;
+    for (Index c = 0; c < n; ++c) long_unevenness = std::max(long_unevenness, std::abs(waves[c] - waves[c / LONG * LONG] - c % LONG * (waves[LONG] - waves[0]) / LONG));
+    if (long_unevenness > 1e-8 * std::abs(waves[LONG] - waves[0])) return;
+    long_spans = (n + LONG - 1) / LONG, stride = (long_spans + 4 + 2 * HALF) / HALF * HALF;
+    const auto at_nodes = [&](const double* values) {  // those beyond the channels continue the last cubic
+      double* const out = blank<double>(stride);
+      for (Index s = 0; s < long_spans; ++s) out[s + 1] = values[s * LONG];
+      const auto extend = [](double* next, int way) { *next = 4 * (next[-way] + next[-3 * way]) - 6 * next[-2 * way] - next[-4 * way]; };
+      extend(out, -1), extend(out + long_spans + 1, 1), extend(out + long_spans + 2, 1);
+      return out;
+    };
+    node_waves = at_nodes(waves.data()), node_basis = {at_nodes(basis.real), at_nodes(basis.imag)};
+    for (Point& point : points) {
+      point.at_nodes = at_nodes(point.fluxes);
+      for (Index c = 0; c < n; ++c) point.peak = std::max(point.peak, std::abs(point.fluxes[c]));
     }
+    node_added = wide_line(stride), node_seen = wide_line(stride);
+    for (Direction& own : directions) own.carrier = wide_line(LONG), own.added_terms = wide_line(4 * stride), own.seen_terms = wide_line(4 * stride);
+  }
+
+  // Finds a direction's carrier and cubics, if it is smooth enough. Its gain has that change in half a short span.
+  bool fit_envelope(Index d, double change) {
+    const Direction& own = directions[d];
+    const Index first = job.gains.points_of.edges[d], stop = job.gains.points_of.edges[d + 1];
+    if (!long_spans || first == stop) return false;
+    const double path = points[first].path, inside = job.gains.inside[d];
+    double apart = 0, flux = 0;
+    for (Index p = first; p < stop; ++p) apart = std::max(apart, std::abs(points[p].path - path)), flux += points[p].peak;
+    change = change * (2 * LONG / SPAN) + 2 * M_PI * apart * std::abs(within_long[LONG - 1]);
+    if (!(change < RESOLVED && std::abs(path) * long_unevenness < NEGLIGIBLE_TURNS)) return false;
+
+    for (Index i = 0; i < long_spans + 3; i += HALF) {
+      Wide sky{at(points[first].at_nodes, i), Doubles{}};
+      for (Index p = first + 1; p < stop; ++p) sky = sky + phasor((points[p].path - path) * at(node_waves, i), at(points[p].at_nodes, i));
+      const Wide seen = sky * exponential(own.fast(node_basis[i]));
+      node_seen.set(i, seen), node_added.set(i, seen - sky * inside);
+    }
+    Longs is_rough = {};
+    for (Index s = 0; s < long_spans; s += HALF) {
+      const Wide turn = fringe(path, node_waves + s + 1);
+      const Longs is_known = at(positions, 0) * LONG < double(long_spans - 1 - s);  // the lanes that have five nodes
+      const auto fit = [&](const WideLine& nodes, const WideLine& terms) {
+        const Wide a = nodes[s], b = nodes[s + 1], c = nodes[s + 2], e = nodes[s + 3];
+        const Wide square = (a + c) * .5 - b, third = e - a + (b - c) * 3., cube = third * (1. / 6);
+        const Wide fourth = nodes[s + 4] - b + (c - e) * 3. - third;
+        is_rough |= is_known & (fourth.real * fourth.real + fourth.imag * fourth.imag > SMOOTH * SMOOTH * flux * flux);
+        terms.set(s, b * turn), terms.set(stride + s, (c - b - square - cube) * turn);
+        terms.set(2 * stride + s, square * turn), terms.set(3 * stride + s, cube * turn);
+      };
+      fit(node_added, own.added_terms);
+      if (job.sums.parts) fit(node_seen, own.seen_terms);
+    }
+    for (Index c = 0; c < LONG; c += HALF) own.carrier.set(c, fringe(path, within_long + c));
+    return !any(Integers(is_rough));
+  }
+
+  // An envelope at channel c, which lies in the long span s.
+  INLINE Wide envelope(const WideLine& terms, size_t s, size_t c) const {
+    Wide sum = terms.repeated(3 * stride + s);
+#pragma GCC unroll 3
+    for (int power = 2; power >= 0; --power) sum = sum * at(positions, c % LONG) + terms.repeated(power * stride + s);
+    return sum;
+  }
+
+  void predict_directions() {
+    for (Index p = 0; p < job.gains.points; ++p) points[p].path = job.gains.paths[row * job.gains.points + p];
     for (Index d = 0; d < job.gains.directions; ++d) {
       Direction& own = directions[d];
       const double* k = (own.fast = fast_term(1 + d)).k;
       const double change = most_x * std::sqrt(k[2] * k[2] + k[3] * k[3]) + most_y * std::sqrt(k[4] * k[4] + k[5] * k[5]);
+      if ((own.is_smooth = fit_envelope(d, change))) continue;
+      for (Index p = job.gains.points_of.edges[d]; p < job.gains.points_of.edges[d + 1]; ++p) {
+        Point& point = points[p];
+        point.is_even = n > 2 * SPAN && std::abs(point.path) * unevenness < NEGLIGIBLE_TURNS;
+        if (!point.is_even) continue;
+        for (Index c = 0; c < SPAN; c += HALF) point.table.set(c, fringe(point.path, &within_span[c]));
+        for (Index s = 0; s < spans; s += HALF) point.of_spans.set(s, fringe(point.path, &firsts[s]));
+      }
       own.is_slow = n > 2 * SPAN && change < SMALL_CHANGE;
       for (Index s = 0; own.is_slow && s < spans; s += HALF) own.of_spans.set(s, exponential(own.fast(middles[s])));
     }
+    job.sums.parts ? predict_row<true>() : predict_row<false>();
+  }
+
+  template <bool Summing>
+  void predict_row() {
     Index c = 0;
-    for (; c + 3 * HALF < n; c += 4 * HALF) predict_at<4>(c);
-    if (c + HALF < n) predict_at<2>(c), c += 2 * HALF;
-    if (c < n) predict_at<1>(c);
+    for (; c + 3 * HALF < n; c += 4 * HALF) predict_at<4, Summing>(c);
+    if (c + HALF < n) predict_at<2, Summing>(c), c += 2 * HALF;
+    if (c < n) predict_at<1, Summing>(c);
   }
 
   // Predicts all the directions in `Count` vectors of channels, whose totals stay in registers.
-  template <int Count>
+  template <int Count, bool Summing>
   INLINE void predict_at(const size_t first) {
     Wide all_added[Count] = {}, all_patches[Count] = {};
     EACH_VECTOR fetch_ahead(c);
     for (Index d = 0; d < job.gains.directions; ++d) {
+      const Direction& own = directions[d];
+      if (!own.is_smooth) continue;
+      const size_t s = first / LONG;
+      EACH_VECTOR all_added[v] = envelope(own.added_terms, s, c).times_plus(own.carrier[c % LONG], all_added[v]);
+      if constexpr (Summing) {
+        Wide seen[Count];
+        EACH_VECTOR seen[v] = envelope(own.seen_terms, s, c) * own.carrier[c % LONG], all_patches[v] = all_patches[v] + seen[v];
+        EACH_VECTOR own.seen.set_rounded(c, seen[v]);
+      }
+    }
+    EACH_VECTOR all_patches[v] = all_patches[v] - all_added[v];  // which leaves the sky without its gains
+    for (Index d = 0; d < job.gains.directions; ++d) {
+      const Direction& own = directions[d];
+      if (own.is_smooth) continue;
       Wide sky[Count] = {};
       for (Index p = job.gains.points_of.edges[d]; p < job.gains.points_of.edges[d + 1]; ++p) {
         const Point& point = points[p];
@@ -306,7 +431,6 @@ class Sweep {
           EACH_VECTOR sky[v] = sky[v] + fringe(point.path, &waves[c]) * at(point.fluxes, c);
         }
       }
-      const Direction& own = directions[d];
       Wide seen[Count];
       if (own.is_slow) {
         EACH_VECTOR seen[v] = sky[v] * times_exponential(own.of_spans.repeated(c / SPAN), own.fast.change(from_middle[c]));
@@ -315,11 +439,14 @@ class Sweep {
       }
       const double inside = job.gains.inside[d];
       EACH_VECTOR {
-        own.seen.set_rounded(c, seen[v]);
+        if (Summing) own.seen.set_rounded(c, seen[v]);
         all_added[v] = all_added[v] + (seen[v] - sky[v] * inside), all_patches[v] = all_patches[v] + sky[v] * inside;
       }
     }
-    EACH_VECTOR wide_added.set(c, all_added[v]), added.set_rounded(c, all_added[v]), patches.set_rounded(c, all_patches[v]);
+    EACH_VECTOR wide_added.set(c, all_added[v]);
+    if constexpr (Summing) {
+      EACH_VECTOR added.set_rounded(c, all_added[v]), patches.set_rounded(c, all_patches[v]);
+    }
   }
 
   // A flagged sample need not be finite. What stays in `residuals` for it is 0.
@@ -336,6 +463,30 @@ class Sweep {
     float* __restrict out = job.residuals + 2 * n * row;
 #pragma omp simd
     for (Index c = 0; c < count; ++c) out[2 * c] = stored.real[c], out[2 * c + 1] = stored.imag[c];
+  }
+
+  // Keeps what is needed to find a row's limit, and then to tell whether any sample can pass it.
+  void digest() const {
+    const Digest& out = job.digest;
+    const Index count = (n + out.step - 1) / out.step;
+    for (Index i = row * count, c = 0; c < n; ++i, c += out.step)
+      out.residuals[i] = {residuals.real[c], residuals.imag[c]}, out.weights[i] = weights[c];
+    total_weights({weights, 0, 1}, 1, n, out.totals + row, out.totals + job.rows + row);
+    Integers peaks = {};  // sizes are in the order of their bits, and NaN is beyond them all
+    for (Index c = 0; c < n; c += WIDTH) {
+      const Complex left = residuals[c], heavy = left * at(weights, c);
+      const Integers bits = Integers(left.real * heavy.real + left.imag * heavy.imag) & INT32_MAX;
+      peaks = bits > peaks ? bits : peaks;
+    }
+    for (int lane = 1; lane < WIDTH; ++lane) peaks[0] = std::max(peaks[0], peaks[lane]);
+    std::memcpy(out.peaks + row, &peaks, sizeof(float));
+  }
+
+  // A peak is trusted only if it is far from underflow, and then with a margin for its rounding.
+  bool has_no_outliers() const {
+    const Limits& limits = job.limits;
+    const double peak = limits.peaks[row], excess = std::sqrt(peak) * limits.scales[row];
+    return !limits.whole_rows[row] && peak > 1e-25 && excess < 0.999 * limits.kept;
   }
 
   // Lists the samples that lose anything, which are few, and lowers their weights in the sums.
@@ -430,6 +581,11 @@ class Sweep {
   std::vector<double> waves, within_span, firsts;
   double unevenness = 0;
 
+  // Of the nodes, of which there are none unless `long_spans` is set.
+  Index long_spans = 0, stride = 0;
+  double *node_waves = nullptr, *within_long = nullptr, *positions = nullptr, long_unevenness = 0;
+  WideLine node_basis, node_added, node_seen;
+
   // Of the present row.
   std::vector<Point> points;
   std::vector<Direction> directions;
@@ -441,23 +597,5 @@ class Sweep {
 #undef EACH_VECTOR
 
 void sweep(const Job& job) { Sweep(job).run(); }
-
-void total_weights(Plane weights, Index rows, Index channels, double* totals, double* counts) {
-  for (Index row = 0; row < rows; ++row) {
-    const float* own = weights.start + row * weights.row_step;
-    Doubles sums[2] = {};
-    Vector nonzero = {};
-    Index c = 0;
-    for (; weights.step == 1 && c + WIDTH <= channels; c += WIDTH) {
-      for (int half = 0; half < 2; ++half) sums[half] += __builtin_convertvector(*(const Half*)(own + c + half * WIDTH / 2), Doubles);
-      nonzero += at(own, c) != 0 ? 1 - Vector{} : 0;
-    }
-    double sum = 0, count = total(nonzero);
-    for (int lane = 0; lane < WIDTH / 2; ++lane) sum += sums[0][lane] + sums[1][lane];
-    if (weights.step == 0) sum = double(*own) * channels, count = (*own != 0) * channels, c = channels;
-    for (; c < channels; ++c) sum += own[weights.step * c], count += own[weights.step * c] != 0;
-    totals[row] = sum, counts[row] = count;
-  }
-}
 
 constexpr Loops LOOPS{sweep, total_weights};

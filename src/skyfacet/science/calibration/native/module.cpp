@@ -75,15 +75,19 @@ Gains read_gains(Fields& from, Index rows, Index n) {
 Limits read_limits(Fields& from, Index rows) {
   const auto [kept, gone] = from.record.attr("ramp").cast<std::pair<float, float>>();
   return {from.array<float>("scales", {rows}), from.array<float>("caps", {rows}), from.array<float>("factors", {rows}),
-          from.array<bool>("whole_rows", {rows}), kept, gone};
+          from.array<bool>("whole_rows", {rows}), kept, gone, nullptr};
+}
+
+// Adds a new array to a list, and returns its values.
+template <typename T>
+T* append(py::list& outputs, std::vector<Index> shape) {
+  py::array_t<T> array(shape);
+  return outputs.append(array), array.mutable_data();
 }
 
 Sums read_sums(Fields& from, const Job& job, py::list& outputs) {
   if (!job.gains.logarithms) throw py::value_error("sums need gains");
-  const auto output = [&](std::vector<Index> shape) {
-    py::array_t<float> array(shape);
-    return outputs.append(array), array.mutable_data();
-  };
+  const auto output = [&](std::vector<Index> shape) { return append<float>(outputs, shape); };
   const Index rows = job.rows, directions = job.gains.directions;
   Sums sums{};
   sums.weights = from.samples<float>("weights", rows, job.channels), sums.used = from.array<float>("used", {rows});
@@ -95,27 +99,50 @@ Sums read_sums(Fields& from, const Job& job, py::list& outputs) {
   return sums;
 }
 
-py::tuple sweep(py::object given_rows, py::object given_gains, py::object given_limits, py::object given_summing) {
-  Fields samples(given_rows), gains(given_gains), limits(given_limits), summing(given_summing);
+Job read_rows(Fields& samples) {
   Job job{};
   job.data = samples.samples<Single>("visibilities", ANY, ANY);
   const Index rows = job.rows = samples.last_size(0), n = job.channels = samples.last_size(1);
   if (!n || rows * n > INT32_MAX) throw py::value_error("an array has the wrong shape");
   job.model = samples.samples<Single>("model", rows, n), job.weights = samples.samples<float>("weights", rows, n);
-  py::list sums;
-  if (!given_gains.is_none()) job.gains = read_gains(gains, rows, n);
-  if (!given_limits.is_none()) job.limits = read_limits(limits, rows);
-  if (!given_summing.is_none()) job.sums = read_sums(summing, job, sums);
-  py::array_t<Single> residuals({rows, n});
+  return job;
+}
+
+// Does a job, and returns the places and the shares of its outliers.
+std::pair<py::array, py::array> run(Job job) {
   std::vector<int32_t> places;
   std::vector<float> shares;
-  job.residuals = (float*)residuals.mutable_data(), job.places = &places, job.shares = &shares;
+  job.places = &places, job.shares = &shares;
   {
     py::gil_scoped_release released;
     loops->sweep(job);
   }
   const Index count = places.size();
-  return py::make_tuple(residuals, py::array_t<int32_t>(count, places.data()), py::array_t<float>(count, shares.data()), sums);
+  return {py::array_t<int32_t>(count, places.data()), py::array_t<float>(count, shares.data())};
+}
+
+py::tuple sweep(py::object given_rows, py::object given_gains, py::object given_limits, py::object given_summing, Index step) {
+  Fields samples(given_rows), gains(given_gains), limits(given_limits), summing(given_summing);
+  Job job = read_rows(samples);
+  const Index rows = job.rows, n = job.channels;
+  py::list sums, digest;
+  if (!given_gains.is_none()) job.gains = read_gains(gains, rows, n);
+  if (!given_limits.is_none()) job.limits = read_limits(limits, rows);
+  if (!given_summing.is_none()) job.sums = read_sums(summing, job, sums);
+  if (const Index some = step > 0 ? (n + step - 1) / step : 0)
+    job.digest = {append<float>(digest, {rows}), append<float>(digest, {rows, some}), append<Single>(digest, {rows, some}),
+                  append<double>(digest, {2, rows}), step};
+  py::array_t<Single> residuals({rows, n});
+  job.residuals = (float*)residuals.mutable_data();
+  const auto [places, shares] = run(job);
+  return py::make_tuple(residuals, places, shares, sums, digest);
+}
+
+std::pair<py::array, py::array> find_outliers(py::object given_rows, py::object given_limits, py::object given_digest) {
+  Fields samples(given_rows), limits(given_limits), digest(given_digest);
+  Job job = read_rows(samples);
+  job.limits = read_limits(limits, job.rows), job.limits.peaks = digest.array<float>("peaks", {job.rows});
+  return run(job);
 }
 
 py::array_t<double> total_weights(py::array_t<float, py::array::forcecast | py::detail::npy_api::NPY_ARRAY_ALIGNED_> weights) {
@@ -160,6 +187,7 @@ py::tuple add_to_bandpass(py::object given, Totals cross, Totals power, Totals m
 PYBIND11_MODULE(_native, module) {
   choose_loops(module);
   module.def("sweep", sweep);
+  module.def("find_outliers", find_outliers);
   module.def("total_weights", total_weights);
   module.def("add_to_bandpass", add_to_bandpass, "rows"_a, "cross"_a.noconvert(), "power"_a.noconvert(),
              "misfits"_a.noconvert());

@@ -12,7 +12,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.levels import row_medians
-from skyfacet.science.calibration import _native
 from skyfacet.science.calibration.gains.chain import Floats, Visibilities
 from skyfacet.science.calibration.gains.directions import UsualLevels
 
@@ -45,9 +44,9 @@ def median_sizes(residuals: Visibilities, weights: NDArray[np.float32]) -> NDArr
     return row_medians(np.abs(residuals[some]) * np.sqrt(weights[some]), weights[some] > 0)
 
 
-def levels_of(medians: NDArray[np.float32], weights: NDArray[np.float32]) -> Floats:
-    """Return the [row, 2] levels of rows that have these `median_sizes` and weights."""
-    totals, counts = _native.total_weights(weights)
+def levels_of(medians: NDArray[np.float32], weight_totals: Floats) -> Floats:
+    """Return the [row, 2] levels of rows with these `median_sizes` and `Rows.weight_totals`."""
+    totals, counts = weight_totals
     mean = totals / counts.clip(1)
     return np.column_stack([medians, medians / np.sqrt(mean.clip(1e-300))])
 

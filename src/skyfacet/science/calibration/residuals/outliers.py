@@ -104,7 +104,7 @@ def find_limits(
     limits.caps[suspects] = _share(everywhere)
     rows[suspects] = np.maximum(rows[suspects], everywhere)
     if expected:
-        raised = (levels_of(medians, weights) / expected.levels).min(axis=1) / threshold
+        raised = (levels_of(medians, block.weight_totals) / expected.levels).min(axis=1) / threshold
         still = np.minimum(raised, expected.loudness / threshold) * expected.inflation
         if times is not None and (still > _KEPT).any():
             # A jet makes every antenna loud while a fan beam lies along it, but smoothly.

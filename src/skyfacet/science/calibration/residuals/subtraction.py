@@ -185,9 +185,9 @@ class Subtraction:
                 own.as_type(np.complex64).visibilities,
                 np.asarray(sky[rows, channels], "c8"),
             )
-            block = Block(
-                number, own.sampling, Rows(values, self.weights_on_grid(own), singles, gains)
-            )
+            ready = Rows(values, self.weights_on_grid(own), singles, gains)
+            is_swept_first = self.rejection and not sums.gains  # sums would take a second sweep
+            block = Block(number, own.sampling, ready.digested() if is_swept_first else ready)
             if self.rejection:
                 block = self._with_limits(block, model is not None, stored, rows)
             swept = sums.sweep(block)

@@ -4,8 +4,9 @@
 
 as in `chain`. It then weighs each residual against its row's limit, and makes the sums of
 `antenna_sums`. The limits come from the medians of all the rows, which need only every so-manieth
-channel. So a `glimpse` of those comes first, and nothing else is worked out twice. The loops are in
-science/calibration/native/loops.hpp, and read the fields of these records by name.
+channel. So a `glimpse` of those comes first if there are sums to make. Without sums, the sweep
+comes first, and leaves a `Digest`. The loops are in science/calibration/native/loops.hpp, and read
+the fields of these records by name.
 """
 
 from dataclasses import dataclass
@@ -132,8 +133,20 @@ class Rows:
     gains: RowGains | None = None
 
     def sweep(self, limits: Limits | None = None, summing: Summing | None = None) -> Swept:
-        residuals, places, shares, sums = _native.sweep(self, self.gains, limits, summing)
+        residuals, places, shares, sums, _ = _native.sweep(self, self.gains, limits, summing, 0)
         return Swept(residuals, places, shares, RowSums(*sums) if summing else None)
+
+    def digested(self) -> "DigestedRows":
+        """Sweep the rows before they have limits, which is quicker if no sums will be wanted."""
+        step = median_step(self.weights.shape[1])
+        residuals, *_, digest = _native.sweep(self, self.gains, None, None, step)
+        given = self.visibilities, self.weights, self.model, self.gains
+        return DigestedRows(*given, swept=residuals, digest=Digest(*digest))
+
+    @cached_property
+    def weight_totals(self) -> Floats:
+        """The sum of each row's weights, and the number that are not 0, as [2, row]."""
+        return _native.total_weights(self.weights)
 
     @cached_property
     def residuals(self) -> Visibilities:
@@ -147,6 +160,40 @@ class Rows:
             return Rows(self.visibilities, self.weights, self.model, self.gains)
         weights, gains = self.weights[:, ::step].copy(), self.gains and self.gains.at_every(step)
         return Rows(self.visibilities[:, ::step], weights, self.model[:, ::step], gains)
+
+
+class Digest(NamedTuple):
+    """What a sweep has kept of some rows, from which their outliers are found."""
+
+    peaks: Singles  # [row], the greatest W |R|^2
+    weights: Singles  # [row, channel of the glimpse]
+    residuals: Visibilities  # likewise
+    weight_totals: Floats  # as in `Rows`
+
+
+@dataclass(frozen=True, kw_only=True)
+class DigestedRows(Rows):
+    """Rows that have been swept. Only those whose peaks pass their limits are looked at again."""
+
+    swept: Visibilities  # [row, channel], their residuals
+    digest: Digest
+
+    def sweep(self, limits: Limits | None = None, summing: Summing | None = None) -> Swept:
+        if summing:
+            return super().sweep(limits, summing)
+        if not limits:
+            return Swept(self.swept, np.empty(0, np.int32), np.empty(0, np.float32), None)
+        rows = Rows(self.swept, self.weights, self.model)
+        return Swept(self.swept, *_native.find_outliers(rows, limits, self.digest), None)
+
+    @cached_property
+    def weight_totals(self) -> Floats:
+        return self.digest.weight_totals
+
+    @cached_property
+    def glimpse(self) -> Rows:
+        residuals = self.digest.residuals
+        return Rows(residuals, self.digest.weights, blank_model(residuals.shape))
 
 
 def blank_model(shape: tuple[int, int]) -> Visibilities:

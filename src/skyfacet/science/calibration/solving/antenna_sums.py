@@ -293,11 +293,13 @@ class UnitAntennaSums:
         assert rows.gains
         heard = weights_beside(lines, block.rows.weights, block.sampling)
         if medians is None or scale != 1 or lines:
-            left = rows.glimpse.residuals + (1 - scale) * rows.glimpse.model
-            medians = loudness.median_sizes(left, heard[:, :: loudness.median_step(heard.shape[1])])
+            some = np.s_[:, :: loudness.median_step(heard.shape[1])]
+            left = rows.glimpse.residuals + (1 - scale) * rows.model[some]
+            medians = loudness.median_sizes(left, heard[some])
         heard = scaled_weights(self._solving, heard)
         medians = medians * np.float32(math.sqrt(self._solving.weight_scale))
-        levels = loudness.level_terms(loudness.levels_of(medians, heard))
+        heard_totals = _native.total_weights(heard)
+        levels = loudness.level_terms(loudness.levels_of(medians, heard_totals))
 
         packed = np.asarray(sampling.frequencies, float).tobytes()
         channels, used = _channels(self._table.band, self._bins, packed), rows.gains.are_good
@@ -324,8 +326,7 @@ class UnitAntennaSums:
         else:
             binned = np.zeros((len(shared), 2, DELAY_BINS), np.float32)
             own = rows.gains.good, parts, shared.astype(float), binned
-            first = _native.total_weights(heard)[0]
-            self._open[place] = _OpenRows(sampling, *own, first, levels, among)
+            self._open[place] = _OpenRows(sampling, *own, heard_totals[0], levels, among)
         by_delay[..., 0] += by_delay[..., 2]
         for run, delay in enumerate(channels.delays):
             self._open[place].binned[..., delay] += by_delay[:, run, :2]
