@@ -75,10 +75,10 @@ def up(
 ) -> None:
     """Run a whole cluster on this machine, in SKYFACET_HOME, until Ctrl-C."""
     _start_no_blas_threads()
-    from skyfacet.client.address import default_home
     from skyfacet.node.local import LocalSettings, run_local
     from skyfacet.node.tls import Tls
     from skyfacet.system.logs import FORMAT, log_to_stderr
+    from skyfacet.system.machine import default_home
 
     os.environ[FORMAT] = log_format
     _set_up_cache(cache_size, cache_folder)
@@ -219,7 +219,6 @@ def node(
     Give every node the same SKYFACET_TOKEN and SKYFACET_ENGINE_SECRET.
     """
     _start_no_blas_threads()
-    from skyfacet.client.address import default_home
     from skyfacet.network.certificates import Keys
     from skyfacet.node.settings import NodeSettings, Ports
     from skyfacet.node.supervisor import run_node
@@ -227,6 +226,7 @@ def node(
     from skyfacet.site import secrets_file
     from skyfacet.system import machine
     from skyfacet.system.logs import FORMAT
+    from skyfacet.system.machine import default_home
 
     if tls_key:  # beside which a site keeps the secrets that are now in the environment
         secrets_file.require_whole(Keys(tls_key.parent))

@@ -1,31 +1,28 @@
-"""Finding the service for a command, or running it within the command when there is none.
+"""Finding the service for a command, or running one of its own when there is none.
 
-With no cluster to be found, the command serves the API itself, from the catalog and store in
+With no cluster to be found, the command has its own API, of the catalog and store in
 SKYFACET_HOME; any number of commands can do that at once. A command that also needs workers
-starts a temporary cluster, unless another command has: then it shares that one, and takes over
-when that one stops. A cluster that `up` started is never replaced, only waited for.
+starts them, unless another command has: then it shares those, and takes over when that one stops.
+A cluster that `up` started is never replaced, only waited for.
 """
 
-import logging
+from __future__ import annotations
+
 import os
-import secrets
-import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
-from pathlib import Path
+from contextlib import contextmanager, suppress
+from typing import TYPE_CHECKING
 
-from skyfacet.client import Address, Client
-from skyfacet.client.address import default_home, users_token
-from skyfacet.client.display import aside
-from skyfacet.errors import ConflictError
-from skyfacet.node.processes import in_use, lock_folder
-from skyfacet.system.machine import make_private_folder
+from skyfacet.embedded.messages import TEMPORARY
+from skyfacet.embedded.service import EmbeddedService
+from skyfacet.node.processes import in_use
+from skyfacet.system.machine import default_home
 
-_TEMPORARY = "temporary"
-"""The folder that is locked while the local cluster is a temporary one, started by a command."""
+if TYPE_CHECKING:
+    from skyfacet.client import Address, Client
 
-_CORES_PER_NODE = 8
-_MAX_NODES = 4
+_own: EmbeddedService | None = None
+"""The present command's own service, from when it is first wanted until the command ends."""
 
 
 def cluster_exists() -> bool:
@@ -37,89 +34,77 @@ def service_exists() -> bool:
     home = default_home()
     if os.environ.get("SKYFACET_URL"):
         return True
-    # Asked twice, in case a temporary cluster stops between the questions.
-    return in_use(home) and not in_use(home / _TEMPORARY) and in_use(home)
+    # Asked twice, in case another command's workers stop between the questions.
+    return in_use(home) and not in_use(home / TEMPORARY) and in_use(home)
+
+
+def start_own_service_early(will_work: bool) -> None:
+    """If there is no service, have this command's own do its imports while the command does."""
+    with suppress(OSError, RuntimeError):  # whatever is wrong with the home will be met again
+        if not service_exists():
+            _own_service(will_work)
+
+
+@contextmanager
+def ending_own_service() -> Iterator[None]:
+    """Stop this command's own service, if it has one, when the block ends."""
+    global _own
+    has_succeeded = False
+    try:
+        yield
+        has_succeeded = True
+    finally:
+        if _own:
+            ending, _own = _own, None
+            ending.close(tidy=has_succeeded)
 
 
 @contextmanager
 def connect() -> Iterator[Client]:
-    """Yield a client for a command that needs no workers, serving the API itself if no cluster is
-    up.
-    """
-    with ExitStack() as stack:
-        address = (
-            None if service_exists() else stack.enter_context(_serve_api_locally(default_home()))
-        )
-        yield stack.enter_context(Client(locate=address))
+    """Yield a client for a command that needs no workers."""
+    from skyfacet.client import Client
+
+    with Client(locate=None if service_exists() else _address_of(_own_service(False))) as client:
+        yield client
 
 
 @contextmanager
 def connect_with_workers() -> Iterator[tuple[Client, Callable[[], None]]]:
-    """Yield a client, and a function that starts temporary workers if no cluster is running.
+    """Yield a client, and a function that starts the command's own workers if there are no others.
 
     Call it before a submit, and in a wait.
     """
+    from skyfacet.client import Client
+
     if service_exists():
         with Client() as client:
             yield client, lambda: None
         return
-    with (
-        _serve_api_locally(default_home()) as address,
-        _TemporaryCluster(default_home()) as workers,
-    ):
+    own, wants_workers = _own_service(True), False
+    address = _address_of(own)
 
-        def locate() -> Address:
-            if workers.wanted:  # a request may have failed because a shared cluster stopped
-                workers.ensure()
-            return address
+    def ensure_workers() -> None:
+        nonlocal wants_workers
+        wants_workers = True
+        own.ensure_workers()
 
-        with Client(locate=locate) as client:
-            yield client, workers.ensure
+    def locate() -> Address:
+        if wants_workers:  # a request may have failed because shared workers stopped
+            own.ensure_workers()
+        return address
 
-
-@contextmanager
-def _serve_api_locally(home: Path) -> Iterator[Address]:
-    from skyfacet.service.app import create_app
-    from skyfacet.service.server import serving
-    from skyfacet.state.backends import open_catalog
-    from skyfacet.state.cluster.identity import open_cluster_store
-    from skyfacet.state.upkeep.deletion import Deletion
-
-    make_private_folder(home)
-    catalog = open_catalog(f"sqlite://{home / 'catalog.sqlite'}")
-    token = secrets.token_urlsafe()
-    objects = open_cluster_store(str(home / "store"), catalog)
-    objects.check()
-    logging.getLogger("skyfacet.service.traffic").disabled = True  # the client says what failed
-    with serving(create_app(catalog, objects, token)) as url:
-        yield Address((url,), users_token() or token)
-    deletion = Deletion(catalog, objects)
-    for place in deletion.list_deleted_folders():  # no coordinator may ever come to do it
-        deletion.empty(place)
+    with Client(locate=locate) as client:
+        yield client, ensure_workers
 
 
-class _TemporaryCluster(ExitStack):
-    """A local cluster that a command starts for itself, whenever no other is running."""
+def _own_service(will_work: bool) -> EmbeddedService:
+    global _own
+    _own = _own or EmbeddedService(default_home(), will_work)
+    return _own
 
-    def __init__(self, home: Path) -> None:
-        super().__init__()
-        self._home = home
-        self.wanted = False
 
-    def ensure(self) -> None:
-        from skyfacet.node.local import temporary_cluster
-        from skyfacet.system.machine import usable_cores
+def _address_of(service: EmbeddedService) -> Address:
+    from skyfacet.client.address import Address, users_token
 
-        self.wanted = True
-        # The cluster dies with the thread that starts it.
-        if in_use(self._home) or threading.current_thread() is not threading.main_thread():
-            return
-        self.close()
-        nodes = min(max(usable_cores() // _CORES_PER_NODE, 1), _MAX_NODES)
-        with suppress(ConflictError), ExitStack() as starting:
-            starting.enter_context(
-                lock_folder(self._home / _TEMPORARY, "Another command came first.")
-            )
-            aside("Starting a local cluster for this command; `skyfacet up` keeps one running.")
-            starting.enter_context(temporary_cluster(self._home, nodes=nodes, must_work=True))
-            self.push(starting.pop_all())
+    service.serve()
+    return Address((service.url,), users_token() or service.token)

@@ -183,9 +183,8 @@ def convert(
     store: Annotated[str | None, typer.Option(help="Default: SKYFACET_HOME's.")] = None,
 ) -> None:
     """Copy what commit 748e812 stored to a new catalog and store. The originals are only read."""
-    from skyfacet.client.address import default_home
     from skyfacet.state.backends import open_catalog
-    from skyfacet.system.machine import make_private_folder
+    from skyfacet.system.machine import default_home, make_private_folder
     from skyfacet.upgrades import conversion
 
     os.umask(0o077)

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from skyfacet.errors import BadInputError, UnauthorisedError, UnavailableError
-from skyfacet.system.machine import require_own_folder
+from skyfacet.system.machine import default_home, require_own_folder
 
 
 @dataclass(frozen=True)
@@ -41,10 +41,6 @@ def parse_urls(text: str) -> tuple[str, ...]:
         )
     usual = "https" if "https" in schemes else "http"
     return tuple(f"{scheme.lower() or usual}://{rest}" for scheme, rest in split)
-
-
-def default_home() -> Path:
-    return Path(os.environ.get("SKYFACET_HOME") or "~/.skyfacet").expanduser().absolute()
 
 
 @dataclass(frozen=True)

@@ -15,10 +15,8 @@ from multiprocessing.connection import Connection, wait
 from multiprocessing.context import SpawnContext, SpawnProcess
 from typing import TypeVar
 
-import psutil
-
 from skyfacet.errors import SkyfacetError
-from skyfacet.system import allocator
+from skyfacet.system import allocator, forking
 
 A = TypeVar("A")
 R = TypeVar("R")
@@ -163,7 +161,7 @@ def _may_fork() -> bool:
     """Return whether forking is allowed and safe: with other threads, a fork would
     inherit locks.
     """
-    return _forking_allowed.is_set() and psutil.Process().num_threads() == 1
+    return _forking_allowed.is_set() and forking.may_fork()
 
 
 def _start_pool_process(far_end: Connection, lifeline: Connection) -> None:

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from skyfacet.coordinator.loop import Coordinator
+from skyfacet.coordinator.loop import OBJECTS_BETWEEN_COLLECTIONS, Coordinator
 from skyfacet.coordinator.passes.base import retry_until_available
 from skyfacet.runtime.ray import RayRuntime
 from skyfacet.state.backends import open_catalog
@@ -22,9 +22,6 @@ from skyfacet.state.runs.commits import (
 from skyfacet.system.logs import log_to_stderr
 
 log = logging.getLogger("skyfacet.coordinator")
-
-OBJECTS_BETWEEN_COLLECTIONS = 100_000
-"""The garbage collector's threshold, raised so that it does not keep walking short-lived offers."""
 
 
 def main() -> None:

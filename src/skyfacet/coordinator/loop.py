@@ -83,6 +83,9 @@ USE_SECONDS = 10.0
 
 IO_THREADS = 64
 
+OBJECTS_BETWEEN_COLLECTIONS = 100_000
+"""The garbage collector's threshold, raised so that it does not keep walking short-lived offers."""
+
 
 async def _run_with_restarts(chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
     """Run a background loop, and restart it if it fails, so that its failure stops no run."""
@@ -137,6 +140,11 @@ class Coordinator:
         self._steps = StepRunner(
             runs, context, queue, staffing, self._housing, dispatcher, watch, planner
         )
+
+    @property
+    def worker_count(self) -> int:
+        """How many workers have answered, and are in use."""
+        return len(self._fleet.gridders) + len(self._fleet.facet_workers)
 
     async def run(self) -> None:
         """Coordinate the cluster until an exception, such as `DeposedError`, ends this

@@ -6,10 +6,7 @@ Replication is asynchronous, and nothing is written to disk. That is enough, bec
 depends on this state: a worker that a new head does not know is simply replaced.
 """
 
-import os
-import shutil
 from contextlib import suppress
-from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -17,28 +14,12 @@ from redis import Redis, RedisError
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-from skyfacet.errors import BadInputError
 from skyfacet.network.certificates import Keys, write_private
-from skyfacet.node.settings import REDIS_SERVER, NodeSettings, redis_password
+from skyfacet.node.settings import NodeSettings, redis_password
 
 _REPLY_SECONDS = 0.25
 _STALE_SECONDS = 30
 """A replica that has been cut off from its primary for longer is no better than a cold start."""
-
-
-def redis_server() -> str | None:
-    """Return the path of the Redis server, or None if this node is to do without one."""
-    choice = os.environ.get(REDIS_SERVER)
-    if choice == "off":
-        return None
-    if choice and not shutil.which(choice):
-        raise BadInputError(f"Set {REDIS_SERVER} to the path of redis-server, or to off.")
-    return shutil.which(choice) if choice else _installed()
-
-
-@cache
-def _installed() -> str | None:
-    return shutil.which("redis-server") or shutil.which("valkey-server")
 
 
 class RedisServer:

@@ -11,7 +11,6 @@ nodes/NAME/       each node's scratch folder and logs
 """
 
 import json
-import math
 import os
 import secrets
 import subprocess
@@ -19,9 +18,8 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
 from pathlib import Path
-from threading import Event, Thread
+from threading import Event
 from typing import Any
 
 from skyfacet import errors
@@ -29,13 +27,19 @@ from skyfacet.catalog import Catalog
 from skyfacet.catalog.socket_server import serve_catalog
 from skyfacet.errors import (
     BadInputError,
-    ConflictError,
-    DamagedError,
     SkyfacetError,
     UnavailableError,
 )
 from skyfacet.network.certificates import write_private
 from skyfacet.node.health_checks import ServerReplyCheck
+from skyfacet.node.home import (
+    LocalSettings,
+    catalog_url,
+    choose_node_resources,
+    forget_last_cluster,
+    outdate_backups,
+    store_url,
+)
 from skyfacet.node.logs import trim_logs
 from skyfacet.node.membership import read_view
 from skyfacet.node.processes import (
@@ -56,51 +60,23 @@ from skyfacet.node.settings import (
     reserve_port,
     reserve_private_port,
 )
-from skyfacet.node.tls import Tls
-from skyfacet.planning import Plan
-from skyfacet.planning.memory import SLACK
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.cluster.drains import all_drains, end_drain
-from skyfacet.state.cluster.identity import IdentifiedStore, open_cluster_store
-from skyfacet.state.cluster.nodes import LEASE, all_nodes, forget_nodes
+from skyfacet.state.cluster.identity import open_cluster_store
+from skyfacet.state.cluster.nodes import all_nodes
 from skyfacet.state.cluster.versions import require_known_format
-from skyfacet.state.records import Lease, decode, encode
+from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import Runs
-from skyfacet.store import read
 from skyfacet.system.logs import log_to_stderr
 from skyfacet.system.machine import (
     LOOPBACK,
-    affordable_cores,
-    memory_caps,
-    usable_cores,
-    usable_memory,
 )
 from skyfacet.system.tether import command_that_dies_with_parent
-from skyfacet.workflows import workflow_of
 
 _START_SECONDS = 180.0
 _WARM_SECONDS = 10.0
 _STOP_SECONDS = 4.0
 _TRIM_SECONDS = 30.0
 _PORT_TRIES = 8
-
-
-@dataclass(frozen=True)
-class LocalSettings:
-    """The settings of a cluster on one machine.
-
-    Any that is None is derived, or is in the home folder.
-    """
-
-    nodes: int = 4
-    cores_per_node: int | None = None
-    port: int | None = None  # of the first node's API
-    gridder_memory: int | None = None
-    facet_memory: int | None = None
-    store: str | None = None
-    catalog: str | None = None
-    tls: Tls | None = None
-    must_work: bool = False  # it was started for a job, so it ends drains that leave it no node
 
 
 def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]], None]) -> None:
@@ -116,13 +92,11 @@ def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]
     with lock_folder(home, refusal), ExitStack() as stack:
         address_file.unlink(missing_ok=True)
         stopping = stack.enter_context(adopt_and_kill_descendants())
-        catalog, catalog_url = _share_catalog(home, settings.catalog, stack)
-        nodes = _divide_machine_among_nodes(home, settings, catalog, catalog_url, stack)
-        if settings.must_work and all_drains(catalog).keys() >= {each.name for each in nodes}:
-            end_drain(catalog, nodes[0].name)
+        catalog, shared_url = _share_catalog(home, settings.catalog, stack)
+        nodes = _divide_machine_among_nodes(home, settings, catalog, shared_url, stack)
         store = open_cluster_store(nodes[0].store, catalog)
         store.check()  # or no node would ever join
-        stack.callback(_outdate_backups, store)
+        stack.callback(outdate_backups, store)
         cluster = _Supervisors(home, nodes)
         stack.callback(cluster.stop)
         stack.callback(address_file.unlink, missing_ok=True)
@@ -137,8 +111,6 @@ def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]
 @contextmanager
 def temporary_cluster(home: Path, **settings: Any) -> Iterator[list[str]]:
     """Run a local cluster for as long as the block or the calling thread lasts, and yield its URLs.
-
-    Gives its APIs' URLs.
 
     The keywords are the fields of `LocalSettings`.
     """
@@ -205,19 +177,6 @@ class _Supervisors:
             managed.stop(grace=max(deadline - time.monotonic(), 0))
 
 
-def _outdate_backups(store: IdentifiedStore) -> None:
-    """Mark the store twice, so that even a backup of a moment ago is known if it is restored."""
-
-    def mark_twice() -> None:
-        with suppress(SkyfacetError):
-            store.mark()
-            store.mark()
-
-    marking = Thread(target=mark_twice, daemon=True)  # the store may hang
-    marking.start()
-    marking.join(_STOP_SECONDS / 2)
-
-
 def _await_ready(cluster: _Supervisors, catalog: Catalog, stopping: Event) -> bool:
     """Wait for every node's API and raylet, and a little longer for the workers.
 
@@ -257,19 +216,17 @@ def _share_catalog(home: Path, url: str | None, stack: ExitStack) -> tuple[Catal
 
     SQLite is served over a socket, because a paused node must not hold its lock.
     """
-    url = url or f"sqlite://{home / 'catalog.sqlite'}"
+    url = url or catalog_url(home)
     catalog = open_catalog(url)
     require_known_format(catalog)
     if not url.startswith("sqlite:"):
         return catalog, url
-    forget_nodes(catalog)
-    if lease := read_view(catalog).lease:  # neither its holder nor a standby is left to wait for
-        catalog.commit({}, {LEASE: encode(Lease(lease.beat, released=True))})
+    forget_last_cluster(catalog)
     return catalog, stack.enter_context(serve_catalog(catalog, home / "catalog.sock"))
 
 
 def _divide_machine_among_nodes(
-    home: Path, settings: LocalSettings, catalog: Catalog, catalog_url: str, stack: ExitStack
+    home: Path, settings: LocalSettings, catalog: Catalog, shared_url: str, stack: ExitStack
 ) -> list[NodeSettings]:
     """Divide this machine's cores, memory and ports between the nodes of a local cluster.
 
@@ -289,9 +246,9 @@ def _divide_machine_among_nodes(
             port = 0
         return reserve_for_api(0)
 
-    store = settings.store or str(home / "store")
+    store = settings.store or store_url(home)
     runs = Runs(catalog, open_cluster_store(store, catalog))  # a bad URL is refused here
-    cores, gridder_memory, facet_memory = _choose_node_resources(settings, runs)
+    cores, gridder_memory, facet_memory = choose_node_resources(settings, runs)
     api_ports = [reserve_for_api(settings.port)] if settings.port else []
     earlier = _earlier_ports(home / "ports.json")
     for index in range(len(api_ports), settings.nodes):
@@ -301,7 +258,7 @@ def _divide_machine_among_nodes(
     return [
         NodeSettings(
             name=f"node{index}",
-            catalog=catalog_url,
+            catalog=shared_url,
             store=store,
             scratch=str(home / "nodes" / f"node{index}"),
             host=LOOPBACK,
@@ -315,33 +272,6 @@ def _divide_machine_among_nodes(
         )
         for index, api_port in enumerate(api_ports)
     ]
-
-
-def _choose_node_resources(settings: LocalSettings, runs: Runs) -> tuple[int, int, int]:
-    """Choose each local node's cores, and the memory limits of its gridders and facet worker.
-
-    A run keeps its plan for life, and may have been planned for a cluster with fewer, larger
-    gridders. Unless the user says otherwise, this one gets gridders that can finish it.
-    """
-    memory = usable_memory() // settings.nodes
-    given = settings.gridder_memory, settings.facet_memory
-    share = usable_cores() // settings.nodes
-    cores = settings.cores_per_node or affordable_cores(memory, share, *given)
-    gridder, facet = memory_caps(memory, cores, *given)
-    needed = 0
-    with suppress(UnavailableError):
-        for id in runs.waiting():
-            with suppress(DamagedError, ConflictError):  # the coordinator will deal with that run
-                if (run := runs.get(id)).must_begin_again or run.provisional:
-                    continue  # it will be planned for this cluster
-                ahead = workflow_of(runs.store, run).replay(run.steps[:-1]).forecast
-                for ref in {step.data.plan for step in ahead}:
-                    plan = Plan.decode(bytes(read(runs.store, ref)))
-                    needed = max(needed, math.ceil(plan.gridder_bytes / SLACK))
-    if settings.gridder_memory or needed <= gridder:
-        return cores, gridder, facet
-    cores = settings.cores_per_node or max(cores * gridder // needed, 1)
-    return cores, *memory_caps(memory, cores, needed, settings.facet_memory)
 
 
 def _require_no_foreign_files(home: Path) -> None:

@@ -29,8 +29,7 @@ from skyfacet.node.election import (
     choose_standbys,
     should_give_way,
 )
-from skyfacet.node.head_state import redis_server
-from skyfacet.node.settings import NodeSettings
+from skyfacet.node.settings import NodeSettings, redis_server
 from skyfacet.state.cluster.builds import build_to_lead, own_build
 from skyfacet.state.cluster.drains import DRAINS, all_drains, possible_next_leaders
 from skyfacet.state.cluster.fences import WATCH_SECONDS, FenceWatch
@@ -126,15 +125,18 @@ class Membership:
     wrong store reports itself, but neither leads nor works.
     """
 
-    def __init__(self, settings: NodeSettings, catalog: Catalog, store: IdentifiedStore) -> None:
+    def __init__(
+        self, settings: NodeSettings, catalog: Catalog, store: IdentifiedStore, pid: int = 0
+    ) -> None:
+        """`pid` is the process from which the node's others descend, if it is not this one."""
         self.term: LeaderTerm | None = None
         self.condition = NodeProcessStatus()
         self.store_went_back = False
         """Whether an old copy has taken the store's place, which workers cannot see."""
-        self._settings = settings
+        self._settings, self._pid = settings, pid
         self._catalog = catalog
         self._store = store
-        self._redis = settings.redis if redis_server() else None
+        self._redis = settings.redis if settings.ports.redis and redis_server() else None
         self._build = own_build()
         self._election = Election(
             settings.name, settings.engine, settings.may_lead, self._redis, self._build
@@ -155,7 +157,7 @@ class Membership:
         depart = leave if self._settings.cores else withdraw
         self._threads = [
             self._repeat(self._take_part_in_election, STEP_SECONDS, self._resign),
-            self._repeat(self._report, 0.1, lambda: depart(self._catalog, self._settings.name)),
+            self._repeat(self.report, 0.1, lambda: depart(self._catalog, self._settings.name)),
         ]
         self._repeat(self._check_store, _STORE_CHECK_SECONDS, lambda: None)
         self._repeat(self._mark_store_if_leading, MARK_SECONDS, lambda: None)
@@ -275,7 +277,7 @@ class Membership:
                     log.info("The leader lacks build %s, so no workers run here", self._build)
             self.term = term
 
-    def _report(self) -> None:
+    def report(self) -> None:
         """Write this node's record to the catalog: at once after any change, or else every few
         seconds.
         """
@@ -317,7 +319,7 @@ class Membership:
             rack=node.rack,
             build=self._build,
             format=FORMAT_VERSION,
-            pid=os.getpid(),
+            pid=self._pid or os.getpid(),
             cores=node.cores,
             gridder_memory=node.gridder_memory,
             facet_memory=node.facet_memory,

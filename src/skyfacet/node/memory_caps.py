@@ -1,6 +1,7 @@
 """Holding each worker to its cap, so that the kernel never has to choose a victim."""
 
 import logging
+from collections.abc import Mapping
 from contextlib import suppress
 
 import psutil
@@ -9,15 +10,14 @@ from skyfacet.node.processes import children_of
 
 log = logging.getLogger(__name__)
 
+_RAYS = "ray::"
+
 
 class MemoryLimitEnforcer:
-    """The part of a supervisor that kills workers which pass their memory limits.
-
-    Ray titles a worker's process `ray::Class` or `ray::Class.method`, which gives its role.
-    """
+    """The part of a supervisor that kills workers which pass their memory limits."""
 
     def __init__(self, gridder: int, facet: int) -> None:
-        self._caps = {"ray::Gridder": gridder, "ray::FacetWorker": facet}
+        self._caps = {"Gridder": gridder, "FacetWorker": facet}
         self.killed: set[int] = set()  # a large process takes a while to go
         self.workers: set[int] = set()  # their process ids
         self.kills = 0
@@ -27,20 +27,25 @@ class MemoryLimitEnforcer:
         """Bytes that the largest worker of each role held, when last looked at."""
 
     def enforce(self, raylet: int | None) -> None:
-        pids = set(children_of(raylet)) if raylet else set()
-        self.killed &= pids
+        """Look at the workers among a raylet's children."""
+        self.enforce_on({pid: _title_of(pid) for pid in (children_of(raylet) if raylet else ())})
+
+    def enforce_on(self, titles: Mapping[int, str]) -> None:
+        """Look at these processes, each given with its title, such as `Gridder`."""
+        self.killed &= titles.keys()
         self.workers = set()
         sizes: dict[str, list[int]] = {role: [] for role in self._caps}
-        for pid in pids - self.killed:
+        for pid in titles.keys() - self.killed:
             with suppress(psutil.Error):
-                self._check_worker_memory(psutil.Process(pid), sizes)
+                if titles[pid].removeprefix(_RAYS) in self._caps:
+                    self._check_worker_memory(psutil.Process(pid), titles[pid], sizes)
         self.gridder_resident, self.facet_resident = (max(s, default=0) for s in sizes.values())
 
-    def _check_worker_memory(self, process: psutil.Process, sizes: dict[str, list[int]]) -> None:
+    def _check_worker_memory(
+        self, process: psutil.Process, title: str, sizes: dict[str, list[int]]
+    ) -> None:
         """Record a worker's resident memory, or kill it if that is over its limit."""
-        role = " ".join(process.cmdline()).strip().split(".")[0]
-        if role not in self._caps:
-            return
+        role = title.removeprefix(_RAYS)
         resident, cap = process.memory_info().rss, self._caps[role]
         if resident <= cap:
             sizes[role].append(resident)
@@ -49,6 +54,13 @@ class MemoryLimitEnforcer:
         process.kill()
         self.killed.add(process.pid)
         self.kills += 1
-        if role == "ray::FacetWorker":
+        if role == "FacetWorker":
             self.overflowed = process.pid
-        log.error("killed %s %d: it held %d bytes, capped at %d", role, process.pid, resident, cap)
+        log.error("killed %s %d: it held %d bytes, capped at %d", title, process.pid, resident, cap)
+
+
+def _title_of(pid: int) -> str:
+    """Ray calls a worker's process `ray::Class` or `ray::Class.method`."""
+    with suppress(psutil.Error):
+        return " ".join(psutil.Process(pid).cmdline()).strip().split(".")[0]
+    return ""

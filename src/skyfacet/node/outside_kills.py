@@ -25,13 +25,8 @@ class OutsideKills:
         self._memory_kills, self._short_of_memory_until = kills_for_memory(), 0.0
 
     def update(self, workers: Collection[int], killed_here: Collection[int]) -> None:
-        """Take the process ids of the living workers, and of any that the supervisor has killed.
-
-        The kernel's kill for want of memory does not count, since the work may have caused it.
-        """
-        if self._watched and (count := kills_for_memory()) != self._memory_kills:
-            self._memory_kills = count
-            self._short_of_memory_until = time.monotonic() + _DYING_SECONDS
+        """Take the process ids of the living workers, and of any that the supervisor has killed."""
+        self.note_memory_kills(has_workers=bool(self._watched))
         for pid in set(workers) - self._watched.keys():
             if watch := watch_exit(pid):
                 self._watched[pid] = watch
@@ -43,7 +38,19 @@ class OutsideKills:
             if status is None:
                 continue
             self._watched.pop(pid).close()
-            is_for_memory = time.monotonic() < self._short_of_memory_until
-            if -os.waitstatus_to_exitcode(status) in OUTSIDE_SIGNALS and not is_for_memory:
-                log.warning("Another program killed the worker with process id %d", pid)
-                self.count += 1
+            self.note_end(pid, os.waitstatus_to_exitcode(status))
+
+    def note_memory_kills(self, has_workers: bool) -> None:
+        """See whether the kernel has just killed anything for want of memory."""
+        if has_workers and (count := kills_for_memory()) != self._memory_kills:
+            self._memory_kills = count
+            self._short_of_memory_until = time.monotonic() + _DYING_SECONDS
+
+    def note_end(self, pid: int, code: int) -> None:
+        """Take the exit code of a worker that its supervisor did not kill.
+
+        The kernel's kill for want of memory does not count, since the work may have caused it.
+        """
+        if -code in OUTSIDE_SIGNALS and time.monotonic() >= self._short_of_memory_until:
+            log.warning("Another program killed the worker with process id %d", pid)
+            self.count += 1

@@ -23,6 +23,7 @@ import psutil
 
 from skyfacet.errors import ConflictError
 from skyfacet.node.health_checks import HealthCheck
+from skyfacet.system.forking import Fork
 from skyfacet.system.machine import make_private_folder
 from skyfacet.system.tether import command_that_dies_with_parent
 
@@ -40,7 +41,7 @@ _LONGEST_STEP = 1.0
 
 @dataclass(frozen=True)
 class LaunchSpec:
-    command: list[str]
+    command: list[str] | Callable[[], Fork]  # a function that forks writes to its caller's log
     term: int = 0  # the epoch or fence that the process serves; a new one means a new process
     variables: Mapping[str, str] = field(default_factory=dict)  # beside the keeper's environment
 
@@ -68,7 +69,7 @@ class ManagedProcess:
         self._new_health_check = new_health_check or (lambda: lambda: True)
         self.patience = patience
         self._once_per_term = once_per_term
-        self._process: subprocess.Popen[bytes] | None = None
+        self._process: subprocess.Popen[bytes] | Fork | None = None
         self._launch: LaunchSpec | None = None
         self._not_before = self._checked = self._age = self._silence = 0.0
 
@@ -130,21 +131,25 @@ class ManagedProcess:
 
     def _start(self, launch: LaunchSpec) -> None:
         self._health_check = self._new_health_check()
+        command = launch.command
+        self._process = command() if callable(command) else self._run(command, launch.variables)
+        self._launch = launch
+        self._checked, self._age, self._silence = time.monotonic(), 0.0, 0.0
+        log.info("started %s as process %d", self.name, self._process.pid)
+
+    def _run(self, command: list[str], variables: Mapping[str, str]) -> subprocess.Popen[bytes]:
         self.log_path.parent.mkdir(parents=True, exist_ok=True)
         with self.log_path.open("ab") as output:
-            self._process = subprocess.Popen(
-                command_that_dies_with_parent(launch.command),
-                env={**self._environment, **launch.variables},
+            return subprocess.Popen(
+                command_that_dies_with_parent(command),
+                env={**self._environment, **variables},
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
                 process_group=0,  # so that Ctrl-C reaches only the parent
             )
-        self._launch = launch
-        self._checked, self._age, self._silence = time.monotonic(), 0.0, 0.0
-        log.info("started %s as process %d", self.name, self._process.pid)
 
-    def _trouble(self, process: subprocess.Popen[bytes]) -> str | None:
+    def _trouble(self, process: subprocess.Popen[bytes] | Fork) -> str | None:
         if (status := process.poll()) is not None:
             return f"ended with status {status}"
         # If this process was paused, the child probably was too, and is not to blame.
@@ -183,7 +188,7 @@ def kill_child_of(parent: int, pid: int) -> None:
             process.kill()  # which checks that it is still the same process
 
 
-def kill_unmanaged_children(managed_processes: Iterable[ManagedProcess] = ()) -> bool:
+def kill_unmanaged_children(managed_processes: Iterable[ManagedProcess | Fork] = ()) -> bool:
     """Kill and reap each child of this process that is not managed.
 
     Return True if there was any.
@@ -196,13 +201,25 @@ def kill_unmanaged_children(managed_processes: Iterable[ManagedProcess] = ()) ->
     return bool(strays)
 
 
+def kill_all_children() -> None:
+    """Kill and reap this process's children, and any orphans that come to it meanwhile."""
+    deadline = time.monotonic() + 10.0
+    while kill_unmanaged_children() and time.monotonic() < deadline:
+        time.sleep(0.002)
+
+
+def adopt_orphans() -> None:
+    """Make this process the parent of any descendant that loses its own."""
+    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+
+
 @contextmanager
 def adopt_and_kill_descendants() -> Iterator[threading.Event]:
     """Adopt this process's orphaned descendants, and kill all descendants when the block ends.
 
     Orphans become its children. The event is set by Ctrl-C, SIGTERM or a hang-up.
     """
-    ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+    adopt_orphans()
     stopping = threading.Event()
     signals = [signal.SIGINT, signal.SIGTERM]
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # as it is under nohup
@@ -213,9 +230,7 @@ def adopt_and_kill_descendants() -> Iterator[threading.Event]:
     try:
         yield stopping
     finally:
-        deadline = time.monotonic() + 10.0
-        while kill_unmanaged_children() and time.monotonic() < deadline:
-            time.sleep(0.01)
+        kill_all_children()
 
 
 @contextmanager

@@ -3,10 +3,12 @@
 import hmac
 import os
 import re
+import shutil
 import socket
 import time
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from functools import cache
 
 from skyfacet.errors import BadInputError
 from skyfacet.network.certificates import Authority
@@ -113,6 +115,21 @@ def check_rack_name(name: str) -> None:
         raise BadInputError(
             f"Name the rack with up to 63 letters, digits, dots and dashes, not {name!r}."
         )
+
+
+def redis_server() -> str | None:
+    """Return the path of the Redis server, or None if this node is to do without one."""
+    choice = os.environ.get(REDIS_SERVER)
+    if choice == "off":
+        return None
+    if choice and not shutil.which(choice):
+        raise BadInputError(f"Set {REDIS_SERVER} to the path of redis-server, or to off.")
+    return shutil.which(choice) if choice else _installed()
+
+
+@cache
+def _installed() -> str | None:
+    return shutil.which("redis-server") or shutil.which("valkey-server")
 
 
 def ray_auth_token() -> str:

@@ -22,7 +22,7 @@ from threading import Event
 from skyfacet.errors import UnavailableError
 from skyfacet.node import engine
 from skyfacet.node.dismissals import DismissedWorkerKiller
-from skyfacet.node.head_state import RedisServer, redis_server
+from skyfacet.node.head_state import RedisServer
 from skyfacet.node.health_checks import GRPC_GREETING, FileModifiedCheck, ServerReplyCheck
 from skyfacet.node.logs import trim_logs
 from skyfacet.node.membership import LeaderTerm, Membership, NodeProcessStatus
@@ -43,6 +43,7 @@ from skyfacet.node.settings import (
     ENGINE_SECRET,
     NodeSettings,
     ray_certificate_authority,
+    redis_server,
     reserve_port,
     reserve_private_port,
 )

@@ -50,6 +50,15 @@ def _listen(host: str, port: int) -> socket.socket:
     return socket.create_server((host, port), backlog=MAX_CONNECTIONS, reuse_port=bool(port))
 
 
+def serve_on(
+    app: FastAPI, listener: socket.socket, certificate: str | None = None, key: str | None = None
+) -> None:
+    """Serve the API as the whole work of this process."""
+    gc.freeze()  # or each full collection would stop every request, to walk the modules
+    sys.setswitchinterval(SWITCH_SECONDS)
+    _make_server(app, certificate, key).run([listener])
+
+
 def serve_in_processes(
     make_app: Callable[[], FastAPI],
     host: str,
@@ -67,10 +76,7 @@ def serve_in_processes(
     parent = os.getpid()
 
     def serve() -> None:
-        app = make_app()
-        gc.freeze()  # or each full collection would stop every request, to walk the modules
-        sys.setswitchinterval(SWITCH_SECONDS)
-        _make_server(app, certificate, key).run([listener])
+        serve_on(make_app(), listener, certificate, key)
 
     def serve_in_fork() -> None:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)  # works even if it is paused

@@ -123,6 +123,10 @@ def _cgroup_limits(name: str, controller: str = "") -> Iterator[list[int]]:
                 continue
 
 
+def default_home() -> Path:
+    return Path(os.environ.get("SKYFACET_HOME") or "~/.skyfacet").expanduser().absolute()
+
+
 def require_own_folder(folder: Path) -> None:
     """Refuse a folder that belongs to another user, or in which another user has put something."""
     found = folder.stat()

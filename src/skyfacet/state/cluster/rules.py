@@ -21,7 +21,17 @@ PACKAGE = Path(skyfacet.__file__).parent
 # What is left out is listed, so that a new package counts until it is known not to compute.
 _WITHOUT_RULES = {
     *("cli", "client", "service", "api", "admission", "reporting", "formats", "upgrades"),
-    *("site", "node", "coordinator", "scheduler", "workers", "runtime", "planning", "state"),
+    *(
+        "site",
+        "node",
+        "embedded",
+        "coordinator",
+        "scheduler",
+        "workers",
+        "runtime",
+        "planning",
+        "state",
+    ),
     *("store", "catalog", "network", "system"),
     *("__init__.py", "__main__.py", "errors.py", "imaging.py", "reference.py"),
 }

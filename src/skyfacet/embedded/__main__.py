@@ -1,0 +1,33 @@
+"""The keeper's process, as `EmbeddedService` starts it."""
+
+import gc
+import os
+import signal
+import socket
+import sys
+
+from skyfacet.system.forking import name_process
+from skyfacet.system.imports import skip_unused_imports
+from skyfacet.system.tether import signal_when_parent_dies
+
+
+def main() -> None:
+    parent, line, listener, will_work = map(int, sys.argv[1:])
+    signal_when_parent_dies(signal.SIGKILL)
+    if os.getppid() != parent:
+        return
+    name_process("keeper")
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    gc.disable()  # collections would take a fifth of the time of the imports
+    skip_unused_imports()
+    from skyfacet.embedded.keeper import Keeper
+    from skyfacet.embedded.messages import Line
+
+    gc.freeze()
+    gc.enable()
+    Keeper(Line.of(line), socket.socket(fileno=listener), bool(will_work)).run()
+    os._exit(0)  # unloading the modules would only keep the command waiting
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,61 @@
+"""What the keeper's forks do with a home's catalog and store, which it never opens itself.
+
+A connection to SQLite must not cross a fork.
+"""
+
+import socket
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from skyfacet.catalog import Catalog
+from skyfacet.embedded.messages import Answer, Line, Serve, Work
+from skyfacet.errors import SkyfacetError
+from skyfacet.node.home import catalog_url, forget_last_cluster, outdate_backups, store_url
+from skyfacet.service.app import create_app
+from skyfacet.service.limits import Limits
+from skyfacet.service.server import serve_on
+from skyfacet.state.backends import open_catalog
+from skyfacet.state.cluster.identity import IdentifiedStore, open_cluster_store
+from skyfacet.state.upkeep.deletion import Deletion
+from skyfacet.system import allocator
+
+
+def open_home(home: Path) -> tuple[Catalog, IdentifiedStore]:
+    catalog = open_catalog(catalog_url(home))
+    return catalog, open_cluster_store(store_url(home), catalog)
+
+
+@contextmanager
+def passing_on_refusals(command: Line, order: type[Serve | Work]) -> Iterator[None]:
+    """Tell the command why its order failed, if the user can put that right."""
+    try:
+        yield
+    except (SkyfacetError, OSError) as error:
+        command.tell(Answer(order, error))
+        raise
+
+
+def serve_api(order: Serve, listener: socket.socket, command: Line) -> None:
+    """Serve a home's API until this process is killed."""
+    with passing_on_refusals(command, Serve):
+        catalog, store = open_home(order.home)
+        store.check()
+    allocator.keep_large_buffers(Limits().upload_bytes)
+    app = create_app(catalog, store, order.token)
+    command.tell(Answer(Serve))
+    serve_on(app, listener)
+
+
+def retire_nodes(home: Path) -> None:
+    """Record that a home's coordinator and workers have ended. Hold its lock meanwhile."""
+    catalog, store = open_home(home)
+    forget_last_cluster(catalog)
+    outdate_backups(store)
+
+
+def empty_trash(home: Path) -> None:
+    """Remove what has been deleted, since no coordinator may ever come to do it."""
+    deletion = Deletion(*open_home(home))
+    for place in deletion.list_deleted_folders():
+        deletion.empty(place)
