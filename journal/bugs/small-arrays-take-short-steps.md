@@ -50,7 +50,19 @@ So 209 was mostly a lucky draw. Draws differ by 2 to 10% rms. Seed 147 is diffus
 
 **What the floor costs, and keeps costing.** Without the floor, seeds 002, 039, 067, 123, 133, 178 and 216 have the release's errors again. Those runs cleaned far into the noise: seed 216 left a residual of 0.24 of the thermal noise, and reported 0.21 as the image's.
 What a model takes of the noise is smoothed by the restoring beam, so that image had 0.45 of the thermal noise between its sources. It now has 0.74, and seed 123 has 0.79 for 0.47. Their fluxes and positions are the same, and they need 17 to 21 reads for 27 to 34.
-That is beyond the scatter, but it is the fix itself, and so stays. Seeds 086, 221 and 250 look alike, and were not traced. The gains that 036 and 123 give up were fitted to data with no errors.
+That is beyond the scatter, but it is the fix itself, and so stays. The gains that 036 and 123 give up were fitted to data with no errors.
+
+**The five that were left** were then run with four draws of the noise each.
+
+| seed | 513317c5 | now |
+|---|---|---|
+| 020 | 2.74, 2.03, 2.80, 3.28 | 3.02, 2.85, 2.70, 3.26 |
+| 166 | 1.45, 1.37, 1.34, 1.27 | 1.64, 1.38, 1.35, 1.28 |
+| 221 | 0.96, 1.05, 1.26, 1.16 | 1.02, 1.08, 1.28, 1.18 |
+| 250 | 1.12, 1.06, 1.24, 1.16 | 1.17, 1.15, 1.28, 1.18 |
+| 086 | 1.13, 1.23, 1.10, 1.33 | 1.36, 1.41, 1.23, 1.56 |
+
+The first four differ by less than the scatter between draws. Seed 086 does not. It keeps no gains in either version, so the loss is plain cleaning's, as with the floor's other cases.
 
 **Tests.** `test_a_small_array_solves_as_fast_as_if_its_parts_did_not_overlap` in `tests/science/test_crowded_skies.py`, and
 `test_a_peak_that_new_gains_have_bared_is_cleaned_although_the_noise_stands_still` in `tests/workflows/test_thinning.py`.
