@@ -14,10 +14,12 @@ from skyfacet.operations.base import Visibilities
 from skyfacet.operations.refine.memory import SEARCH_BYTES
 from skyfacet.operations.shapes import Facet
 from skyfacet.planning import PlanOptions
+from skyfacet.planning.faceting import SUPPORTS
 from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES
 from skyfacet.science.calibration.gains.chain import Floats
 from skyfacet.system.killable import StoppedError
 
+_COARSE = PlanOptions(1e-2, supports=SUPPORTS[0])  # trying wider kernels only lengthens planning
 _TURNS: "WeakValueDictionary[str, Lock]" = WeakValueDictionary()  # by run
 _FINDING_TURNS = Lock()
 
@@ -40,8 +42,8 @@ def coarse_image(
     uvw: Floats, values: Visibilities, weights: Floats, image: ImageGeometry
 ) -> NDArray[np.floating]:
     """Make a rough dirty image of samples whose uvw are in wavelengths."""
-    weights, options = (weights / weights.max())[:, None], PlanOptions(accuracy=1e-2)
+    weights = (weights / weights.max())[:, None]
     memory = 2 * (PROCESS_BYTES + IO_BYTES + SEARCH_BYTES)  # it plans for two idle processes too
     return invert(
-        uvw, [SPEED_OF_LIGHT], values[:, None], weights, image, options, memory, bounded=False
+        uvw, [SPEED_OF_LIGHT], values[:, None], weights, image, _COARSE, memory, bounded=False
     )

@@ -1,6 +1,7 @@
 """A facet's part in a refinement: its running sums, and the fits that it makes of them."""
 
 from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
@@ -12,6 +13,7 @@ from skyfacet.operations.contributions import FacetShare
 from skyfacet.operations.fitting import coarse_image, turn_to_fit
 from skyfacet.operations.refine.bright_patches import BrightPatches
 from skyfacet.operations.refine.chain import ChainRefinement
+from skyfacet.operations.refine.memory import searches_side_by_side
 from skyfacet.operations.refine.slow_sums import shares_of
 from skyfacet.operations.refine.unit_sums import FacetTerms, times_of
 from skyfacet.operations.shapes import Facet
@@ -36,6 +38,7 @@ from skyfacet.science.calibration.refinement.sky_parts import SteadySky
 from skyfacet.science.calibration.refinement.statistics import VARIABLE
 from skyfacet.science.calibration.samples import (
     Reservoir,
+    Samples,
     averaged,
     lacks_most_of,
 )
@@ -151,22 +154,29 @@ class ChainFacetSums:
         shard = shard._replace(has_fan_beam=has_fan_beam(self._fast), losses=self._losses())
         if not self._is_last:
             return shard._replace(slow=self._share)
-        slow = self._whole_slow_sums()
-        with turn_to_fit(self._facet):
-            bandpasses, sources = self._bandpasses(slow), self._outside_sources(slow)
-            shard = self._with_lines(self._with_flares(shard), slow)
-            shard = shard._replace(variables=self._variables(shard.may_flare))
-            shard = shard._replace(sampled_loss=self._sampled_loss())
+        slow, sample = self._whole_slow_sums(), self._reservoir.kept()
+        lanes = 3 if searches_side_by_side(self._refinement.solving.intervals) else 1
+        with turn_to_fit(self._facet), ThreadPoolExecutor(lanes, "search") as threads:
+            sources = threads.submit(self._outside_sources, slow)
+            changing = threads.submit(self._with_changes, shard, sample)
+            lines = threads.submit(self._lines, sample)
+            bandpasses = threads.submit(self._bandpasses, slow).result()
+        shard = changing.result()._replace(lines=lines.result(), suspects=self._suspects(slow))
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         changes = (bandpasses[-1] - bandpasses[0]).real
         change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
         shard = shard._replace(bandpasses=tuple(written), bandpass_change=change)
-        return shard._replace(outside=sources, levels=slow.levels)
+        return shard._replace(outside=sources.result(), levels=slow.levels)
 
-    def _with_flares(self, shard: RefinedShard) -> RefinedShard:
-        """Add what the sample tells of faint flares."""
+    def _with_changes(self, shard: RefinedShard, sample: Samples) -> RefinedShard:
+        """Add what the sample tells of flares, variable sources and scattering."""
+        shard = self._with_flares(shard, sample := averaged(sample))
+        variables = self._variables(sample, shard.may_flare)
+        return shard._replace(variables=variables, sampled_loss=self._sampled_loss(sample))
+
+    def _with_flares(self, shard: RefinedShard, sample: Samples) -> RefinedShard:
         refinement, image = self._refinement, self._facet.job.layout.image
-        if len(sample := averaged(self._reservoir.kept())) < FEWEST_SAMPLES:
+        if len(sample) < FEWEST_SAMPLES:
             return shard
         if flares := refinement.faint_flares:
             sky = Pursuit(sample, image, self._table.band, coarse_image)
@@ -174,15 +184,15 @@ class ChainFacetSums:
         may_flare = not refinement.faint_flares and may_hold_a_flare(sample, image)
         return shard._replace(may_flare=may_flare, sightings=refinement.hosts.sightings(sample))
 
-    def _with_lines(self, shard: RefinedShard, slow: SlowSums) -> RefinedShard:
-        if lacks_most_of(self._facet.job.observation.accepted.visibilities):
-            middles = self._refinement.solved_bins.middles
-            shard = shard._replace(suspects=find_suspects(middles, *slow.misfits))
-        if not len(sample := self._reservoir.kept()):
-            return shard
-        return shard._replace(lines=find_faint_lines(sample, self._facet.job.layout.image))
+    def _suspects(self, slow: SlowSums) -> Sequence[Span]:
+        if not lacks_most_of(self._facet.job.observation.accepted.visibilities):
+            return ()
+        return find_suspects(self._refinement.solved_bins.middles, *slow.misfits)
 
-    def _variables(self, may_flare: bool) -> list[Patch]:
+    def _lines(self, sample: Samples) -> list[Span] | None:
+        return find_faint_lines(sample, self._facet.job.layout.image) if len(sample) else None
+
+    def _variables(self, sample: Samples, may_flare: bool) -> list[Patch]:
         """Fit the runners-up that vary in the sample."""
         refinement, image = self._refinement, self._refinement.model.geometry
         places = [each for each in refinement.chain.runners_up if max(each) < image.size]
@@ -191,7 +201,7 @@ class ChainFacetSums:
         pixels = np.transpose([*places, *self._patches.known])
         cosines = np.transpose(cosines_of(image, *pixels))
         has_flare = may_flare or bool(refinement.faint_flares or refinement.flares)
-        changes = clear_changes(averaged(self._reservoir.kept()), cosines, has_flare)[: len(places)]
+        changes = clear_changes(sample, cosines, has_flare)[: len(places)]
         clear = np.argsort(-changes, kind="stable")[: np.count_nonzero(changes)]
         patches = {each: self._patches.fitter().point_at(places[each]) for each in clear.tolist()}
         return [e for n, e in patches.items() if e and 0 < VARIABLE * e.flux < changes[n] < e.flux]
@@ -203,13 +213,13 @@ class ChainFacetSums:
             for each in self._blocks
         ]
 
-    def _sampled_loss(self) -> float | None:
-        image, sample = self._refinement.model.geometry, self._reservoir.kept()
+    def _sampled_loss(self, sample: Samples) -> float | None:
+        image = self._refinement.model.geometry
         places = [each for each in self._refinement.chain.runners_up if max(each) < image.size]
         if not places or len(sample) < FEWEST_SAMPLES:
             return None
         cosines = np.transpose(cosines_of(image, *np.transpose(places)))
-        return sampled_loss(averaged(sample), cosines)
+        return sampled_loss(sample, cosines)
 
     def _whole_slow_sums(self) -> SlowSums:
         """Join the other facets' shares to our own. A result may have an image's part first."""

@@ -28,7 +28,15 @@ from skyfacet.state.gains import CHAIN_CACHE_BYTES
 SEARCH_BYTES = 256 * MIB
 """The memory for the coarse image in which sources outside the image are looked for."""
 
+_OTHER_SEARCHES_BYTES = 256 * MIB  # for lines and for changes, beside the search for sources
+_MANY_ANTENNAS = 64
+
 _SMALL_SUMS = 16 * MIB  # a refinement's sums that every unit can hold whole
+
+
+def searches_side_by_side(intervals: SolutionIntervals) -> bool:
+    """Return whether a refinement's searches run at once, which a small array does not repay."""
+    return len(intervals.antennas) >= _MANY_ANTENNAS
 
 
 @dataclass(frozen=True)
@@ -112,7 +120,9 @@ class RefiningMemory(OperationMemory):
         fitting = solutions * (4000 + 500 * directions) + 12 * self._slow_bytes
         fitting += solutions * 2 * self._solution_bytes  # a copy of its sums, without flares
         fitting += 10 * self._baselines
-        searching = bool(directions) * SearchingMemory().finishing_bytes()
+        searching = SearchingMemory().finishing_bytes()
+        searching += searches_side_by_side(intervals) * _OTHER_SEARCHES_BYTES
+        searching *= bool(directions)
         old = min(self.chain.table_bytes, 2 * solutions * chain_dtype(directions).itemsize)
         return INTERVAL_AXES_BYTES + max(fitting, searching) + old
 

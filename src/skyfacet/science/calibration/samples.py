@@ -28,6 +28,8 @@ SAMPLE = np.dtype(
 )
 """The record of one sample, with uvw in wavelengths. Those of the lowest rank are kept."""
 
+_BYTES = np.dtype((np.void, SAMPLE.itemsize))  # as which NumPy copies whole records far faster
+
 SEARCH_PIXELS = 768
 
 NEAR, FAR = 2.1, 8.4
@@ -39,6 +41,7 @@ SHORT = 0.3
 _WIDEST = 1.0  # radians, beyond which the corners come too near the horizon
 _RUN_CELLS = 0.5  # of the uv plane, along a run: it takes up to 10% from a source on the edge
 _AVERAGED_AT_ONCE = 2**14
+_IN_CACHE = 2**15  # phases
 _MOST_CELLS = 512  # along a rough image's side
 
 Samples = NDArray[np.void]
@@ -106,7 +109,7 @@ def averaged(samples: Samples) -> Samples:
 
     That keeps the sky within the image, and so has nearly all that many channels tell of it.
     """
-    out, run = samples.copy(), samples["run"]
+    out, run = samples.view(_BYTES).copy().view(SAMPLE), samples["run"]
     out["value"], out["weight"] = run["value"], run["weight"]
     out["uvw"] += out["uvw"] * run["offset"][:, None]
     return out
@@ -156,8 +159,10 @@ class Reservoir:
 
     def kept(self) -> Samples:
         """Return them, not to be changed, and free the rest."""
-        samples = np.concatenate(self._parts)
-        order = np.argsort(samples["rank"])
+        if len(self._parts) == 1:  # which is what this returned last
+            return self._parts[0]
+        samples = np.concatenate([each.view(_BYTES) for each in self._parts]).view(SAMPLE)
+        order = np.argsort(samples["rank"].copy())
         short = _is_short(samples, self._image)[order]
         samples = samples.take(np.concatenate([order[short][:SAMPLES], order[~short][:SAMPLES]]))
         self._parts = [samples]
@@ -169,7 +174,7 @@ class Reservoir:
 
 def rough_images(
     samples: Samples, values: Visibilities, image: ImageGeometry, bins: NDArray[np.intp]
-) -> Iterator[tuple[int, Floats, Samples]]:
+) -> Iterator[tuple[int, NDArray[np.float32], Samples]]:
     """Yield each bin's number, its image in proportion to its noise, and the samples in that.
 
     Each sample goes to its nearest cell, and w is left out, which in a snapshot only moves a peak.
@@ -177,10 +182,13 @@ def rough_images(
     side = min(2 * image.size, _MOST_CELLS)
     cells = np.rint(samples["uvw"][:, :2] * (2 * image.size * image.pixel)).astype(np.int64)
     bins = np.where(np.abs(cells).max(axis=1) < side // 2, bins, -1)
-    for number, own in scipy.ndimage.value_indices(bins, ignore_value=-1).items():
-        grid, weights = np.zeros((side, side), complex), samples["weight"][own]
-        np.add.at(grid, tuple(cells[own].T), weights * values[own])
-        yield int(number), scipy.fft.fft2(grid).real / np.sqrt(weights.sum()), samples[own]
+    for number, [own] in scipy.ndimage.value_indices(bins, ignore_value=-1).items():
+        some, (u, v) = samples.take(own), cells[own].T
+        terms = (some["weight"] / np.sqrt(some["weight"].sum()) * values[own]).astype(np.complex64)
+        half = np.zeros((side, side // 2 + 1), np.complex64)  # of a Hermitian grid
+        np.add.at(half, (u[v >= 0], v[v >= 0]), terms[v >= 0] / 2)
+        np.add.at(half, (-u[v <= 0], -v[v <= 0]), terms[v <= 0].conj() / 2)
+        yield int(number), scipy.fft.hfft2(half, (side, side), overwrite_x=True), some
 
 
 def lengths_of(samples: Samples) -> Floats:
@@ -189,9 +197,11 @@ def lengths_of(samples: Samples) -> Floats:
 
 def phasors(turns: Floats) -> Visibilities:
     """Return exp(2 pi i turns), ten times as fast as NumPy's complex exponential."""
-    angles = ((turns - np.rint(turns)) * math.tau).astype(np.float32)
-    out = np.empty(angles.shape, np.complex64)
-    out.real, out.imag = np.cos(angles), np.sin(angles)
+    out = np.empty(np.shape(turns), np.complex64)
+    flat, turns = out.reshape(-1), np.ravel(turns)
+    for some in (slice(first, first + _IN_CACHE) for first in range(0, len(flat), _IN_CACHE)):
+        angles = ((turns[some] - np.rint(turns[some])) * math.tau).astype(np.float32)
+        flat.real[some], flat.imag[some] = np.cos(angles), np.sin(angles)
     return out
 
 

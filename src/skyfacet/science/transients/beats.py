@@ -110,7 +110,7 @@ class _Dump:
         pulls = self._weights * rest * np.sign(self.steady).conj()
         powers = sum(np.bincount(self._rows, each) ** 2 for each in (pulls.real, pulls.imag))
         variance = np.sum(powers / np.bincount(self._rows, self._weights)) / self.spare
-        ratio = scipy.stats.f.isf(_BY_CHANCE, 2 * self._antennas, 2 * self.spare)
+        ratio = scipy.special.fdtri(2 * self._antennas, 2 * self.spare, 1 - _BY_CHANCE)
         return float(ratio * self._antennas * variance)
 
     def best_flare(self, peak: tuple[float, float]) -> tuple[Visibilities, tuple[float, float]]:

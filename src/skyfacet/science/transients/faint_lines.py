@@ -30,7 +30,7 @@ def find_faint_lines(residuals: Samples, image: ImageGeometry) -> list[Span]:
     edges = edges_of(distinct, count)
     bins = edges.searchsorted(residuals["frequency"]) - 1
     made = rough_images(residuals, residuals["value"], image, bins)
-    images = [(n, each.astype(np.float32).ravel(), own["weight"].sum()) for n, each, own in made]
+    images = [(n, each.ravel(), own["weight"].sum()) for n, each, own in made]
     if len(images) < FEWEST_BINS:
         return []
     numbers, pixels, weights = map(np.array, zip(*images, strict=True))

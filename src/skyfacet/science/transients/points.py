@@ -109,7 +109,8 @@ def _loud_runs(sky: Pursuit, axis: Axis) -> Iterator[tuple[float, ...]]:
         return
     edges = edges_of(distinct, count)
     bins = edges.searchsorted(sky.samples[axis]) - 1
-    medians = np.array(scipy.ndimage.median(sky.sizes(), bins, np.arange(count)))
+    sizes, members = sky.sizes(), scipy.ndimage.value_indices(bins)
+    medians = np.array([np.median(sizes[members[each]]) for each in range(count)])
     least = _LOUDER + _LOUDER_SIGMAS * _MEDIAN_NOISE / np.sqrt(np.bincount(bins))
     runs = scipy.ndimage.find_objects(scipy.ndimage.label(medians > least * np.median(medians))[0])
     for (run,) in sorted(runs, key=lambda each: -medians[each].max())[:_MAX_RUNS]:

@@ -300,10 +300,20 @@ class _Search:
 
     def _waves_in(self, own: NDArray[np.intp]) -> Iterator[tuple[int, Visibilities]]:
         """Yield the signs and fringes of some outliers' highest peaks, one of each sign."""
+        images: dict[ImageGeometry, NDArray[np.floating]] = {}  # of the positive sign
+
+        def invert(
+            uvw: Floats, left: Visibilities, weights: Floats, image: ImageGeometry
+        ) -> Floats:
+            if image not in images:
+                images[image] = self._invert(uvw, sign * left, weights, image)
+            return np.asarray(sign * images[image])
+
         for sign in _SIGNS * (len(own) >= FEWEST_SAMPLES):
             part = self._outliers[own]
             part["value"], part["weight"] = sign * self._phases[own], 1
             sky = self._pursuit(part)
+            sky.invert = invert
             points = (sky.fit(e.l, e.m, e.pixel) for e in sky.peaks(1, 0)[:PEAKS_TRIED])
             if point := max(filter(None, points), key=sky.flux_of, default=None):
                 yield sign, sign * self.wave(point.l, point.m)

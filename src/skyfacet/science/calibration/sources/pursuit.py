@@ -6,10 +6,10 @@ The short baselines make a coarse image, and each of its peaks is fitted with ev
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
-import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data import linear
@@ -73,7 +73,7 @@ class Pursuit:
     def __init__(self, samples: Samples, image: ImageGeometry, band: Span, invert: Imager) -> None:
         self.image, self.band, self.invert = image, band, invert
         self.samples = samples = samples.take(np.argsort(lengths_of(samples), kind="stable"))
-        self.left, self._uvw = samples["value"].copy(), samples["uvw"].copy()
+        self.left, self._uvw = samples["value"].copy(), np.asfortranarray(samples["uvw"])
         self._lengths, self._even = lengths_of(samples), even_weights(samples, image)
         frequencies, self._channels = np.unique(samples["frequency"], return_inverse=True)
         self._powers = np.vander(band_position(band, frequencies), SPECTRUM_TERMS, True)
@@ -113,10 +113,10 @@ class Pursuit:
             inverse = linear.pinv(weighted @ slopes, rcond=1e-6, hermitian=True)
             for _ in range(_STEPS * bool(weights.any())):
                 turned = self.left[:count] * phasors(uvw @ -towards(*place))
-                flux = weights @ turned.real / weights.sum()
+                flux = weights @ turned.real.astype(float) / weights.sum()
                 if flux <= 0:
                     return None
-                step = inverse @ (weighted @ turned.imag) / flux
+                step = inverse @ (weighted @ turned.imag.astype(float)) / flux
                 place = place + step
                 if math.hypot(*step) * min(limit, self._lengths[-1]) < 1e-3:
                     break
@@ -221,13 +221,16 @@ class Pursuit:
 
 def _slopes(uvw: Floats, place: Floats) -> Floats:
     """Return how the phase of a point changes with its l and m, as [sample, 2]."""
-    return math.tau * (uvw[:, :2] - uvw[:, 2:] * place / (1 + towards(*place)[2]))
+    return (math.tau * np.c_[np.eye(2), -place / (1 + towards(*place)[2])] @ uvw.T).T
 
 
 def _peaks_of(pixels: NDArray, search: ImageGeometry, sigmas: float) -> list[Peak]:
     """List the highest local maxima, each at the top of the paraboloid through its neighbours."""
     noise = 1.4826 * float(np.median(np.abs(pixels)))
-    is_peak = (pixels > sigmas * noise) & (pixels == scipy.ndimage.maximum_filter(pixels, 5))
+    highest = np.pad(pixels, 2, "edge")
+    for _ in "yx":
+        highest = reduce(np.maximum, (highest[n : n + len(pixels)] for n in range(5))).T
+    is_peak = (pixels > sigmas * noise) & (pixels == highest)
     places, padded, peaks = np.argwhere(is_peak), np.pad(pixels, 1, "reflect"), []
     for y, x in places[np.argsort(-pixels[*places.T], kind="stable")[:_MAX_PEAKS]]:
         near = padded[y : y + 3, x : x + 3].astype(float)

@@ -65,7 +65,7 @@ def losses_in_sample(residuals: Samples, places: Floats, edges: Floats) -> Float
     cells, weights = (bins[:, None] * shape[1] + residuals["antennas"]).T, residuals["weight"]
     first, second = (
         scipy.sparse.csc_array(
-            (weights, each, np.arange(len(each) + 1)), (np.prod(shape), len(each))
+            (weights.copy(), each, np.arange(len(each) + 1)), (np.prod(shape), len(each))
         )
         for each in cells
     )
@@ -73,11 +73,17 @@ def losses_in_sample(residuals: Samples, places: Floats, edges: Floats) -> Float
         (first + second).sum(axis=1).reshape(shape),
         np.empty((shape[0], len(places), 2)),
     )
+    uvw, values = np.asfortranarray(residuals["uvw"]), residuals["value"].copy()
+    model = (residuals["run"]["model"] * (weights / weights.sum())).conj()
     for number, place in enumerate(places):
-        turns = phasors(residuals["uvw"] @ -towards(*place))
-        flux = np.average((residuals["run"]["model"] * turns).real, weights=weights)
-        left = residuals["value"] * turns
-        left = (first @ left + second @ left.conj()).reshape(shape) / powers.clip(1e-100)
+        turns = phasors(uvw @ -towards(*place)).astype(complex)
+        flux = np.vdot(model, turns).real
+        turns *= values
+        at_first, at_second = (
+            (each @ turns.view(float).reshape(-1, 2)).view(complex).reshape(shape)
+            for each in (first, second)
+        )
+        left = (at_first + at_second.conj()) / powers.clip(1e-100)
         losses[:, number] = _losses(flux + left, powers)
     return losses
 
