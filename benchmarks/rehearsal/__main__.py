@@ -38,7 +38,8 @@ def parse() -> argparse.Namespace:
     add("--generating", type=float, default=0, metavar="NS", help="a visibility, if none is read")
     add("--slowness", type=float, default=1, metavar="TIMES", help="of their cores, against these")
     add("--spread", type=float, default=Hardware.spread, metavar="SHARE", help="of nodes' speeds")
-    add("--reads", type=int, default=Settings.reads, choices=(2, 3), help="after thinned cycles")
+    add("--reads", type=int, default=Settings.reads, choices=(2, 3), help="of a small array")
+    add("--repair", action="store_true", help="a large array must read all its data twice more")
     add("--no-suspects", action="store_true", help="omit the read that looks for a suspected line")
     add(
         "--small-every",
@@ -123,6 +124,7 @@ def main(arguments: argparse.Namespace) -> None:
         on_step=report.print_step,
         faulty_stages=arguments.faults,
         reads=arguments.reads,
+        repairs=arguments.repair,
         suspects=not arguments.no_suspects,
     )
     director = CubeDirector if arguments.kind == "cube" else Director

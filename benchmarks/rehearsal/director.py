@@ -56,8 +56,9 @@ class Settings:
     measure: Measure = timing.measure
     on_step: Callable[[StepEstimate], None] = lambda _: None
     faulty_stages: Collection[str] = ()  # the first step of each suffers every kind of fault
-    reads: int = 3  # of all the data, that a self-calibration makes after its thinned cycles
-    suspects: bool = True  # whether its last solve suspects a line, for which it reads once more
+    reads: int = 3  # of all the data, that a small array makes after its thinned cycles
+    repairs: bool = False  # whether a large array must solve on all the data, and read them again
+    suspects: bool = True  # whether its last solve suspects a line, which costs one more pass
 
 
 @dataclass
@@ -258,8 +259,8 @@ class Director:
     def _statistics(self, workload: Workload) -> dict[str, float]:
         is_large = workload.step.plan in self._large.submission.documents
         replays = is_large and self._large.submission.run.kind == "selfcal"
-        reads, suspects = self._settings.reads, self._settings.suspects
-        return results.recorded_like(workload.step, reads, suspects) if replays else {}
+        found = self._settings.reads, self._settings.suspects, self._settings.repairs
+        return results.recorded_like(workload.step, *found) if replays else {}
 
     def _kind_of(self, step: Step) -> _Kind:
         operation = step.operation["type"]

@@ -21,12 +21,14 @@ from skyfacet.science.calibration import GainSolveSetup, GainSummary
 from skyfacet.science.calibration.gains.chain import FAST_TERMS, BandpassBins
 from skyfacet.science.calibration.gains.directions import Chain, Direction, PointSource, UsualLevels
 from skyfacet.science.calibration.gains.gain_table import chain_dtype
+from skyfacet.science.calibration.safeguards import STILL_CHANGING
 from skyfacet.science.transients.faint_lines import as_figures
 from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.state.artifacts import Manifest, StoredDensity, StoredGains, StoredImage
 from skyfacet.state.gains import TILE_BYTES
 from skyfacet.state.records import Step
 from skyfacet.store import Ref, Store, checksum, write
+from skyfacet.workflows.selfcal.settings import DELTAS_BEFORE_CHECK
 
 RECORDING = Path(__file__).with_name("recording.json")
 _SUSPECT_WIDTH = 1.003  # the ratio of the highest frequency to the lowest
@@ -37,12 +39,17 @@ def recording() -> dict[str, Any]:
     return json.loads(RECORDING.read_text())
 
 
-def recorded_like(step: Step, reads: int = 2, suspects: bool = False) -> dict[str, float]:
+def recorded_like(
+    step: Step, reads: int = 2, suspects: bool = False, repairs: bool = False
+) -> dict[str, float]:
     """Return the statistics of the recorded step of this name, or else of the last one like it.
 
     That run read all the data twice. For each further one of the `reads`, a round that cleans them
     stops at the peak that it found, and so leaves sources for the next. With `suspects`, each
     solve finds a few channels too loud, as it did in a real run of 600 antennas that had no line.
+
+    A run that reads once goes on by three deltas, and its check finds what the last thinned solve
+    did. With `repairs`, its first check finds that the gains have changed.
     """
     if step.kind == Contrast.KIND:
         return {"highest": 1.0, "spread": 1.0}
@@ -57,6 +64,14 @@ def recorded_like(step: Step, reads: int = 2, suspects: bool = False) -> dict[st
         return solves == ("gains" in step.makes), same_name, same_data, same_cycle
 
     found = max(reversed(alike), key=likeness)["statistics"]
+    is_check = step.name.endswith("-check")
+    if step.kind == "solve" and (is_check or (repairs and not step.thin)):
+        solves = (each for each in recording()["steps"][::-1] if each["thin"] == step.thin)
+        found = next(each["statistics"] for each in solves if "change" in each["statistics"])
+        if repairs and step.name == f"gains-{step.series}-{1 + DELTAS_BEFORE_CHECK}-check":
+            found = found | {"change_significance": STILL_CHANGING}
+    if step.kind == "model":  # the restored image is about as large as the dirty one
+        found = {"restored_rms": alike[0]["statistics"]["rms"]} | found
     if suspects and "change" in found:
         middle = step.observation.pointing.frequency
         found = found | as_figures([(middle, _SUSPECT_WIDTH * middle)], "suspect")

@@ -67,6 +67,7 @@ OPTIONS: dict[str, Row | TestedBy] = {
     "--auto-threshold": Row("--auto-threshold 30"),
     "--auto-mask": Row("--auto-mask 30"),
     "--multiscale": Row("--multiscale", "--weight uniform --mgain 0.99 --niter 3000"),
+    "--exact-cycles": TestedBy("workflows/test_deltas.py::test_one_setting_makes_every_cycle"),
     "--negative": Row("--no-negative", "--mgain 0.99"),
     "--spectral-terms": Row("--spectral-terms 2"),
     "--sub-bands": Row("--sub-bands 3"),

@@ -17,6 +17,11 @@ class LastPass(ResponseBody):
     rejection: Rejection | None = Field(description="How it rejected outliers, if it did.")
     scale: float = Field(default=1.0, description="Puts the model on the corrected data's scale.")
     parts: list[ChunkPart] = Field(description="Of the chunks that were too large for a gridder.")
+    shares: list[tuple[int, int, int]] | None = Field(
+        default=None,
+        description="If it stored its outliers' shares: each chunk or part, as its chunk's index, "
+        "the unit that has its shares, and its place among those. Parts are in the order above.",
+    )
     spared: tuple[Spared, ...] = Field(
         default=(), description="The channels and times whose outliers it kept, as they are sky."
     )

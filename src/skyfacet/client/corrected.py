@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from copy import copy
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 
 import numpy as np
@@ -26,6 +26,7 @@ from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
 from skyfacet.data.selection import Selection
+from skyfacet.data.shares import LostShares
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.ms import (
@@ -46,6 +47,7 @@ from skyfacet.science.weighting.weight_grid import WeightGrid
 
 _CHUNKS_TRIED = 64
 _TRANSFERS_AT_ONCE = 4
+_UNITS_OF_SHARES = 64  # that are kept, since a set's chunks come from many units in turn
 
 Predictor = Callable[[str, str, bool, Selection | None], str]
 """Gives the id of a complete predict, from its observation, model, `as_subtracted` and `needed`."""
@@ -187,8 +189,9 @@ def with_outliers_marked(
     corrected data minus these chunks are the residuals that it imaged. If another model is to be
     `subtracted` than the one that judged the samples, its chunks are marked instead.
 
-    The run states its `Rejection`, by which its outliers are found again. A sample is judged by
-    its neighbours, so each chunk is first selected, shifted and cut as it was for that pass.
+    A run that went on by deltas has stored its outliers' shares. Any other states its `Rejection`,
+    by which they are found again. Either way, each chunk is first selected, shifted and cut as it
+    was for that pass.
     None is marked beyond the run's uv limits, where the model was not fitted to the data.
     """
     name = destination.observation
@@ -203,6 +206,21 @@ def with_outliers_marked(
     shift, parts = PhaseShift(own, selection.centre or own), defaultdict[int, list[ChunkPart]](list)
     for part in last.parts:
         parts[part.chunk].append(part)
+
+    stored_at = defaultdict[int, list[tuple[int, int]]](list)
+    for chunk, unit, place_in_unit in last.shares or ():
+        stored_at[chunk].append((unit, place_in_unit))
+    shares_of_unit = lru_cache(_UNITS_OF_SHARES)(lambda unit: api.shares(run.id, unit))
+
+    def taken_from(piece: Chunk, sky: NDArray, index: int, number: int) -> NDArray:
+        if last.shares is None:
+            return subtraction.taken_away(piece, sky, last.has_model)
+        if not stored_at[index]:  # the run had nothing to read in it
+            return np.zeros_like(sky)
+        unit, place = stored_at[index][number]
+        residuals = replace(subtraction, rejection=None).residuals(piece, sky).chunk
+        taken = LostShares.decode(shares_of_unit(unit)[place]).taken_of(residuals.visibilities)
+        return np.where(residuals.weights > 0, taken, 0)
 
     varying = SurveyedSky((0.0, np.inf), transients=last.transients)
 
@@ -222,8 +240,9 @@ def with_outliers_marked(
             first = imaged.sampling.first_channel - data.sampling.first_channel
             selected = taken[:, first : first + sky.shape[1]]
             places = [(part.select(imaged.sampling), part.cut(imaged)) for part in parts[index]]
-            for place, piece in places or [((np.arange(len(sky)), slice(None)), imaged)]:
-                selected[place] = subtraction.taken_away(piece, sky[place], last.has_model)
+            places = places or [((np.arange(len(sky)), slice(None)), imaged)]
+            for number, (place, piece) in enumerate(places):
+                selected[place] = taken_from(piece, sky[place], index, number)
             selected[~_within_limits(weighting, last.image, imaged.sampling)] = 0
         taken = shift.undo(taken, data.sampling) if selection.centre else taken
         yield replace(result, visibilities=result.visibilities + taken)

@@ -14,6 +14,7 @@ from skyfacet.operations.base import Operation
 from skyfacet.operations.batches import InvertBatch, JoinBatches
 from skyfacet.operations.contrast import Contrast
 from skyfacet.operations.copy import Copy
+from skyfacet.operations.delta import Delta, ResidualWithShares
 from skyfacet.operations.density import Density
 from skyfacet.operations.extend import Extend
 from skyfacet.operations.invert import Invert, Psf
@@ -37,6 +38,7 @@ OPERATIONS: list[type[Operation]] = [
     Average,
     Contrast,
     Copy,
+    Delta,
     Density,
     Extend,
     Gather,
@@ -50,6 +52,7 @@ OPERATIONS: list[type[Operation]] = [
     Psf,
     Residual,
     ResidualAndSolve,
+    ResidualWithShares,
     Restore,
     Scatter,
     ScatterPlanes,

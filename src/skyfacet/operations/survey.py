@@ -264,6 +264,7 @@ class ResidualOperation(PerFacet):
                 brightest=float(core.max()),
                 faintest=float(core.min()),
                 restored_noise=scene.restored_noise(core),
+                restored_squares=float(np.einsum("yx,yx", core, core, dtype=float)),
             )
 
         own = FacetBoxes(facet, materials)
@@ -305,6 +306,7 @@ def residual_statistics(job: Job, reports: list[FacetStatistics], noise: float) 
         "noise": noise,
         "residual_noise": median_noise(surveys),
         "rms": math.sqrt(sum(each.squares for each in surveys)) / job.layout.image.size,
+        "restored_rms": math.sqrt(sum(e.restored_squares for e in surveys)) / job.layout.image.size,
         "deepest_negative": min(0.0, *(each.faintest for each in surveys)),
         "dynamic_range": brightest / noise if noise else 0.0,
         "peak": max(each.peak for each in surveys),

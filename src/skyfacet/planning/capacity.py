@@ -24,6 +24,9 @@ SECONDS_FOR_EACH = TimeTerms(gridding=2.31, reading=1.28e-09, fetching=3.76e-09)
 USUAL_PASSES = 16
 """About how many passes a self-calibration makes, thinned or not."""
 
+DELTA_COST = 0.35
+"""Of a pass that corrects the data and solves. See journal/deltas.md."""
+
 
 def source_of(streamed: bool, remote: bool) -> Source:
     return "generated" if streamed else "network" if remote else "folder"
@@ -76,6 +79,7 @@ def estimate_selfcal(
     longer: float,
     reads: float | None,
     weight_reads: int,
+    deltas: int,
     nodes: int,
     gridders: int,
     source: Source,
@@ -88,12 +92,15 @@ def estimate_selfcal(
         pass_seconds: Its core-seconds with gains, the model's terms and all the sub-bands.
         longer: How many times as much data there will be as were planned.
         reads: How often it is likely to read all the data, if it thins them.
-        weight_reads: Its passes that read only weights.
+        weight_reads: Its passes that read only weights, besides the deltas.
+        deltas: Those that image the model's change.
         nodes, gridders, source: The cluster, and where its chunks come from.
     """
     reads, visibilities = reads or USUAL_PASSES, longer * plan["visibilities"]
     gridding = longer * (plan["core_seconds"] - fold_seconds)
-    work = reads * longer * (pass_seconds - fold_seconds) + weight_reads * gridding
+    passes = reads + DELTA_COST * deltas
+    work = passes * longer * (pass_seconds - fold_seconds) + weight_reads * gridding
+    weight_reads += deltas
     whole = {
         "core_seconds": work + USUAL_PASSES * fold_seconds,
         "visibilities": (reads + weight_reads / 2) * visibilities,  # a weight has half the bytes

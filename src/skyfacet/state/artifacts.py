@@ -187,6 +187,7 @@ class Manifest:
     planes: StoredPlanes | None = None
     spared: tuple[Spared, ...] = ()
     transients: tuple[SubtractedTransient, ...] = ()
+    shares: tuple[Ref, ...] = ()  # that its outliers have lost: the pages of `state.shares`
 
     @property
     def source_columns(self) -> int:

@@ -4,7 +4,16 @@ from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import Any, Generic, TypeVar
 
-from skyfacet.operations import Density, Invert, MinorCycle, Psf, Residual, Restore
+from skyfacet.operations import (
+    Delta,
+    Density,
+    Invert,
+    MinorCycle,
+    Psf,
+    Residual,
+    ResidualWithShares,
+    Restore,
+)
 from skyfacet.operations.base import Dataset, Input, Operation
 from skyfacet.operations.extend import EXTENDED, Extend
 from skyfacet.science.calibration.selfcal import CONTINUUM
@@ -15,6 +24,7 @@ from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.store import Ref
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow, finer_of
 from skyfacet.workflows.candidate import Candidate, cleaning_of, gains_of
+from skyfacet.workflows.deltas import as_delta
 from skyfacet.workflows.forecast import CLEANING, Forecaster, label_of
 from skyfacet.workflows.image import invert_or_residual
 
@@ -61,6 +71,7 @@ class Clean(Workflow):
     span_with_lines: tuple[float, float] | None = None  # Hz, if they lie beyond the other channels
     given_spectra: Input | None = None  # the part of the starting model that holds in those lines
     earlier_terms: int = 1  # that other runs have fitted to the rest of it
+    may_steer: bool = False  # by coarse kernels on a sample, and by deltas in place of reads
 
     def needs_finer(self, history: StepHistory) -> bool:
         """Return whether the dirty image needed a finer kernel, as every later image then does."""
@@ -72,7 +83,7 @@ class Clean(Workflow):
             candidate = Cleaner[Candidate](self, history).with_extended_model(candidate)
         except _UnfinishedError as stop:
             candidate = stop.candidate
-            ahead = Forecaster(history, self.band_edges, candidate.gains)
+            ahead = Forecaster(history, self.band_edges, candidate.gains, self.may_steer)
             self.forecast(ahead, candidate)
             if extend := self.extending(ahead.under_way, ahead.under_way, 0.0):
                 ahead.expect(EXTENDED, extend, self.data)
@@ -138,10 +149,20 @@ class Cleaner(Generic[C]):
         dirty = replace(self.imaging(candidate, data), precision=data.precision)
         return self.run(candidate, "dirty", dirty, data)
 
-    def major_cycles(self, candidate: C, series: str, data: Dataset) -> C:
-        """Clean with fixed gains, until the residual converges or diverges."""
-        cleaning, allowed = self.settings.cleaning, 0.0
-        for place in range(cleaning.nmiter):
+    def major_cycles(
+        self,
+        candidate: C,
+        series: str,
+        data: Dataset,
+        cleaning: Cleaning | None = None,
+        places: range | None = None,
+    ) -> C:
+        """Clean with fixed gains, until the residual converges or diverges.
+
+        By default it has the final clean's settings, and makes all the series' major cycles.
+        """
+        cleaning, allowed = cleaning or self.settings.cleaning, 0.0
+        for place in places or range(cleaning.nmiter):
             if not self.may_go_on(candidate, series):
                 break
             label = label_of(series, place)
@@ -249,10 +270,18 @@ class Cleaner(Generic[C]):
         """Add a step to a candidate. The replay ends here if the step has yet to finish."""
         if isinstance(operation, Invert) and self.settings.needs_finer(self.history):
             data = finer_of(data) or data
+        elif type(operation) in (Residual, ResidualWithShares) and candidate.rounds:
+            assert isinstance(operation, Residual)
+            operation = self.delta_for(candidate, operation, data) or operation
         step = self.history.run(name, operation, data, series)
         if not step.finished:
             raise _UnfinishedError(candidate)
         return candidate.then(step)
+
+    def delta_for(self, candidate: C, wanted: Residual, data: Dataset) -> Delta | None:
+        """Return the delta that can stand in for a read. With a finer kernel, none is as exact."""
+        may = self.settings.may_steer and not self.settings.needs_finer(self.history)
+        return as_delta(candidate, wanted, data) if may else None
 
     def weigh(self, candidate: C) -> C:
         """Make the first density, if the weights need one."""

@@ -5,7 +5,7 @@ A forecast decides nothing, so it may be rough. Its operations serve only to giv
 
 from dataclasses import dataclass
 
-from skyfacet.operations import MinorCycle, Residual, Restore
+from skyfacet.operations import Delta, MinorCycle, Residual, ResidualWithShares, Restore
 from skyfacet.operations.base import Dataset, Input, Operation
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.workflows.base import StepHistory, StepOutcome
@@ -29,6 +29,7 @@ class Forecaster:
     history: StepHistory
     band_edges: tuple[float, ...]
     gains: Input | None
+    uses_deltas: bool = False
 
     @property
     def under_way(self) -> StepOutcome:
@@ -56,15 +57,25 @@ class Forecaster:
         begun = [e for e in self.history.outcomes if (e.kind, e.series) == ("model", series)]
         is_ending = not passes and any(e.finished and e.statistics["converged"] for e in begun[-1:])
         round = MinorCycle(**self._cleaned, cleaning=cleaning)
-        steps = {"model": round} | (passes or {"residual": self.residual})
         first = len(begun) - (self.under_way.series == series and self.under_way.kind == "model")
         for place in range(first, len(begun) if is_ending else cleaning.nmiter):
+            steps = {"model": round} | (passes or {"residual": self._next_residual(data)})
             for prefix, operation in steps.items():
                 name = f"{prefix}-{label_of(series, place)}"
                 self.expect(name, operation, data, series, CHANCE_OF_ANOTHER ** (place - first))
 
     def image(self, cleaning: Cleaning, data: Dataset, name: str = "image") -> None:
         self.expect(name, Restore(**self._cleaned, cleaning=cleaning), data)
+
+    def _next_residual(self, data: Dataset) -> Residual:
+        """Return a delta if one is likely to follow the latest residual of all the data."""
+        whole = (e.operation for e in self.history.outcomes[::-1] if not e.data.thin)
+        last = next((each for each in whole if isinstance(each, Residual)), None)
+        if not self.uses_deltas or data.thin or last is None:
+            return self.residual
+        if last.outliers and not isinstance(last, Delta | ResidualWithShares):
+            return self.residual
+        return Delta(**vars(self.residual), base=self.under_way.result)
 
     @property
     def _cleaned(self) -> dict:

@@ -15,10 +15,11 @@ from skyfacet.operations.base import Input
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.planning import ExtraPassWork, Plan
 from skyfacet.planning.sub_bands import between_blocks, is_vast
+from skyfacet.science.calibration.thinning import MIN_VISIBILITIES_PER_PIXEL
 from skyfacet.science.deconvolution import Cleaning, choose_band_edges
 from skyfacet.science.power_laws import span_with_lines
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.workflows import Clean
+from skyfacet.workflows import Clean, deltas
 
 NO_ROOM_FOR_SPECTRA = (
     "The model has a flat spectrum, since the cluster lacks the memory for sub-bands. Bright "
@@ -84,8 +85,22 @@ def clean_workflow(
         span_with_lines=span,
         given_spectra=builder.refer_to(given_spectra),
         earlier_terms=earlier_terms,
+        may_steer=_gains_by_steering(builder, inputs, plan, cleanings),
     )
     return workflow, plan, duties
+
+
+def _gains_by_steering(
+    builder: WorkflowBuilder, inputs: InvertInputs, plan: Plan, cleanings: list[Cleaning]
+) -> bool:
+    """Return whether a pass costs more for its samples than for its pixels, and may be a delta.
+
+    A fine kernel is for images that cancel below the rounding of a stored residual.
+    """
+    visibilities = builder.longer * inputs.whole.observation.accepted.visibilities
+    fewest = max(deltas.MIN_VISIBILITIES, MIN_VISIBILITIES_PER_PIXEL * plan.layout.image.size**2)
+    is_exact = plan.layout.fine or any(each.exact_cycles for each in cleanings)
+    return visibilities >= fewest and not is_exact
 
 
 def _spectral_plan(

@@ -31,6 +31,7 @@ from skyfacet.science.calibration import (
     Refinement,
 )
 from skyfacet.science.calibration.selfcal import (
+    ANTENNAS_TO_READ_ONCE,
     CHANNELS_WITHOUT_DIRTY,
     MAX_BASELINE_SOLVE,
     READS_WITH_DIRTY,
@@ -132,6 +133,7 @@ def selfcal_workflow(
     whole_dirty = bool(thinned) and (has_room or "dirty" in copies)
     if parent and ("dirty" if whole_dirty or not thinned else THIN_DIRTY) in copies:
         clean = replace(clean, inherits_finer=needed_finer(builder, parent))
+    antennas = min((len(each.intervals.antennas) for each in solvings), default=0)
     workflow = SelfCalibrate(
         **vars(clean),
         stages=tuple(stages),
@@ -139,6 +141,7 @@ def selfcal_workflow(
         thinned=thinned,
         first_image=THIN_DIRTY if thinned else "dirty",
         whole_dirty=whole_dirty,
+        reads_once=clean.may_steer and bool(thinned) and antennas >= ANTENNAS_TO_READ_ONCE,
         max_reads=max_reads,
         judges_sample=is_firm and bool(thinned),
         comparison=comparison,

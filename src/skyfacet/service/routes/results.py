@@ -11,6 +11,7 @@ from dataclasses import replace
 from functools import partial
 from typing import Annotated
 
+import msgspec
 import numpy as np
 from fastapi import APIRouter, Query, Request, Response
 from pydantic import Field, TypeAdapter
@@ -45,6 +46,7 @@ from skyfacet.state.artifacts import Manifest
 from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.state.chunks.views import parts_of_member
 from skyfacet.state.records import Run
+from skyfacet.state.shares import objects_of_unit, places_of_shares, read_shares
 from skyfacet.store import Bytes, certain_damage_to, read
 
 router = APIRouter(prefix="/runs/{id}", tags=["results"])
@@ -174,16 +176,38 @@ def _last_pass(context: Context, id: str, observation: str) -> LastPass:
     plan = context.runs.plan(run, step)
     parts = parts_of_member(context.store, step.observation, plan.parts, observation)
     sparing = TypeAdapter[Input | None](Input | None).validate_python(step.operation.get("spared"))
-    subtracted = Input(None, step.manifest).read(context.store).transients if step.manifest else ()
+    manifest = Input(None, step.manifest).read(context.store) if step.manifest else None
+    subtracted, shares = manifest.transients if manifest else (), None
+    if manifest and manifest.shares:
+        places = places_of_shares(plan.chunks, plan.edges)
+        shares = parts_of_member(context.store, step.observation, places, observation).tolist()
     return LastPass(
         image=plan.layout.image,
         has_model=step.operation.get("model") is not None,
         rejection=rejection_of(run),
         scale=step.statistics.get("scale", 1.0) if step.kind == "solve" else 1.0,
         parts=list(map(ChunkPart.from_row, parts)),
+        shares=shares,
         spared=sparing.read(context.store).spared if sparing else (),
         transients=tuple(each.source for each in subtracted),
     )
+
+
+@router.get("/shares/{unit}", response_class=Response, responses=BINARY_RESPONSE)
+def get_shares(context: Shared, id: Identifier, unit: Index) -> Response:
+    """Download what the outliers of one unit lost in a run's last pass, if that stored it.
+
+    It is a MessagePack array, with an entry for each chunk that `data.shares` can decode.
+    """
+    step = last_pass_of(context.runs.get(id))
+    pages = Input(None, step.manifest).read(context.store).shares if step and step.manifest else ()
+    if not (objects := objects_of_unit(context.store, pages, unit) if pages else ()):
+        raise NotFoundError(f"Run {id} has no shares for a unit {unit}: see its last pass.")
+
+    def fetch() -> list[Bytes]:
+        return [msgspec.msgpack.encode(list(read_shares(context.store, objects)))]
+
+    return Download(context.downloads, 2 * sum(each.size for each in objects), fetch)
 
 
 @router.post("/verify")

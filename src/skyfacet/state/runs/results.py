@@ -43,6 +43,7 @@ from skyfacet.state.runs.keys import (
     receipt_key,
 )
 from skyfacet.state.runs.reading import ACTIVE, RunRecords, no_result
+from skyfacet.state.shares import shares_objects
 from skyfacet.store import (
     Ref,
     Store,
@@ -283,7 +284,9 @@ class RunResults(RunRecords):
             yield from self._indexed(run, indices, skip_damaged)
             yield from indices
         if step.manifest:
-            yield from refs_in(self._manifest(run, step.name))
+            manifest = self._manifest(run, step.name)
+            yield from shares_objects(self.store, manifest.shares, skip_damaged)
+            yield from refs_in(manifest)
 
     def stored_parts(self, id: str) -> list[str]:
         """List the keys of what workers have stored for a run, in folders below its documents."""

@@ -8,6 +8,7 @@
 | `attempt`    | where a run stands, and the ways of going back                |
 | `surveying`  | sources outside the image, lines and flares                   |
 | `cycles`     | one cycle's major cycles, and when they end                   |
+| `deepening`  | a large array's last cycle: one read, and then deltas         |
 | `solving`    | what each solve solves for, and whether its gains are applied |
 | `comparison` | cleaning alone, and the evidence for `calibration.judge`      |
 | `continuum`  | a second model, without the channels of faint lines           |
@@ -22,8 +23,9 @@ from skyfacet.science.calibration.safeguards import scattering_warning, thermal_
 from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.workflows.base import StepHistory, StepOutcome
 from skyfacet.workflows.candidate import Candidate, gains_of
+from skyfacet.workflows.deltas import OUTLIERS_MODEL, model_of_shares
 from skyfacet.workflows.forecast import Forecaster
-from skyfacet.workflows.selfcal import comparison, cycles, surveying
+from skyfacet.workflows.selfcal import comparison, cycles, deepening, surveying
 from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, Verdict
 from skyfacet.workflows.selfcal.continuum import with_continuum
 from skyfacet.workflows.selfcal.forecast import forecast_selfcal
@@ -57,7 +59,9 @@ class SelfCalibrate(SelfcalSettings):
         attempt = surveying.with_surveyed_sky(imager, imager.dirty_image(self._start))
         attempt = cycles.with_starting_model(imager, attempt)
         while attempt.stages:
-            attempt = cycles.next_cycle(imager, surveying.with_transients_measured(imager, attempt))
+            attempt = surveying.with_transients_measured(imager, attempt)
+            cycle = deepening.deep_cycle if deepening.is_due(imager, attempt) else cycles.next_cycle
+            attempt = cycle(imager, attempt)
             if attempt.first_cycle is FirstCycle.UNPROVEN:
                 attempt = comparison.begin_from_cleaning_alone(imager, attempt)
             elif _is_time_to_judge_sample(imager, attempt):
@@ -85,7 +89,10 @@ class SelfCalibrate(SelfcalSettings):
     def aliases(self, history: StepHistory) -> dict[str, str]:
         residuals = [each for each in history.kept_finished_steps if each.kind == "image"]
         gains = gains_of(residuals[-1]) if residuals else None
-        return super().aliases(history) | ({"gains": gains.step} if gains and gains.step else {})
+        names = {"gains": gains, OUTLIERS_MODEL: model_of_shares(residuals)}
+        return super().aliases(history) | {
+            name: each.step for name, each in names.items() if each and each.step
+        }
 
     def max_bytes(self, forecast: list[StepOutcome]) -> int:
         return reserved_bytes(self, forecast)

@@ -76,6 +76,13 @@ class Attempt(Candidate):
         return bool(self.outside or self.survey)
 
     @property
+    def is_steady(self) -> bool:
+        """Whether no line, flare or variable source has been found, or is suspected."""
+        found = self.solves[-1].statistics if self.solves else {}
+        varies = any(found.get(each) for each in ("varying_sources", "variable_sources"))
+        return not (self.survey or self.spared or varies or "may_flare" in found)
+
+    @property
     def has_amplitudes(self) -> bool:
         """Whether the present gains correct amplitudes, and not only phases."""
         applied = (each for each in self.solves if each.result == self.gains)

@@ -76,9 +76,13 @@ def _suspects(imager: Imager, lines: tuple[Span, ...]) -> tuple[Span, ...]:
     """Return the frequencies that the last solve found too loud, apart from the known lines."""
     if not (imager.settings.follows_flares and imager.may_read(_TRIALS + _ROUNDS)):
         return ()
-    solves = (e.statistics for e in imager.history.outcomes[::-1] if "change" in e.statistics)
-    spans = spans_of(next(solves, imager.settings.inherited_figures), "suspect")
+    solve = _last_refinement(imager)
+    spans = spans_of(solve.statistics if solve else imager.settings.inherited_figures, "suspect")
     return tuple(e for e in spans if not any(low < sum(e) / 2 < high for low, high in lines))
+
+
+def _last_refinement(imager: Imager) -> StepOutcome | None:
+    return next((e for e in imager.history.outcomes[::-1] if "change" in e.statistics), None)
 
 
 def _hold_a_line(
@@ -88,7 +92,8 @@ def _hold_a_line(
 
     More noise makes no peak, and an error of the model or of its spectrum makes one in both.
     """
-    settings, data = imager.settings, imager.settings.data
+    settings, solve = imager.settings, _last_refinement(imager)
+    data = solve.data if solve and settings.reads_once else settings.data  # which showed them
 
     def image_of(name: str, left_out: tuple[Span, ...]) -> StepOutcome:
         cleaner = _LinelessCleaner(settings, imager.history, left_out)

@@ -2,13 +2,17 @@
 
 from dataclasses import replace
 
-from skyfacet.operations import Invert, Psf, ResidualAndSolve, Solve
+from skyfacet.operations import Invert, Psf, ResidualAndSolve, ResidualWithShares, Solve
 from skyfacet.operations.base import Dataset, Operation
 from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, UNCALIBRATED
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.workflows.forecast import Forecaster
 from skyfacet.workflows.selfcal.attempt import Attempt, Verdict
-from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
+from skyfacet.workflows.selfcal.settings import (
+    DELTAS_BEFORE_CHECK,
+    SelfcalSettings,
+    SelfcalStage,
+)
 
 SURE_READS, CHANCE_OF_ANOTHER_READ = 2, 0.5
 """After thinned cycles, runs have read all the data two to four times: see journal/schedule.md."""
@@ -31,7 +35,11 @@ def forecast_selfcal(settings: SelfcalSettings, ahead: Forecaster, attempt: Atte
         ahead.major_cycles(series, settings.cleaning, ahead.under_way.data)
     for stage in settings.stages:
         if stage in attempt.stages or (stage.series == series and attempt.in_cycle):
-            _cycle(settings, ahead, attempt, stage)
+            is_deep = settings.reads_once and attempt.is_steady and not stage.cycle.thin
+            if is_deep and attempt.sample:
+                _deep_cycle(settings, ahead, attempt.sample, stage)
+            else:
+                _cycle(settings, ahead, attempt, stage)
     is_ending = ahead.history.has("image") or ahead.history.has("first-image")
     if series == FINAL or not (
         FINAL in begun or attempt.verdict is Verdict.CLEANING_ALONE or is_ending
@@ -63,6 +71,17 @@ def _cycle(
     if starts:
         for ending in ("1", "1-2"):
             ahead.expect(f"gains-{stage.series}-{ending}", solve, data, stage.series)
+
+
+def _deep_cycle(
+    settings: SelfcalSettings, ahead: Forecaster, sample: Dataset, stage: SelfcalStage
+) -> None:
+    series, cleaning, data = stage.series, stage.cycle.cleaning, settings.data
+    read = ResidualWithShares(**vars(ahead.residual)) if settings.outliers else ahead.residual
+    _major_cycles(settings, ahead, series, replace(cleaning, nmiter=1), data, {"residual": read})
+    ahead.major_cycles(series, replace(cleaning, nmiter=1 + DELTAS_BEFORE_CHECK), data)
+    if not any(each.name.endswith("-check") for each in ahead.history.outcomes):
+        ahead.expect(f"gains-{series}-check", Solve(solver=stage.solver), sample, series)
 
 
 def _major_cycles(

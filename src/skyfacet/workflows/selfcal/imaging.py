@@ -4,7 +4,15 @@ import math
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
-from skyfacet.operations import Density, InvertAndSurvey, MinorCycle
+from skyfacet.operations import (
+    Delta,
+    Density,
+    InvertAndSurvey,
+    MinorCycle,
+    Residual,
+    ResidualWithShares,
+    Solve,
+)
 from skyfacet.operations.base import Dataset, Input, Operation
 from skyfacet.science.calibration.safeguards import AT_THE_NOISE, MAX_THERMAL_RATIO, STILL_CHANGING
 from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, LARGE_ARRAY, UNCALIBRATED
@@ -13,14 +21,22 @@ from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of
 from skyfacet.workflows.clean import DIVERGED, NEARLY, Cleaner
+from skyfacet.workflows.deltas import shares_of
 from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle, Verdict
-from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalSettings, SelfcalStage
+from skyfacet.workflows.selfcal.settings import (
+    FULL_READS,
+    LEAST_DELTAS,
+    SelfcalSettings,
+    SelfcalStage,
+)
 from skyfacet.workflows.selfcal.storage import expire_old_images
 
 UNREJECTED = "residual-unrejected"
 CORRECTED_DIRTY = f"residual-{FINAL}-0"
 
 SHALLOW_GAIN, DEEP_GAIN = 0.8, 0.95  # of the rms: a major cycle that leaves more has stalled
+
+_ERROR_OF_NOISE, _ERROR_OF_THRESHOLD = 0.5, 0.02  # at the worst pixel, for a source in a corner
 
 _SAME_WEIGHT = 1e-9  # relative: the same weights may be summed in another order
 _NEARLY_SAME_WEIGHT = 0.01  # a major cycle corrects what a PSF as near as this gets wrong
@@ -51,10 +67,28 @@ class Imager(Cleaner[Attempt]):
     ) -> Attempt:
         expire_old_images(candidate, self.series_begun | {series})
         operation, data = self.settings.copies.get(name, (operation, data))
+        if isinstance(operation, Residual | Solve) and data.thin:
+            operation = replace(operation, tolerance=self._steering_tolerance(candidate))
         return super().run(candidate, name, operation, data, series)
 
+    def _steering_tolerance(self, attempt: Attempt) -> float:
+        """Return the error, over the brightest source, that a thinned residual would hide."""
+        rounds = [each.statistics for each in attempt.rounds]
+        if not (self.settings.may_steer and rounds) or self.settings.needs_finer(self.history):
+            return 0.0
+        brightest = max(max(e["peak"], e["dynamic_range"] * e["noise"]) for e in rounds)
+        of_noise = _ERROR_OF_NOISE * (self.thermal_noise(attempt) or 0)
+        return max(of_noise, _ERROR_OF_THRESHOLD * rounds[-1]["threshold"]) / (
+            brightest or math.inf
+        )
+
     def make_residual(self, candidate: Attempt, name: str, data: Dataset, series: str) -> Attempt:
-        return super().make_residual(self.with_psf(candidate, data, series), name, data, series)
+        candidate = self.with_psf(candidate, data, series)
+        imaging = self.imaging(candidate, data)
+        is_deep = series not in (UNCALIBRATED, FLAGGED) and isinstance(imaging, Residual)
+        if is_deep and imaging.outliers and not data.thin and self.reads_once(candidate):
+            imaging = ResidualWithShares(**vars(imaging))
+        return self.run(candidate, name, imaging, data, series)
 
     def forget_below(self, attempt: Attempt, major_cycle: MajorCycle, least: float) -> Attempt:
         """Add a round that only takes the components of under `least` Jy out of the model."""
@@ -75,10 +109,26 @@ class Imager(Cleaner[Attempt]):
         reads = sum(self.settings.share(each.data) for each in passes)
         return reads + more <= (self.settings.max_reads or math.inf)
 
+    def reads_once(self, attempt: Attempt) -> bool:
+        """Return whether the model is good enough for one read to judge the outliers for good."""
+        began_again = any(each.name == CORRECTED_DIRTY for each in attempt.steps)
+        has_sample = self.settings.reads_once and attempt.sample
+        is_usual = has_sample and not (began_again or self.settings.needs_finer(self.history))
+        return bool(is_usual and attempt.is_steady)
+
+    def _goes_on_by_delta(self, attempt: Attempt) -> bool:
+        residual = attempt.residual
+        if not (attempt.rounds and isinstance(residual.operation, Residual)):
+            return False
+        wanted, data = self.imaging(attempt, residual.data), self.settings.data
+        suits = self._suits(attempt, wanted.density, attempt.gains)
+        is_sure = suits and shares_of(residual) and isinstance(wanted, Residual)
+        return bool(is_sure and self.delta_for(attempt, wanted, data))  # type: ignore[arg-type]
+
     def may_go_on(self, candidate: Attempt, series: str) -> bool:
         if series in (UNCALIBRATED, FLAGGED):
             return self.may_compare(candidate.residual.data, 1)
-        return self.may_read(1)
+        return self.may_read(1) or self._goes_on_by_delta(candidate)
 
     def may_compare(self, data: Dataset, passes: int) -> bool:
         """Return whether cleaning alone may make so many more passes, and leave two whole reads."""
@@ -99,7 +149,8 @@ class Imager(Cleaner[Attempt]):
         if not (self._is_large_array(attempt) and attempt.rounds):
             return False
         round, solve, thermal = attempt.rounds[-1], attempt.solves[-1], self.thermal_noise(attempt)
-        if round.data.thin or solve.data.thin or solve.statistics.get("moved_sky") or not thermal:
+        is_unsolved = solve.data.thin and not self.reads_once(attempt)
+        if round.data.thin or is_unsolved or solve.statistics.get("moved_sky") or not thermal:
             return False
         found, sigmas = round.statistics, cleaning_of(round).auto_mask or 0
         return (
@@ -153,13 +204,18 @@ class Imager(Cleaner[Attempt]):
             return None
         if residual.name in (UNREJECTED, CORRECTED_DIRTY):  # it holds sources anew
             return None
+        deltas = sum(isinstance(each.operation, Delta) for each in candidate.steps)
+        if not solves and self.reads_once(candidate) and deltas < LEAST_DELTAS:
+            return None  # faint and diffuse sources have had only one round, or none
         has_rival = candidate.alone and candidate.verdict is Verdict.PENDING
         if has_rival and any(each.name == CORRECTED_DIRTY for each in candidate.steps):
             return None  # a clean that has begun again must go as deep as cleaning alone did
         applied = {each.series for each in candidate.solves if each is not residual}
         wanted = [series] if solves else [each.series for each in candidate.solves[-1:]]
         before, earlier = rounds[-1], cleaning_of(rounds[-1])
-        as_deep = earlier == replace(cleaning, nmiter=earlier.nmiter, mgain=earlier.mgain)
+        as_deep = earlier == replace(
+            cleaning, nmiter=earlier.nmiter, mgain=earlier.mgain, exact_cycles=earlier.exact_cycles
+        )
         if before.data.thin or not as_deep or not applied.issuperset(wanted):
             return None
         found, sigmas = before.statistics, earlier.auto_threshold
@@ -189,7 +245,8 @@ class Imager(Cleaner[Attempt]):
         """
         settings, psf = self.settings, attempt.psf(data)
         density = attempt.density_of(psf) if psf else attempt.first_density
-        may_be_last = series == FINAL or settings.max_reads or self._is_large_array(attempt)
+        is_large = self._is_large_array(attempt) or self.reads_once(attempt)
+        may_be_last = series == FINAL or settings.max_reads or is_large
         renews = may_be_last and not data.thin and not self._suits(attempt, density, attempt.gains)
         if psf and not renews:
             return attempt

@@ -20,6 +20,9 @@ SURVEYED_TRANSIENTS = "survey-transients"
 FULL_READS = 3
 """The reads of all the data that thinned cycles leave room for: two solve, and one applies."""
 
+LEAST_DELTAS, DELTAS_BEFORE_CHECK = 2, 3
+"""That follow a run's one read: at the least, and at the most before its gains are checked."""
+
 
 @dataclass(frozen=True)
 class SelfcalStage:
@@ -44,6 +47,7 @@ class SelfcalSettings(Clean):
     thinned: Dataset | None = None  # a sample of the data, for the cycles that may use one
     first_image: str = "dirty"  # the name of the dirty image from which the cycles begin
     whole_dirty: bool = False  # that is of the sample, so all the data are imaged before it
+    reads_once: bool = False  # after the thinned cycles, unless the data ask for more
     max_reads: float | None = None  # of all the visibilities, by all the passes together
     judges_sample: bool = False
     """Whether the gains are judged on the thinned data, since all cannot be read so often."""
@@ -94,7 +98,8 @@ class SelfcalSettings(Clean):
         """Of all the visibilities, or None if every pass reads them all."""
         if not self.thinned:
             return None
-        usual = self.whole_dirty + least_reads(self.share(self.thinned)) + FULL_READS
+        whole = 1 if self.reads_once else FULL_READS
+        usual = self.whole_dirty + least_reads(self.share(self.thinned)) + whole
         return min(usual, self.max_reads or usual)
 
     def share(self, data: Dataset) -> float:

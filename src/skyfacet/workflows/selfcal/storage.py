@@ -2,9 +2,11 @@
 
 from itertools import pairwise
 
+from skyfacet.operations import ResidualWithShares
 from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.state.runs.checkpoints import COPIES
 from skyfacet.workflows.base import StepOutcome
+from skyfacet.workflows.deltas import model_of_shares
 from skyfacet.workflows.selfcal.attempt import Attempt, Verdict
 from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalSettings
 
@@ -31,7 +33,8 @@ def expire_old_images(attempt: Attempt, begun: set[str]) -> None:
     ends = set({(each.series, each.kind): each for each in steps}.values())
     psfs = {each for each in ends if each.kind == "psf"}  # which stay without their major cycle
     needed = {*ends - psfs, *models[-2:], *models[: models.index(attempt.quietest_round)][-1:]}
-    needed |= {each for each in steps if each.result == attempt.gains}
+    named = attempt.gains, model_of_shares(steps)
+    needed |= {each for each in steps if each.result in named}
     for way in filter(None, (attempt, attempt.alone)):
         undone = [name for round in way.rounds[-1:] for name in _cleaned_by(round)]
         needed |= {way.residual, *(step for step in steps if step.name in undone)}
@@ -59,6 +62,7 @@ def _cleaned_by(round: StepOutcome) -> list[str | None]:
 def needed_room(forecast: list[StepOutcome]) -> int:
     """Return the room in the store for a run that needs no comparison with cleaning alone."""
     spare = 0 if any(each.data.thin for each in forecast) else SPARE_MAJOR_CYCLES
+    spare += any(isinstance(each.operation, ResidualWithShares) for each in forecast)  # its model
     checkpoints = COPIES * 2 * _residual_bytes(forecast)  # which are in double precision
     return _kept_bytes(forecast, spare) + checkpoints
 

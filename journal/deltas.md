@@ -1,0 +1,45 @@
+# One read, and then deltas
+
+**The problem.** A self-calibration of the true run read all its data three times or more, and each read corrected them, searched them for outliers and solved for gains.
+After the first, little changes but the model. A plain deep clean likewise read its data in each of about seven major cycles.
+
+**The idea.** A residual is linear in the model. So the next is the last, less the image of the model's change, and that needs only coordinates and weights.
+
+## What a delta needs
+
+| need | how it is met | what was not chosen |
+|---|---|---|
+| the model's change | each facet subtracts the two models' tiles as it loads them | a step that stores the change, which is one more image and one more wait in each cycle |
+| the sum | each facet adds the last residual's tile as it finishes | adding every delta to the read. A chain keeps fewer images, and its changes shrink |
+| the outliers' shares | the read stores them, unit by unit, as gaps and float32 shares, compressed | the weights alone: in a prototype, faint flux came out low by the rejected share, up to 10% |
+| their names, exactly once | a unit sends its objects' names to one facet, whose checkpoint holds them beside its pixels | a list in each tally, which every facet would copy for every unit |
+| the thermal noise | it is the last read's. Deltas wait until the sky that is left adds under a tenth to a sample's power | |
+
+Exports use the stored shares. Finding them again would need a second predict, of the model that the read had.
+
+**The kernel.** A delta takes the coarsest kernel whose bound, times the size of the residual that was cleaned over that of the model's image, fits in half of what earlier deltas have left of 8e-7.
+Both sizes are known before the pass, in both norms. The bounds are for a source in a corner, and a typical image is five times better, so no delta is checked afterwards or repeated.
+The design allowed kernels five to six times as coarse, with such a check.
+
+**Where it applies.** Deltas give the same residual as reads if no outliers are rejected, so any clean uses them whose passes cost more for their samples than for their pixels.
+Judging the outliers once, and using the sample's gains, change the answer. Thinning by k adds about 2 k / antennas of the noise's variance for each term of a gain, so that schedule needs 256 antennas.
+
+## When to read again
+
+A prototype repaired if the read's rms was over 5 times the thinned data's noise. That is a sign that the model was shallow, but not that it did harm, and it missed a sky with a dynamic range of 6e5.
+The run now asks the data after three deltas, in two ways.
+
+1. It solves on the sample again. That has the same noise as the last thinned solve, so all its change is due to the model. A significance over 1 is a change larger than the sample's noise has made.
+2. It compares the residual with the thermal noise.
+
+The first alone was our guess, and it was wrong: on two of four skies the gains stood still although a repair helped. Figures are the image's error over the thermal noise, by `tests/support/true_sky.py`, with the reads in brackets.
+
+| sky | check's significance | rms after two deltas | no repair | one repair | solving in every read |
+|---|---|---|---|---|---|
+| `galaxy` 7401, 300 antennas | 5.3 | 11.5 | 2.00 | 1.29 (3.4) | 1.11 (11.4) |
+| `dishes` 7402, 530, 10% interference | 0.19 | 3.8 | 3.38 | 2.43 (4.4) | 2.25 (10.4) |
+| `galaxy` 7403, 520 | 2.7 | 8.4 | 1.21 | 1.07 (3.5) | 1.22 (10.5) |
+| `dishes` 7404, 400, dynamic range 1e5 | 0.07 | 1.24 | 1.29 | 1.06 (3.9) | 1.05 (8.8) |
+
+Both tests were chosen on these four. The repair is a solve that makes no image and takes its whole step, a read, and three more deltas. It is repeated, up to three times, if the check had asked for it and the solve's significance is still over 10, or if the last repair lowered a high rms by a fifth.
+Checking on the sample after each repair was a mistake. Gains from all the data differ from the sample's by its noise, so `stations` 7412 was repaired three times for nothing.

@@ -1,0 +1,139 @@
+"""Which passes are deltas, and when a large array reads all its data again."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from skyfacet import reference
+from skyfacet.operations import Delta, Residual, ResidualAndSolve, ResidualWithShares, Solve
+from skyfacet.operations.solve import Solver
+from skyfacet.science.calibration import Refinement
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.state.images import read_region
+from skyfacet.workflows import SelfCalibrate, deltas
+from tests.support.inline import WHOLE as EVERYWHERE
+from tests.support.random_skies import Case, Source
+from tests.support.workflows import REF, THIN, WHOLE, Stepped, stage
+
+SKY = Source(20.3, -30, 30), Source(-35, 12.6, 6), Source(-20, -30, 0.5), Source(52, 55, 0.05)
+CASE = Case(3, SKY, "compact", 40, 24, 16, band=(1.1e9, 1.45e9))
+CALM = {"change": 0.01, "change_significance": 0.1, "thermal_noise": 1, "threshold": 1}
+CALM |= {"dynamic_range": 1e4, "antennas": 1000, "rejected_fraction": 0}
+
+
+def kinds_of(steps) -> list[type]:
+    passes = (each for each in steps if not each.data.thin)
+    return [type(each.operation) for each in passes if isinstance(each.operation, Residual | Solve)]
+
+
+def test_a_deep_clean_goes_on_by_deltas_and_ends_with_the_exact_residual(monkeypatch):
+    monkeypatch.setattr(deltas, "MIN_VISIBILITIES", 0)
+    run = CASE.service.clean(**CASE.request, cleaning=FINAL_CLEANING)
+    kinds, steps = kinds_of(run.history.outcomes), run.history.kept_finished_steps
+    assert kinds[0] is Residual and kinds[-2:] == [Delta, Delta]
+    last = next(each for each in steps[::-1] if each.kind == "image")
+    assert last.operation.error_so_far > 0  # so some had a coarse kernel
+    assert last.statistics["thermal_noise"] == pytest.approx(1e-3, rel=0.05)
+
+    model, whole = last.operation.model.image(CASE.service.store), CASE.observe()[2]
+    terms = [
+        read_region(CASE.service.store, model.plane(e), *EVERYWHERE) for e in model.term_planes
+    ]
+    places, image = (whole.sampling.uvw, whole.sampling.frequencies), CASE.request["image"]
+    [sky] = reference.predict_spectral_blocks([places], terms, model.terms.reference, image.pixel)
+    dirty, left = (
+        reference.invert(*places, each, np.ones(sky.shape), image.size, image.pixel)
+        for each in (sky, whole.visibilities - sky)
+    )
+    assert reference.error(dirty + CASE.service.pixels(last.result) - left, dirty) <= 1e-6
+
+
+def test_one_setting_makes_every_cycle_exact(monkeypatch):
+    monkeypatch.setattr(deltas, "MIN_VISIBILITIES", 0)
+    cleaning = replace(FINAL_CLEANING, exact_cycles=True)
+    run = CASE.service.clean(**CASE.request, cleaning=cleaning)
+    assert set(kinds_of(run.history.outcomes)) == {Residual}
+    assert CASE.service.workflow(**CASE.request).may_steer
+    assert not CASE.service.workflow(**CASE.request, cleaning=cleaning).may_steer
+
+
+def begun(max_reads: float | None = None) -> Stepped:
+    """A thinned cycle, one on all the data and the final clean, as a large array has them."""
+    solver = Solver(REF, 0, refinement=Refinement())
+    stages = stage("1", FINAL_CLEANING), stage("2", FINAL_CLEANING, thin=False)
+    workflow = SelfCalibrate(
+        data=WHOLE,
+        cleaning_plan=REF,
+        cleaning=FINAL_CLEANING,
+        stages=tuple(replace(each, solver=solver) for each in stages),
+        thinned=THIN,
+        outliers=3.6,
+        may_steer=True,
+        reads_once=True,
+        max_reads=max_reads,
+    )
+    return Stepped(workflow).until("model-2-1", **CALM)
+
+
+def ended(state: Stepped, **found: float) -> Stepped:
+    while not state.over:
+        floor = getattr(state.operation, "floor", None)
+        is_done = bool(floor and floor.is_reached(found.get("rms", 1), 1, 256**2))
+        state = state.end(**CALM | {"nothing_to_gain": is_done} | found)
+    return state
+
+
+def test_data_at_the_noise_are_read_once_and_the_model_that_judged_them_is_kept():
+    state = ended(begun())
+    assert kinds_of(state.history.outcomes) == [ResidualWithShares, Delta, Delta]
+    assert state.run.agenda.aliases["outliers-model"] == "model-2-1"
+    assert not state.run.has_expired("model-2-1")
+    thinned = [e.operation for e in state.history.outcomes if e.data.thin and e.series == "1"]
+    assert all(each.tolerance for each in thinned if isinstance(each, Residual | Solve))
+
+
+@pytest.mark.parametrize("sign", [{"change_significance": 3}, {"rms": 1.5}])
+def test_gains_that_change_with_the_model_or_leave_it_noisy_are_solved_on_all_the_data(sign):
+    state = begun()
+    while not state.name.endswith("check"):
+        state = state.end(**CALM | sign)
+    kinds = kinds_of(ended(state.end(**CALM | sign)).history.outcomes)
+    assert kinds[:6] == [ResidualWithShares, Delta, Delta, Delta, Solve, ResidualWithShares]
+    assert set(kinds[6:]) <= {Delta}
+
+
+def test_a_residual_that_no_repair_lowers_gets_only_one():
+    assert kinds_of(ended(begun(), rms=1.5).history.outcomes).count(Solve) == 1
+
+
+def test_a_source_that_varies_ends_the_deltas():
+    kinds = kinds_of(ended(begun(), variable_sources=1).history.outcomes)[3:]
+    assert kinds[0] is ResidualAndSolve and set(kinds) <= {ResidualAndSolve, Residual}
+
+
+FINDINGS = st.fixed_dictionaries(
+    {
+        "rms": st.sampled_from([1, 1, 1.5, 3]),
+        "peak": st.sampled_from([1] * 9 + [3]),
+        "iterations": st.sampled_from([10] * 5 + [0]),
+        "converged": st.sampled_from([0] * 9 + [1]),
+        "change_significance": st.sampled_from([0.1, 3]),
+        "flagged_fraction": st.sampled_from([0] * 20 + [1]),
+        "variable_sources": st.sampled_from([0] * 20 + [1]),
+    }
+)
+
+
+@settings(max_examples=40, deadline=None)
+@given(st.data(), st.sampled_from([None, 4, 4.5, 7]))
+def test_whatever_is_found_a_delta_has_its_inputs_and_a_limit_is_kept(data, max_reads):
+    state = begun(max_reads)
+    while not state.over:
+        assert not any(map(state.run.has_expired, state.operation.inputs.values()))
+        state = state.end(**CALM | data.draw(FINDINGS))
+    reads = (each.data for each in state.history.outcomes if each.reads_visibilities)
+    assert sum(map(state.workflow.share, reads)) <= (max_reads or np.inf)
+    assert not state.latest("image").data.thin
