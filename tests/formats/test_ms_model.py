@@ -216,3 +216,27 @@ def test_a_set_is_written_through_a_relative_link(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     write_model_column("link.ms/", predictions("link.ms/"))
     assert_model(tmp_path / "a.ms", [PLAIN], [1])
+
+
+@pytest.mark.parametrize("earlier", ["none", "fixed", "shapeless"])
+@pytest.mark.parametrize("windows", [1, 2])
+def test_casacore_reads_and_changes_a_column_of_many_tiles(tmp_path, earlier, windows):
+    """Its 13 MB end within a tile, and no row of 32,032 bytes ends with a page."""
+    setups = [Setup(np.linspace(1e9, 2e9, 1001) + 1e9 * each) for each in range(windows)]
+    path = build(tmp_path / "a.ms", setups, rows=410, fields=2, blemished=False)
+    if earlier != "none":
+        shape = [1001, 4] if earlier == "fixed" else []
+        with edit(path) as main:
+            column = makearrcoldesc("MODEL_DATA", 0j, ndim=2, shape=shape, valuetype="complex")
+            main.addcols(maketabdesc(column))
+            main.putcol("MODEL_DATA", np.zeros((410, 1001, 4), np.complex64))
+    write_model_column(path, predictions(path, gain=2, field=1))
+    assert_model(path, setups, [0, 2], unpredicted=int(earlier == "none"))
+    with edit(path) as main:
+        before = main.getcol("MODEL_DATA")
+        main.putcell("MODEL_DATA", 409, 2 * before[409])
+        main.addrows(30)
+        main.putcol("MODEL_DATA", before[:30], 410, 30)
+    with table(str(path), ack=False) as main:
+        expected = np.concatenate([before[:409], 2 * before[409:], before[:30]])
+        np.testing.assert_array_equal(main.getcol("MODEL_DATA"), expected)
