@@ -18,6 +18,8 @@ from skyfacet.state.images import read_tile
 from skyfacet.store import Store
 
 _READERS = 4
+_MOST_SUMMERS = 8
+_SUMMED_PIXELS = 2**25  # at once, unless `_READERS` tiles have more
 
 
 def kernel_for(
@@ -73,7 +75,8 @@ def _probe(
 ) -> tuple[Probes, ModelSums]:
     """Return some probes of the data, with the sums of the whole model."""
     probes = probes_of(data, model.geometry, is_imaged)
-    with ThreadPoolExecutor(_READERS) as readers:
+    threads = min(max(_READERS, _SUMMED_PIXELS // model.tile**2), _MOST_SUMMERS)
+    with ThreadPoolExecutor(threads) as readers:
         terms, across = model.terms, -(-model.geometry.size // model.tile)
         factors = terms.powers(probes.frequencies) if terms else np.ones((1, 1))
         where = data.observation.pointing
@@ -97,6 +100,6 @@ def _probe(
             if ref
         ]
         sums = probes.sums(np.zeros((0, 0)), 0, 0)
-        for first in range(0, len(places), 4 * _READERS):
-            sums = sum(readers.map(sums_of, places[first : first + 4 * _READERS]), sums)
+        for first in range(0, len(places), 4 * threads):
+            sums = sum(readers.map(sums_of, places[first : first + 4 * threads]), sums)
     return probes, sums

@@ -19,6 +19,7 @@ from itertools import pairwise, product
 from typing import Any, Self
 
 import numpy as np
+import scipy
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
@@ -27,6 +28,7 @@ from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning.faceting import accuracy_on_offer
+from skyfacet.transform._native import phasors
 from skyfacet.transform.units import MODEL_OVERFLOWS
 
 _PEAK_SHARE, _RMS_SHARE = 0.5, 0.3  # of a kernel's accuracy times the model's size
@@ -200,12 +202,15 @@ class Probes:
         across = across.view(np.float64).astype(real)
         edges, power = np.arange(_BLOCKS + 1) * size // _BLOCKS, 0.0
         rows, columns = _blocks_of(edges - y, len(up)), _blocks_of(edges - x, len(across))
-        for (i, own_rows), (j, own_columns) in product(rows, columns):
-            if (block := pixels[own_rows, own_columns]).any():
-                block = block.astype(real)
-                sums = (block @ across[own_columns]).astype(float).view(complex)
-                blocks[i, j], peaks[i, j] = np.sum(sums * up[own_rows], axis=0), _peak_of(block)
-                power += float(np.vdot(block, block))
+        # Blocks of one shape are summed together, or threads would queue for the GIL.
+        for (i, own_rows), alike in product(rows, _by_length(columns)):
+            is_used = pixels[own_rows].any(axis=0)
+            if used := {j: own for j, own in alike if is_used[own].any()}:
+                stack = np.array([pixels[own_rows, own] for own in used.values()], real)
+                sums = (stack @ [across[own] for own in used.values()]).astype(float).view(complex)
+                blocks[i, [*used]] = np.einsum("byp,yp->bp", sums, up[own_rows])
+                peaks[i, [*used]] = _peaks_of(stack)
+                power += float(np.vecdot(stack, stack).sum(dtype=float))
         return ModelSums(blocks, peaks[None], np.full(count, math.sqrt(power)))
 
     def kernel_for(self, sums: ModelSums, accuracy: float, is_imaged: bool = False) -> KernelChoice:
@@ -273,7 +278,7 @@ class Probes:
         cosines = offsets * self.image.pixel
         turns = np.outer(cosines, self.points[:, axis])
         turns += np.outer(np.sqrt(1 - cosines**2) - 1, self.points[:, 2])
-        return np.exp(2j * np.pi * turns)
+        return phasors(turns)
 
 
 def _sample_at(
@@ -315,11 +320,23 @@ def _blocks_of(edges: NDArray[np.int64], length: int) -> list[tuple[int, slice]]
     return [(block, slice(start, stop)) for block, (start, stop) in ends if start < stop]
 
 
-def _peak_of(pixels: NDArray[np.floating[Any]]) -> float:
-    """Return about the highest amplitude of some pixels' spectrum."""
-    if pixels.min() >= 0 or pixels.max() <= 0 or np.count_nonzero(pixels) <= _FEW_PIXELS:
-        return float(np.abs(pixels).sum())
-    return float(np.abs(np.fft.rfft2(pixels)).max())
+def _by_length(blocks: list[tuple[int, slice]]) -> list[list[tuple[int, slice]]]:
+    """Put together the blocks that have the same number of pixels."""
+    alike = defaultdict(list)
+    for block, own in blocks:
+        alike[own.stop - own.start].append((block, own))
+    return list(alike.values())
+
+
+def _peaks_of(blocks: NDArray[np.floating[Any]]) -> NDArray[np.float64]:
+    """Return about the highest amplitude in the spectrum of each of some [block, y, x] pixels."""
+    positive, negative = (np.array([*map(np.count_nonzero, e)]) for e in (blocks > 0, blocks < 0))
+    can_cancel = (np.minimum(positive, negative) > 0) & (positive + negative > _FEW_PIXELS)
+    peaks = np.empty(len(blocks))
+    peaks[~can_cancel] = np.abs(blocks[~can_cancel]).sum(axis=(1, 2))
+    if can_cancel.any():  # SciPy's FFT of many lines is five times as fast as NumPy's
+        peaks[can_cancel] = np.abs(scipy.fft.rfft2(blocks[can_cancel])).max(axis=(1, 2))
+    return peaks
 
 
 def _own_and_nearby(block_sums: NDArray[Any]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
