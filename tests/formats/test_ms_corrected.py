@@ -14,7 +14,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import (
     Correction,
     MeasurementSet,
-    model,
+    row_sorter,
     write_corrected_column,
 )
 from skyfacet.formats.ms import corrected as module
@@ -91,7 +91,7 @@ def assert_corrected(path, setups, originals, levels, flagged=()):
     [([PLAIN], "StandardStMan"), (MIXED, "TiledShapeStMan"), ([WIDE], "TiledColumnStMan")],
 )
 def test_an_export_changes_nothing_but_its_column(tmp_path, monkeypatch, setups, manager):
-    monkeypatch.setattr(model, "SLAB_SAMPLES", 4000)
+    monkeypatch.setattr(row_sorter, "SLAB_SAMPLES", 4000)
     path = build(tmp_path / "a.ms", setups, fields=2, manager=manager)
     originals, before, file = cells(path), contents(path), MeasurementSet(path, field=0)
     fingerprint, version = file.fingerprint, file.version()
@@ -215,7 +215,7 @@ def export_and_die(path, owner, method, calls):
     """Export with flags and the gains of level 3, and be killed after so many calls of a method."""
     owner = {"writer": module, "table": table, "path": Path}[owner]
     wanted = correction(path, 3)
-    model.SLAB_SAMPLES = 1000
+    row_sorter.SLAB_SAMPLES = 1000
     die_after(owner, method, calls)
     write_corrected_column(path, wanted, write_flags=True)
 

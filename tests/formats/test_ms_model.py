@@ -8,7 +8,13 @@ import pytest
 from casacore.tables import default_ms_subtable, makearrcoldesc, maketabdesc, table
 
 from skyfacet.errors import BadInputError
-from skyfacet.formats.ms import MeasurementSet, check_model_target, model, write_model_column
+from skyfacet.formats.ms import (
+    MeasurementSet,
+    check_model_target,
+    model,
+    row_sorter,
+    write_model_column,
+)
 from tests.support.dying import die_after
 from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, count_files, edit
 
@@ -44,10 +50,10 @@ def contents(path):
     return columns, sum(entry.is_dir() for entry in path.iterdir())
 
 
-@pytest.mark.parametrize("slab", [1000, model.SLAB_SAMPLES])
+@pytest.mark.parametrize("slab", [1000, row_sorter.SLAB_SAMPLES])
 @pytest.mark.parametrize("setups", [[PLAIN], MIXED])
 def test_rows_keep_their_order_and_other_fields_their_model(tmp_path, monkeypatch, setups, slab):
-    monkeypatch.setattr(model, "SLAB_SAMPLES", slab)
+    monkeypatch.setattr(row_sorter, "SLAB_SAMPLES", slab)
     path = build(tmp_path / "a.ms", setups, rows=300, fields=3)
     columns, folders = contents(path)
     for field, gain, gains in [(0, 2, [2, 0, 0]), (2, 3, [2, 0, 3]), (0, 5, [5, 0, 3])]:
@@ -124,9 +130,9 @@ def test_a_missing_chunk_leaves_the_earlier_model(tmp_path):
 
 def export_and_die(path, owner, method, calls):
     """Export with gain 2, and be killed just after so many calls of a method."""
-    owners = {"slabs": model.RowSorter, "target": model.TargetMeasurementSet}
+    owners = {"slabs": row_sorter.RowSorter, "target": model.TargetMeasurementSet}
     owner = (owners | {"table": table, "path": Path})[owner]
-    model.SLAB_SAMPLES = 1000
+    row_sorter.SLAB_SAMPLES = 1000
     predicted = predictions(path, gain=2)
     die_after(owner, method, calls)
     write_model_column(path, predicted)

@@ -12,12 +12,13 @@ from contextlib import contextmanager, suppress
 from types import SimpleNamespace
 
 import httpx
+import numpy as np
 import pytest
 from casacore.tables import table
 
 from skyfacet.client import Client
 from skyfacet.errors import BadInputError, UnavailableError
-from skyfacet.formats.ms import MeasurementSet, model
+from skyfacet.formats.ms import MeasurementSet, row_sorter
 from skyfacet.node import settings
 from skyfacet.node.processes import lock_folder
 from skyfacet.node.settings import reserve_private_port
@@ -149,15 +150,16 @@ def test_no_process_imports_from_the_working_folder(tmp_path):
 
 
 def test_an_export_unpickles_nothing_that_has_a_name(tmp_path, monkeypatch):
-    monkeypatch.setattr(model, "SLAB_SAMPLES", 100)
+    monkeypatch.setattr(row_sorter, "SLAB_SAMPLES", 100)
     path, scratch = build(tmp_path / "a.ms"), tmp_path / "scratch"
     scratch.mkdir()
     chunks = all_chunks(MeasurementSet(path))
     with table(str(path), ack=False) as main:
-        sorter = model.RowSorter(main, scratch, 6)
+        sorter = row_sorter.RowSorter(main, scratch, 6)
     for chunk in chunks:
         sorter.add(chunk.sampling, chunk.visibilities)
     assert not list(scratch.iterdir())
     (scratch / "0").write_bytes(pickle.dumps("planted"))
-    taken = [values for span in sorter.spans for _, values in sorter.take(span)]
-    assert sum(each.size for each in taken) == sum(each.visibilities.size for each in chunks)
+    taken = np.concatenate([slab.values for slab in sorter.slabs()])
+    for chunk in chunks:
+        np.testing.assert_array_equal(taken[chunk.sampling.rows], chunk.visibilities)

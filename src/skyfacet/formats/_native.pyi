@@ -1,4 +1,4 @@
-"""The hot loops of reading a Measurement Set, in C++ (see native/)."""
+"""The hot loops of reading and writing a Measurement Set, in C++ (see native/)."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,6 +10,15 @@ def read_stretches(
 
     Returns 0, or an `errno`, or -1 if the file ends too soon.
     """
+
+def copy_stretches(
+    source: NDArray[np.uint8],
+    starts: NDArray[np.int64],
+    sizes: NDArray[np.int64],
+    target: NDArray[np.uint8],
+    places: NDArray[np.int64],
+) -> None:
+    """Copy `sizes[i]` bytes from `starts[i]` in `source` to `places[i]` in `target`, for each i."""
 
 def form_stokes(
     data: NDArray[np.complex64],

@@ -20,7 +20,7 @@ from skyfacet.formats.ms.correcting import (
 )
 from skyfacet.formats.ms.flag_versions import check_flag_versions, save_flag_version
 from skyfacet.formats.ms.model import Predicted, TargetMeasurementSet
-from skyfacet.formats.ms.ownership import kept_name, mark_as_ours, name_if_kept
+from skyfacet.formats.ms.ownership import OwnColumn, kept_name, name_if_kept
 from skyfacet.formats.ms.swap import (
     Columns,
     Draft,
@@ -78,9 +78,10 @@ def write_corrected_column(
             if write_flags:
                 corrector.target.add_column(draft, "FLAG", "boolean")
                 draft.copy_keywords("FLAG", main, "FLAG")
+            own = OwnColumn(main, draft, column)
             for batch in corrector.batches(predicted, draft.scratch):
-                _put(main, draft, batch, column, corrector.source)
-            mark_as_ours(main, draft, column)
+                _put(main, draft, own, batch, [column, corrector.source])
+            own.mark_as_ours()
             others = column if column in main.colnames() else corrector.source
             note_turned(main, draft, column, corrector.sources, others, keeps=bool(kept))
             if write_flags:
@@ -100,14 +101,20 @@ def _checked_swap(
     return {correction.column: kept, "FLAG": None}, target.room(8 + 2 / 8)
 
 
-def _put(main: Table, draft: Draft, batch: CorrectedBatch, column: str, source: str) -> None:
-    view = select(main, batch.rows)
-    data, blanked = np.zeros(batch.shape, np.complex64), np.zeros(batch.shape[:2], bool)
-    if sum(len(part.rows) for part in batch.parts) < len(batch.rows):
-        read_cells(view, [column, source], data)
-    for part in batch.parts:
-        places = np.searchsorted(batch.rows, part.rows)
-        data[places], blanked[places] = part.data, part.blanked
-    draft.put(column, batch.rows, data)
+def _put(
+    main: Table, draft: Draft, column: OwnColumn, batch: CorrectedBatch, sources: list[str]
+) -> None:
+    """Write a batch. Other fields' rows are copied from the first of `sources` that has them."""
+    if batch.parts and len(batch.parts[0].rows) == len(batch.rows):
+        data, blanked = batch.parts[0].data, batch.parts[0].blanked
+    else:
+        data, blanked = np.zeros(batch.shape, np.complex64), np.zeros(batch.shape[:2], bool)
+        if sum(len(part.rows) for part in batch.parts) < len(batch.rows):
+            read_cells(select(main, batch.rows), sources, data)
+        for part in batch.parts:
+            places = np.searchsorted(batch.rows, part.rows)
+            data[places], blanked[places] = part.data, part.blanked
+    column.put(batch.rows, data)
     if "FLAG" in draft.names:
-        draft.put("FLAG", batch.rows, read_array(view, "FLAG") | blanked[..., None])
+        flags = read_array(select(main, batch.rows), "FLAG")
+        draft.put("FLAG", batch.rows, flags | blanked[..., None])

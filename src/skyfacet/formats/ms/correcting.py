@@ -25,9 +25,9 @@ from skyfacet.formats.ms.model import (
     UNKNOWN_ORIGIN,
     Origin,
     Predicted,
-    RowSorter,
     TargetMeasurementSet,
 )
+from skyfacet.formats.ms.row_sorter import slab_spans
 from skyfacet.formats.ms.stokes import CellReader, read_labels
 from skyfacet.formats.ms.swap import is_temporary, open_to_read
 from skyfacet.formats.ms.tables import (
@@ -154,11 +154,11 @@ class Corrector:
         self, predicted: Iterable[Predicted] | None, scratch: Path
     ) -> Iterator[CorrectedBatch]:
         """Yield all of the set's rows, nearly in order. A NaN in `predicted` marks an outlier."""
-        slabs = _sorted(self._main, self.target, scratch, predicted or ())
+        spans = slab_spans(self._main, self.target.most_channels)
+        slabs = spans if predicted is None else self.target.sorted(predicted, scratch)
         others = [each.target for each in self._fields[1:]]
-        for span in slabs.spans:
-            given = None if predicted is None else slabs.take(span)
-            for rows, setup, _, model in self.target.batches(span, given, *others):
+        for slab in slabs:
+            for rows, setup, _, model in self.target.batches(slab, *others):
                 numbers, parts = select(self._main, rows).getcol("FIELD_ID"), []
                 for field in self._fields:
                     if (ours := numbers == field.target.field).any():
@@ -215,16 +215,6 @@ def _applied(
     return AppliedGains(main, target, correction.origin)
 
 
-def _sorted(
-    main: Table, target: TargetMeasurementSet, scratch: Path, parts: Iterable[Predicted]
-) -> RowSorter:
-    slabs = RowSorter(main, scratch, target.most_channels)
-    for sampling, visibilities in parts:
-        target.check_numbers(sampling.rows)
-        slabs.add(sampling, visibilities)
-    return slabs
-
-
 def _check_labels(target: TargetMeasurementSet, correction: Correction, sampling: Sampling) -> None:
     """Raise unless these rows of the set are the ingested ones, in all that selects their gains."""
     target.check(sampling)
@@ -265,8 +255,8 @@ def _source_column(
         return chunk.sampling, np.where(chunk.weights > 0, chunk.visibilities, np.complex64(0))
 
     stored = map(checked, correction.chunks())
-    slabs, applied = _sorted(main, target, scratch, stored), _applied(main, target, correction)
-    batches = (each for span in slabs.spans for each in target.batches(span, slabs.take(span)))
+    slabs, applied = target.sorted(stored, scratch), _applied(main, target, correction)
+    batches = (each for slab in slabs for each in target.batches(slab))
     for rows, setup, ours, ingested in (each for each in batches if each.ours.any()):
         assert ingested is not None
         view, ingested = select(main, rows[ours]), ingested[ours]

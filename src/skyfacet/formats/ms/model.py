@@ -1,20 +1,16 @@
 """Predicted chunks put back in row order, as the column MODEL_DATA.
 
-Chunks are first spread over scratch files, one for each slab of rows. Each slab is then checked,
+Chunks are first sorted into slabs of rows: see `row_sorter`. Each slab is then checked,
 and fills its part of a draft column, which becomes MODEL_DATA only when it is whole and durable.
 """
 
 import math
-import os
-import pickle
 import re
-import tempfile
-import weakref
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,9 +21,11 @@ from skyfacet.data.sky import SAME_TIME, Direction
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import SpectralSetup
+from skyfacet.formats.ms.background import map_ahead, thread_count
 from skyfacet.formats.ms.description import antenna_names, identity, read_setup, uvw_frame
-from skyfacet.formats.ms.ownership import kept_name, mark_as_ours, name_if_kept
+from skyfacet.formats.ms.ownership import OwnColumn, kept_name, name_if_kept
 from skyfacet.formats.ms.restoring import require_restored
+from skyfacet.formats.ms.row_sorter import Band, RowSorter, Slab, scratch_bytes
 from skyfacet.formats.ms.stokes import read_labels
 from skyfacet.formats.ms.swap import (
     Draft,
@@ -46,12 +44,6 @@ from skyfacet.formats.ms.tables import (
     select,
 )
 
-SLAB_SAMPLES = 2**24
-"""The most samples that are sorted at once, at 9 bytes each, or wait to be written, at 8."""
-
-_SLAB_ROWS = 2**20
-_SCRATCH_FILES = 64
-_ROW_SAMPLES = 4  # a row's number and uvw take as many bytes
 _PIECE_SAMPLES = 2**17
 _COLUMN = "MODEL_DATA"
 _STANDARD_COLUMNS = (  # which mean something else to other programs, even if a set lacks them
@@ -61,6 +53,7 @@ _STANDARD_COLUMNS = (  # which mean something else to other programs, even if a 
 )
 _COLUMN_NAME = re.compile(r"(?!SKYFACET_)[A-Za-z]\w{0,63}", re.ASCII)
 _UNPOLARISED = "I", "XX", "YY", "RR", "LL"  # the correlations that such a source has
+_METADATA = "UVW", "FIELD_ID", "DATA_DESC_ID"
 _SAME_DIRECTION = 1e-11  # radians
 
 Predicted = tuple[Sampling, NDArray[np.complex64]]
@@ -92,7 +85,11 @@ class _RowMetadata(NamedTuple):
     @classmethod
     def read(cls, main: Table, rows: Rows) -> "_RowMetadata":
         view = select(main, rows)
-        return cls(*map(view.getcol, ("UVW", "FIELD_ID", "DATA_DESC_ID")))
+        return cls(*map(view.getcol, _METADATA))
+
+    @classmethod
+    def read_span(cls, main: Table, span: range) -> "_RowMetadata":
+        return cls(*(read_column(main, name, span) for name in _METADATA))
 
 
 class RowBatch(NamedTuple):
@@ -166,70 +163,13 @@ def write_model_column(
         target = TargetMeasurementSet(main, column, origin)
         kept = kept_name(main, column)
         with replacing_columns(main, {column: kept}, target.room()) as draft:
-            slabs = RowSorter(main, draft.scratch, target.most_channels)
-            for sampling, visibilities in predicted:
-                if target.field is None:
-                    target.check(sampling)  # the others are checked in row order, which is quicker
-                target.check_numbers(sampling.rows)
-                slabs.add(sampling, visibilities)
+            slabs = target.sorted(predicted, draft.scratch)
             target.add_column(draft, column)
-            for span in slabs.spans:
-                target.fill(draft, span, slabs.take(span))
-            mark_as_ours(main, draft, column)
+            own = OwnColumn(main, draft, column)
+            for slab in slabs:
+                target.fill(own, slab)
+            own.mark_as_ours()
     return kept
-
-
-class RowSorter:
-    """Scratch files through which predicted chunks are sorted back into ranges of whole rows.
-
-    The files have no names, since others may be able to write to their folder. Each serves some
-    neighbouring ranges, and its room is freed once the last of them has been taken.
-    """
-
-    def __init__(self, main: Table, folder: Path, channels: int) -> None:
-        self.spans = segments(main, min(_SLAB_ROWS, max(1, SLAB_SAMPLES // channels)))
-        self._starts = np.array([span.start for span in self.spans])
-        self._folder = folder
-        self._waiting: defaultdict[int, list[Predicted]] = defaultdict(list)  # by first row
-        self._samples = 0
-        self._rows_per_file = -(-main.nrows() // _SCRATCH_FILES)
-        self._files: dict[int, BinaryIO] = {}
-        self._stored: defaultdict[int, list[int]] = defaultdict(list)  # offsets, by first row
-        weakref.finalize(self, _close_all, self._files)
-
-    def add(self, sampling: Sampling, visibilities: NDArray[np.complex64]) -> None:
-        starts = self._starts[np.searchsorted(self._starts, sampling.rows, side="right") - 1]
-        for start in set(starts.tolist()):
-            inside = starts == start
-            frequencies = sampling.frequencies.copy()  # a view would keep the whole chunk alive
-            part = Sampling(
-                sampling.uvw[inside], frequencies, sampling.rows[inside], sampling.first_channel
-            )
-            self._waiting[start].append((part, visibilities[inside]))
-        self._samples += visibilities.size + _ROW_SAMPLES * len(starts)
-        if self._samples > SLAB_SAMPLES:
-            self._flush_to_scratch()
-
-    def take(self, span: range) -> Iterator[Predicted]:
-        number = span.start // self._rows_per_file
-        for offset in self._stored.pop(span.start, ()):
-            self._files[number].seek(offset)
-            yield from pickle.load(self._files[number])
-        for spent in self._files.keys() - {start // self._rows_per_file for start in self._stored}:
-            self._files.pop(spent).close()
-        yield from self._waiting.pop(span.start, ())
-
-    def _flush_to_scratch(self) -> None:
-        for start, parts in self._waiting.items():
-            number = start // self._rows_per_file
-            if number not in self._files:
-                self._files[number] = tempfile.TemporaryFile(dir=self._folder)  # noqa: SIM115
-            file = self._files[number]
-            self._stored[start].append(file.seek(0, os.SEEK_END))
-            pickle.dump(parts, file, pickle.HIGHEST_PROTOCOL)
-            file.flush()
-        self._waiting.clear()
-        self._samples = 0
 
 
 def _has_virtual_model(main: Table, field: int | None) -> bool:
@@ -238,12 +178,6 @@ def _has_virtual_model(main: Table, field: int | None) -> bool:
     with suppress(RuntimeError), open_subtable(main, "SOURCE") as sources:  # if there is one
         keywords.update(sources.keywordnames())
     return f"definedmodel_field_{field}" in keywords
-
-
-def _close_all(files: dict[int, BinaryIO]) -> None:
-    for file in files.values():
-        with suppress(OSError):  # what a full disk did not take is no longer wanted
-            file.close()
 
 
 class TargetMeasurementSet:
@@ -273,7 +207,11 @@ class TargetMeasurementSet:
 
     def check(self, sampling: Sampling) -> None:
         self.check_numbers(sampling.rows)
-        self._check_rows_match(sampling, _RowMetadata.read(self._main, sampling.rows))
+        places = _RowMetadata.read(self._main, sampling.rows)
+        self._check_rows_match(sampling.uvw, places)
+        band = Band(sampling.first_channel, sampling.frequencies)
+        for key in set(places.descriptions.tolist()):
+            self._check_band(band, key)
         # The snapshots of a drift scan agree in all of the above.
         if sampling.times is not None:
             times = select(self._main, sampling.rows).getcol("TIME") - self._origin.clock_offset
@@ -320,17 +258,51 @@ class TargetMeasurementSet:
         if rows.min() < 0 or rows.max() >= self._rows:
             raise self._mismatch_error("has fewer rows than")
 
-    def _check_rows_match(self, sampling: Sampling, places: _RowMetadata) -> None:
+    def _check_rows_match(self, given: NDArray[np.float64], places: _RowMetadata) -> None:
         if self.field is None:
             self.field = int(places.fields[0])
             self.frame = uvw_frame(self._main, self.field)
         uvw = self.frame.uvw(places.uvw)
-        if (places.fields != self.field).any() or not np.array_equal(uvw, sampling.uvw):
+        if (places.fields != self.field).any() or not np.array_equal(uvw, given):
             raise self._mismatch_error("has other rows or uvw coordinates than")
-        channels = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
-        for key in set(places.descriptions.tolist()):
-            if not np.array_equal(self._frequencies[key][channels], sampling.frequencies):
-                raise self._mismatch_error("has other frequencies than")
+
+    def _check_band(self, band: Band, description: int) -> None:
+        own = self._frequencies[description][band.first_channel :][: len(band.frequencies)]
+        if not np.array_equal(own, band.frequencies):
+            raise self._mismatch_error("has other frequencies than")
+
+    def _check_slab(
+        self, slab: Slab, places: _RowMetadata, others: Sequence["TargetMeasurementSet"]
+    ) -> None:
+        """Raise unless all that was given for a slab has the coordinates of the set's own rows."""
+        rows, unmatched = (
+            slab.stretches["row"] - slab.span.start,
+            np.ones(len(slab.stretches), bool),
+        )
+        for target in *others, self:
+            own = unmatched & ((places.fields[rows] == target.field) | (target is self))
+            if own.any():
+                theirs = _RowMetadata._make(column[rows[own]] for column in places)
+                target._check_rows_match(slab.stretches["uvw"][own], theirs)
+            unmatched &= ~own
+        pairs = (
+            places.descriptions[rows].astype(np.int64) * len(slab.bands) + slab.stretches["band"]
+        )
+        for pair in np.unique(pairs).tolist():
+            description, band = divmod(pair, len(slab.bands))
+            self._check_band(slab.bands[band], description)
+
+    def sorted(self, chunks: Iterable[Predicted], scratch: Path) -> Iterator[Slab]:
+        """Take all these chunks, and return the set's slabs, which `batches` then checks."""
+        with closing(RowSorter(self._main, scratch, self.most_channels)) as sorter:
+            for sampling, visibilities in chunks:
+                if self.field is None:
+                    self.check(sampling)
+                self.check_numbers(sampling.rows)
+                if sampling.first_channel + sampling.shape[1] > self.most_channels:
+                    raise self._mismatch_error("has other frequencies than")
+                sorter.add(sampling, visibilities)
+            return sorter.slabs()
 
     def leaves_out(self, setup: SpectralSetup) -> bool:
         return setup.window.number in self._origin.left_out
@@ -342,10 +314,8 @@ class TargetMeasurementSet:
         """Return the bytes of disk that sorting takes, with so many for each correlation."""
         sizes = [(rows, *self._setups[key].cell_shape) for key, rows in self._counts.items()]
         values = sum(map(math.prod, sizes))
-        sorted_samples = sum(rows * (channels + _ROW_SAMPLES) for rows, channels, _ in sizes)
-        return math.ceil(value_bytes * values) + 8 * sorted_samples * (
-            sorted_samples > SLAB_SAMPLES
-        )
+        samples = sum(rows * channels for rows, channels, _ in sizes)
+        return math.ceil(value_bytes * values) + scratch_bytes(self._rows, samples)
 
     def add_column(self, draft: Draft, name: str, kind: str = "complex") -> None:
         """Add an empty column, with a value of casacore's type `kind` for each correlation."""
@@ -353,47 +323,43 @@ class TargetMeasurementSet:
             raise self._mismatch_error("has more samples than were predicted for")
         draft.add(name, kind, {setup.cell_shape for setup in self._setups.values()})
 
-    def fill(self, draft: Draft, span: range, parts: Iterable[Predicted]) -> None:
+    def fill(self, column: OwnColumn, slab: Slab) -> None:
+        """Write a slab's rows. Those that were not ingested keep what they had."""
         assert self._column
-        for rows, setup, ours, model in self.batches(span, parts):
-            cells = np.zeros((len(rows), *setup.cell_shape), np.complex64)
-            if self._column == _COLUMN:
-                cells[~ours] = np.isin(setup.correlations, _UNPOLARISED)
-            if ours.any() and model is not None:
-                for hand in setup.hands("I")[:2]:
-                    cells[ours, :, hand] = model[ours]
+        for (rows, _, ours, _), cells in map_ahead(self._cells, self.batches(slab), thread_count()):
             if len(others := np.flatnonzero(~ours)):
                 for places, kept in read_filled(select(self._main, rows[others]), self._column):
                     cells[others[places]] = kept
-            draft.put(self._column, rows, cells)
+            column.put(rows, cells)
 
-    def batches(
-        self, span: range, parts: Iterable[Predicted] | None, *others: "TargetMeasurementSet"
-    ) -> Iterator[RowBatch]:
-        """Yield a range of rows in batches, with the predictions for them if `parts` are given.
+    def _cells(self, batch: RowBatch) -> tuple[RowBatch, NDArray[np.complex64]]:
+        rows, setup, ours, model = batch
+        cells = np.zeros((len(rows), *setup.cell_shape), np.complex64)
+        for hand in setup.hands("I")[:2] if ours.any() else ():
+            cells[:, :, hand] = model
+        cells[~ours] = np.isin(setup.correlations, _UNPOLARISED) & (self._column == _COLUMN)
+        return batch, cells
+
+    def batches(self, slab: Slab | range, *others: "TargetMeasurementSet") -> Iterator[RowBatch]:
+        """Yield a slab's rows in batches with their samples, or a range of rows with none.
 
         Raises unless those match the rows, and cover all of them that were ingested from the field,
         or from those of the `others`, which are the same set.
         """
-        targets = {each.field: each for each in others}
-        places = _RowMetadata.read(self._main, np.arange(span.start, span.stop))
-        values = np.zeros((len(span), self.most_channels), np.complex64)
-        given = np.zeros(values.shape, bool)
-        for sampling, visibilities in parts or ():
-            rows, first = sampling.rows - span.start, sampling.first_channel
-            own = _RowMetadata._make(column[rows] for column in places)
-            targets.get(int(own.fields[0]), self)._check_rows_match(sampling, own)
-            where = rows, slice(first, first + sampling.shape[1])
-            values[where], given[where] = visibilities, True
+        span = slab.span if isinstance(slab, Slab) else slab
+        places = _RowMetadata.read_span(self._main, span)
+        if isinstance(slab, Slab):
+            self._check_slab(slab, places, others)
         for setup, rows in self._same_shape_batches(places.descriptions):
             channels, model = setup.cell_shape[0], None
             fields = [each.field for each in (self, *others) if not each.leaves_out(setup)]
             ours = np.isin(places.fields[rows], np.array(fields))
-            if parts is not None:
-                located = has_coordinates(places.uvw[rows], setup.window.frequencies)
-                if not given[rows[ours & located], :channels].all():
+            if isinstance(slab, Slab):
+                short = places.uvw[rows[ours & (slab.covered[rows] < channels)]]
+                if len(short) and has_coordinates(short, setup.window.frequencies).any():
                     raise self._mismatch_error("has more samples than were predicted for")
-                model = values[rows, :channels]
+                is_run = rows[-1] - rows[0] + 1 == len(rows)  # which needs no copy
+                model = slab.values[slice(rows[0], rows[-1] + 1) if is_run else rows, :channels]
             yield RowBatch(rows + span.start, setup, ours, model)
 
     def _same_shape_batches(

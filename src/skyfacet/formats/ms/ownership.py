@@ -9,8 +9,11 @@ from collections import defaultdict
 from contextlib import suppress
 from typing import Any
 
+import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
+from skyfacet.formats.archive import Rows
 from skyfacet.formats.ms.pieces import pieces
 from skyfacet.formats.ms.swap import Draft
 from skyfacet.formats.ms.tables import Table, read_filled, select
@@ -36,11 +39,41 @@ def name_if_kept(main: Table, column: str) -> str | None:
     return None if column == _DISPOSABLE or column not in main.colnames() else KEPT + column
 
 
-def mark_as_ours(main: Table, draft: Draft, column: str) -> None:
-    """Record the checksum of a draft's finished data column."""
-    if column != _DISPOSABLE:
-        record = json.dumps({"checksum": checksum(main, column, draft)})
-        draft.table.putcolkeyword(draft.names[column], _RECORD, record)
+class ColumnChecksum:
+    """A hash of an array column, and of which of its rows have values."""
+
+    def __init__(self, main: Table) -> None:
+        self._main = main
+        self._digests: defaultdict[tuple[int, str], Any] = defaultdict(xxhash.xxh3_128)
+
+    def add(self, rows: Rows, cells: NDArray) -> None:
+        """Take the next rows of one data description, with their cells as they are stored."""
+        key = self._main.getcell("DATA_DESC_ID", int(rows[0]))
+        self._digests[key, "rows"].update(rows.astype("<i8"))
+        self._digests[key, "values"].update(np.ascontiguousarray(cells).data)
+
+    def hexdigest(self) -> str:
+        parts = b"".join(self._digests[key].digest() for key in sorted(self._digests))
+        return xxhash.xxh3_128_hexdigest(parts, seed=self._main.nrows())
+
+
+class OwnColumn:
+    """A draft's data column, which records its checksum if another program's would be kept."""
+
+    def __init__(self, main: Table, draft: Draft, column: str) -> None:
+        self._draft, self._column = draft, column
+        self._checksum = None if column == _DISPOSABLE else ColumnChecksum(main)
+
+    def put(self, rows: Rows, cells: NDArray[np.complex64]) -> None:
+        """Write the next rows of one data description, as `Draft.put` does."""
+        self._draft.put(self._column, rows, cells)
+        if self._checksum:
+            self._checksum.add(rows, cells.astype(np.complex64, copy=False))
+
+    def mark_as_ours(self) -> None:
+        if self._checksum:
+            record = json.dumps({"checksum": self._checksum.hexdigest()})
+            self._draft.table.putcolkeyword(self._draft.names[self._column], _RECORD, record)
 
 
 def record_of(main: Table, column: str, keyword: str = _RECORD) -> dict[str, Any]:
@@ -51,13 +84,10 @@ def record_of(main: Table, column: str, keyword: str = _RECORD) -> dict[str, Any
     return {}
 
 
-def checksum(main: Table, column: str, draft: Draft | None = None) -> str:
-    """Hash an array column or its draft, and which rows have values."""
-    table, column = (draft.table, draft.names[column]) if draft else (main, column)
-    digests: defaultdict[tuple[int, str], Any] = defaultdict(xxhash.xxh3_128)
-    for key, rows, _ in pieces(main):
-        for places, cells in read_filled(select(table, rows), column):
-            digests[key, "rows"].update(rows[places].astype("<i8"))
-            digests[key, "values"].update(cells.tobytes())
-    parts = b"".join(digests[key].digest() for key in sorted(digests))
-    return xxhash.xxh3_128_hexdigest(parts, seed=table.nrows())
+def checksum(main: Table, column: str) -> str:
+    """Hash an array column, and which rows have values."""
+    digest = ColumnChecksum(main)
+    for _, rows, _ in pieces(main):
+        for places, cells in read_filled(select(main, rows), column):
+            digest.add(rows[places], cells)
+    return digest.hexdigest()

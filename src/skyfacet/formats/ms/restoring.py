@@ -147,8 +147,11 @@ class _EarlierExport:
     def restored(self) -> Iterator[_Piece]:
         for _, near, shape in pieces(self._main):
             fields = select(self._main, near).getcol("FIELD_ID")
-            for field in np.unique(fields).tolist():
-                yield self._piece(near[fields == field], field, shape[1:])
+            own = [self._piece(near[fields == f], f, shape[1:]) for f in np.unique(fields).tolist()]
+            *arrays, changes, spectra, counts = zip(*own, strict=True)
+            order = np.concatenate(arrays[0]).argsort()
+            rows, weights, flags, unflagged = (np.concatenate(each)[order] for each in arrays)
+            yield _Piece(rows, weights, flags, unflagged, any(changes), any(spectra), sum(counts))
 
     def _piece(self, rows: Rows, field: int, cell: tuple[int, int]) -> _Piece:
         view, shape = select(self._main, rows), (len(rows), *cell)
@@ -268,16 +271,17 @@ def _write(
         for name, kind in kinds.items():
             draft.add(name, kind, shapes)
             draft.copy_keywords(name, main, name)
+        own = {name: ownership.OwnColumn(main, draft, name) for name in blanked}
         for rows, weights, flags, unflagged, *_ in export.restored():
-            cells: dict[str, NDArray] = {WEIGHTS: weights, "FLAG": flags}
+            draft.put("FLAG", rows, flags)
+            if has_spectrum:
+                draft.put(WEIGHTS, rows, weights)
             for name in blanked:
                 data = read_cells(select(main, rows), [name], np.zeros(flags.shape, np.complex64))
-                cells[name] = np.where(unflagged, BLANK, data)
-            for name in kinds:
-                draft.put(name, rows, cells[name])
+                own[name].put(rows, np.where(unflagged, BLANK, data))
         for name in blanked:
             if not ownership.kept_name(main, name):
-                ownership.mark_as_ours(main, draft, name)
+                own[name].mark_as_ours()
 
 
 def _undo_interrupted_removal(path: Path) -> None:

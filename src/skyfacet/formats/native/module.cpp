@@ -1,4 +1,4 @@
-// The two hot loops of reading a Measurement Set. _native.pyi documents each call.
+// The hot loops of reading and writing a Measurement Set. _native.pyi documents each call.
 #include <unistd.h>
 
 #include <cerrno>
@@ -24,6 +24,21 @@ int read_stretches(int file, Packed<int64_t> offsets, Packed<int64_t> sizes, Pac
       done += std::max<ssize_t>(more, 0);
     }
   return 0;
+}
+
+// Copies `sizes[i]` bytes from `starts[i]` in `source` to `places[i]` in `target`, for every i.
+void copy_stretches(Packed<uint8_t> source, Packed<int64_t> starts, Packed<int64_t> sizes, Packed<uint8_t> target,
+                    Packed<int64_t> places) {
+  const ptrdiff_t count = sizes.size(), given = source.size(), room = target.size();
+  require(starts.size() == count && places.size() == count, "one start and one place for each stretch");
+  const int64_t *start = starts.data(), *size = sizes.data(), *place = places.data();
+  for (ptrdiff_t i = 0; i < count; ++i)
+    require(std::min({start[i], size[i], place[i]}) >= 0 && start[i] <= given - size[i] && place[i] <= room - size[i],
+            "a stretch lies outside its array");
+  const uint8_t* from = source.data();
+  uint8_t* to = target.mutable_data();
+  py::gil_scoped_release release;
+  for (ptrdiff_t i = 0; i < count; ++i) std::memcpy(to + place[i], from + start[i], size[i]);
 }
 
 // `value`, or 0 unless `keep`. Flags come at random, so a branch would often be mispredicted.
@@ -70,6 +85,7 @@ void form_stokes(Packed<std::complex<float>> data, Packed<float> weights, Packed
 
 PYBIND11_MODULE(_native, module) {
   module.def("read_stretches", read_stretches, "file"_a, "offsets"_a, "sizes"_a, "out"_a.noconvert());
+  module.def("copy_stretches", copy_stretches, "source"_a, "starts"_a, "sizes"_a, "target"_a.noconvert(), "places"_a);
   module.def("form_stokes", form_stokes, "data"_a, "weights"_a, "flags"_a, "excluded"_a, "first"_a, "second"_a,
              "sign"_a, "turned"_a, "stokes"_a.noconvert(), "weight"_a.noconvert());
 }
