@@ -3,10 +3,21 @@
 import numpy as np
 from numpy.typing import NDArray
 
-def read_stretches(
-    file: int, offsets: NDArray[np.int64], sizes: NDArray[np.int64], out: NDArray[np.uint8]
+def read_tiles(
+    file: int,
+    rows: NDArray[np.int64],
+    first: int,
+    width: int,
+    tile_rows: int,
+    tile_bytes: int,
+    layer_bytes: int,
+    are_bits: bool,
+    out: NDArray[np.uint8],
 ) -> int:
-    """Fill the start of each row of `out` with `sizes[row]` bytes from `offsets[row]` in a file.
+    """Fill each row of `out` from a tiled column's file: see `formats.ms.tiles`.
+
+    `first` is where to begin in each row, and `width` is how much of a row one tile holds. Both
+    count bytes, or if the file's values `are_bits`, those, each of which becomes a byte.
 
     Returns 0, or an `errno`, or -1 if the file ends too soon.
     """

@@ -19,7 +19,7 @@ from skyfacet.formats.ms.tables import (
 from skyfacet.formats.ms.tiles import TiledColumn
 from skyfacet.formats.ms.unpacked import UnpackedCells
 
-_PIECE_SAMPLES = 2**16
+_PIECE_SAMPLES = 2**15
 
 
 class CellReader:

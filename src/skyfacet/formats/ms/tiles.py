@@ -67,17 +67,14 @@ class TiledColumn:
 
     def read(self, rows: Rows, channels: range) -> NDArray[Any]:
         """Read some channels of any rows, as [row, channel, correlation]."""
-        width = self.tile_channels
-        layers, within = np.divmod(rows, self.tile_rows)
-        starts = layers * self.bytes_before(self.tile_rows)
-        parts = []
+        cells = np.empty((len(rows), len(channels), self.cell_shape[1]), self.dtype)
+        step, out = self.cell_shape[1] * cells.itemsize, cells.reshape(len(rows), -1).view(np.uint8)
+        part = channels.start * step, self.tile_channels * step
+        tiles = self.tile_rows, self.tile_bytes, self.bytes_before(self.tile_rows)
         with self._open() as file:
-            for tile in range(channels.start // width, math.ceil(channels.stop / width)):
-                first, stop = max(channels.start, tile * width), (tile + 1) * width
-                bits = (within * width + first % width) * self._channel_bits
-                bits += 8 * (starts + tile * self.tile_bytes)
-                parts.append(self._read_stretches(file, bits, min(stop, channels.stop) - first))
-        return parts[0] if len(parts) == 1 else np.concatenate(parts, axis=1)
+            if error := _native.read_tiles(file, rows, *part, *tiles, self.dtype == bool, out):
+                raise OSError(os.strerror(error) if error > 0 else "a file is cut short")
+        return cells
 
     def prefetch(self, span: range) -> None:
         """Ask the operating system to read these rows ahead, in the order of the disk."""
@@ -93,31 +90,16 @@ class TiledColumn:
     def _channel_bits(self) -> int:
         return self.cell_shape[1] * (1 if self.dtype == bool else 8 * self.dtype.itemsize)
 
-    def _read_stretches(self, file: int, bits: NDArray[np.int64], channels: int) -> NDArray[Any]:
-        """Read `channels` consecutive channels at each of these offsets in the file,
-        given in bits.
-        """
-        offsets, shifts = np.divmod(bits, 8)
-        length = channels * self._channel_bits
-        raw = np.empty((len(bits), math.ceil((length + shifts.max()) / 8)), np.uint8)
-        sizes = (length + shifts + 7) // 8
-        if error := _native.read_stretches(file, offsets, sizes, raw):
-            raise OSError(os.strerror(error) if error > 0 else "a file is cut short")
-        shape = len(bits), channels, self.cell_shape[1]
-        if self.dtype != bool:
-            return raw.view(self.dtype).reshape(shape)
-        flags = np.unpackbits(raw, axis=1, bitorder="little").view(bool)
-        for shift in set(shifts.tolist()) - {0}:
-            flags[shifts == shift, :length] = flags[shifts == shift, shift : shift + length]
-        return np.ascontiguousarray(flags[:, :length]).reshape(shape)
-
     @contextmanager
     def _open(self) -> Iterator[int]:
         try:
-            with self.path.open("rb", buffering=0) as file:
+            file = os.open(self.path, os.O_RDONLY)
+            try:
                 # Reading ahead would fetch other chunks' rows, long before they are wanted.
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
-                yield file.fileno()
+                os.posix_fadvise(file, 0, 0, os.POSIX_FADV_RANDOM)
+                yield file
+            finally:
+                os.close(file)
         except OSError as error:
             raise BadInputError(
                 f"{self.path.parent} is truncated or damaged ({error.strerror or error}): "
