@@ -9,7 +9,7 @@ import threading
 import time
 from bisect import bisect_right
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from functools import lru_cache, partial
 from itertools import accumulate, chain
@@ -636,7 +636,8 @@ def _send_all(
                 yield SendTask(to.observation, batch.renumbered(to.numbering), missing, compared)
 
     if processes == 1:
-        yield from map(partial(_send_batch, api), jobs(source.batches(map)))
+        with _preferring(api.connection, nearby):
+            yield from map(partial(_send_batch, api), jobs(source.batches(map)))
         return
     send = partial(_send_in_subprocess, api.connection.locate, api.connection.patience, nearby)
     with process_pool(processes) as pool:
@@ -645,6 +646,15 @@ def _send_all(
             return in_threads(lambda item: pool.submit(work, item).result(), items, processes + 2)
 
         yield from in_pool(pool, send, jobs(prefetched(source.batches(spread))), processes + 2)
+
+
+@contextmanager
+def _preferring(connection: Connection, urls: tuple[str, ...]) -> Iterator[None]:
+    before, connection.preferred = connection.preferred, urls
+    try:
+        yield
+    finally:
+        connection.preferred = before
 
 
 def _send_batch(api: Api, job: SendTask) -> _BatchOutcome:
