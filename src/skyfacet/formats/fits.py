@@ -269,7 +269,7 @@ class FitsModel:
         if all(each.start < each.stop for each in stored):
             with self._open() as hdu:
                 for plane, index in zip(planes, self._planes, strict=True):
-                    plane[*placed] = hdu.section[(*index, *stored)]
+                    _read_section(hdu, index, *stored, out=plane[*placed])
         pixels = planes if self._planes[1:] else planes[0]
         return pixels if self._janskys == 1 else pixels * self._janskys
 
@@ -423,3 +423,13 @@ def _stokes_code(pointing: Pointing) -> float:
 def _format_direction(direction: Iterable[float]) -> str:
     right_ascension, declination = map(math.degrees, direction)
     return f"RA {right_ascension % 360:.7f}, Dec {declination:.7f} degrees"
+
+
+def _read_section(
+    hdu: fits.PrimaryHDU, index: Sequence[int], y: slice, x: slice, out: NDArray[np.floating]
+) -> None:
+    """Read a region of one plane by strips of whole rows. Astropy reads others row by row."""
+    step = max(1, _PIXELS_PER_READ // hdu.shape[-1])
+    for first in range(y.start, y.stop, step):
+        strip = hdu.section[(*index, slice(first, min(first + step, y.stop)))]
+        out[first - y.start :][: len(strip)] = strip[:, x]
