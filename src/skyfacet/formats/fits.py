@@ -269,7 +269,7 @@ class FitsModel:
         if all(each.start < each.stop for each in stored):
             with self._open() as hdu:
                 for plane, index in zip(planes, self._planes, strict=True):
-                    _read_section(hdu, index, *stored, out=plane[*placed])
+                    _read_section(hdu, index, stored[0], stored[1], plane[*placed])
         pixels = planes if self._planes[1:] else planes[0]
         return pixels if self._janskys == 1 else pixels * self._janskys
 

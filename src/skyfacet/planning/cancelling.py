@@ -206,7 +206,7 @@ class Probes:
         for (i, own_rows), alike in product(rows, _by_length(columns)):
             is_used = pixels[own_rows].any(axis=0)
             if used := {j: own for j, own in alike if is_used[own].any()}:
-                stack = np.array([pixels[own_rows, own] for own in used.values()], real)
+                stack: NDArray[Any] = np.array([pixels[own_rows, e] for e in used.values()], real)
                 sums = (stack @ [across[own] for own in used.values()]).astype(float).view(complex)
                 blocks[i, [*used]] = np.einsum("byp,yp->bp", sums, up[own_rows])
                 peaks[i, [*used]] = _peaks_of(stack)
