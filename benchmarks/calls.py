@@ -81,10 +81,10 @@ def cost_of_calls(
 
 
 def measure(sends: list[Send], seconds: float) -> dict[str, object]:
-    before = sends[0](Host.used).result()
+    before, began = sends[0](Host.used).result(), time.monotonic()
     for reply in [send(Host.used) for send in sends]:
         reply.result()
-    after = sends[0](Host.used).result()
+    after, greeting = sends[0](Host.used).result(), (time.monotonic() - began) / len(sends)
     ms, kb = np.subtract(after, before) * (1e3, 1e-3) / len(sends)
     print(f"Each of {len(sends)} connections cost the host {ms:.2f} ms and {kb:.0f} kB.")
     costs = {}
@@ -94,6 +94,7 @@ def measure(sends: list[Send], seconds: float) -> dict[str, object]:
     lone = cost_of_calls(sends, SIZES[0], seconds, is_lone=True)
     small, large = costs[SIZES[0]], costs[SIZES[-1]]
     figures = {"connections": len(sends), "gb_per_second": large["gb_per_second"]}
+    figures["wall_ms_to_connect"] = round(1e3 * greeting, 2)
     for end in ("caller", "host"):
         each_byte = (large[f"{end}_ms"] - small[f"{end}_ms"]) / (SIZES[-1] - SIZES[0])
         figures |= {f"{end}_ms": small[f"{end}_ms"], f"{end}_ns": round(1e6 * each_byte, 2)}

@@ -1,6 +1,7 @@
 """A connection's bytes, without TLS, and the settings of its socket. Nothing here waits."""
 
 import socket
+from contextlib import suppress
 
 UNANSWERED_SECONDS = 10
 """The kernel ends a connection whose peer has taken none of its bytes for so long."""
@@ -45,6 +46,7 @@ class Channel:
             (socket.TCP_KEEPINTVL, UNANSWERED_SECONDS // 2),
         ):
             connection.setsockopt(socket.IPPROTO_TCP, option, value)
+        _avoid_pacing(connection)
 
     def await_bytes(self, count: int) -> None:
         """Note that at least so many bytes are on their way, so no single packet need wake us."""
@@ -71,3 +73,15 @@ class Channel:
         if not count:
             raise ConnectionError("the peer has closed it")
         return count
+
+
+def _avoid_pacing(connection: socket.socket) -> None:
+    """Replace BBR, which takes a connection that is mostly idle for a slow one, and paces it so.
+
+    With it, replies of 128 KiB came at a third of the rate. Any other choice of a site's is kept.
+    """
+    option = socket.IPPROTO_TCP, socket.TCP_CONGESTION
+    for other in (b"cubic", b"reno"):  # any user may choose the last
+        if connection.getsockopt(*option, 16).startswith(b"bbr"):
+            with suppress(OSError):
+                connection.setsockopt(*option, other)
