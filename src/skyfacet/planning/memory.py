@@ -41,7 +41,7 @@ LARGE_SHARE = 0.125
 """A facet that takes less of a worker's memory stays whole, which saves calls between workers."""
 
 MESSAGE_COPIES = 3
-"""How many times a message takes its size, with its transport buffers."""
+"""How many times its credit a worker's messages take: in use, arriving, and waiting to be sent."""
 
 MOST_CHECKPOINTS = 3072
 """The most shards with sums, since the run's record must name all their checkpoints."""

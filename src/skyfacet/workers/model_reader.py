@@ -19,7 +19,7 @@ from skyfacet.scheduler.messages import (
     Worker,
 )
 from skyfacet.transform import Subgrid, join_contributions
-from skyfacet.workers.peers import COPIES, MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall
+from skyfacet.workers.peers import MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall
 
 Contributions = list[NDArray[np.complex128]]
 Hosts = Mapping[Worker, Sequence[FacetIncarnation]]
@@ -129,8 +129,7 @@ class ModelReader:
 
 def batch_bytes(credit: int, hosts: int) -> int:
     """Return the most that a gridder asks of all the hosts at once, unless one subgrid has more."""
-    room = COPIES * credit  # for one batch in use and one arriving
-    return min(room // (1 + COPIES), MESSAGE_BYTES * hosts)
+    return min(credit, MESSAGE_BYTES * hosts)  # the plan has room for three: see `MESSAGE_COPIES`
 
 
 def _servers_of(shards: Shards, usable: Iterable[FacetIncarnation], term: int) -> _Servers:

@@ -18,8 +18,8 @@ from skyfacet.store import Ref
 from skyfacet.transform import Subgrid
 
 MESSAGE_BYTES = 4 << 20
-"""The target size of a reply: enough to hide the cost of a call, and little enough to copy
-cheaply."""
+"""The target size of a reply: enough to hide the cost of a call, and little enough for a socket's
+buffer."""
 
 LARGEST_MESSAGE = 16 << 20
 """The same for a facet worker that has so much room for each of its pulls. Its threads share the
@@ -28,9 +28,6 @@ GIL, so a few hundred calls a second are all that it can make."""
 PULLS = 16
 """The most units that one job pulls at once, so that a silent gridder does not hold up the
 others."""
-
-COPIES = 3
-"""How many copies of a message exist at once while Ray receives it."""
 
 QUIET_SECONDS = 2
 PING_SECONDS = 10
