@@ -22,6 +22,7 @@ from skyfacet.transform.towers import MAX_TO_SORT
 SHORTEST_UNIT = 0.1  # seconds
 MAX_UNITS_PER_SECOND = 40  # each costs the coordinator, and every facet worker, some calls
 UNHURRIED_GRIDDERS = 200  # so few stay below that rate in any pass that lasts
+_SERIAL_SECONDS = 0.4e-3  # of the coordinator or a host for a unit, on the scale of a plan's costs
 UNITS_PER_GRIDDER = 0.8  # at any price
 _MAX_UNITS_PER_GRIDDER, _LONG_ENOUGH = 100, 15.0  # unless each would take more than these seconds
 
@@ -174,10 +175,15 @@ class WorkUnitCutter:
     def _min_unit_seconds(self, share: float) -> float:
         """Return the shortest seconds that a unit should last, so as not to overload the
         coordinator.
+
+        Each unit adds `_SERIAL_SECONDS` to a pass, and the last one about its own length. On a vast
+        cluster, none is cut shorter than makes their sum least.
         """
         crowd = self.gridders - UNHURRIED_GRIDDERS
         in_long_pass = min(share / _MAX_UNITS_PER_GRIDDER, _LONG_ENOUGH)
-        return max(SHORTEST_UNIT, in_long_pass, min(crowd / MAX_UNITS_PER_SECOND, share / 8))
+        unhurried = min(crowd / MAX_UNITS_PER_SECOND, share / 8)
+        balanced = (share * max(crowd, 0) * _SERIAL_SECONDS) ** 0.5
+        return max(SHORTEST_UNIT, in_long_pass, unhurried, balanced)
 
     def _worth_halving(self, seconds: Floats, halved: Floats, share: float) -> NDArray[np.bool_]:
         share = share if self.gridders > 1 else 1e9
