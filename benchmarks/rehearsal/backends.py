@@ -41,7 +41,7 @@ class TimedCatalog(MemoryCatalog):
         return version
 
     def _call(self) -> None:
-        self._clock.charge(self._hardware.call_seconds)
+        self._clock.charge(self._hardware.backend_call_seconds)
         self._clock.blocked += self._hardware.catalog_latency
 
 
@@ -62,5 +62,5 @@ class TimedStore(MemoryStore):
         return found
 
     def _call(self, size: int) -> None:
-        self._clock.charge(self._hardware.call_seconds)
+        self._clock.charge(self._hardware.backend_call_seconds)
         self._clock.blocked += self._hardware.store_latency + size / self._hardware.link

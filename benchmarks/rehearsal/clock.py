@@ -43,7 +43,7 @@ class VirtualClock:
         return self.now() - self._idle
 
     def charge(self, seconds: float) -> None:
-        """Keep the loop busy for the part of one call that is not really done, such as Ray's."""
+        """Keep the loop busy for the part of one call that is not really done, such as its I/O."""
         self.calls += 1
         self._offset += seconds
 

@@ -166,7 +166,8 @@ class Director:
 
     async def _use_cluster(self) -> None:
         clock, hardware = self._clock, self._hardware
-        await asyncio.sleep(SETTLING_SECONDS + 4 * hardware.gridders * hardware.call_seconds)
+        greeting = max(hardware.call_seconds, hardware.handshake_seconds)
+        await asyncio.sleep(SETTLING_SECONDS + 4 * hardware.gridders * greeting)
         with clock.stopped():
             began = self._reading()
         await asyncio.sleep(SETTLING_SECONDS)

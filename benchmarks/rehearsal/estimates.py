@@ -82,7 +82,7 @@ def extrapolate(workload: Workload, used: Reading, idle: Reading) -> StepEstimat
     more = (scale - 1) * max(needs.values())
     # A predict ends by asking for every object, of which each stand-in has named only one.
     objects = max(workload.costs.written_bytes / _PREDICTED_OBJECT_BYTES - len(workload.units), 0)
-    asking = max(hardware.store_latency / CHECKING_THREADS, hardware.call_seconds)
+    asking = max(hardware.store_latency / CHECKING_THREADS, hardware.backend_call_seconds)
     more += objects * asking / hardware.nodes
     seconds = used.seconds + more
     busy = scale * for_units + idle_share * seconds

@@ -39,17 +39,20 @@ class Hardware:
     cache_hits: float = 0.92  # when data are read again
     ingest_cost: float = 29e-9
     export_cost: float = 4.6e-9  # of the one client, which writes one file after another
-    exchange_cost: float = 2.1e-9  # at each end of a call between workers
+    exchange_cost: float = 1e-9  # at each end of a call between workers: journal/streams.md
+    exchange_threads: float = 1.7  # among which a facet worker shares that, since it needs no GIL
 
-    exchange_call_seconds: float = 5e-3  # likewise
-    call_seconds: float = 0.39e-3  # of the coordinator's loop, for a call to a worker, etcd or Ceph
-    call_thread_seconds: float = 1.6e-3  # besides, of its other threads and of waking them all
+    exchange_call_seconds: float = 1e-3  # at each end
+    call_seconds: float = 0.24e-3  # of the coordinator's loop, for a call to a worker
+    backend_call_seconds: float = 0.39e-3  # and for one to etcd or Ceph
+    call_thread_seconds: float = 0.7e-3  # besides, of its other threads and of waking them all
+    handshake_seconds: float = 0.8e-3  # of a coordinator, with each worker
     network_latency: float = 0.5e-3
     catalog_latency: float = 3e-3
     store_latency: float = 10e-3
 
     rack_nodes: int = 40
-    failover_seconds: float = 17.0  # from the leader's loss until Ray's new head answers
+    failover_seconds: float = 10.0  # from the leader's loss until the next coordinator runs
     head_notices_seconds: float = 9.0  # after which Ray's head reports a lost node
 
     @property

@@ -131,7 +131,8 @@ class StandInRuntime:
 
     def send(self, name: str, method: Callable[..., Any], *args: Any) -> Reply:
         pickle.dumps(args)  # as the real runtime must
-        self.clock.charge(self.hardware.call_seconds)
+        is_first = method.__name__ == "introduce"
+        self.clock.charge(self.hardware.call_seconds + is_first * self.hardware.handshake_seconds)
         arrival, reply = self.clock.now() + self.hardware.network_latency, Reply()
         if self.leader_lost_at is not None:  # which ends the coordinator
             reply.set_exception(FencedError())
@@ -354,7 +355,9 @@ class _Gridder(_Worker):
             machine, size = runtime.machines[host.node], work.model_bytes * shards
             calls, folding = exchange_seconds(size, work.model_calls), folds * shards
             machine.owed += calls + folding
-            served = machine.facet_worker.serve_first(now, calls + folding / workload.fold_threads)
+            served = machine.facet_worker.serve_first(
+                now, workload.host_seconds(size, calls, folding)
+            )
             ready = max(ready, served, machine.link_out.carry(now, size))
         return ready
 
@@ -485,7 +488,7 @@ class _FacetWorker(_Worker):
             for offered in units:
                 size, calls, folding = costs(offered.unit)
                 machine.owed += calls + folding
-                added = machine.facet_worker.serve(now, calls + folding / workload.fold_threads)
+                added = machine.facet_worker.serve(now, workload.host_seconds(size, calls, folding))
                 arrived = machine.link_in.carry(now, size)
                 pulls.append((max(added, arrived), takers, offered))
         lingered = min(pulls[-1][0], now + linger) if offers else now

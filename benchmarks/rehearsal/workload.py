@@ -202,6 +202,12 @@ class Workload:
         calls = max(math.ceil(size / LARGEST_MESSAGE), 1) if calls is None else calls
         return calls * hardware.exchange_call_seconds + size * hardware.exchange_cost
 
+    def host_seconds(self, size: float, calls: float, folding: float) -> float:
+        """Return for how long a facet worker is busy, given the core-seconds of calls and FFTs."""
+        hardware = self.hardware
+        shared = size * hardware.exchange_cost * (1 - 1 / hardware.exchange_threads)
+        return calls - shared + folding / self.fold_threads
+
     @cached_property
     def fold_threads(self) -> int:
         return min(FOLD_THREADS, self.hardware.cores)

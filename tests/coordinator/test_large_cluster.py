@@ -1,6 +1,6 @@
-"""The real coordinator with 2,000 stand-in gridders, whose calls cost it ten times what Ray's do.
+"""The real coordinator with 2,000 stand-in gridders, whose calls cost it 4 ms each.
 
-That gives it the bursts of 20,000.
+That gives it the bursts of over 20,000.
 """
 
 from collections import Counter
