@@ -7,7 +7,7 @@ import sys
 from typing import Any
 
 from skyfacet.cli.table import COMMANDS
-from skyfacet.system.imports import skip_unused_imports
+from skyfacet.system import imports
 
 _INTERRUPTED = 128 + signal.SIGINT  # the exit code that Typer gives after Ctrl-C
 
@@ -44,7 +44,8 @@ def _run(arguments: list[str]) -> int | None:
         if listed and listed.needs and "--help" not in arguments:
             start_own_service_early(will_work=listed.needs == "workers")
         gc.disable()  # imports make many objects, and no garbage
-        skip_unused_imports()
+        imports.skip_unused_imports()
+        imports.defers_schemas = True
         from skyfacet.cli.application import application, run
 
         app = application(listed.name if listed else None)

@@ -12,6 +12,15 @@ from skyfacet.client.wording import beside
 from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
 
+MODULES = (
+    *outputs.IMAGE_MODULES,
+    "skyfacet.client.primary_beam",
+    "skyfacet.formats.sources",
+    "scipy.interpolate",
+    "scipy.ndimage",
+)
+"""The slow imports of `write_outputs`."""
+
 PRODUCTS = ("dirty", "psf", "model", "residual")
 """The images that are written beside the restored one."""
 

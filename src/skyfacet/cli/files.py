@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from skyfacet.api import CLUSTER_USER
 from skyfacet.cli.service import connect
 from skyfacet.client import Client, display
 from skyfacet.data.merging import groups_for
@@ -111,9 +112,9 @@ def observation_names(
     An observation that is `preferred` stands for the files if it has exactly their samples.
     """
     paths = files_among(arguments)
-    if paths:
+    if absent := [each for each in paths if not Path(each).exists()]:
         with connect() as client:
-            paths = [each for each in paths if _means_the_file(client, each)]
+            paths = [x for x in paths if x not in absent or not _means_a_namesake(client, x)]
     if gains and len(paths) < len(arguments):
         raise BadInputError(
             "An H5parm is applied as data are ingested: name the Measurement Set itself, "
@@ -135,6 +136,10 @@ def observation_names(
         wanted=selection,
         template=template,
     )
+    with connect() as client:  # only now, since the command's own service may still be starting
+        for each in paths:
+            if namesake := _namesake(client, each):
+                _remark(f"Taking the file {each}, and not {namesake}.")
     groups = groups_for(selection, [each.description for each in files])
     names = [_ingest_once([files[place] for place in group], preferred) for group in groups]
     say_how_read(files, column)
@@ -157,16 +162,17 @@ def _looks_like_a_file(argument: str) -> bool:
     return holds_visibilities(path)
 
 
-def _means_the_file(client: Client, argument: str) -> bool:
-    """Choose between a file and an observation of one name, and say which if there is doubt."""
-    if "/" in argument or (namesake := _observation(client, argument)) is None:
-        return True
-    named = f"the observation {argument}, which belongs to {namesake.owner}"
-    if exists := Path(argument).exists():
-        _remark(f"Taking the file {argument}, and not {named}.")
-    else:
-        _remark(f"There is no file {argument} here, so taking {named}.")
-    return exists
+def _means_a_namesake(client: Client, absent_file: str) -> bool:
+    if namesake := _namesake(client, absent_file):
+        _remark(f"There is no file {absent_file} here, so taking {namesake}.")
+    return bool(namesake)
+
+
+def _namesake(client: Client, file: str) -> str | None:
+    """Describe the observation that has the same name as a file, if there is one."""
+    if "/" in file or (found := _observation(client, file)) is None:
+        return None
+    return f"the observation {file}, which belongs to {found.owner}"
 
 
 def _observation(client: Client, name: str) -> ObservationInfo | None:
@@ -262,13 +268,12 @@ def _ingest_once(files: Sequence[ChunkedFile], preferred: Sequence[str]) -> str:
     Anybody can take a name, so one that holds another owner's data, or other data, is passed over.
     """
     from skyfacet.client.ingest import fingerprint_of, version_of
-    from skyfacet.state.cluster.users import CLUSTER
     from skyfacet.store import checksum
 
     stem = re.sub(r"[^\w-]+", "_", files[0].path.stem, flags=re.ASCII).lstrip("-")[:60] or "data"
     with connect() as client:
         user = client.users.me().name
-        ours = client.owner if user == CLUSTER.name else user, fingerprint_of(files)
+        ours = client.owner if user == CLUSTER_USER else user, fingerprint_of(files)
         digest = checksum(user.encode(), (version_of(files) or secrets.token_hex()).encode())
 
         def is_ours(one: ObservationInfo, name: str) -> bool:

@@ -5,7 +5,6 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import CancelledError, wait
 from functools import partial
-from importlib import import_module
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -184,9 +183,8 @@ def invert(
             with side_files.replacing_earlier(output, run, inputs):
                 write_while_following(client, status, places, ensure_workers)
             return
-        if places:
-            import_module("skyfacet.formats.fits")  # slow, so better done while the run goes
-        runs.follow(client, run, ensure_workers)
+        needed = cleaning.MODULES if clean else outputs.IMAGE_MODULES
+        runs.follow(client, run, ensure_workers, needed if places else ())
         if not output:
             say_how_to_export(run, "its image", "-o IMAGE.fits")
         with side_files.replacing_earlier(output, run, inputs):

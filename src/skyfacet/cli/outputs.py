@@ -17,6 +17,9 @@ from skyfacet.errors import BadInputError
 
 _NAMED_FILES = 10
 
+IMAGE_MODULES = ("skyfacet.formats.fits", "skyfacet.client.results")
+"""The slow imports of `write_image`."""
+
 ImageOutput = Annotated[
     Path | None, typer.Option("--output", "-o", help="Write the image: IMAGE.fits or IMAGE.zarr.")
 ]

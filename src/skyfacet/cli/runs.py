@@ -1,7 +1,8 @@
 """Commands that look at the cluster and its runs."""
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from importlib import import_module
 from typing import Annotated
 
 import typer
@@ -266,15 +267,23 @@ def export(
             )
 
 
-def follow(client: Client, run: str, ensure_workers: Callable[[], None]) -> None:
-    """Show a run's progress until it is complete; raise if it ends in another way."""
-    ended = watch_to_the_end(client, run, ensure_workers)
+def follow(
+    client: Client, run: str, ensure_workers: Callable[[], None], needed: Iterable[str] = ()
+) -> None:
+    """Show a run's progress until it is complete; raise if it ends in another way.
+
+    The modules that are `needed` afterwards are imported meanwhile, since some take half a second.
+    """
+    ended = watch_to_the_end(client, run, ensure_workers, needed)
     display.print_warnings(ended)
     print(display.outcome(ended))
     display.print_cycles(ended)
 
 
-def watch_to_the_end(client: Client, run: str, ensure_workers: Callable[[], None]) -> RunStatus:
+def watch_to_the_end(
+    client: Client, run: str, ensure_workers: Callable[[], None], needed: Iterable[str] = ()
+) -> RunStatus:
+    imports = map(import_module, needed)
     with display.watching(run) as show:
 
         def watch(seen: RunStatus | None) -> None:
@@ -283,6 +292,7 @@ def watch_to_the_end(client: Client, run: str, ensure_workers: Callable[[], None
                 files.mend_inputs(client, seen)
             if seen and not seen.ended:
                 ensure_workers()
+                next(imports, None)
 
         try:
             return client.wait(run, watch=watch)

@@ -135,7 +135,8 @@ def selfcal(
         if detach:
             jobs.leave(run)
             return
-        runs.follow(client, run, ensure_workers)
+        needed = (*cleaning.MODULES, "matplotlib.figure") if output else ()
+        runs.follow(client, run, ensure_workers, needed)
         gains.say_which_regions_lack_gains(client, run)
         if output:
             with side_files.replacing_earlier(output, run, inputs + h5parms):

@@ -11,6 +11,7 @@ from __future__ import annotations
 import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from importlib import import_module
 from typing import TYPE_CHECKING
 
 from skyfacet.embedded.messages import TEMPORARY
@@ -106,5 +107,6 @@ def _own_service(will_work: bool) -> EmbeddedService:
 def _address_of(service: EmbeddedService) -> Address:
     from skyfacet.client.address import Address, users_token
 
+    import_module("httpcore")  # which the first request needs, while the service is starting
     service.serve()
     return Address((service.url,), users_token() or service.token)

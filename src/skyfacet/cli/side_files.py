@@ -9,7 +9,7 @@ from itertools import count
 from pathlib import Path
 
 from skyfacet.cli.outputs import expand_patterns
-from skyfacet.client.inputs import file_named, input_holding
+from skyfacet.client.inputs import file_named, input_holding, sub_band_files
 from skyfacet.client.wording import split_name
 
 _PLANE = r"(?:t\d{4,5}-)?(?:t?\d{4,5}|MFS|cube)-"
@@ -55,8 +55,6 @@ def files_read(*options: str | Path | None, sets: Iterable[str | Path] | None = 
         options: Such as a model, perhaps in sub-bands, or an H5parm with names after a colon.
         sets: Files of visibilities, or patterns for them.
     """
-    from skyfacet.client.models import sub_band_files
-
     paths = expand_patterns(list(map(Path, sets or ())))
     for text in map(str, filter(None, options)):
         with suppress(OSError, re.error):  # circles may be given in place of a file of regions

@@ -219,7 +219,7 @@ class Client(Jobs):
             waited = time.monotonic() - began
             if timeout is not None and waited > timeout:
                 raise TimeoutError(f"Run {run} is not complete after {timeout:g} seconds.")
-            time.sleep(min(max(waited / 100, 0.03), 2.0))  # at most 1% is added to a long run
+            time.sleep(min(max(waited / 100, 0.015), 2.0))  # at most 1% is added to a long run
 
     def image(self, run: str, product: str = "image") -> NDArray[np.floating]:
         """Download the whole [y, x] image of a complete invert run, in Jy/beam."""

@@ -439,13 +439,23 @@ def _refuse_strangers(event: str, details: dict[str, Any]) -> None:
     connection = stream.get_extra_info("socket")
     try:
         near, far = connection.getsockname()[1], connection.getpeername()[1]
-        ends = [each for each in loopback_sockets() if each.port == far]
-        accepted = [each.owner for each in ends if each.peer_port == near]
-        if os.geteuid() not in (accepted or [each.owner for each in ends if not each.peer_port]):
+        if not _is_own_far_end(near, far):
             raise PermissionError(f"Another user listens on port {far}.")
     except OSError as error:
         stream.close()
         raise httpx.ConnectError(str(error)) from error
+
+
+def _is_own_far_end(near: int, far: int) -> bool:
+    """Tell whether this user has accepted a connection on loopback, or else listens for it."""
+    listeners, is_accepted = set(), False
+    for each in (each for each in loopback_sockets() if each.port == far):
+        if each.peer_port == near and each.owner == os.geteuid():
+            return True  # at once, since the kernel takes 15 ms to list them all
+        is_accepted |= each.peer_port == near
+        if not each.peer_port:
+            listeners.add(each.owner)
+    return not is_accepted and os.geteuid() in listeners
 
 
 def _tls_context() -> ssl.SSLContext:

@@ -1,5 +1,6 @@
 """Keeping outputs off the files that they are made from."""
 
+import glob
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -61,3 +62,27 @@ def input_holding(path: Path, inputs: Sequence[Path]) -> Path | None:
     places = [path, *path.resolve().parents] if path.exists() else []
     there = filter(Path.exists, inputs)
     return next((each for each in there if any(map(each.samefile, places))), None)
+
+
+def sub_band_files(name: str) -> list[str]:
+    """List the files of a pattern such as 'sky-*-model.fits', or of WSClean's `-name` prefix.
+
+    WSClean's mean over the band, whose name has MFS, is left out.
+    """
+    pattern = name if glob.has_magic(name) else f"{name}-[0-9][0-9][0-9][0-9]-model.fits"
+    files = sorted(each for each in glob.glob(pattern) if "-MFS-" not in Path(each).name)  # noqa: PTH207
+    for number in range(_series_length(files)) if files and pattern != name else ():
+        if not Path(missing := f"{name}-{number:04}-model.fits").exists():
+            raise BadInputError(f"{missing} is missing: restore it, or name the rest by a pattern.")
+    return files
+
+
+def _series_length(files: Sequence[str]) -> int:
+    """Count the sub-bands that an imager wrote, by what the first file says if it does."""
+    from skyfacet.formats.fits import FitsModel
+
+    try:
+        series = FitsModel(files[0], sub_band=True).series
+    except BadInputError:  # which is reported when the model is read
+        series = None
+    return max(len(files), series.sub_bands if series else 0)

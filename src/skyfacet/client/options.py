@@ -78,6 +78,7 @@ def _shared_solve_options() -> OptionGroup:
     return OptionGroup({name: each for name, each in options.items() if name not in own}, dict)
 
 
+RunOptions.model_rebuild()  # it has no signature until its schema is built
 Running = Annotated[RunOptions, OptionGroup.of(RunOptions)]
 Selecting = Annotated[Selection, OptionGroup.of(wording.selection)]
 Centred = Annotated[Direction | None, OptionGroup.of(wording.direction)]

@@ -10,6 +10,7 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -78,6 +79,7 @@ GRIDDERS_PER_TICK, MAX_TICKS_BETWEEN_ROUNDS = 160, 8
 about this many for each tick, and at least once in so many ticks."""
 
 NODES_SECONDS = 0.5
+STAFFING_SECONDS = 2.0
 USE_SECONDS = 10.0
 """The seconds between commits of each owner's usage, which is the most a new leader can lose."""
 
@@ -141,14 +143,11 @@ class Coordinator:
             runs, context, queue, staffing, self._housing, dispatcher, watch, planner
         )
 
-    @property
-    def worker_count(self) -> int:
-        """How many workers have answered, and are in use."""
-        return len(self._fleet.gridders) + len(self._fleet.facet_workers)
+    async def run(self, workers: int = 0) -> None:
+        """Coordinate until an exception, such as `DeposedError`, ends this coordinator.
 
-    async def run(self) -> None:
-        """Coordinate the cluster until an exception, such as `DeposedError`, ends this
-        coordinator.
+        Give the number of `workers` if they start in milliseconds. The queue then waits for them,
+        since a run that came sooner would wait for the next tick.
         """
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREADS, "io"))
         standing = await retry_until_available(self._runs.standing)
@@ -158,7 +157,8 @@ class Coordinator:
         # No failure can be judged until the other nodes are known, with the silent ones.
         self._watch.note_nodes(await retry_until_available(all_nodes, self._runs.catalog))
         async with self._tasks:
-            for loop in (self._follow_nodes, self._keep_rosters, self._follow_queue, self._tick):
+            follow_queue = partial(self._follow_queue, workers)
+            for loop in (self._follow_nodes, self._keep_rosters, follow_queue, self._tick):
                 self._spawn(loop())
             self._spawn(self._fleet.pacer.run())
             patrol = CheckpointPatrol(self._runs, self._context, self._node)
@@ -228,7 +228,12 @@ class Coordinator:
             ):
                 raise DeposedError
 
-    async def _follow_queue(self) -> None:
+    async def _follow_queue(self, workers: int) -> None:
+        fleet, until = self._fleet, self._clock.now() + STAFFING_SECONDS
+        while (
+            len(fleet.gridders) + len(fleet.facet_workers) < workers and self._clock.now() < until
+        ):
+            await asyncio.sleep(EMPTY_QUEUE_SECONDS / 2)
         while True:
             began = self._clock.now()
             waiting = self._sharing.tickets = await retry_until_available(self._runs.tickets)

@@ -13,6 +13,8 @@ from importlib import import_module
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+import skyfacet.catalog.sqlite
+import skyfacet.store.directory  # noqa: F401  (or each fork would import these)
 from skyfacet.embedded import home
 from skyfacet.embedded.messages import Answer, Line, Serve, Stop, Work
 from skyfacet.errors import ConflictError, SkyfacetError, UnavailableError

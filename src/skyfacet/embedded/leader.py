@@ -56,7 +56,7 @@ def lead(home: Path, secret: bytes, heartbeat: Path, keeper: Line, command: Line
         secret: By which the workers know each other.
         heartbeat: A file to touch while all is well.
         keeper: Takes `StartWorker` and `KillWorkers`, and gives each node's `NodeProcessStatus`.
-        command: Is answered once every worker is ready.
+        command: Is answered once the nodes are in the catalog, so that runs can be planned.
     """
     identify(role="coordinator")
     gc.set_threshold(OBJECTS_BETWEEN_COLLECTIONS)
@@ -66,6 +66,7 @@ def lead(home: Path, secret: bytes, heartbeat: Path, keeper: Line, command: Line
         forget_last_cluster(catalog)
         nodes = _divide_machine(home, runs)
         members, term = _join(nodes, catalog, store)
+    command.tell(Answer(Work))
     runtime = EmbeddedRuntime(
         secret,
         term.fence,
@@ -75,15 +76,8 @@ def lead(home: Path, secret: bytes, heartbeat: Path, keeper: Line, command: Line
     )
     threading.Thread(target=_pass_on_conditions, args=[keeper, members], daemon=True).start()
     coordinator = Coordinator(runs, runtime, term.leader.node, term.fence, heartbeat)
-
-    async def say_when_ready() -> None:
-        while coordinator.worker_count < sum(node.cores + 1 for node in nodes.values()):
-            await asyncio.sleep(_POLL_SECONDS)
-        command.tell(Answer(Work))
-
-    work = say_when_ready(), coordinator.run()
-    loop = asyncio.new_event_loop()
-    loop.run_until_complete(asyncio.gather(*map(loop.create_task, work)))
+    workers = sum(node.cores + 1 for node in nodes.values())
+    asyncio.new_event_loop().run_until_complete(coordinator.run(workers))
 
 
 def _divide_machine(home: Path, runs: Runs) -> dict[str, NodeSettings]:

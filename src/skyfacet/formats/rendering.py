@@ -15,10 +15,9 @@ from itertools import product
 from typing import Any, NamedTuple
 
 import numpy as np
+import scipy
 from numpy.polynomial import polynomial
 from numpy.typing import NDArray
-from scipy.spatial import KDTree
-from scipy.special import ndtr
 
 from skyfacet.data import linear
 from skyfacet.data.chunks import Sampling
@@ -260,7 +259,8 @@ class DrawnSources:
         lit = np.flatnonzero(self._strengths)
         if len(lit) > MAX_SUMMED:
             places, strengths = self._places[lit], self._strengths[lit]
-            brightest = strengths[KDTree(places).query(places, _NEIGHBOURS)[1]].max(axis=1)
+            nearest = scipy.spatial.KDTree(places).query(places, _NEIGHBOURS)[1]
+            brightest = strengths[nearest].max(axis=1)
             lit = lit[np.argsort(strengths / brightest)[:MAX_SUMMED]]
         sources = (self._sky[0][each] for each in lit.tolist())
         stated = tuple(
@@ -359,7 +359,7 @@ class DrawnSources:
             if self._is_smooth(index):
                 axes = self._axes(index) * self._sigmas[index, :, None]
                 sigmas = np.linalg.norm(self._projections[index].to_image(axes), axis=0)
-                errors[index] = ndtr(
+                errors[index] = scipy.special.ndtr(
                     -np.array([place + 0.5, self._size - 0.5 - place]) / sigmas
                 ).sum()
             else:

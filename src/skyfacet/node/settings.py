@@ -9,11 +9,14 @@ import time
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import cache
+from typing import TYPE_CHECKING
 
 from skyfacet.errors import BadInputError
-from skyfacet.network.certificates import Authority
 from skyfacet.node.health_checks import HTTP_GREETING
 from skyfacet.node.tls import Tls, client_hello
+
+if TYPE_CHECKING:
+    from skyfacet.network.certificates import Authority
 
 _LINGERING_SECONDS = 65  # Linux keeps a closed connection's port for a minute
 API_TOKEN = "SKYFACET_TOKEN"
@@ -142,11 +145,13 @@ def redis_password() -> str:
     return _derived_secret(b"skyfacet redis").hex()
 
 
-def ray_certificate_authority() -> Authority | None:
+def ray_certificate_authority() -> "Authority | None":
     """Return the certificate authority of Ray's processes, or None if they do not use TLS.
 
     Every node derives the same one, so a node at any address can issue its own certificate.
     """
+    from skyfacet.network.certificates import Authority  # which a command's own engine can spare
+
     choice = os.environ.get(ENGINE_TLS) or "on"
     if choice not in ("on", "off"):
         raise BadInputError(f"Set {ENGINE_TLS} to on or off, the same on every node.")

@@ -17,7 +17,6 @@ from functools import partial
 import numpy as np
 import scipy
 from numpy.typing import ArrayLike, NDArray
-from scipy import fft
 
 from skyfacet.data.directions import rotation_between, uvw_axes
 from skyfacet.data.sky import SMALLEST_IMAGE, Beam, Direction, ImageGeometry
@@ -233,10 +232,10 @@ def _convolved(pixels: Pixels, kernel: Floats) -> Floats:
     that is measured beside it, and so the weights, and differently on each kind of processor.
     """
     reach = len(kernel) // 2
-    sides = [fft.next_fast_len(side + 2 * reach, real=True) for side in pixels.shape]
-    spectrum = fft.rfft2(kernel, sides)
-    spectrum *= fft.rfft2(pixels.astype(float), sides)
-    return fft.irfft2(spectrum, sides, overwrite_x=True)[reach:, reach:]
+    sides = [scipy.fft.next_fast_len(side + 2 * reach, real=True) for side in pixels.shape]
+    spectrum = scipy.fft.rfft2(kernel, sides)
+    spectrum *= scipy.fft.rfft2(pixels.astype(float), sides)
+    return scipy.fft.irfft2(spectrum, sides, overwrite_x=True)[reach:, reach:]
 
 
 def _grown(region: Region, margin: int, geometry: ImageGeometry) -> Region:

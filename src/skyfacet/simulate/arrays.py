@@ -5,8 +5,8 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
-from scipy.spatial import ConvexHull
 
 from skyfacet.data.chunks import polar_coordinates
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry, Site
@@ -214,7 +214,9 @@ def convex_hull(points: NDArray[np.float64]) -> NDArray[np.float64]:
     """Return the corners of the convex hull of [point, 2], where any linear map has its
     extremes.
     """
-    return points if len(points) < 4 else points[ConvexHull(points, qhull_options="QJ").vertices]
+    if len(points) < 4:
+        return points
+    return points[scipy.spatial.ConvexHull(points, qhull_options="QJ").vertices]
 
 
 def _concentrated_array(

@@ -7,8 +7,8 @@ are curved power laws, and the ionosphere is one continuous screen.
 import math
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
-from scipy.special import j1
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import HALF_POWER, SPEED_OF_LIGHT, ImageGeometry
@@ -75,7 +75,7 @@ class DeepField:
             return fluxes
         radii = np.hypot(*self._directions[:2])
         x = np.pi * self._preset.dish / SPEED_OF_LIGHT * np.outer(frequencies, radii) + 1e-9
-        return fluxes * (2 * j1(x) / x) ** 2
+        return fluxes * (2 * scipy.special.j1(x) / x) ** 2
 
     def at_pixel_centres(self, frequencies: NDArray[np.float64]) -> NDArray[np.void]:
         """Return `SOURCE` records of the band's mean apparent sky, with points on whole pixels."""

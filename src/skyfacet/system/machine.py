@@ -9,6 +9,7 @@ import stat
 import sys
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
@@ -158,8 +159,8 @@ class LocalSocket(NamedTuple):
 def loopback_sockets() -> Iterator[LocalSocket]:
     """List the TCP sockets that are, or may be, one end of a connection on loopback."""
     for table in ("tcp", "tcp6"):
-        with suppress(FileNotFoundError):
-            for line in Path("/proc/net", table).read_text().splitlines()[1:]:
+        with suppress(FileNotFoundError), Path("/proc/net", table).open() as lines:
+            for line in islice(lines, 1, None):
                 _, near, far, _, _, _, _, owner, _, inode, *_ = line.split()
                 address, port = near.split(":")
                 if inode != "0" and address[-8:] in (_LOOPBACK_AS_LISTED, "00000000"):

@@ -6,6 +6,8 @@ from typing import Annotated, Any
 
 from pydantic import BaseModel, ConfigDict, Field, GetCoreSchemaHandler, model_validator
 
+from skyfacet.system import imports
+
 CHECKSUM_HEADER = "Skyfacet-Checksum"
 """The HTTP header with a binary body's XXH3-128 checksum, in hex, which its receiver checks."""
 
@@ -28,7 +30,13 @@ class RequestBody(BaseModel):
     The limit on text also keeps out half surrogate pairs, which JSON has and UTF-8 has not.
     """
 
-    model_config = ConfigDict(extra="forbid", allow_inf_nan=False, frozen=True, str_max_length=4096)
+    model_config = ConfigDict(
+        extra="forbid",
+        allow_inf_nan=False,
+        frozen=True,
+        str_max_length=4096,
+        defer_build=imports.defers_schemas,
+    )
 
     @classmethod
     def __get_pydantic_core_schema__(cls, source: Any, handler: GetCoreSchemaHandler) -> Any:
@@ -79,4 +87,4 @@ class ResponseBody(BaseModel):
     Unknown fields are ignored, so that an old client can talk to a newer service.
     """
 
-    model_config = ConfigDict(from_attributes=True, frozen=True)
+    model_config = ConfigDict(from_attributes=True, frozen=True, defer_build=imports.defers_schemas)

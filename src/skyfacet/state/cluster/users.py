@@ -15,6 +15,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
 
+from skyfacet.api import CLUSTER_USER
 from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.errors import (
     BadInputError,
@@ -67,7 +68,7 @@ class User:
             raise ForbiddenError(f"Only an admin may {to}: ask one.")
 
 
-CLUSTER = User("cluster", admin=True, max_runs=None)
+CLUSTER = User(CLUSTER_USER, admin=True, max_runs=None)
 """The built-in admin: whoever holds the token that the nodes were started with."""
 
 
