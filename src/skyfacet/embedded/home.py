@@ -4,8 +4,9 @@ A connection to SQLite must not cross a fork.
 """
 
 import socket
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from skyfacet.catalog import Catalog
@@ -17,6 +18,7 @@ from skyfacet.service.limits import Limits
 from skyfacet.service.server import serve_on
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.cluster.identity import IdentifiedStore, open_cluster_store
+from skyfacet.state.runs import Runs
 from skyfacet.state.upkeep.deletion import Deletion
 from skyfacet.system import allocator
 
@@ -54,8 +56,20 @@ def retire_nodes(home: Path) -> None:
     outdate_backups(store)
 
 
-def empty_trash(home: Path) -> None:
-    """Remove what has been deleted, since no coordinator may ever come to do it."""
-    deletion = Deletion(*open_home(home))
+def tidy(home: Path, has_worked: bool) -> None:
+    """Remove what has been deleted, since no coordinator may ever last long enough to do it.
+
+    After a command that `has_worked`, also remove what earlier runs have left behind.
+    """
+    catalog, store = open_home(home)
+    runs, deletion = Runs(catalog, store), Deletion(catalog, store)
     for place in deletion.list_deleted_folders():
         deletion.empty(place)
+    if has_worked:
+        from skyfacet.coordinator.housekeeping import SWEEP_SECONDS  # loaded with the engine
+
+        runs.trim_recent()
+        for id in runs.unswept():
+            with suppress(SkyfacetError):  # so that one run holds up no other
+                if (runs.get(id).finished or 0) < time.time() - SWEEP_SECONDS:
+                    deletion.sweep_run(id)

@@ -132,7 +132,7 @@ class Keeper:
             if self._engine:
                 _call_in_fork(partial(home.retire_nodes, self._home))
         if self._api and order.tidy:
-            _call_in_fork(partial(home.empty_trash, self._home))
+            _call_in_fork(partial(home.tidy, self._home, has_worked=bool(self._engine)))
 
 
 def _preparations() -> Iterator[object]:
