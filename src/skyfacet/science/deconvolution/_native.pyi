@@ -1,4 +1,4 @@
-"""The inner loop of `clark`, and the arithmetic of `blends`, in C++ (see native/)."""
+"""The innermost loops of cleaning and restoring, in C++ (see native/)."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,6 +25,32 @@ def clean_peaks(
     Both are [term, y, x], and `psf` is [term, term, y, x]. A pixel's squared height is that of its
     first term, plus `slope_weight` times those of the others.
     """
+
+def highest_peak(
+    residual: NDArray[np.float32], allowed: NDArray[np.bool_], negative: bool, slope_weight: float
+) -> float:
+    """Return the height of the first peak that `clean_peaks` would move."""
+
+def apply_psfs(
+    components: NDArray[np.complex64], psfs: NDArray[np.float32], to_bands: Floats, from_bands: Floats
+) -> NDArray[np.complex64]:
+    """Return from_bands @ (psfs * (to_bands @ components)), in each cell of some transforms.
+
+    Args:
+        components: [plane, x, y].
+        psfs: [band, x, y].
+        to_bands: [band, plane].
+        from_bands: [term, band].
+    """
+
+def to_spectrum(pixels: NDArray[np.floating], spectrum: NDArray[np.complex64]) -> None:
+    """Fill a spectrum, as `fourier` lays it out, with that of a [y, x] image padded by zeros."""
+
+def to_pixels(spectrum: NDArray[np.number], factor: float, pixels: NDArray[np.float32]) -> None:
+    """Fill the first rows and columns of an image with `factor` times the sum of these waves."""
+
+def add_stamps(image: NDArray[np.float32], model: NDArray[np.float32], kernel: Floats) -> None:
+    """Add a model's convolution with an odd, square kernel to an image. All are [y, x]."""
 
 def draw(shape: Floats, top: int, bottom: int, left: int, right: int) -> Floats:
     """Return the heights, as [y, x], of the profile with these parameters in a window."""

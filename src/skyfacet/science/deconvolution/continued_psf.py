@@ -10,6 +10,7 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
+from skyfacet.science.deconvolution.fourier import pixels_of, spectrum_of
 from skyfacet.science.deconvolution.minor_cycles import Pixels
 
 _GRID = 256  # points across: a wider PSF is smoothed to so many, since short baselines matter most
@@ -25,24 +26,24 @@ def continued_psf(psf: Pixels, size: int) -> Pixels:
     cut = np.roll(np.pad(psf[inside, inside], (0, size - 2 * reach - 1)), -reach, (0, 1))
     if size <= _GRID:
         return _extrapolated(cut, reach)
-    spectrum, half = scipy.fft.rfft2(cut, norm="forward"), _GRID // 2
+    spectrum, half = spectrum_of(cut, cut.shape), _GRID // 2
     short = np.r_[:half, -half:0], slice(half + 1)
     tapered = scipy.ndimage.fourier_gaussian(spectrum[short], _SMOOTHING, _GRID)
-    smooth = scipy.fft.irfft2(tapered, norm="forward")
+    smooth = pixels_of(tapered, factor=(_GRID / size) ** 2)
     smooth = _extrapolated(smooth, reach * _GRID // size - _BLURRED)
     spectrum[...] = 0
-    spectrum[short] = scipy.fft.rfft2(smooth, norm="forward")
-    return np.where(_within(reach, size), cut, scipy.fft.irfft2(spectrum, norm="forward"))
+    spectrum[short] = spectrum_of(smooth, smooth.shape)
+    return np.where(_within(reach, size), cut, pixels_of(spectrum, factor=(size / _GRID) ** 2))
 
 
 def _extrapolated(cut: Pixels, reach: int) -> Pixels:
     """Clip the transform and put back the pixels within `reach`, in turn, with momentum."""
     whole, ahead, is_known = cut, cut, _within(reach, len(cut))
     for step in range(_MOST_STEPS):
-        weights = scipy.fft.rfft2(ahead).real
+        weights = spectrum_of(ahead, ahead.shape).real
         if weights.min() >= -_NEGATIVE_WEIGHT * weights.max():
             break
-        before, whole = whole, np.where(is_known, cut, scipy.fft.irfft2(weights.clip(0)))
+        before, whole = whole, np.where(is_known, cut, pixels_of(weights.clip(0)))
         ahead = whole + step / (step + 3) * (whole - before)
     return whole
 

@@ -19,7 +19,8 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER
-from skyfacet.science.deconvolution.clark import JoinedPsf, Mask, Spectrum
+from skyfacet.science.deconvolution.clark import JoinedPsf, Mask
+from skyfacet.science.deconvolution.fourier import Spectrum, fast_size, pixels_of, spectrum_of
 from skyfacet.science.deconvolution.minor_cycles import Pixels, dilate, robust_deviation
 
 _WIDTH = math.sqrt(2 * HALF_POWER)  # of a Gaussian at half maximum, in standard deviations
@@ -58,7 +59,7 @@ def refit_diffuse_sources(
         check: Is called often, and may raise.
     """
     grid = psf.size, psf.size
-    left = scipy.fft.rfft2(residual, grid) - psf.convolve(scipy.fft.rfft2(found, grid), psf.basis)
+    left = spectrum_of(residual, grid) - psf.convolve(spectrum_of(found, grid), psf.basis)
     fit = _Fit(left, model + found, psf, mask, noise)
     allowed = _WORSE * fit.misfit
     for _ in range(_SWEEPS):
@@ -147,15 +148,15 @@ class _Fit:
         wanted -= pull * (self._faint + self.fluxes)[:, y, x]
         ridge = self._ridge + pull
         inside = slice(None), y - y.min(), x - x.min()
-        sides = [scipy.fft.next_fast_len(2 * int(np.ptp(each)) + 1, real=True) for each in (y, x)]
-        lags = np.ix_(*(np.rint(scipy.fft.fftfreq(each, 1 / each)).astype(int) for each in sides))
-        responses = scipy.fft.rfft2(self._responses[..., *lags].astype(float)).real
+        height, width = (fast_size(2 * int(np.ptp(each)) + 1) for each in (y, x))
+        lags = (np.rint(scipy.fft.fftfreq(e, 1 / e)).astype(int) for e in (height, width))
+        responses = spectrum_of(self._responses[..., *np.ix_(*lags)], (height, width)).real
+        pixels = np.zeros((len(wanted), np.ptp(y) + 1, np.ptp(x) + 1), np.float32)
 
         def times(fluxes: NDArray[np.float64]) -> NDArray[np.float64]:
-            fluxes, pixels = fluxes.reshape(wanted.shape), np.zeros((len(wanted), *sides))
-            pixels[inside] = fluxes
-            dirty = np.einsum("klyx,lyx->kyx", responses, scipy.fft.rfft2(pixels))
-            return (scipy.fft.irfft2(dirty, sides)[inside] + ridge * fluxes).ravel()
+            pixels[inside] = fluxes = fluxes.reshape(wanted.shape)
+            dirty = (responses * spectrum_of(pixels, (height, width))).sum(axis=1)
+            return (pixels_of(dirty, pixels.shape[1:])[inside] + ridge * fluxes).ravel()
 
         operator = scipy.sparse.linalg.LinearOperator((wanted.size,) * 2, times, dtype=float)
         solution, _ = scipy.sparse.linalg.cg(operator, wanted.ravel(), maxiter=_ITERATIONS)
@@ -183,7 +184,7 @@ class _Fit:
 
     def _add(self, fluxes: Pixels) -> None:
         scale = self._scale
-        spectrum = scipy.fft.rfft2(fluxes, (scale.size, scale.size)) * scale.taper
+        spectrum = spectrum_of(fluxes, (scale.size, scale.size)) * scale.taper
         dirty = self._psf.convolve(spectrum, self._psf.basis, self._psfs)
         self._residual = self._residual - dirty
         self._image += self._area * spectrum[0] - dirty[0]
@@ -195,8 +196,7 @@ class _Fit:
 
     def _on_grid(self, pixels: Pixels) -> Spectrum:
         """Return the part of an image's transform that the grid holds."""
-        return self._scale.crop(scipy.fft.rfft2(pixels, (self._psf.size, self._psf.size)))
+        return self._scale.crop(spectrum_of(pixels, (self._psf.size, self._psf.size)))
 
     def _pixels(self, spectrum: Spectrum) -> Pixels:
-        rows, columns = self.fluxes.shape[1:]
-        return self._scale.image(spectrum)[..., :rows, :columns]
+        return self._scale.image(spectrum, self.fluxes.shape[1:])

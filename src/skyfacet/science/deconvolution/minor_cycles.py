@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER, ImageGeometry
 from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits, ResidualStatistics
+from skyfacet.science.deconvolution.fourier import fast_size, pixels_of, spectrum_of
 from skyfacet.science.deconvolution.subpixel import SubBands, refit_bright_points
 
 Pixels = NDArray[np.float32]
@@ -332,12 +333,10 @@ def dilate(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
 def convolve_with_psf(model: Pixels, psf: Pixels) -> Pixels:
     """Convolve a model with the PSF, which gives what minor cycles subtract from the residual."""
     half = len(psf) // 2
-    shape = [scipy.fft.next_fast_len(len(psf) + half, real=True)] * 2  # what wraps round is cut off
-    spectrum = scipy.fft.rfft2(model, shape)
-    spectrum *= scipy.fft.rfft2(psf, shape)
-    return scipy.fft.irfft2(spectrum, shape)[
-        half : half + model.shape[0], half : half + model.shape[1]
-    ]
+    side = fast_size(len(psf) + half)  # what wraps round is cut off
+    spectrum = spectrum_of(model, (side, side))
+    spectrum *= spectrum_of(psf, (side, side))
+    return pixels_of(spectrum, (half + model.shape[0], half + model.shape[1]))[half:, half:]
 
 
 def _deconvolve(

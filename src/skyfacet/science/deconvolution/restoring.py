@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from skyfacet.data import linear
 from skyfacet.data.sky import HALF_POWER, Beam, ImageGeometry
 from skyfacet.science.common_beam import common_beam, smoothed
+from skyfacet.science.deconvolution import _native
 from skyfacet.science.deconvolution.deblending import (
     FAINTEST_SOURCE,
     SourcePixels,
@@ -32,6 +33,7 @@ from skyfacet.science.deconvolution.subpixel import FAINTEST, bright_patches
 from skyfacet.science.noise_map import CELL_BEAMS, local_noise
 
 _REACH = 3  # widths of the beam, where it is 1e-11
+_PRODUCTS_PER_PIXEL = 100  # of a direct convolution, which then takes as long as one by FFTs
 _FITS_AT_ONCE = 8192  # pixels
 _ODD_BEAM = 1.5  # times what its frequency suggests: a sub-band so flagged must not blur the rest
 _PARTING = 0.5  # of the beam: so narrow a one parts close sources, but not one point's components
@@ -273,6 +275,9 @@ def _convolved(model: Pixels, beam: Beam, pixel: float) -> Pixels:
 
 def _add_convolved(restored: Pixels, model: Pixels, kernel: NDArray[np.float64]) -> Pixels:
     reach = len(kernel) // 2
+    if np.count_nonzero(model != 0) * kernel.size < _PRODUCTS_PER_PIXEL * model.size:
+        _native.add_stamps(restored, model, kernel)
+        return restored
     for patch in _regions_with_components(model, reach):
         height, width = model[patch].shape
         shape = [scipy.fft.next_fast_len(side + 2 * reach) for side in (height, width)]

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "basics.hpp"
+#include "fft_plan.hpp"
 
 // One call of the inner loop of CLEAN. Images are [term][y][x], and the PSF [term][term][y][x].
 struct CleanTask {
@@ -14,7 +15,27 @@ struct CleanTask {
   bool negative;
 };
 
+// Transforms of images, as [plane or term][cell][real, imaginary], and of real PSFs, as [band][cell].
+struct PsfTask {
+  const float *components, *psfs, *to_bands, *from_bands;  // the last two are [band][plane] and [term][band]
+  float* dirty;
+  int planes, bands, terms;
+  ptrdiff_t cells;
+};
+
+// An image in the corner of a larger grid, and that grid's transform, as [x][y up to half][real, imaginary].
+struct FourierTask {
+  Samples pixels;
+  float* spectrum;
+  const Fft &along_y, &along_x;
+};
+
 // The entrances to one instruction set's loops.
 struct Loops {
   int64_t (*clean_peaks)(const CleanTask&);
+  float (*highest_peak)(const CleanTask&);
+  void (*apply_psfs)(const PsfTask&);
+  void (*to_spectrum)(const FourierTask&);
+  void (*to_pixels)(const FourierTask&, float factor);
+  void (*add_stamps)(Samples image, Samples model, const double* kernel, int side);
 };

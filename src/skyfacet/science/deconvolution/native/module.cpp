@@ -7,18 +7,85 @@ namespace {
 
 #include "profiles.hpp"
 
+using Complex = std::complex<float>;
+
+CleanTask search_of(const Packed<float>& residual, const Packed<bool>& allowed, bool negative, float slope_weight) {
+  require(residual.ndim() == 3 && residual.shape(0) > 0 && allowed.ndim() == 2 &&
+              std::equal(allowed.shape(), allowed.shape() + 2, residual.shape() + 1),
+          "bad shapes");
+  CleanTask task{const_cast<float*>(residual.data())};
+  task.terms = residual.shape(0), task.height = residual.shape(1), task.width = residual.shape(2);
+  task.allowed = (const uint8_t*)allowed.data(), task.negative = negative, task.slope_weight = slope_weight;
+  return task;
+}
+
+float highest_peak(Packed<float> residual, Packed<bool> allowed, bool negative, float slope_weight) {
+  const CleanTask task = search_of(residual, allowed, negative, slope_weight);
+  py::gil_scoped_release release;
+  return loops->highest_peak(task);
+}
+
 int64_t clean_peaks(Packed<float> residual, Packed<float> psf, Packed<bool> allowed, float level, float gain,
                     int64_t iterations, bool negative, float slope_weight, Packed<float> components) {
-  require(residual.ndim() == 3 && psf.ndim() == 4 && allowed.ndim() == 2 && components.ndim() == 3, "bad shapes");
-  const int terms = residual.shape(0), height = residual.shape(1), width = residual.shape(2), side = psf.shape(2);
-  require(terms > 0 && side > 0 && psf.shape(0) == terms && psf.shape(1) == terms && psf.shape(3) == side &&
-              allowed.shape(0) == height && allowed.shape(1) == width &&
+  CleanTask task = search_of(residual, allowed, negative, slope_weight);
+  require(psf.ndim() == 4 && psf.shape(0) == task.terms && psf.shape(1) == task.terms && psf.shape(2) > 0 &&
+              psf.shape(3) == psf.shape(2) && components.ndim() == 3 &&
               std::equal(residual.shape(), residual.shape() + 3, components.shape()),
           "bad shapes");
-  const CleanTask task{residual.mutable_data(), components.mutable_data(), psf.data(), (const uint8_t*)allowed.data(),
-                       terms, height, width, side, level, gain, slope_weight, iterations, negative};
+  task.residual = residual.mutable_data(), task.components = components.mutable_data();
+  task.psf = psf.data(), task.side = psf.shape(2);
+  task.level = level, task.gain = gain, task.iterations = iterations;
   py::gil_scoped_release release;
   return loops->clean_peaks(task);
+}
+
+Packed<Complex> apply_psfs(Packed<Complex> components, Packed<float> psfs, Cast<float> to_bands, Cast<float> from_bands) {
+  require(components.ndim() == 3 && psfs.ndim() == 3 && to_bands.ndim() == 2 && from_bands.ndim() == 2, "bad shapes");
+  const int planes = components.shape(0), bands = psfs.shape(0), terms = from_bands.shape(0);
+  require(planes && bands && std::equal(psfs.shape() + 1, psfs.shape() + 3, components.shape() + 1) &&
+              to_bands.shape(0) == bands && to_bands.shape(1) == planes && from_bands.shape(1) == bands,
+          "bad shapes");
+  Packed<Complex> dirty({py::ssize_t(terms), psfs.shape(1), psfs.shape(2)});
+  const PsfTask task{(const float*)components.data(), psfs.data(), to_bands.data(), from_bands.data(),
+                     (float*)dirty.mutable_data(), planes, bands, terms, psfs.shape(1) * psfs.shape(2)};
+  py::gil_scoped_release release;
+  loops->apply_psfs(task);
+  return dirty;
+}
+
+// The interpreter's lock guards these. There are few sizes, since all are products of small primes.
+const Fft& fft_of(int size) {
+  static std::map<int, Fft> known;
+  return known.try_emplace(size, size).first->second;
+}
+
+FourierTask fourier_task(const Strided<float>& pixels, const Packed<Complex>& spectrum) {
+  const Samples rows = Rows<float>(pixels).plain();
+  require(spectrum.ndim() == 2 && spectrum.shape(0) > 1 && spectrum.shape(1) > 1, "bad shapes");
+  const int height = 2 * (spectrum.shape(1) - 1), width = spectrum.shape(0);
+  require(rows.rows <= height && rows.channels <= width, "the image is larger than the grid");
+  return {rows, (float*)spectrum.data(), fft_of(height), fft_of(width)};
+}
+
+void to_spectrum(Strided<float> pixels, Packed<Complex> spectrum) {
+  const FourierTask task = fourier_task(pixels, spectrum);
+  py::gil_scoped_release release;
+  loops->to_spectrum(task);
+}
+
+void to_pixels(Packed<Complex> spectrum, float factor, Strided<float> pixels) {
+  const FourierTask task = fourier_task(pixels, spectrum);
+  py::gil_scoped_release release;
+  loops->to_pixels(task, factor);
+}
+
+void add_stamps(Strided<float> image, Strided<float> model, Packed<double> kernel) {
+  const Samples to = Rows<float>(image).plain(), from = Rows<float>(model).plain();
+  require(to.rows == from.rows && to.channels == from.channels && kernel.ndim() == 2 && kernel.shape(0) % 2 &&
+              kernel.shape(1) == kernel.shape(0),
+          "bad shapes");
+  py::gil_scoped_release release;
+  loops->add_stamps(to, from, kernel.data(), kernel.shape(0));
 }
 
 }  // namespace
@@ -27,6 +94,11 @@ PYBIND11_MODULE(_native, module) {
   choose_loops(module);
   module.def("clean_peaks", clean_peaks, "residual"_a.noconvert(), "psf"_a, "allowed"_a, "level"_a, "gain"_a,
              "iterations"_a, "negative"_a, "slope_weight"_a, "components"_a.noconvert());
+  module.def("highest_peak", highest_peak, "residual"_a, "allowed"_a, "negative"_a, "slope_weight"_a);
+  module.def("apply_psfs", apply_psfs, "components"_a, "psfs"_a, "to_bands"_a, "from_bands"_a);
+  module.def("to_spectrum", to_spectrum, "pixels"_a, "spectrum"_a.noconvert());
+  module.def("to_pixels", to_pixels, "spectrum"_a, "factor"_a, "pixels"_a.noconvert());
+  module.def("add_stamps", add_stamps, "image"_a.noconvert(), "model"_a, "kernel"_a);
   module.def("draw", draw, "shape"_a, "top"_a, "bottom"_a, "left"_a, "right"_a);
   module.def("normal_equations", normal_equations, "shapes"_a, "signs"_a, "windows"_a, "places"_a, "values"_a,
              "allowed"_a);

@@ -1,0 +1,43 @@
+"""FFTs of real images in single precision, on which most of a minor cycle's time is spent.
+
+They are several times as fast as SciPy's, whose wheels use only the narrowest vectors. A spectrum
+is that which `rfft2` gives for the *transposed* image, since that saves transposing it back. So it
+is [..., x, y up to half], and only code that treats the two axes unalike needs to know.
+"""
+
+import math
+
+import numpy as np
+import scipy
+from numpy.typing import NDArray
+
+from skyfacet.science.deconvolution import _native
+
+Spectrum = NDArray[np.complex64]
+
+
+def fast_size(least: float) -> int:
+    """Return the least even size from `least` up that has only small factors."""
+    return 2 * int(scipy.fft.next_fast_len(max(math.ceil(least / 2), 4), real=True))
+
+
+def spectrum_of(pixels: NDArray[np.floating], grid: tuple[int, int]) -> Spectrum:
+    """Transform [..., y, x] images, which zeros pad to a `grid` of even height and any width."""
+    if pixels.dtype != np.float32 or pixels.strides[-1] != pixels.itemsize:
+        pixels = np.ascontiguousarray(pixels, np.float32)
+    spectrum = np.empty((*pixels.shape[:-2], grid[1], grid[0] // 2 + 1), np.complex64)
+    for plane in np.ndindex(pixels.shape[:-2]):
+        _native.to_spectrum(pixels[plane], spectrum[plane])
+    return spectrum
+
+
+def pixels_of(
+    spectrum: NDArray[np.number], shape: tuple[int, ...] | None = None, factor: float = 1.0
+) -> NDArray[np.float32]:
+    """Undo `spectrum_of`, times a `factor`. A `shape` keeps only so many rows and columns."""
+    spectrum = np.ascontiguousarray(spectrum, np.complex64)
+    grid = 2 * (spectrum.shape[-1] - 1), spectrum.shape[-2]
+    pixels = np.empty((*spectrum.shape[:-2], *(shape or grid)), np.float32)
+    for plane in np.ndindex(spectrum.shape[:-2]):
+        _native.to_pixels(spectrum[plane], factor / math.prod(grid), pixels[plane])
+    return pixels
