@@ -6,6 +6,7 @@ import scipy
 
 from skyfacet import reference
 from skyfacet.science.deconvolution import _native
+from skyfacet.science.deconvolution.filters import highest_near, median_near
 from skyfacet.science.deconvolution.fourier import pixels_of, spectrum_of
 
 
@@ -60,3 +61,11 @@ def test_stamps_add_up_to_the_convolution(side):
     _native.add_stamps(image, model, kernel)
     true = 1 + scipy.signal.fftconvolve(model.astype(float), kernel, "same")
     assert reference.error(image, true) < 1e-7
+
+
+@pytest.mark.parametrize("reach", [0, 1, 2, 5, 12])
+def test_the_filters_are_scipys(reach):
+    pixels, side = noise(37, 14), 2 * reach + 1
+    for each in pixels, pixels > 2:
+        assert (highest_near(each, reach) == scipy.ndimage.maximum_filter(each, side)).all()
+    assert (median_near(pixels, reach) == scipy.ndimage.median_filter(pixels, side)).all()

@@ -32,7 +32,10 @@ def highest_peak(
     """Return the height of the first peak that `clean_peaks` would move."""
 
 def apply_psfs(
-    components: NDArray[np.complex64], psfs: NDArray[np.float32], to_bands: Floats, from_bands: Floats
+    components: NDArray[np.complex64],
+    psfs: NDArray[np.float32],
+    to_bands: Floats,
+    from_bands: Floats,
 ) -> NDArray[np.complex64]:
     """Return from_bands @ (psfs * (to_bands @ components)), in each cell of some transforms.
 
@@ -51,6 +54,36 @@ def to_pixels(spectrum: NDArray[np.number], factor: float, pixels: NDArray[np.fl
 
 def add_stamps(image: NDArray[np.float32], model: NDArray[np.float32], kernel: Floats) -> None:
     """Add a model's convolution with an odd, square kernel to an image. All are [y, x]."""
+
+def fit_gaussian(places: Floats, values: Floats, trials: int, fit: Floats, slopes: Floats) -> bool:
+    """Fit p 2^(-4 (a dy^2 + 2 b dy dx + c dx^2)) to some values, and return whether that settled.
+
+    Args:
+        places: [(y, x), sample].
+        values: [sample].
+        trials: The most times to work out the misfit.
+        fit: (p, y, x, a, b, c), a guess that is changed in place.
+        slopes: [parameter, sample], which gets the fitted Gaussian's derivatives.
+    """
+
+def fit_point(
+    response: NDArray[np.floating],
+    values: NDArray[np.floating],
+    down: tuple[NDArray[np.complexfloating], NDArray[np.complexfloating]],
+    across: tuple[NDArray[np.complexfloating], NDArray[np.complexfloating]],
+    trials: int,
+    fit: Floats,
+) -> None:
+    """Fit a point between pixels to a patch of an image, whose pixels are flattened.
+
+    Args:
+        response: [pixel of the image, pixel of the model], the PSF.
+        values: [pixel].
+        down: The kernels along y, as `subpixel._interpolator` gives them.
+        across: Those along x.
+        trials: The most times to work out the misfit.
+        fit: The flux and the offsets along y and x, a guess that is changed in place.
+    """
 
 def draw(shape: Floats, top: int, bottom: int, left: int, right: int) -> Floats:
     """Return the heights, as [y, x], of the profile with these parameters in a window."""

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 from scipy import ndimage, optimize
 
 from skyfacet.data.sky import HALF_POWER, Beam
+from skyfacet.science.deconvolution.filters import highest_near
 
 CUT_OUT = 1024
 """The most pixels along the side of the part of a PSF that the beam is fitted to."""
@@ -29,7 +30,7 @@ def fit_beam(psf: NDArray[np.floating], pixel: float, only_peak: bool = False) -
     islands, _ = ndimage.label(psf >= psf[middle, middle] / 2)
     island = islands == islands[middle, middle]
     lobe = np.argwhere(island) - middle
-    peaks = np.count_nonzero(island & (psf == ndimage.maximum_filter(psf, 3)))
+    peaks = np.count_nonzero(island & (psf == highest_near(psf, 1)))
     if only_peak or peaks > 1 or np.abs(lobe).max() >= middle - 1:
         # With few baselines, sidelobes or a pedestal stay above half power, and hide the lobe's
         # edge. The curvature of the peak above the pedestal still shows the resolution.

@@ -6,8 +6,12 @@ baseline measures, so the major cycles swing for ever. But a PSF's true transfor
 which are never negative, and that fixes the strongest of its far fringes.
 """
 
+import threading
+from itertools import product
+
 import numpy as np
 import scipy
+import xxhash
 from numpy.typing import NDArray
 
 from skyfacet.science.deconvolution.fourier import pixels_of, spectrum_of
@@ -17,23 +21,49 @@ _GRID = 256  # points across: a wider PSF is smoothed to so many, since short ba
 _SMOOTHING, _BLURRED = 1.0, 3  # points: that Gaussian's sigma, and how far in it spreads the edge
 _NEGATIVE_WEIGHT = 0.001  # of the highest: a transform that dips no lower is near enough
 _MOST_STEPS = 50
+_SHORT = np.r_[: _GRID // 2, -_GRID // 2 : 0], slice(_GRID // 2 + 1)  # what that grid holds
+_KEPT = 32  # continuations, of a quarter of a megabyte each
+
+_FOUND: dict[tuple[int, bytes], Pixels] = {}  # by size and PSF, with the latest to be used last
+_FINDING = threading.Lock()
 
 
 def continued_psf(psf: Pixels, size: int) -> Pixels:
     """Return a PSF on `size` pixels a side, with its peak moved from the middle to [0, 0]."""
     middle, reach = len(psf) // 2, min((len(psf) - 1) // 2, size // 2 - 1)
-    inside = slice(middle - reach, middle + reach + 1)
-    cut = np.roll(np.pad(psf[inside, inside], (0, size - 2 * reach - 1)), -reach, (0, 1))
+    known = psf[middle - reach : middle + reach + 1, middle - reach : middle + reach + 1]
+    # Every facet asks for the same in every round, and this part is both slow and small.
+    key = size, xxhash.xxh3_128_digest(np.ascontiguousarray(psf).data)
+    with _FINDING:
+        if (found := _FOUND.pop(key, None)) is None:
+            found = _continuation(known, size)
+        _FOUND[key] = found
+        if len(_FOUND) > _KEPT:
+            del _FOUND[next(iter(_FOUND))]
+    if size <= _GRID:
+        return found.copy()
+    spectrum = np.zeros((size, size // 2 + 1), np.complex64)
+    spectrum[_SHORT] = spectrum_of(found, found.shape)
+    return _pasted(known, pixels_of(spectrum, factor=(size / _GRID) ** 2))
+
+
+def _continuation(known: Pixels, size: int) -> Pixels:
+    """Continue the odd square about a PSF's peak, on a grid of at most `_GRID` points."""
+    cut, reach = _pasted(known, np.zeros((size, size), np.float32)), len(known) // 2
     if size <= _GRID:
         return _extrapolated(cut, reach)
-    spectrum, half = spectrum_of(cut, cut.shape), _GRID // 2
-    short = np.r_[:half, -half:0], slice(half + 1)
-    tapered = scipy.ndimage.fourier_gaussian(spectrum[short], _SMOOTHING, _GRID)
+    tapered = scipy.ndimage.fourier_gaussian(spectrum_of(cut, cut.shape)[_SHORT], _SMOOTHING, _GRID)
     smooth = pixels_of(tapered, factor=(_GRID / size) ** 2)
-    smooth = _extrapolated(smooth, reach * _GRID // size - _BLURRED)
-    spectrum[...] = 0
-    spectrum[short] = spectrum_of(smooth, smooth.shape)
-    return np.where(_within(reach, size), cut, pixels_of(spectrum, factor=(size / _GRID) ** 2))
+    return _extrapolated(smooth, reach * _GRID // size - _BLURRED)
+
+
+def _pasted(known: Pixels, whole: Pixels) -> Pixels:
+    """Put an odd square in an image, with its middle at [0, 0]."""
+    reach = len(known) // 2
+    sides = (slice(reach + 1), slice(reach, None)), (slice(len(whole) - reach, None), slice(reach))
+    for (rows, own_rows), (columns, own_columns) in product(sides, repeat=2):
+        whole[rows, columns] = known[own_rows, own_columns]
+    return whole
 
 
 def _extrapolated(cut: Pixels, reach: int) -> Pixels:

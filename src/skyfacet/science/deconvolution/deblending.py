@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER
 from skyfacet.science.deconvolution.blends import fit_group, local_peaks, prominent_peaks
+from skyfacet.science.deconvolution.filters import highest_near
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels
 from skyfacet.science.deconvolution.subpixel import FAINTEST
 
@@ -59,14 +60,15 @@ def separate_sources(
 
     A given model's ripples count towards its sources' fluxes, but do not join them in one island.
     """
-    width = int(scene.beam / 2) * 2 + 1
     islands, _ = scipy.ndimage.label(
-        scipy.ndimage.maximum_filter(scene.model_above_noise_mask, width)
+        highest_near(scene.model_above_noise_mask, int(scene.beam / 2))
     )
     without_ripples = islands
     if scene.goes_on:
         without_ripples, _ = scipy.ndimage.label(scene.smoothed_model_above(_OVERLAP * noise))
     for label, region in enumerate(scipy.ndimage.find_objects(islands), start=1):
+        if np.abs(restored[region]).max() <= FAINTEST_SOURCE * noise:
+            continue  # none of its sources could be listed
         margin = math.ceil(3 * scene.beam)
         y, x = (slice(max(side.start - margin, 0), side.stop + margin) for side in region)
         island = _Island(islands[y, x] == label, scene.model[y, x], restored[y, x], noise)

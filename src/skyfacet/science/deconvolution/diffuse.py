@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER
 from skyfacet.science.deconvolution.clark import JoinedPsf, Mask
+from skyfacet.science.deconvolution.filters import median_near
 from skyfacet.science.deconvolution.fourier import Spectrum, fast_size, pixels_of, spectrum_of
 from skyfacet.science.deconvolution.minor_cycles import Pixels, dilate, robust_deviation
 
@@ -94,7 +95,7 @@ class _Fit:
 
         model = scipy.ndimage.gaussian_filter(model, psf.beam / _WIDTH, axes=(1, 2))
         restored = psf.scales[0].heights(residual[:1], shape)[0] + self._area * model[0]
-        background = scipy.ndimage.median_filter(restored[points], _BACKGROUND)
+        background = median_near(restored[points], _BACKGROUND // 2)
         y, x = (np.rint(np.arange(side) / self._step).astype(np.intp) for side in shape)
         background = background.take(y, 0, mode="clip").take(x, 1, mode="clip")
         compact = dilate(np.abs(restored - background) > _COMPACT * noise)

@@ -8,11 +8,12 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data import linear
 from skyfacet.data.sky import HALF_POWER
+from skyfacet.science.deconvolution import _native
+from skyfacet.science.deconvolution.fourier import fast_size, pixels_of, spectrum_of
 
 Floats = NDArray[np.float64]
 
@@ -45,33 +46,15 @@ def fit_gaussian(
     places = (np.indices(pixels.shape).reshape(2, -1) - middle[:, None]) / width
     height = float(np.abs(pixels).max()) or 1.0
     values = pixels.ravel().astype(float) / height
-
-    def shape(fit: Floats) -> tuple[Floats, Floats, Floats]:
-        (y, x), (a, b, c) = places - fit[1:3, None], fit[3:]
-        return y, x, np.exp(-HALF_POWER * (a * y * y + 2 * b * y * x + c * x * x).clip(-1, 50))
-
-    def slopes(fit: Floats) -> Floats:
-        (y, x, own), (a, b, c) = shape(fit), fit[3:]
-        inner = [2 * (a * y + b * x), 2 * (b * y + c * x), -y * y, -2 * y * x, -x * x]
-        return np.vstack([own, HALF_POWER * fit[0] * own * inner])
-
-    guess = np.array([1.0, 0, 0, 1, 0, 1])
-    unit = shape(guess)[2]
-    guess[0] = (unit * values).sum() / (unit * unit).sum()
-    fit, *_, ending = scipy.optimize.leastsq(
-        lambda fit: fit[0] * shape(fit)[2] - values,
-        guess,
-        Dfun=slopes,
-        col_deriv=True,
-        full_output=True,
-        ftol=1e-6,
-        maxfev=_MAX_TRIALS,
-    )
+    unit = np.exp(-HALF_POWER * np.square(places).sum(axis=0).clip(max=50))
+    fit = np.array([unit @ values / (unit @ unit), 0, 0, 1, 0, 1])
+    slopes = np.empty((len(fit), len(values)))
+    has_settled = _native.fit_gaussian(places, values, _MAX_TRIALS, fit, slopes)
     peak, y, x, a, b, c = fit
     centre, split = middle + width * np.array([y, x]), max(math.hypot(a - c, 2 * b), 1e-12)
     flattest, steepest = (a + c - split) / 2, (a + c + split) / 2
     is_inside = peak and (centre > -1).all() and (centre < pixels.shape).all()
-    if not (ending in (1, 2, 3, 4) and is_inside and flattest > (width / max(pixels.shape)) ** 2):
+    if not (has_settled and is_inside and flattest > (width / max(pixels.shape)) ** 2):
         return FittedGaussian(), FittedGaussian()
     major, minor = width / math.sqrt(flattest), width / math.sqrt(steepest)
     area, cos, sin = height * major * minor, (c - a) / split, -2 * b / split
@@ -84,7 +67,7 @@ def fit_gaussian(
         -minor / (4 * steepest) * np.array([1 - cos, -2 * sin, 1 + cos]),
         np.array([-sin, 2 * cos, sin]) / (2 * split),
     ]
-    weights = (derivatives @ linear.pinv(slopes(fit).T) / height).reshape(-1, *pixels.shape)
+    weights = (derivatives @ linear.pinv(slopes.T) / height).reshape(-1, *pixels.shape)
     errors = noise * _deviations(weights, correlation)
     errors[-1] = min(errors[-1], math.pi / 2)  # a round source has no angle
     found = *centre, area * peak, major, minor, -math.atan2(sin, cos) / 2 % math.pi
@@ -93,6 +76,8 @@ def fit_gaussian(
 
 def _deviations(weights: Floats, correlation: Floats) -> Floats:
     """Return the standard deviations of sums of unit noise, given their weights as [sum, y, x]."""
-    shape = [scipy.fft.next_fast_len(side + len(correlation)) for side in weights.shape[1:]]
-    power = np.abs(scipy.fft.fft2(correlation, shape))
-    return np.sqrt([(np.abs(scipy.fft.fft2(each, shape)) ** 2 * power).mean() for each in weights])
+    height, width = (fast_size(side + len(correlation)) for side in weights.shape[1:])
+    power = np.abs(spectrum_of(correlation, (height, width)))
+    units = np.abs(weights).max(axis=(1, 2), keepdims=True) + np.finfo(float).tiny
+    smoothed = pixels_of(spectrum_of(weights / units, (height, width)) * power, weights.shape[1:])
+    return np.sqrt(np.abs(np.einsum("syx,syx->s", weights, smoothed * units)))

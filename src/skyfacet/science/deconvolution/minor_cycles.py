@@ -8,9 +8,8 @@ seam is thus found from both sides, and each of its pixels is kept once.
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
-from functools import cached_property, reduce
+from functools import cached_property
 from itertools import pairwise, product
-from operator import or_
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -20,6 +19,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER, ImageGeometry
 from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits, ResidualStatistics
+from skyfacet.science.deconvolution.filters import highest_near
 from skyfacet.science.deconvolution.fourier import fast_size, pixels_of, spectrum_of
 from skyfacet.science.deconvolution.subpixel import SubBands, refit_bright_points
 
@@ -89,7 +89,7 @@ def far_sidelobe(psf: Pixels) -> float:
 
 def highest_sidelobe(psf: Pixels) -> float:
     """Return the PSF's highest local maximum, other than its central peak."""
-    maxima = psf == scipy.ndimage.maximum_filter(psf, 3)
+    maxima = psf == highest_near(psf, 1)
     maxima[len(psf) // 2, len(psf) // 2] = False
     return float(psf.max(initial=0, where=maxima))
 
@@ -293,21 +293,25 @@ def sky_free_deviation(restored: Pixels, beam: float = 1.0) -> float:
         restored: [y, x], in Jy/beam.
         beam: Its beam's width, in pixels.
     """
-
-    def deviation(side: Pixels) -> float:
-        is_enough = side.size > _LEAST_SIDE * restored.size
-        return _SIGMAS_PER_DEVIATION * _median(side) if is_enough else math.inf
-
-    below, above = deviation(-restored[restored < 0]), deviation(restored[restored > 0])
+    below, above = _deviation_above_zero(-restored), _deviation_above_zero(restored.copy())
     if max(below, above) == math.inf:
         return math.inf
     heights, noise = -restored if below < above else restored, min(below, above)
     for _ in range(_CLIPPINGS):
         if not (sources := heights > _SURELY_SKY * noise).any():
             break
-        near = scipy.ndimage.maximum_filter(sources, 2 * math.ceil(beam) + 1)
-        noise = min(noise, deviation(heights[(heights > 0) & ~near]))
+        away = ~highest_near(sources, math.ceil(beam))
+        noise = min(noise, _deviation_above_zero(heights * away))
     return noise
+
+
+def _deviation_above_zero(pixels: Pixels) -> float:
+    """Estimate the noise from the median of the positive pixels, and leave them in disorder."""
+    values, count = pixels.ravel(), np.count_nonzero(pixels > 0)
+    if count <= _LEAST_SIDE * values.size:
+        return math.inf
+    values.partition(place := values.size - count + count // 2)
+    return _SIGMAS_PER_DEVIATION * float(values[place])
 
 
 def _median(pixels: Pixels) -> float:
@@ -321,13 +325,8 @@ def _median(pixels: Pixels) -> float:
 
 
 def dilate(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """Dilate a mask by a few pixels.
-
-    Shifting the array takes a quarter of the time of SciPy's maximum filter.
-    """
-    padded, shifts = np.pad(mask, _MASK_GROWTH), range(2 * _MASK_GROWTH + 1)
-    tall = reduce(or_, (padded[shift : shift + mask.shape[0]] for shift in shifts))
-    return reduce(or_, (tall[:, shift : shift + mask.shape[1]] for shift in shifts))
+    """Grow a mask by a few pixels."""
+    return highest_near(mask, _MASK_GROWTH)
 
 
 def convolve_with_psf(model: Pixels, psf: Pixels) -> Pixels:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import lru_cache
 from itertools import compress
 
 import numpy as np
@@ -17,6 +18,7 @@ from skyfacet.science.deconvolution.deblending import (
     SourcePixels,
     separate_sources,
 )
+from skyfacet.science.deconvolution.filters import highest_near
 from skyfacet.science.deconvolution.gaussian_fits import fit_gaussian
 from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import (
@@ -49,13 +51,16 @@ _FIT_SIDE = 48  # pixels, at most, across the patch to which a Gaussian is fitte
 _POINT_LIKE = 0.005  # of its flux: a source that differs more from a point is left as it is
 
 
+@lru_cache(maxsize=4)  # each source of a catalogue asks
 def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
     """Sample the restoring beam on pixels of `pixel` radians, with a peak of 1 in the middle.
 
     It reaches no further than a box's margin. `add_far_wings` gives the rest.
     """
     reach = min(MARGIN, math.ceil(_REACH * beam.major / pixel))
-    return _gaussian(beam, *np.mgrid[-reach : reach + 1, -reach : reach + 1] * pixel)
+    kernel = _gaussian(beam, *np.mgrid[-reach : reach + 1, -reach : reach + 1] * pixel)
+    kernel.flags.writeable = False
+    return kernel
 
 
 def add_far_wings(
@@ -264,7 +269,7 @@ def _near_several_sources(
     """Return the pixels where `beam` mixes two or more of a model's peaks that get an index."""
     narrow = Beam(_PARTING * restoring.major, _PARTING * restoring.minor, restoring.angle)
     heights = np.abs(_convolved(model, narrow, pixel))
-    are_peaks = heights >= scipy.ndimage.maximum_filter(heights, 3).clip(FAINTEST_INDEX * noise)
+    are_peaks = heights >= highest_near(heights, 1).clip(FAINTEST_INDEX * noise)
     within = (beam_pixels(beam, pixel) > _MIXED).astype(np.float64)
     return _add_convolved(np.zeros_like(model), are_peaks.astype(np.float32), within) > 1.5
 

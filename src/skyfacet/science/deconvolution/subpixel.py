@@ -11,8 +11,9 @@ from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
-import scipy
 from numpy.typing import NDArray
+
+from skyfacet.science.deconvolution import _native
 
 FAINTEST = 50.0
 """The least brightness, in sigmas, of a point that is moved between pixels. Fainter ones gain
@@ -116,33 +117,21 @@ class _PointFitter:
 
     def _place(self, pixels: Floats) -> Floats:
         """Fit a point's flux and its offsets in y and x to a patch of the whole band's image."""
-        unit = np.abs(pixels).max() or 1.0
+        unit, fit = np.abs(pixels).max() or 1.0, np.array([1.0, 0, 0])
+        down, across = self._kernels
+        _native.fit_point(self._response, pixels / unit, down, across, _MAX_TRIALS, fit)
+        return fit * [unit, 1, 1]
 
-        def left(guess: Floats) -> Floats:
-            return pixels / unit - guess[0] * (self._response @ self._draw(*guess[1:]))
-
-        def slopes(guess: Floats) -> Floats:
-            flux, y, x = guess
-            shapes = [
-                self._draw(y, x),
-                flux * self._draw(y, x, (1, 0)),
-                flux * self._draw(y, x, (0, 1)),
-            ]
-            return -self._response @ np.transpose(shapes)
-
-        fit = scipy.optimize.leastsq(left, [1, 0, 0], (), slopes, True, maxfev=_MAX_TRIALS)
-        return fit[0] * [unit, 1, 1]
-
-    def _draw(self, y: float, x: float, orders: tuple[int, int] = (0, 0)) -> Floats:
-        """Draw a point of 1 Jy at the offset (y, x) from a patch's peak, or its derivative."""
+    def _draw(self, y: float, x: float) -> Floats:
+        """Draw a point of 1 Jy at the offset (y, x) from a patch's peak."""
         down, across = (
-            (kernels @ (rates**order * np.exp(rates * offset))).real
-            for (rates, kernels), offset, order in zip(self._kernels, (y, x), orders, strict=True)
+            (kernels @ np.exp(rates * offset)).real
+            for (rates, kernels), offset in zip(self._kernels, (y, x), strict=True)
         )
         return (down[:, None] * across).ravel()
 
     def _dirty(self, terms: Floats) -> Floats:
-        return np.einsum("bij,bj->bi", self._responses, self._bands.in_bands @ terms)
+        return (self._responses @ (self._bands.in_bands @ terms)[..., None])[..., 0]
 
     def _size(self, residuals: Floats) -> float:
         return float(np.sqrt(self._bands.shares @ np.square(residuals).sum(axis=1)))

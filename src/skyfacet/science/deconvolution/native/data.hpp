@@ -30,6 +30,27 @@ struct FourierTask {
   const Fft &along_y, &along_x;
 };
 
+// `places` is [(y, x)][sample], and `slopes` gets the final ones as [parameter][sample].
+struct GaussianTask {
+  const double *places, *values;
+  double *fit, *slopes;
+  int count, trials;
+};
+
+// The kernel for an offset d along one axis is the real part of kernels[pixel][wave] exp(rates[wave] d).
+struct Interpolator {
+  const std::complex<double>*rates, *kernels;
+  int pixels, waves;
+};
+
+// `response` is [pixel of the image][pixel of the model], and `fit` the flux and the offsets along y and x.
+struct PointTask {
+  const double *response, *values;
+  Interpolator down, across;
+  double* fit;
+  int trials;
+};
+
 // The entrances to one instruction set's loops.
 struct Loops {
   int64_t (*clean_peaks)(const CleanTask&);
@@ -38,4 +59,6 @@ struct Loops {
   void (*to_spectrum)(const FourierTask&);
   void (*to_pixels)(const FourierTask&, float factor);
   void (*add_stamps)(Samples image, Samples model, const double* kernel, int side);
+  bool (*fit_gaussian)(const GaussianTask&);
+  void (*fit_point)(const PointTask&);
 };

@@ -88,6 +88,30 @@ void add_stamps(Strided<float> image, Strided<float> model, Packed<double> kerne
   loops->add_stamps(to, from, kernel.data(), kernel.shape(0));
 }
 
+bool fit_gaussian(Cast<double> places, Cast<double> values, int trials, Packed<double> fit, Packed<double> slopes) {
+  const int count = values.size();
+  require(places.size() == 2 * count && fit.size() == 6 && slopes.size() == 6 * count, "bad shapes");
+  const GaussianTask task{places.data(), values.data(), fit.mutable_data(), slopes.mutable_data(), count, trials};
+  py::gil_scoped_release release;
+  return loops->fit_gaussian(task);
+}
+
+using Waves = std::pair<Cast<std::complex<double>>, Cast<std::complex<double>>>;
+
+Interpolator interpolator_of(const Waves& given) {
+  const auto& [rates, kernels] = given;
+  require(kernels.ndim() == 2 && kernels.shape(1) == rates.size(), "bad shapes");
+  return {rates.data(), kernels.data(), int(kernels.shape(0)), int(rates.size())};
+}
+
+void fit_point(Cast<double> response, Cast<double> values, Waves down, Waves across, int trials, Packed<double> fit) {
+  const PointTask task{response.data(), values.data(), interpolator_of(down), interpolator_of(across), fit.mutable_data(), trials};
+  const py::ssize_t count = task.down.pixels * task.across.pixels;
+  require(values.size() == count && response.size() == count * count && fit.size() == 3, "bad shapes");
+  py::gil_scoped_release release;
+  loops->fit_point(task);
+}
+
 }  // namespace
 
 PYBIND11_MODULE(_native, module) {
@@ -99,6 +123,8 @@ PYBIND11_MODULE(_native, module) {
   module.def("to_spectrum", to_spectrum, "pixels"_a, "spectrum"_a.noconvert());
   module.def("to_pixels", to_pixels, "spectrum"_a, "factor"_a, "pixels"_a.noconvert());
   module.def("add_stamps", add_stamps, "image"_a.noconvert(), "model"_a, "kernel"_a);
+  module.def("fit_gaussian", fit_gaussian, "places"_a, "values"_a, "trials"_a, "fit"_a.noconvert(), "slopes"_a.noconvert());
+  module.def("fit_point", fit_point, "response"_a, "values"_a, "down"_a, "across"_a, "trials"_a, "fit"_a.noconvert());
   module.def("draw", draw, "shape"_a, "top"_a, "bottom"_a, "left"_a, "right"_a);
   module.def("normal_equations", normal_equations, "shapes"_a, "signs"_a, "windows"_a, "places"_a, "values"_a,
              "allowed"_a);
