@@ -180,7 +180,7 @@ def measure(cluster: LocalCluster, folder: Path, repeats: int) -> tuple[Timings,
         mallory.simulate(BAIT.preset, "bait", seed=BAIT.seed, options=BAIT.options)
         mallory.open("open", NewObservation(owner="x", pointing=POINTING, fingerprint="x"))
         finished = mallory.wait(mallory.invert("bait", image).id).id
-        endless = Cleaning(niter=10**15, gain=1e-12, spectral_terms=1)
+        endless = Cleaning(niter=10**15, gain=1e-12, spectral_terms=1, multiscale=True)
         runs = [mallory.invert("bait", image, cleaning=endless).id for _ in range(ENDLESS_RUNS)]
         wait_for(cleaning, "the minor cycles to begin")
         spawning = multiprocessing.get_context("spawn")

@@ -190,7 +190,7 @@ def test_cancelling_stops_endless_minor_cycles_and_they_hold_up_no_other_user(cl
         everything = [each for node in cluster.nodes() for each in cluster.processes(node)]
         return killable_children(everything, "radler")
 
-    endless = Cleaning(niter=10**15, gain=1e-12, spectral_terms=1)
+    endless = Cleaning(niter=10**15, gain=1e-12, spectral_terms=1, multiscale=True)
     with Client(home=cluster.home, owner="mallory") as mallory:
         runs = [submit(mallory, endless) for _ in range(MAX_RUNS)]
         wait_for(cleaning_processes, "minor cycles to begin")
@@ -204,7 +204,8 @@ def test_cancelling_stops_endless_minor_cycles_and_they_hold_up_no_other_user(cl
     assert all(worker.is_running() for worker in workers)
 
 
-def test_the_same_holds_for_joined_sub_bands_which_are_cleaned_in_threads(cluster, client):
+@pytest.mark.parametrize("terms", [None, 1], ids=["Clark", "Hogbom"])
+def test_the_same_holds_for_minor_cycles_in_threads(cluster, client, terms):
     workers = [cluster.process(node, "facet_worker") for node in cluster.nodes()]
 
     def busy():
@@ -214,8 +215,9 @@ def test_the_same_holds_for_joined_sub_bands_which_are_cleaned_in_threads(cluste
         status = mallory.status(run)
         return status.state == "running" and "dirty" in status.products
 
+    endless = Cleaning(niter=10**15, gain=1e-12, spectral_terms=terms)
     with Client(home=cluster.home, owner="mallory") as mallory:
-        runs = [submit(mallory, Cleaning(niter=10**15, gain=1e-12)) for _ in range(2)]
+        runs = [submit(mallory, endless) for _ in range(2)]
         wait_for(lambda: all(map(is_cleaning, runs)) and busy(), "minor cycles to begin")
         honest = submit(client, Cleaning(niter=100, nmiter=1))
         wait_for(lambda: client.status(honest).state == "complete", "another user's cleaning")

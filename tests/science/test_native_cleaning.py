@@ -5,9 +5,10 @@ import pytest
 import scipy
 
 from skyfacet import reference
-from skyfacet.science.deconvolution import _native
+from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits, _native
 from skyfacet.science.deconvolution.filters import highest_near, median_near
 from skyfacet.science.deconvolution.fourier import pixels_of, spectrum_of
+from skyfacet.science.deconvolution.hogbom import hogbom
 
 
 @pytest.fixture(autouse=True, params=_native.instruction_sets())
@@ -69,3 +70,22 @@ def test_the_filters_are_scipys(reach):
     for each in pixels, pixels > 2:
         assert (highest_near(each, reach) == scipy.ndimage.maximum_filter(each, side)).all()
     assert (median_near(pixels, reach) == scipy.ndimage.median_filter(pixels, side)).all()
+
+
+@pytest.mark.parametrize("negative", [False, True])
+def test_hogboms_components_are_those_of_a_plain_loop(negative):
+    residual, allowed, psf = 3 * noise(40, 40), noise(40, 40).T > -1, noise(40, 40)[::-1] / 50
+    psf[20, 20], orders = 1, MinorCycleLimits(1, 9, 4, 0, 10**4, last=True)
+    found, iterations = hogbom(residual, allowed, psf, Cleaning(negative=negative), orders, bool)
+
+    def heights():
+        return np.abs(residual) if negative else residual
+
+    is_listed, padded, true = allowed & (heights() >= 4), np.pad(psf, 20), np.zeros((40, 40))
+    for _ in range(iterations):
+        y, x = np.unravel_index((heights() * is_listed).argmax(), true.shape)
+        assert heights()[y, x] > 4
+        true[y, x] += (flux := np.float32(0.1) * residual[y, x])
+        residual -= flux * padded[40 - y : 80 - y, 40 - x : 80 - x]
+    assert iterations > 100 and heights()[is_listed].max() <= 4
+    assert reference.error(found, true) < 1e-5

@@ -31,6 +31,23 @@ def highest_peak(
 ) -> float:
     """Return the height of the first peak that `clean_peaks` would move."""
 
+def clean_listed(
+    values: NDArray[np.float32],
+    places: NDArray[np.int32],
+    psf: NDArray[np.float32],
+    level: float,
+    ceiling: float,
+    gain: float,
+    negative: bool,
+    iterations: int,
+    fluxes: NDArray[np.float32],
+) -> int:
+    """Move peaks from `values` to `fluxes`, and return how many were moved.
+
+    It ends once the highest is at `level`, or has risen above `ceiling`. Both arrays are [pixel],
+    and `places` is [(y, x), pixel].
+    """
+
 def apply_psfs(
     components: NDArray[np.complex64],
     psfs: NDArray[np.float32],

@@ -154,9 +154,7 @@ class JoinedBoxImages(BoxImages):
         spectra, nothing = self.spectra, np.zeros_like(self.terms[:, *self.box.inner])
         change = self._subpixel_correction(psf, orders)
         # Iterations were shared among the boxes that the survey found above the threshold.
-        is_above = (
-            self.survey(cleaning.negative).cleanable_peak(orders.mask_level) > orders.threshold
-        )
+        is_above = self._is_above(cleaning, orders)
         if not (orders.iterations and (is_above or orders.every_box)):
             if change is None:
                 return nothing, 0, Ending.REACHED

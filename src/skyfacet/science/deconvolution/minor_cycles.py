@@ -1,4 +1,4 @@
-"""CLEAN's minor cycles on a part of an image, by radler. Arrays are float32 [y, x].
+"""CLEAN's minor cycles on a part of an image. Arrays are float32 [y, x].
 
 An image is cleaned in boxes. Each is cleaned with its margin, so that it sees its neighbours'
 sources and takes their sidelobes away, but keeps only the components in its core. A source on a
@@ -6,12 +6,10 @@ seam is thus found from both sides, and each of its pixels is kept once.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from itertools import pairwise, product
-from pathlib import Path
-from tempfile import TemporaryDirectory
 
 import numpy as np
 import scipy
@@ -21,6 +19,8 @@ from skyfacet.data.sky import HALF_POWER, ImageGeometry
 from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits, ResidualStatistics
 from skyfacet.science.deconvolution.filters import highest_near
 from skyfacet.science.deconvolution.fourier import fast_size, pixels_of, spectrum_of
+from skyfacet.science.deconvolution.hogbom import hogbom
+from skyfacet.science.deconvolution.radler_scales import multiscale_by_radler
 from skyfacet.science.deconvolution.subpixel import SubBands, refit_bright_points
 
 Pixels = NDArray[np.float32]
@@ -31,13 +31,14 @@ MARGIN = 256
 
 _MASK_GROWTH = 2  # pixels around the model, so that a source between pixels can be fitted
 _DAMPING_PER_RADIAN = 0.25  # of the field's width
-_PADDING = 2.0  # with radler's 1.1, the wings of a smoothed PSF wrap round, and cleaning diverges
+_CROWDED = 2**14  # pixels above the threshold, from which Clark's method is the faster
 _FEWEST_PIXELS = 2**14  # whose noise is known to about 2%, though neighbours share it
 _SIGMAS_PER_DEVIATION = 1.4826
 _LEAST_SIDE = 0.01  # of the pixels
 _SURELY_SKY = 10.0  # sigmas. A beam further out, such a point has fallen below the noise
 _CLIPPINGS = 3  # each lowers the noise, so that fainter sources stand out
 _PEDESTAL = 0.75  # of the rms sidelobe on the PSF's rim: harm began at a mean there of 0.95
+_DENSE = 0.02  # a far sidelobe: with less, Clark's Gaussians find what radler's do
 _SPARSE = 0.06  # a far sidelobe: with more, deep rounds diverge if the PSF is cut off
 
 
@@ -97,6 +98,11 @@ def highest_sidelobe(psf: Pixels) -> float:
 def is_sparse(psf: Pixels) -> bool:
     """Return whether the PSF has high sidelobes everywhere, as that of few baselines has."""
     return far_sidelobe(psf) > _SPARSE
+
+
+def is_dense(psf: Pixels) -> bool:
+    """Return whether the PSF's far sidelobes are as low as those of a well-filled uv plane."""
+    return far_sidelobe(psf) < _DENSE
 
 
 def has_pedestal(psf: Pixels) -> bool:
@@ -170,39 +176,47 @@ class BoxImages:
         return sky_free_deviation(restored - _median(self.residual[self.box.inner]), self.beam)
 
     def survey(self, negative: bool) -> ResidualStatistics:
-        inner = self.box.inner
-        heights = self._masked_heights(negative)[inner]
-        modelled = dilate(self.source_mask)[inner]
+        inner, (peak, modelled_peak, modelled) = self.box.inner, self._peaks(negative)
         is_crowded = _FEWEST_PIXELS < np.count_nonzero(modelled) < modelled.size - _FEWEST_PIXELS
         return ResidualStatistics(
             noise=self.noise,
-            peak=float(heights.max(initial=0)),
-            modelled_peak=float(heights.max(initial=0, where=modelled)),
+            peak=peak,
+            modelled_peak=modelled_peak,
             model_flux=float(self.model[inner].sum(dtype=np.float64)),
-            squares=float(np.square(self.residual[inner], dtype=np.float64).sum()),
+            squares=float(np.einsum("yx,yx->", *[self.residual[inner]] * 2, dtype=float)),
             empty_noise=robust_deviation(self.residual[inner][~modelled]) if is_crowded else 0.0,
         )
 
     def clean(
-        self, psf: Pixels, cleaning: Cleaning, orders: MinorCycleLimits
+        self,
+        psf: Pixels,
+        cleaning: Cleaning,
+        orders: MinorCycleLimits,
+        check: Callable[[], None] = lambda: None,
     ) -> tuple[Pixels, int, Ending]:
-        """Run minor cycles in this box.
+        """Run Hogbom's minor cycles in this box, or if they are multiscale, radler's.
 
         Returns the new components in its core, the number of iterations, and why they ended.
 
-        `psf` is square, no smaller than the box, and peaks at len(psf) // 2.
+        `psf` is square, no smaller than the box, and peaks at len(psf) // 2. Hogbom's call
+        `check` often, and it may raise.
         """
         change = self._subpixel_correction(psf, orders)
         # Iterations were shared among the boxes that the survey found above the threshold. A box
         # that only a refit, or a neighbour's mask, lifts above it must wait for the next round.
-        if self.survey(cleaning.negative).cleanable_peak(orders.mask_level) <= orders.threshold:
+        if not self._is_above(cleaning, orders):
             orders = replace(orders, iterations=0)
         if change is None:
-            return self._run_minor_cycles(psf, cleaning, orders)
+            return self._run_minor_cycles(psf, cleaning, orders, check)
         model, residual = self.model + change, self.residual - convolve_with_psf(change, psf)
         scene, own = replace(self, model=model, residual=residual), change[self.box.inner]
-        found, iterations, ending = scene._run_minor_cycles(psf, cleaning, orders)
+        found, iterations, ending = scene._run_minor_cycles(psf, cleaning, orders, check)
         return found + own, max(iterations, int(own.any())), ending
+
+    def is_crowded(self, cleaning: Cleaning, orders: MinorCycleLimits) -> bool:
+        """Return whether so many pixels are to be cleaned that `clean` would be slow."""
+        heights, _ = self._cleanable(cleaning, orders)
+        return bool(np.count_nonzero(heights > orders.threshold) > _CROWDED)
 
     def forget_below(self, least: float) -> tuple[Pixels, int, Ending]:
         """Take back all components with under `least` Jy about them. It returns as `clean`."""
@@ -222,22 +236,44 @@ class BoxImages:
         return change.reshape(self.components.shape)
 
     def _run_minor_cycles(
-        self, psf: Pixels, cleaning: Cleaning, orders: MinorCycleLimits
+        self, psf: Pixels, cleaning: Cleaning, orders: MinorCycleLimits, check: Callable[[], None]
     ) -> tuple[Pixels, int, Ending]:
-        inner, heights = self.box.inner, self._masked_heights(cleaning.negative)
-        allowed = self.mask
-        if orders.mask_level:
-            allowed = dilate(self.source_mask | (heights >= orders.mask_level))
-            allowed &= True if self.mask is None else self.mask
-            heights = heights * allowed
+        inner, (heights, allowed) = self.box.inner, self._cleanable(cleaning, orders)
         if not orders.iterations or heights[inner].max() <= orders.threshold:
             return np.zeros_like(self.model[inner]), 0, Ending.REACHED
         image = self.residual
         if cleaning.afresh:
             image = image + convolve_with_psf(self.model, psf)
-        found, iterations = _deconvolve(image, allowed, psf, self.beam, cleaning, orders)
+        if cleaning.multiscale:
+            found, iterations = multiscale_by_radler(
+                image, allowed, psf, self.beam, cleaning, orders
+            )
+        else:
+            found, iterations = hogbom(image, allowed, psf, cleaning, orders, check)
         ending = Ending.REACHED if iterations < orders.iterations else Ending.OUT_OF_ITERATIONS
         return self._own_part(found, iterations, ending, cleaning)
+
+    def _is_above(self, cleaning: Cleaning, orders: MinorCycleLimits) -> bool:
+        """Return whether the survey would find a peak to clean in the core."""
+        peaks = ResidualStatistics(0, *self._peaks(cleaning.negative)[:2], 0)
+        return peaks.cleanable_peak(orders.mask_level) > orders.threshold
+
+    def _peaks(self, negative: bool) -> tuple[float, float, NDArray[np.bool_]]:
+        """Return the core's highest peak, its highest on the model, and where the model is."""
+        inner = self.box.inner
+        heights, modelled = self._masked_heights(negative)[inner], dilate(self.source_mask)[inner]
+        return float(heights.max(initial=0)), float((heights * modelled).max(initial=0)), modelled
+
+    def _cleanable(
+        self, cleaning: Cleaning, orders: MinorCycleLimits
+    ) -> tuple[Pixels, NDArray[np.bool_] | None]:
+        """Return the pixels' heights within both masks, and where those are open."""
+        heights = self._masked_heights(cleaning.negative)
+        if not orders.mask_level:
+            return heights, self.mask
+        allowed = dilate(self.source_mask | (heights >= orders.mask_level))
+        allowed &= True if self.mask is None else self.mask
+        return heights * allowed, allowed
 
     def _own_part(
         self, found: Pixels, iterations: int, ending: Ending, cleaning: Cleaning
@@ -336,56 +372,3 @@ def convolve_with_psf(model: Pixels, psf: Pixels) -> Pixels:
     spectrum = spectrum_of(model, (side, side))
     spectrum *= spectrum_of(psf, (side, side))
     return pixels_of(spectrum, (half + model.shape[0], half + model.shape[1]))[half:, half:]
-
-
-def _deconvolve(
-    residual: Pixels,
-    mask: NDArray[np.bool_] | None,
-    psf: Pixels,
-    beam: float,
-    cleaning: Cleaning,
-    orders: MinorCycleLimits,
-) -> tuple[Pixels, int]:
-    """Run radler's minor cycles, and return the components and the number of iterations.
-
-    radler wants a PSF of the image's size, so the box is padded to the PSF's, and masked.
-    """
-    import radler
-    from astropy.io import fits
-
-    side, (height, width) = len(psf), residual.shape
-    allowed, padded, found = np.zeros((side, side), bool), np.zeros_like(psf), np.zeros_like(psf)
-    allowed[:height, :width], padded[:height, :width] = (
-        True if mask is None else mask,
-        residual,
-    )
-    settings = radler.Settings()
-    settings.trimmed_image_width = settings.trimmed_image_height = side
-    settings.pixel_scale.x = settings.pixel_scale.y = pixel = 1e-6  # only beam / pixel matters
-    settings.thread_count = 1
-    settings.minor_iteration_count = orders.iterations
-    settings.minor_loop_gain = cleaning.gain
-    settings.absolute_threshold = orders.threshold
-    settings.allow_negative_components = cleaning.negative
-    if cleaning.multiscale:
-        settings.algorithm_type = radler.AlgorithmType.multiscale
-        settings.multiscale.scale_list = _multiscale_sizes(beam, side)
-        settings.multiscale.convolution_padding = _PADDING
-    with TemporaryDirectory() as scratch:
-        if not allowed.all():  # it takes a mask only as a file
-            settings.fits_mask = str(Path(scratch, "mask.fits"))
-            axes = {"CTYPE1": "RA---SIN", "CTYPE2": "DEC--SIN", "CDELT1": -1e-4, "CDELT2": 1e-4}
-            axes |= {"CRVAL1": 0.0, "CRVAL2": 0.0, "CRPIX1": 1.0, "CRPIX2": 1.0}
-            fits.writeto(settings.fits_mask, allowed.astype(np.uint8), fits.Header(axes))
-        cleaner = radler.Radler(settings, psf, padded, found, beam * pixel)
-        cleaner.perform(0)
-    return found[:height, :width], cleaner.iteration_number
-
-
-def _multiscale_sizes(beam: float, side: int) -> list[float]:
-    """Choose the scales of multiscale CLEAN, in pixels.
-
-    They are a point, then four beams and its doublings, for as long as a margin can hold them.
-    """
-    scales = 4 * max(beam, 1) * 2.0 ** np.arange(10)
-    return [0.0, *scales[scales <= min(MARGIN, side / 2)].tolist()]

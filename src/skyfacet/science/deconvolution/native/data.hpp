@@ -15,6 +15,17 @@ struct CleanTask {
   bool negative;
 };
 
+// Pixels that are cleaned by themselves, with a square PSF.
+struct ListTask {
+  float *values, *fluxes;
+  const int *rows, *columns;
+  const float* psf;
+  int count, side;
+  float level, ceiling, gain;
+  bool negative;
+  int64_t iterations;
+};
+
 // Transforms of images, as [plane or term][cell][real, imaginary], and of real PSFs, as [band][cell].
 struct PsfTask {
   const float *components, *psfs, *to_bands, *from_bands;  // the last two are [band][plane] and [term][band]
@@ -61,4 +72,5 @@ struct Loops {
   void (*add_stamps)(Samples image, Samples model, const double* kernel, int side);
   bool (*fit_gaussian)(const GaussianTask&);
   void (*fit_point)(const PointTask&);
+  int64_t (*clean_listed)(const ListTask&);
 };

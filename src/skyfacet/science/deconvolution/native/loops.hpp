@@ -16,7 +16,8 @@ inline void add_multiple(Real* __restrict to, const Real* __restrict from, Real 
 #include "clark.hpp"
 #include "fits.hpp"
 #include "fourier.hpp"
+#include "hogbom.hpp"
 #include "stamps.hpp"
 
 constexpr Loops LOOPS{clean_peaks, highest_peak, apply_psfs, singles::to_spectrum, singles::to_pixels, add_stamps,
-                      fit_gaussian, fit_point};
+                      fit_gaussian, fit_point, clean_listed};

@@ -39,6 +39,17 @@ int64_t clean_peaks(Packed<float> residual, Packed<float> psf, Packed<bool> allo
   return loops->clean_peaks(task);
 }
 
+int64_t clean_listed(Packed<float> values, Packed<int> places, Packed<float> psf, float level, float ceiling, float gain,
+                     bool negative, int64_t iterations, Packed<float> fluxes) {
+  const int count = values.size();
+  require(places.size() == 2 * count && fluxes.size() == count && psf.ndim() == 2 && psf.size() && psf.shape(0) == psf.shape(1),
+          "bad shapes");
+  const ListTask task{values.mutable_data(), fluxes.mutable_data(), places.data(), places.data() + count, psf.data(),
+                      count, int(psf.shape(0)), level, ceiling, gain, negative, iterations};
+  py::gil_scoped_release release;
+  return loops->clean_listed(task);
+}
+
 Packed<Complex> apply_psfs(Packed<Complex> components, Packed<float> psfs, Cast<float> to_bands, Cast<float> from_bands) {
   require(components.ndim() == 3 && psfs.ndim() == 3 && to_bands.ndim() == 2 && from_bands.ndim() == 2, "bad shapes");
   const int planes = components.shape(0), bands = psfs.shape(0), terms = from_bands.shape(0);
@@ -119,6 +130,8 @@ PYBIND11_MODULE(_native, module) {
   module.def("clean_peaks", clean_peaks, "residual"_a.noconvert(), "psf"_a, "allowed"_a, "level"_a, "gain"_a,
              "iterations"_a, "negative"_a, "slope_weight"_a, "components"_a.noconvert());
   module.def("highest_peak", highest_peak, "residual"_a, "allowed"_a, "negative"_a, "slope_weight"_a);
+  module.def("clean_listed", clean_listed, "values"_a.noconvert(), "places"_a, "psf"_a, "level"_a, "ceiling"_a, "gain"_a,
+             "negative"_a, "iterations"_a, "fluxes"_a.noconvert());
   module.def("apply_psfs", apply_psfs, "components"_a, "psfs"_a, "to_bands"_a, "from_bands"_a);
   module.def("to_spectrum", to_spectrum, "pixels"_a, "spectrum"_a.noconvert());
   module.def("to_pixels", to_pixels, "spectrum"_a, "factor"_a, "pixels"_a.noconvert());
