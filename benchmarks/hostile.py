@@ -38,6 +38,7 @@ from skyfacet.api.schemas import CHECKSUM_HEADER, NewObservation, SimulationReci
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Cleaning, Client
 from skyfacet.client.ingest import simulation_of
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Pointing
 from skyfacet.store import checksum
 from skyfacet.system.machine import api_processes
@@ -181,7 +182,11 @@ def measure(cluster: LocalCluster, folder: Path, repeats: int) -> tuple[Timings,
         mallory.open("open", NewObservation(owner="x", pointing=POINTING, fingerprint="x"))
         finished = mallory.wait(mallory.invert("bait", image).id).id
         endless = Cleaning(niter=10**15, gain=1e-12, spectral_terms=1, multiscale=True)
-        runs = [mallory.invert("bait", image, cleaning=endless).id for _ in range(ENDLESS_RUNS)]
+        sparse = Selection(channels=(0, 1), dumps=(0, 1))  # so that radler is used
+        runs = [
+            mallory.invert("bait", image, cleaning=endless, selection=sparse).id
+            for _ in range(ENDLESS_RUNS)
+        ]
         wait_for(cleaning, "the minor cycles to begin")
         spawning = multiprocessing.get_context("spawn")
         processes = api_processes(max(node.cores for node in cluster.nodes().values()))

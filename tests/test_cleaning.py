@@ -13,6 +13,7 @@ from skyfacet.client import Cleaning, Client, ImageGeometry, RunOptions
 from skyfacet.client.client import RunEndedError
 from skyfacet.client.models import Model
 from skyfacet.client.results import RemoteImage
+from skyfacet.data.selection import Selection
 from skyfacet.errors import ConflictError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.scheduler.placement import MAX_RUNS
@@ -192,7 +193,8 @@ def test_cancelling_stops_endless_minor_cycles_and_they_hold_up_no_other_user(cl
 
     endless = Cleaning(niter=10**15, gain=1e-12, spectral_terms=1, multiscale=True)
     with Client(home=cluster.home, owner="mallory") as mallory:
-        runs = [submit(mallory, endless) for _ in range(MAX_RUNS)]
+        sparse = Selection(channels=(0, 1), dumps=(0, 1))  # so that radler is used
+        runs = [submit(mallory, endless, selection=sparse) for _ in range(MAX_RUNS)]
         wait_for(cleaning_processes, "minor cycles to begin")
         honest = submit(client, Cleaning(niter=100, nmiter=1))
         wait_for(lambda: client.status(honest).state == "complete", "another user's cleaning")
