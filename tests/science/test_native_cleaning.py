@@ -16,6 +16,7 @@ def instructions(request):
     _native.use_instruction_set(request.param)
     yield
     _native.use_instruction_set(_native.instruction_sets()[-1])
+    assert np.longdouble(1) / 4 == 0.25, "a loop has left the x87 unit unusable"
 
 
 def noise(*shape: int) -> np.ndarray:

@@ -47,7 +47,11 @@ int64_t clean_listed(Packed<float> values, Packed<int> places, Packed<float> psf
   const ListTask task{values.mutable_data(), fluxes.mutable_data(), places.data(), places.data() + count, psf.data(),
                       count, int(psf.shape(0)), level, ceiling, gain, negative, iterations};
   py::gil_scoped_release release;
-  return loops->clean_listed(task);
+  const int64_t done = loops->clean_listed(task);
+#ifdef __x86_64__
+  asm volatile("emms");  // GCC 12's portable loop uses an MMX register, after which every long double is NaN
+#endif
+  return done;
 }
 
 Packed<Complex> apply_psfs(Packed<Complex> components, Packed<float> psfs, Cast<float> to_bands, Cast<float> from_bands) {
