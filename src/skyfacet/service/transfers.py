@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from typing import Annotated, Any
 
-import numpy as np
+import xxhash
 from fastapi import Header, Request, Response
 from starlette.requests import ClientDisconnect
 from starlette.types import Receive, Scope, Send
@@ -13,7 +13,7 @@ from skyfacet.api.schemas import CHECKSUM_HEADER, BusyError, Checksum, GarbledEr
 from skyfacet.data.chunks import LARGEST_CHUNK
 from skyfacet.service.access.fencing import current_sender
 from skyfacet.service.limits import Budget
-from skyfacet.store import Bytes, checksum
+from skyfacet.store import Bytes, Checksummed, checksum
 
 CHUNK_COST = 8 * LARGEST_CHUNK
 """The bytes of budget that a chunk's download is charged, before its size is known."""
@@ -34,7 +34,7 @@ async def upload(
     budget: Budget,
     expected: str,
     authorise: Callable[[int, ExitStack], object],
-    keep: Callable[[memoryview], object],
+    keep: Callable[[Checksummed], object],
 ) -> None:
     """Read a request's body once the budget has room, check its checksum, and pass it to `keep`.
 
@@ -48,18 +48,25 @@ async def upload(
 
 
 async def _receive(
-    request: Request, budget: Budget, size: int, expected: str, keep: Callable[[memoryview], object]
+    request: Request,
+    budget: Budget,
+    size: int,
+    expected: str,
+    keep: Callable[[Checksummed], object],
 ) -> None:
     async with budget.room(size) as holding:
-        body, filled = np.empty(size, np.uint8).data, 0
+        body, filled, digest = Checksummed(size), 0, xxhash.xxh3_128()
+        view = memoryview(body)
         with suppress(ClientDisconnect):
             async with holding.waiting_for_client():
                 async for piece in request.stream():
-                    body[filled : filled + len(piece)] = piece
+                    view[filled : filled + len(piece)] = piece
+                    digest.update(view[filled : filled + len(piece)])  # while it is in the cache
                     filled += len(piece)
 
         def check_and_keep() -> None:
-            if filled != size or checksum(body) != expected:
+            body.checksum = digest.hexdigest()
+            if filled != size or body.checksum != expected:
                 raise GarbledError(f"The body does not match {CHECKSUM_HEADER}: send it again.")
             sender = current_sender()
             sender.require_waiting()

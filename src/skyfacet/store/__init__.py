@@ -38,6 +38,16 @@ _MIN_PART, _MAX_PART = 2**20, 16 * 2**20
 _KEY_PART = re.compile(r"[\w-][\w.=-]{0,199}", re.ASCII)
 
 
+class Checksummed(bytearray):
+    """Bytes that nobody will change again, with the checksum that they were found to have.
+
+    Given alone to `write` or `Store.put`, they are neither hashed again nor copied, and what is
+    stored is checked against that checksum.
+    """
+
+    checksum: str
+
+
 @dataclass(frozen=True)
 class Health:
     """A store's used and free space, and its missing copies and servers.
@@ -74,7 +84,8 @@ class Store(Protocol):
         Those are the bytes as they were at the call, whatever becomes of their memory later.
         If it returns although the object was spoilt, another put's bytes must not be readable
         there before they are durable, or they would pass this writer's read-back.
-        Once it has returned or raised, it looks at the parts' memory no more.
+        Once it has returned or raised, it looks at the parts' memory no more, unless that is
+        `Checksummed`.
         """
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
@@ -123,7 +134,14 @@ def checksum(*parts: Bytes) -> str:
     return digest.hexdigest()
 
 
+def as_checksummed(parts: Sequence[Bytes]) -> Checksummed | None:
+    """Return the only part of an object, if it is `Checksummed`."""
+    return parts[0] if len(parts) == 1 and isinstance(parts[0], Checksummed) else None
+
+
 def ref_to(key: str, *parts: Bytes) -> Ref:
+    if known := as_checksummed(parts):
+        return Ref(key, len(known), known.checksum)
     return Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
 
 

@@ -17,7 +17,7 @@ import numpy as np
 import xxhash
 
 from skyfacet.errors import DamagedError, NotFoundError, SpoiltWriteError, UnavailableError
-from skyfacet.store import Bytes, Health, check_key, checksum
+from skyfacet.store import Bytes, Health, check_key, checksum, ref_to
 
 SLACK_BYTES = 2 * 2**30
 """The bytes left free on the disk, or a tenth of a smaller one, for a catalog and logs beside
@@ -61,7 +61,7 @@ class DirectoryStore:
 
     def put(self, key: str, *parts: Bytes) -> None:
         path = self._root / check_key(key)
-        temporary, expected = self._incoming / uuid.uuid4().hex, checksum(*parts)
+        temporary, expected = self._incoming / uuid.uuid4().hex, ref_to(key, *parts).checksum
         with self._unavailable_on_failure():
             self._require_mounted()
             self._sweep()

@@ -12,7 +12,7 @@ from typing import TypeVar
 
 from skyfacet.errors import UnavailableError
 from skyfacet.network.hedging import HedgedRequest
-from skyfacet.store import Bytes, Health, Store, read_or_suspect
+from skyfacet.store import Bytes, Health, Store, as_checksummed, read_or_suspect
 from skyfacet.store.pacing import LARGE_BYTES, UNIT_BYTES, TypicalRequestTime
 
 T = TypeVar("T")
@@ -62,7 +62,8 @@ class HedgedStore:
         size = sum(memoryview(part).nbytes for part in parts)
         if size > self._largest_hedged_put:
             return self._routes[0].put(key, *parts)
-        data = b"".join(parts)  # the caller may reuse its memory while the loser still runs
+        # The caller may reuse other memory while the loser still runs.
+        data = as_checksummed(parts) or b"".join(parts)
         with self._writes.timing(size) as expected:
             return self._race(lambda store: store.put(key, data), size, expected)
 

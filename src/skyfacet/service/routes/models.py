@@ -12,6 +12,7 @@ from skyfacet.service.context import Shared
 from skyfacet.service.transfers import BINARY_REQUEST, ChecksumHeader, upload
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.space.quotas import Usage, record_bytes
+from skyfacet.store import Bytes
 
 _TILE_RECORD_BYTES = 200  # a tile's key, size and checksum in the model's record
 
@@ -39,8 +40,8 @@ async def add_tile(
         claim = 0 if context.models.is_claimed(model, caller) else record_bytes(None)
         context.require_room(caller, Usage(size, claim), writing, afresh=False)
 
-    def keep(body: memoryview) -> None:
-        context.models.accept(model, tile, dtype, body, caller)
+    def keep(body: Bytes) -> None:
+        context.models.accept(model, tile, dtype, memoryview(body), caller)
         context.deletion.empty_if_deleted(f"models/{model}/")
 
     await upload(request, context.uploads, checksum, authorise, keep)

@@ -207,7 +207,7 @@ async def add_streamed_observation(
 
 
 def _accept(
-    context: Context, caller: User, name: str, id: str | None, indices: list[int], body: memoryview
+    context: Context, caller: User, name: str, id: str | None, indices: list[int], body: Bytes
 ) -> None:
     if id is None:  # If the sender still waits after this read, it meant no later use of the name.
         id = context.observations.versioned(name, by=caller)[0].id
