@@ -447,7 +447,7 @@ def withhold_chunk(scene: Scene) -> str:
         store.delete(key)
     scene.workload.history.add(Damage(start, time.monotonic(), key, "withheld"))
     time.sleep(max(HOLDS))
-    wait_until(lambda: store.put(key, data) is None)
+    wait_until(lambda: [store.put(key, data)])  # whatever it returns
     return key
 
 

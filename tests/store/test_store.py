@@ -106,7 +106,7 @@ def test_readers_see_an_object_whole_or_not_at_all(store):
                 except NotFoundError:
                     continue
                 assert seen == checksum(data)
-        assert [writer.result() for writer in writers] == [None, None]
+        assert {writer.result() for writer in writers} <= {None, checksum(data)}
         assert checksum(store.get(key)) == checksum(data)
 
 

@@ -2,7 +2,7 @@
 
 No two writers ever put different bytes under one key, so a backend needs no conditional write.
 An object counts for nothing until the catalog names it, and whatever is to be named is stored by
-`write`, which reads it back.
+`write`, which reads it back unless the store has checked it.
 """
 
 import re
@@ -77,7 +77,7 @@ class Store(Protocol):
         network.
         """
 
-    def put(self, key: str, *parts: Bytes) -> None:
+    def put(self, key: str, *parts: Bytes) -> str | None:
         """Write the parts as one object, which appears whole, and is durable on return.
 
         An object that already holds these bytes is left alone, since a repeat may go wrong.
@@ -86,6 +86,9 @@ class Store(Protocol):
         there before they are durable, or they would pass this writer's read-back.
         Once it has returned or raised, it looks at the parts' memory no more, unless that is
         `Checksummed`.
+
+        Returns:
+            The checksum of the durable object, if the store has checked it, or else None.
         """
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
@@ -148,6 +151,8 @@ def ref_to(key: str, *parts: Bytes) -> Ref:
 def write(store: Store, key: str, *parts: Bytes) -> Ref:
     """Store the parts as one object, and return once it has been read back intact.
 
+    A store that has itself found the same checksum is not asked again.
+
     An object that comes back wrong is put again. After a failure the key may hold anything, and is
     left alone, because another writer of the same bytes may have named it.
 
@@ -158,8 +163,7 @@ def write(store: Store, key: str, *parts: Bytes) -> Ref:
     try:
         for _ in range(WRITE_ATTEMPTS):
             with suppress(SpoiltWriteError):
-                store.put(key, *parts)
-                if not certain_damage_to(store, ref):
+                if store.put(key, *parts) == ref.checksum or not certain_damage_to(store, ref):
                     return ref
             if checksum(*parts) != ref.checksum:  # a repeat would take them for the right bytes
                 raise UnavailableError(f"{key} changed in memory: check this machine.", 5.0)

@@ -59,7 +59,7 @@ class DirectoryStore:
         if create:
             self._create()
 
-    def put(self, key: str, *parts: Bytes) -> None:
+    def put(self, key: str, *parts: Bytes) -> str:
         path = self._root / check_key(key)
         temporary, expected = self._incoming / uuid.uuid4().hex, ref_to(key, *parts).checksum
         with self._unavailable_on_failure():
@@ -68,7 +68,7 @@ class DirectoryStore:
             if _holds(path, expected):  # a repeat that went wrong would replace a sound object
                 self._make_folder(path.parent)
                 _sync_folder(path.parent)
-                return
+                return expected
             self._require_room(sum(memoryview(part).nbytes for part in parts))
             try:
                 with temporary.open("xb") as file:
@@ -89,6 +89,7 @@ class DirectoryStore:
                 temporary.unlink(missing_ok=True)
                 raise
             _sync_folder(path.parent)
+        return expected
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         """Read an object. It is damaged if it fails twice while the rest of the store works."""

@@ -58,7 +58,7 @@ class HedgedStore:
         self.hedges = 0
         """How many second attempts have been made."""
 
-    def put(self, key: str, *parts: Bytes) -> None:
+    def put(self, key: str, *parts: Bytes) -> str | None:
         size = sum(memoryview(part).nbytes for part in parts)
         if size > self._largest_hedged_put:
             return self._routes[0].put(key, *parts)

@@ -16,9 +16,10 @@ class RecordingStore:
     def remote(self) -> bool:
         return self._store.remote
 
-    def put(self, key: str, *parts: Bytes) -> None:
-        self._store.put(key, *parts)
+    def put(self, key: str, *parts: Bytes) -> str | None:
+        found = self._store.put(key, *parts)
         self.written.append(key)
+        return found
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         return self._store.get(key, length, start)

@@ -413,12 +413,13 @@ class IdentifiedStore:
                 5.0,
             )
 
-    def put(self, key: str, *parts: Bytes) -> None:
-        self._checked().put(key, *parts)
+    def put(self, key: str, *parts: Bytes) -> str | None:
+        found = self._checked().put(key, *parts)
         if not self.place:
             self._require_current()
         elif not self.confirm([key]):
             raise UnavailableError(f"The store has lost {key} at once: check its mount.", 5.0)
+        return found
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         try:
