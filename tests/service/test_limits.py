@@ -1,13 +1,18 @@
 import shutil
+import socket
+import time
 from contextlib import ExitStack
+from urllib.parse import urlsplit
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.service.limits import MIB, Limits
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.store import checksum
 from tests.support.servers import wait_until
-from tests.support.service import NEW, running_service
+from tests.support.service import NEW, SIMULATION, TOKEN, running_service
 
 ANY_CHECKSUM = f"{CHECKSUM_HEADER}: {'0' * 32}"
 
@@ -78,3 +83,27 @@ def test_a_chunk_that_the_store_cannot_keep_is_not_acknowledged(service, tmp_pat
     assert refusal.status_code == 503
     assert int(refusal.headers["Retry-After"]) >= 1
     assert service.client.received("obs") == []
+
+
+@pytest.mark.parametrize("first", [0, 1000, None])
+def test_a_body_arrives_whole_however_it_is_cut_and_so_does_the_request_behind_it(service, first):
+    """With `first` bytes of the body in the same packet as the head, or all."""
+    service.client.open("obs", NEW)
+    bodies = [b"".join(encode_chunk(SIMULATION.chunk(index))) for index in range(2)]
+    heads = [
+        f"PUT /observations/obs/chunks/{index} HTTP/1.1\r\nHost: test\r\nContent-Length: "
+        f"{len(body)}\r\nAuthorization: Bearer {TOKEN}\r\n"
+        f"{CHECKSUM_HEADER}: {checksum(body)}\r\n\r\n"
+        for index, body in enumerate(bodies)
+    ]
+    both = b"".join(head.encode() + body for head, body in zip(heads, bodies, strict=True))
+    cut, answers = len(both) if first is None else len(heads[0]) + first, b""
+    with socket.create_connection(("127.0.0.1", urlsplit(service.url).port), timeout=60) as peer:
+        for piece in (both[:cut], both[cut : cut + 77], both[cut + 77 :]):
+            peer.sendall(piece)
+            time.sleep(0.2)  # usually long enough for the route to have begun
+        while answers.count(b"\r\n\r\n") < 2 and (more := peer.recv(1000)):
+            answers += more
+    assert answers.count(b"HTTP/1.1 204") == 2
+    service.client.seal(service.client.observation("obs"), 2)
+    assert [service.http.get(f"/observations/obs/chunks/{i}").content for i in (0, 1)] == bodies

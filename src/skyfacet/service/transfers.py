@@ -57,11 +57,15 @@ async def _receive(
     async with budget.room(size) as holding:
         body, filled, digest = Checksummed(size), 0, xxhash.xxh3_128()
         view = memoryview(body)
+        if receive_into := request.scope.get("state", {}).get("receive_into"):
+            receive_into(view)
         with suppress(ClientDisconnect):
             async with holding.waiting_for_client():
                 async for piece in request.stream():
-                    view[filled : filled + len(piece)] = piece
-                    digest.update(view[filled : filled + len(piece)])  # while it is in the cache
+                    place = view[filled : filled + len(piece)]
+                    if not isinstance(piece, memoryview):  # which would be there already
+                        place[:] = piece
+                    digest.update(place)  # while it is in the processor's cache
                     filled += len(piece)
 
         def check_and_keep() -> None:

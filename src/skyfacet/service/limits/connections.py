@@ -15,7 +15,8 @@ from functools import partial
 from typing import Any
 
 import uvicorn
-from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 
 from skyfacet.system.machine import raise_file_limit
 
@@ -30,16 +31,48 @@ ever."""
 MAX_PIPELINED = 16
 """The most requests that may wait behind another on one connection."""
 
+_PIECE_BYTES, _PIECE_SECONDS = 2**20, 0.05
 _MAX_ACCEPTED_AT_ONCE = 64
 _REST_FACTOR = 2  # times as long as a batch took, since much of its work comes in later turns
 _MAX_REST_SECONDS = 1.0  # or a process that froze during a batch would stay deaf after it woke
+
+
+class _PlacedBody:
+    """A request's body, which goes straight into a buffer and is announced in long pieces.
+
+    Otherwise each piece would be copied three times, and would wake every layer of the application.
+    """
+
+    def __init__(self, cycle: RequestResponseCycle, buffer: memoryview) -> None:
+        self.cycle, self._buffer = cycle, buffer
+        self._taken = self._filled = 0
+        self._timer: asyncio.TimerHandle | None = None
+        self.add(cycle.body)
+        cycle.body.clear()
+
+    def add(self, piece: bytes | bytearray) -> None:
+        start, self._filled = self._filled, self._filled + len(piece)
+        self._buffer[start : self._filled] = piece
+        if self._filled - self._taken >= _PIECE_BYTES:
+            self.cycle.message_event.set()
+        elif piece and not self._timer:  # the application must still see a slow sender's progress
+            announce = self.cycle.message_event.set
+            self._timer = asyncio.get_running_loop().call_later(_PIECE_SECONDS, announce)
+
+    def take(self) -> memoryview:
+        """Return the part of the buffer that has been filled since the last call."""
+        if self._timer:
+            self._timer.cancel()
+        start, self._taken, self._timer = self._taken, self._filled, None
+        return self._buffer[start : self._filled]
 
 
 class _Connection(HttpToolsProtocol):
     """One HTTP connection, which tells its requests when the client has disconnected.
 
     Each request finds `state["disconnected"]`, a `threading.Event`, `state["closed"]`, which is
-    the same for the event loop, and `state["has_left"]`.
+    the same for the event loop, and `state["has_left"]`. Before it reads any of its body, it may
+    give `state["receive_into"]` a buffer of that size, and then receives views of the buffer.
     """
 
     def __init__(self, server: uvicorn.Server, peer: socket.socket) -> None:
@@ -48,8 +81,32 @@ class _Connection(HttpToolsProtocol):
         self.closed = asyncio.Event()
         state = {"disconnected": self.disconnected, "has_left": self.has_left}
         super().__init__(server.config, server.server_state, state | {"closed": self.closed})
+        self.app = partial(self._answer, self.app)
         self._user: str | None = None
         self._head_bytes: int | None = 0  # None while a body arrives
+        self._placed: _PlacedBody | None = None
+
+    async def _answer(self, app: ASGIApp, scope: Scope, receive: Receive, send: Send) -> None:
+        placed = None
+
+        def receive_into(buffer: memoryview) -> None:
+            nonlocal placed
+            if self.cycle.scope["state"] is scope["state"]:  # or else it has all arrived
+                placed = self._placed = _PlacedBody(self.cycle, buffer)
+
+        async def receive_in_place() -> Message:
+            message = await receive()
+            if placed and message["type"] == "http.request":
+                message["body"] = placed.take()
+            return message
+
+        scope["state"]["receive_into"] = receive_into
+        try:
+            await app(scope, receive_in_place, send)
+        finally:
+            if self._placed is placed:
+                self._placed = None
+            placed = None  # since the scope outlives the request, and must not keep its body
 
     def has_left(self) -> bool:
         """Return whether the client has closed the connection. Any thread may ask.
@@ -83,6 +140,12 @@ class _Connection(HttpToolsProtocol):
         chunked = any(name == b"transfer-encoding" for name, _ in self.headers)
         self._head_bytes = 0 if chunked else None
         super().on_headers_complete()
+
+    def on_body(self, body: bytes) -> None:
+        if self._placed and self._placed.cycle is self.cycle:
+            self._placed.add(body)
+        else:
+            super().on_body(body)
 
     def on_message_complete(self) -> None:
         self._head_bytes = 0
