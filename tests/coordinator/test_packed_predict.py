@@ -8,6 +8,7 @@ from benchmarks.cycle import Cycle
 from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client import Client, RunOptions
 from skyfacet.state.backends import open_store
+from skyfacet.state.chunks.format import encode_chunk
 from tests.support.ceph import Ceph
 from tests.support.clusters import local_cluster
 
@@ -24,6 +25,10 @@ def test_a_dense_model_is_stored_in_a_third_of_the_bytes_and_read_back_right(
         run, _ = cycle.predict(model)
         check = PredictCheck(recipe, model, every_chunk=True)
         assert check.error(partial(cycle.predicted, run)) <= 1e-6
+        for index, chunk in enumerate(client.visibilities(run.id)):
+            assert encode_chunk(chunk) == encode_chunk(client.predicted_chunk(run.id, index))
+        assert index == cycle.simulation.chunk_count - 1
+        assert len(client.predicted_parcel(run.id, range(index + 1))) < 0.5 * 8 * run.visibilities
         assert client.verify(run.id) == []
         store = open_store(url, create=False)
         stored = sum(len(store.get(key)) for key in store.keys(f"runs/{run.id}/predicted/"))

@@ -10,12 +10,19 @@ from scipy.spatial.transform import Rotation
 
 from skyfacet import reference
 from skyfacet.client import Client, Selection
+from skyfacet.client.results import all_predicted
 from skyfacet.data.parts import ChunkPart
 from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.errors import DamagedError
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.parts import SplitChunks
+from skyfacet.service.app import create_app
+from skyfacet.service.routes import predictions
+from skyfacet.service.server import serving
+from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.state.chunks.sources import whole_source
 from skyfacet.state.chunks.views import View
+from skyfacet.state.predictions.parcels import split_parcel
 from skyfacet.store import write
 from tests.support.clusters import local_cluster
 from tests.support.passes import LONG, Service, model_of
@@ -104,3 +111,23 @@ def test_a_predicted_chunk_is_absent_until_all_its_parts_are_written(service: Se
     everything = set(range(run.observation.accepted.chunks))
     assert service.runs.predicted(run) == sorted(everything - set(plan.unit(0).tolist()))
     assert service.runs.predicted_chunk(run, lost) is None
+
+
+@pytest.mark.parametrize("most", [1, 2**25])
+def test_parcels_hold_the_same_chunks_and_end_where_they_are_full_or_one_is_absent(
+    service: Service, monkeypatch, most: int
+) -> None:
+    monkeypatch.setattr(predictions, "CHUNK_COST", most)
+    run = service.checked(service.submit("predict", plan=scattered_plan()))
+    indices = service.runs.predicted(run)[::-1]
+    app = create_app(service.cluster.catalog, service.runs.store, "token")
+    with serving(app) as url, Client(url, "token") as client:
+        alone = [encode_chunk(client.predicted_chunk(run.id, index)) for index in indices]
+        assert list(map(encode_chunk, all_predicted(client, run.id, indices))) == alone
+        parcel = list(split_parcel(client.predicted_parcel(run.id, indices)))
+        assert len(parcel) == (1 if most == 1 else len(indices))
+        [first, *_] = service.cluster.catalog.scan(f"predicted/{run.id}/")
+        service.cluster.catalog.commit({}, {}, [first])
+        [absent, *_] = set(indices) - set(service.runs.predicted(run))
+        with pytest.raises(DamagedError, match=f"lacks chunk {absent}"):
+            list(all_predicted(client, run.id, [*service.runs.predicted(run), absent]))

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import asdict
 from functools import partial
-from itertools import accumulate, pairwise, product
+from itertools import accumulate, chain, islice, pairwise, product
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -13,7 +13,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.api.labels import image_label, lacks_data
-from skyfacet.api.schemas import GainsInfo, ImageInfo, RunStatus
+from skyfacet.api.schemas import (
+    MAX_PREDICTED_AT_ONCE,
+    AbsentError,
+    GainsInfo,
+    ImageInfo,
+    RunStatus,
+)
 from skyfacet.client.api import Api
 from skyfacet.client.inputs import h5parms_of_run, protect_h5parms
 from skyfacet.client.parallel import in_threads
@@ -43,6 +49,7 @@ if TYPE_CHECKING:
 
 _BYTES_AT_ONCE = 2**28
 _TRANSFERS_AT_ONCE = 4
+_SAMPLES_AT_ONCE = 2**23  # asked for in one request. Packed, they take 16 to 24 MB
 _BESIDE = 0.2  # seconds: within a usual dump, and far more than the times of real sets wander
 _PATCH_COST = 8  # of a pixel in a patch, against one in a whole tile
 
@@ -377,12 +384,23 @@ def source_files(api: Api, name: str) -> dict[range, SourceFile]:
 
 def all_predicted(api: Api, run: str, indices: Iterable[int]) -> Iterator[Chunk]:
     """Fetch these chunks of a complete predict run, in order."""
+    from skyfacet.state.predictions.parcels import ParcelledChunk, split_parcel
+
     api.nodes()  # so that all share the work
+    accepted, unasked = api.manifest(run).accepted, iter(indices)
+    count = _SAMPLES_AT_ONCE * accepted.chunks // max(accepted.visibilities, 1)
+    count = min(max(count, 1), MAX_PREDICTED_AT_ONCE)
 
-    def fetch(index: int) -> Chunk:
-        chunk = api.predicted_chunk(run, index)
-        if chunk is None:
-            raise DamagedError(f"Run {run} is complete but lacks chunk {index}: predict again.")
-        return chunk
+    def fetch(wanted: list[int]) -> list[ParcelledChunk]:
+        found = list[ParcelledChunk]()
+        while rest := wanted[len(found) :]:
+            try:
+                found += split_parcel(api.predicted_parcel(run, rest))
+            except AbsentError:
+                sentence = f"Run {run} is complete but lacks chunk {rest[0]}: predict again."
+                raise DamagedError(sentence) from None
+        return found
 
-    return in_threads(fetch, indices, _TRANSFERS_AT_ONCE)
+    requests = iter(lambda: list(islice(unasked, count)), [])
+    parcels = in_threads(fetch, requests, _TRANSFERS_AT_ONCE)
+    return in_threads(ParcelledChunk.decoded, chain.from_iterable(parcels), _TRANSFERS_AT_ONCE)

@@ -21,6 +21,7 @@ from skyfacet.api.schemas.images import (
 )
 from skyfacet.api.schemas.observations import (
     MAX_CHUNKS_AT_ONCE,
+    MAX_PREDICTED_AT_ONCE,
     MAX_SENDERS,
     Counts,
     DeliveryInfo,
@@ -85,6 +86,7 @@ __all__ = [
     "MAX_CHUNKS_AT_ONCE",
     "MAX_PLACES",
     "MAX_PORTIONS",
+    "MAX_PREDICTED_AT_ONCE",
     "MAX_SENDERS",
     "SPECTRUM_PLANES",
     "AbsentError",

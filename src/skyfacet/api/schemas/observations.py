@@ -12,6 +12,8 @@ from skyfacet.data.sky import Pointing
 
 MAX_CHUNKS_AT_ONCE = 48  # in one request, and so in one stored object and one commit
 
+MAX_PREDICTED_AT_ONCE = 256  # chunks that one request may ask for
+
 MAX_SENDERS = 1024  # of one observation
 
 

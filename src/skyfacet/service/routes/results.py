@@ -12,14 +12,12 @@ from functools import partial
 from typing import Annotated
 
 import msgspec
-import numpy as np
 from fastapi import APIRouter, Query, Request, Response
 from pydantic import Field, TypeAdapter
 
 from skyfacet.api.labels import described_cube, image_label, lacks_data, require_cube
 from skyfacet.api.last_pass import LastPass
 from skyfacet.api.schemas import (
-    AbsentError,
     Identifier,
     ImageInfo,
     Index,
@@ -28,8 +26,6 @@ from skyfacet.api.schemas import (
     ResponseBody,
     VerificationResult,
 )
-from skyfacet.data.chunks import Chunk
-from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
 from skyfacet.data.planes import PlaneProduct
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
@@ -41,9 +37,8 @@ from skyfacet.science.deconvolution.sources import SOURCE, with_columns
 from skyfacet.service import second_opinions
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.limits import REQUESTER
-from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
+from skyfacet.service.transfers import BINARY_RESPONSE, Download
 from skyfacet.state.artifacts import Manifest
-from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.state.chunks.views import parts_of_member
 from skyfacet.state.records import Run
 from skyfacet.state.shares import objects_of_unit, places_of_shares, read_shares
@@ -333,33 +328,3 @@ def get_spectra(context: Shared, id: Identifier, dump: Index) -> Response:
         raise NotFoundError(f"Run {id} has no spectra of a dump {dump}: see its planes.")
     [ref] = context.runs.plane(run, dump).arrays
     return Download(context.downloads, ref.size, lambda: [read(context.store, ref)])
-
-
-@router.get("/predicted")
-def list_predicted_chunks(context: Shared, id: Identifier) -> list[int]:
-    """List the predicted chunks that can be read, even while the run is going.
-
-    The list only ever grows.
-    """
-    return context.runs.predicted(context.runs.get(id))
-
-
-@router.get("/predicted/{index}", response_class=Response, responses=BINARY_RESPONSE)
-async def get_predicted_chunk(context: Shared, id: Identifier, index: Index) -> Response:
-    """Download a predicted chunk in the format of ingest, with weights of 1, or get `absent`."""
-
-    def fetch() -> list[Bytes]:
-        run = context.runs.get(id)
-        data = context.runs.predicted_chunk(run, index)
-        if data is None:
-            raise AbsentError(f"Run {id} has not written chunk {index}.")
-        [stored] = run.observation.members or [run.observation]
-        sampling = context.source(stored).sampling(index)
-        visibilities = np.frombuffer(data, "<c8").reshape(sampling.shape)
-        if centre := run.observation.selection.centre:
-            shift = PhaseShift(stored.pointing.direction, centre)
-            visibilities = shift.undo(visibilities, sampling)
-        weights = np.ones((sampling.shape[0], 1), np.float32)
-        return encode_chunk(Chunk(sampling, visibilities, weights))
-
-    return Download(context.downloads, CHUNK_COST, fetch)

@@ -2,7 +2,9 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from itertools import islice
+from typing import TypeVar
 
 import numpy as np
 
@@ -10,12 +12,15 @@ from skyfacet.data.chunks import Sampling
 from skyfacet.data.parts import ChunkPart
 from skyfacet.errors import ConflictError, DamagedError
 from skyfacet.planning import Plan
-from skyfacet.state.artifacts import ChunkIndex, Receipt
+from skyfacet.state.artifacts import ChunkIndex, ChunkRange, Receipt
 from skyfacet.state.predictions.packing import unpack
 from skyfacet.state.records import decode
-from skyfacet.store import Ref, Store, read
+from skyfacet.store import Ref, Store, read, read_ranges
 
-_READERS = 16
+T = TypeVar("T")
+U = TypeVar("U")
+
+_READERS, _READS_OF_A_REQUEST = 16, 4
 
 
 def read_index(store: Store, ref: Ref) -> ChunkIndex:
@@ -102,10 +107,8 @@ class PredictedChunks:
         """
 
         def values_at(place: int) -> memoryview:
-            unit = self._unit_at(place)
-            found = indices[unit].ranges[place - self._edges[unit]]
-            ref = Ref(indices[unit].refs[found.object].key, found.size, found.checksum)
-            data = read(store, ref, found.start)
+            key, found = self._range_at(place, indices)
+            data = read(store, Ref(key, found.size, found.checksum), found.start)
             return unpack(data).data.cast("B") if found.packed else data
 
         members = self._places_in_plan(index)
@@ -123,6 +126,18 @@ class PredictedChunks:
             raise _ill_fitting(index)
         return out.data.cast("B")
 
+    def stored_range(
+        self, index: int, indices: dict[int, ChunkIndex]
+    ) -> tuple[str, ChunkRange] | None:
+        """Return the key and the range that hold a chunk, or None if it is cut into parts."""
+        place, part = self._places_in_plan(index)[0]
+        return self._range_at(place, indices) if part is None else None
+
+    def _range_at(self, place: int, indices: dict[int, ChunkIndex]) -> tuple[str, ChunkRange]:
+        unit = self._unit_at(place)
+        found = indices[unit].ranges[place - self._edges[unit]]
+        return indices[unit].refs[found.object].key, found
+
     def _places_in_plan(self, index: int) -> list[tuple[int, ChunkPart | None]]:
         """List a chunk's places in the plan, each with the part that is there, or None if it is
         whole.
@@ -134,6 +149,55 @@ class PredictedChunks:
 
     def _unit_at(self, place: int) -> int:
         return int(self._edges.searchsorted(place, side="right")) - 1
+
+
+@dataclass(frozen=True)
+class WrittenChunks:
+    """Some of a predict's chunks, for which the receipts have been looked up together."""
+
+    store: Store
+    chunks: PredictedChunks
+    indices: dict[int, ChunkIndex]  # of those of their units that have a receipt
+    sampling: Callable[[int], Sampling]  # of a chunk, about the centre by which the plan cut it
+
+    def has(self, index: int) -> bool:
+        return all(unit in self.indices for unit in self.chunks.units(index))
+
+    def read(self, index: int) -> memoryview:
+        """Read a chunk that it has, as `PredictedChunks.read` does."""
+        return self.chunks.read(self.store, index, self.indices, lambda: self.sampling(index))
+
+    def place(self, index: int) -> ChunkRange | None:
+        """Return the one range that holds a chunk, or None if it is cut into parts."""
+        found = self.chunks.stored_range(index, self.indices)
+        return found[1] if found else None
+
+    def read_as_stored(self, indices: Iterable[int]) -> dict[int, memoryview]:
+        """Read and check the ranges of chunks that have a `place`, with neighbours together."""
+        places = {index: self.chunks.stored_range(index, self.indices) for index in indices}
+        spans = list[tuple[str, dict[int, ChunkRange]]]()
+        end = "", 0
+        for key, found, index in sorted((*at, index) for index, at in places.items() if at):
+            if (key, found.start) != end:
+                spans.append((key, {}))
+            spans[-1][1][index], end = found, (key, found.start + found.size)
+
+        def read_span(span: tuple[str, dict[int, ChunkRange]]) -> dict[int, memoryview]:
+            key, ranges = span
+            start = min(each.start for each in ranges.values())
+            checked = [(each.size, each.checksum) for each in ranges.values()]
+            return dict(zip(ranges, read_ranges(self.store, key, start, checked), strict=True))
+
+        read_spans = map_reads(self.store, read_span, spans)
+        return {index: data for each in read_spans for index, data in each.items()}
+
+
+def map_reads(store: Store, read_one: Callable[[T], U], items: list[T]) -> list[U]:
+    """Call a function that reads on each item, on several at once if each crosses a network."""
+    if len(items) < 2 or not store.remote:
+        return list(map(read_one, items))
+    with ThreadPoolExecutor(_READS_OF_A_REQUEST, "read") as threads:
+        return list(threads.map(read_one, items))
 
 
 def _ill_fitting(index: int) -> ConflictError:

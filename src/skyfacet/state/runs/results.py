@@ -1,14 +1,14 @@
 """Reading, verifying and deleting the objects that a run's record leads to."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from functools import lru_cache, partial
+from functools import cache, lru_cache, partial
 
 import msgspec
 
 from skyfacet.catalog import Catalog, delete_all, get_all
-from skyfacet.data.chunks import Sampling, Tally
+from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneNames, PlaneProduct
 from skyfacet.errors import (
     ConflictError,
@@ -30,7 +30,13 @@ from skyfacet.state.cubes.planes import (
     read_plane,
 )
 from skyfacet.state.observations import Observations
-from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_index
+from skyfacet.state.predictions import (
+    PredictedChunks,
+    WrittenChunks,
+    indexed_objects,
+    map_reads,
+    read_index,
+)
 from skyfacet.state.records import (
     BATCH,
     Run,
@@ -53,6 +59,8 @@ from skyfacet.store import (
     read,
     read_unchecked,
 )
+
+_CACHED_INDICES = 256  # neighbouring chunks may each be in another unit, one for each sub-band
 
 
 def count_mismatches(step: Step, manifest: Manifest) -> list[str]:
@@ -78,7 +86,7 @@ class RunResults(RunRecords):
         super().__init__(catalog)
         self.store = store
         self._predicted_chunks = lru_cache(maxsize=8)(self._read_predicted_chunks)
-        self._chunk_index = lru_cache(64)(partial(read_index, store))
+        self._chunk_index = lru_cache(_CACHED_INDICES)(partial(read_index, store))
 
     def plan(self, run: Run, step: Step | None = None) -> Plan:
         """Read the plan of a step, by default the one under way."""
@@ -172,24 +180,26 @@ class RunResults(RunRecords):
         """Read a predicted chunk as complex64 [row, channel], or return None if it is not written
         yet.
         """
-        step = self.predicting_step(run)
-        if run.provisional and 0 <= index < run.observation.accepted.chunks:
+        written = self.written_chunks(run, [index])
+        return written.read(index) if written and written.has(index) else None
+
+    def written_chunks(self, run: Run, wanted: Sequence[int]) -> WrittenChunks | None:
+        """Look up the receipts of these predicted chunks, or return None if a run can have none."""
+        step, count = self.predicting_step(run), run.observation.accepted.chunks
+        if run.provisional and all(0 <= index < count for index in wanted):
             return None
         chunks = self._predicted_chunks(step.plan)
-        if not 0 <= index < len(chunks):
-            last = run.observation.accepted.chunks - 1
-            raise NotFoundError(f"Run {run.id} has chunks 0 to {last}, not {index}.")
-        keys = {unit: receipt_key(run.id, step.name, unit) for unit in chunks.units(index)}
-        entries = get_all(self.catalog, list(keys.values()))
-        if len(entries) < len(keys):
-            return None
-        refs = {unit: decode(Receipt, entries[key].value).index for unit, key in keys.items()}
-        indices = {unit: self._chunk_index(ref) for unit, ref in refs.items()}
-
-        def coordinates() -> Sampling:
-            return open_source(self.store, step.observation).sampling(index)
-
-        return chunks.read(self.store, index, indices, coordinates)
+        for index in wanted:
+            if not 0 <= index < len(chunks):
+                raise NotFoundError(f"Run {run.id} has chunks 0 to {count - 1}, not {index}.")
+        units = {unit for index in wanted for unit in chunks.units(index)}
+        keys = {receipt_key(run.id, step.name, unit): unit for unit in sorted(units)}
+        entries = get_all(self.catalog, list(keys))
+        refs = [decode(Receipt, entry.value).index for entry in entries.values()]
+        indices = map_reads(self.store, self._chunk_index, refs)
+        by_unit = {keys[key]: index for key, index in zip(entries, indices, strict=True)}
+        source = cache(partial(open_source, self.store, step.observation))
+        return WrittenChunks(self.store, chunks, by_unit, lambda index: source().sampling(index))
 
     def verify(self, run: Run) -> list[str]:
         """Read every result back, and check the counts. Returns a sentence for each problem."""
