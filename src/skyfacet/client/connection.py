@@ -10,6 +10,7 @@ import logging
 import os
 import random
 import re
+import socket
 import ssl
 import threading
 import time
@@ -34,6 +35,7 @@ from skyfacet.api.schemas import (
     Problem,
 )
 from skyfacet.client.address import Address, Locator
+from skyfacet.client.downloads import DownloadTransport
 from skyfacet.client.pace import Pace
 from skyfacet.errors import (
     BadInputError,
@@ -99,7 +101,7 @@ class _Route(NamedTuple):
     @property
     def extensions(self) -> dict[str, Any]:
         """Every request needs these, since its connection may later carry the token."""
-        return {"trace": _refuse_strangers} if self.address.ours else {}
+        return {"trace": _refuse_strangers, "vet": _require_own} if self.address.ours else {}
 
 
 class NoAnswerError(UnavailableError):
@@ -122,7 +124,8 @@ class Connection:
         self.locate = locate
         self.patience = patience
         self._transport = transport
-        self._clients: dict[bool, httpx.Client] = {}  # by whether they speak TLS
+        self._clients: dict[tuple[bool, bool], httpx.Client] = {}
+        """By whether they speak TLS, and whether they are for downloads."""
         self._lock = threading.Lock()
         self._address: Address | None = None
         self._learnt: list[str] = []
@@ -194,7 +197,7 @@ class Connection:
             nonlocal timeout
             address, url = route
             try:
-                response = self._client(url).request(
+                response = self._client(url, manner.spread and method == "GET").request(
                     method,
                     url + path,
                     headers=headers | {"Authorization": f"Bearer {address.token}"},
@@ -363,18 +366,20 @@ class Connection:
         lately = time.monotonic() - SHUN_SECONDS
         return {url for url, when in list(self._failed.items()) if when > lately}
 
-    def _client(self, url: str) -> httpx.Client:
+    def _client(self, url: str, downloads: bool = False) -> httpx.Client:
         """Return the HTTP client for a URL.
 
         Only TLS pays the 50 ms of loading trusted certificates.
         """
         secure = not url.startswith("http://")
+        kind = secure, downloads and not self._transport
         with self._lock:
-            if secure not in self._clients:
-                verify = secure and _tls_context()
-                client = httpx.Client(transport=self._transport, verify=verify, trust_env=False)
-                self._clients[secure] = client
-            return self._clients[secure]
+            if kind not in self._clients:
+                tls = _tls_context() if secure else None
+                transport = DownloadTransport(tls) if kind[1] else self._transport
+                client = httpx.Client(transport=transport, verify=tls or False, trust_env=False)
+                self._clients[kind] = client
+            return self._clients[kind]
 
     def _choose(self, spread: bool) -> _Route:
         with self._lock:
@@ -436,14 +441,18 @@ def _refuse_strangers(event: str, details: dict[str, Any]) -> None:
     if event != "connection.connect_tcp.complete":
         return
     stream = details["return_value"]
-    connection = stream.get_extra_info("socket")
     try:
-        near, far = connection.getsockname()[1], connection.getpeername()[1]
-        if not _is_own_far_end(near, far):
-            raise PermissionError(f"Another user listens on port {far}.")
+        _require_own(stream.get_extra_info("socket"))
     except OSError as error:
         stream.close()
         raise httpx.ConnectError(str(error)) from error
+
+
+def _require_own(connection: socket.socket) -> None:
+    """Raise `OSError` unless this user holds the other end of a connection on this machine."""
+    near, far = connection.getsockname()[1], connection.getpeername()[1]
+    if not _is_own_far_end(near, far):
+        raise PermissionError(f"Another user listens on port {far}.")
 
 
 def _is_own_far_end(near: int, far: int) -> bool:

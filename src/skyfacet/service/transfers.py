@@ -83,11 +83,15 @@ async def _receive(
 class Download(Response):
     """A binary response whose body is fetched only once the memory budget has room for it."""
 
-    def __init__(self, budget: Budget, cost: int, fetch: Callable[[], list[Bytes]]) -> None:
+    def __init__(
+        self, budget: Budget, cost: int, fetch: Callable[[], list[Bytes]], checked: str = ""
+    ) -> None:
+        """Give the checksum that `fetch` has `checked`, if any, and it is not taken again."""
         super().__init__(media_type=_MEDIA_TYPE)
         self._budget = budget
         self._cost = cost
         self._fetch = fetch
+        self._checked = checked
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         async with self._budget.room(self._cost) as holding:
@@ -102,5 +106,5 @@ class Download(Response):
     def _fetch_and_describe(self) -> list[memoryview]:
         parts = [memoryview(part).cast("B") for part in self._fetch()]
         self.headers["Content-Length"] = str(sum(len(part) for part in parts))
-        self.headers[CHECKSUM_HEADER] = checksum(*parts)
+        self.headers[CHECKSUM_HEADER] = self._checked or checksum(*parts)
         return parts

@@ -10,9 +10,10 @@ ONE_ARENA = {"MALLOC_ARENA_MAX": "1"}
 """The environment that makes malloc use one arena, so a worker does not keep every thread's peak.
 It must be set before the process starts, because Ray starts threads before any of our code runs."""
 
-PAGE = mmap.PAGESIZE
+PAGE, HUGE_PAGE = mmap.PAGESIZE, 2**21
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_MMAP_MAX = -1, -3, -4
+_WRITABLE = 0x200  # PyBUF_WRITE
 
 
 def reuse_buffers(most: int = 64 << 20) -> None:
@@ -43,6 +44,22 @@ def drop_pages(array: Any) -> None:
     if (size := (len(array) - skipped) // PAGE * PAGE) > 0:
         start = ctypes.c_void_p(array.ctypes.data + skipped)
         ctypes.CDLL(None).madvise(start, ctypes.c_size_t(size), mmap.MADV_DONTNEED)
+
+
+def bytes_to_fill(size: int) -> tuple[bytes, memoryview]:
+    """Return new bytes, and a view through which to fill them before anyone else sees them.
+
+    They are in huge pages if the system allows, since small ones cost more to fault in than to
+    fill. Keep the bytes for as long as the view is used. `size` must be at least a `HUGE_PAGE`.
+    """
+    data = bytes(size)  # whose pages have not been touched yet
+    start = ctypes.c_void_p.from_buffer_copy(ctypes.c_char_p(data)).value or 0
+    skipped = -start % PAGE
+    with suppress(AttributeError):
+        pages = ctypes.c_void_p(start + skipped), ctypes.c_size_t((size - skipped) // PAGE * PAGE)
+        ctypes.CDLL(None).madvise(*pages, mmap.MADV_HUGEPAGE)
+    view = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_void_p, ctypes.c_ssize_t, ctypes.c_int)
+    return data, view(("PyMemoryView_FromMemory", ctypes.pythonapi))(start, size, _WRITABLE)
 
 
 def reset_peak_memory() -> None:

@@ -146,9 +146,9 @@ class Gatekeeper:
             body = message.get("body", b"")
             last = max(len(body) - 1, 0) // MIB * MIB
             for start in range(0, last, MIB):
-                piece = bytes(body[start : start + MIB])
+                piece = body[start : start + MIB]
                 await send_in_time({**message, "body": piece, "more_body": True})
-            await send_in_time({**message, "body": bytes(body[last:])} if body else message)
+            await send_in_time({**message, "body": body[last:]} if body else message)
 
         return paced
 

@@ -286,7 +286,7 @@ def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "
         with expired_as_not_found(context, id, product):
             return [read(context.store, ref)]
 
-    return Download(context.downloads, ref.size, fetch)
+    return Download(context.downloads, ref.size, fetch, ref.checksum)
 
 
 @router.get("/sources/{facet}", response_class=Response, responses=BINARY_RESPONSE)
