@@ -280,11 +280,10 @@ class Client(Jobs):
 
         It appears only whole.
         """
-        from skyfacet.client.parallel import reporting
         from skyfacet.client.results import RemoteImage
 
         image = RemoteImage(self, run, product)
-        image.write(path, reporting(image.pieces(), len(image.info.tiles), progress), image.label())
+        image.write(path, image.tiles(progress), image.label())
 
     def export(
         self,

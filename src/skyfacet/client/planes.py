@@ -4,7 +4,7 @@ import math
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, suppress
 from functools import cache, wraps
@@ -28,7 +28,7 @@ from skyfacet.errors import (
     NotFoundError,
     UnavailableError,
 )
-from skyfacet.formats.output import ImageMetadata, check_destination, image_format
+from skyfacet.formats.output import ImageMetadata, Piece, check_destination, image_format
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -173,7 +173,8 @@ def export_planes(
         place = (
             path if is_alone and name == products[0] else path.with_name(f"{stem}-{name}{suffix}")
         )
-        image.write(place, image.pieces(), image.label(status, axes()))
+        tiles = image.tiles(files=names.count * len(products))
+        image.write(place, tiles, image.label(status, axes()))
         return place
 
     return sorted(_write_as_finished(api, status, products, names.has_means, write, progress))
@@ -212,7 +213,7 @@ def export_cube(
             if which.product not in writers:
                 cube = described_cube(status, which.product, image.info, axes)
                 writers[which.product] = files.enter_context(writing(cube, paths[which.product]))
-        pieces = image.pieces()
+        pieces: Iterable[Piece] = image.tiles()
         if image.lacks_data():
             pieces = ((y, x, np.full_like(pixels, np.nan)) for y, x, pixels in pieces)
         writers[which.product](which.plane, pieces, image.info.beam)

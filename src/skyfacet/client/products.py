@@ -166,7 +166,7 @@ class Products:
         self, name: str, image: RemoteImage, part: Part | None
     ) -> tuple[Callable[[], Iterable[Piece]], ImageMetadata]:
         if name not in _DERIVED:
-            return partial(image.pieces, part), image.label()
+            return partial(image.pieces, part) if part else image.tiles, image.label()
         if name == "noise":
             residual = RemoteImage(self._api, self._run, "residual")
             return partial(noise_pieces, image, residual, self._least_noise, part), image.label()

@@ -22,12 +22,12 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.client.api import Api
 from skyfacet.client.inputs import h5parms_of_run, protect_h5parms
-from skyfacet.client.parallel import in_threads
+from skyfacet.client.parallel import Progress, in_threads, reporting
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.merging import SourceFile
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.errors import BadInputError, DamagedError, NotFoundError
-from skyfacet.formats.output import ImageMetadata, Part, Piece, image_format
+from skyfacet.formats.output import ImageMetadata, Part, Piece, Place, Tiles, image_format
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.gains.chain import BandpassBins
 from skyfacet.science.calibration.gains.gain_table import (
@@ -47,7 +47,7 @@ if TYPE_CHECKING:
 
     from skyfacet.formats.ms import Origin
 
-_BYTES_AT_ONCE = 2**28
+_BYTES_AT_ONCE = 2**29
 _TRANSFERS_AT_ONCE = 4
 _SAMPLES_AT_ONCE = 2**23  # asked for in one request. Packed, they take 16 to 24 MB
 _BESIDE = 0.2  # seconds: within a usual dump, and far more than the times of real sets wander
@@ -102,17 +102,34 @@ class RemoteImage:
 
         Given a `part` of the square, it yields only what each tile has of that.
         """
-        size, side = self.info.geometry.size, self.info.tile
-        rows, columns = (range(size)[each] for each in part or (slice(None),) * 2)
+        if part is None:
+            return iter(self.tiles())
+        side = self.info.tile
+        rows, columns = (range(self.info.geometry.size)[each] for each in part)
 
         def piece(place: tuple[Overlap, Overlap]) -> tuple[int, int, NDArray[np.floating]]:
-            (row, from_y, to_y), (column, from_x, to_x) = place
+            (*_, to_y), (*_, to_x) = place
             y, x = rows[to_y], columns[to_x]
-            pixels = self.read(y, x) if part else self.tile(row, column)[from_y, from_x]
-            return y.start, x.start, pixels
+            return y.start, x.start, self.read(y, x)
 
         places = product(overlaps(rows, side), overlaps(columns, side))
         return in_threads(piece, places, self._parallel_transfers(side))
+
+    def tiles(self, progress: Progress | None = None, files: int = 1) -> Tiles:
+        """Describe the tiles of the image's square, for a writer that may need only some."""
+        side, starts = self.info.tile, range(0, self.info.geometry.size, self.info.tile)
+
+        def piece(place: Place) -> Piece:
+            y, x = place
+            size = self.info.geometry.size
+            return y, x, self.tile(y // side, x // side)[: size - y, : size - x]
+
+        def fetch(places: Sequence[Place]) -> Iterator[Piece]:
+            pieces = in_threads(piece, places, self._parallel_transfers(side))
+            return reporting(pieces, len(places), progress)
+
+        checksums = dict(zip(product(starts, starts), self.info.tiles, strict=True))
+        return Tiles(side, checksums, fetch, files)
 
     def pieces_of_terms(self) -> Iterator[tuple[int, int, NDArray[np.floating]]]:
         """Download every tile of a model with a spectrum, as (y, x, pixels[term, y, x])."""

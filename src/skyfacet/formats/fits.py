@@ -6,7 +6,7 @@ import os
 import re
 import warnings
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
@@ -36,14 +36,13 @@ from skyfacet.formats.output import (
     ImageMetadata,
     Part,
     Piece,
-    atomic_output,
-    checked_pieces,
+    Tiles,
     read_padded,
 )
+from skyfacet.formats.pixel_file import RECORD_BYTES, PixelLayout, is_written, writing_pixels
 
 Role = Literal["model", "mask"]
 
-_RECORD_BYTES = 2880
 _MJD_ZERO = datetime(1858, 11, 17)
 _PIXELS_PER_READ = 2**22
 _JUST_BELOW = 1 - 1e-13
@@ -169,18 +168,18 @@ def write_image(
     """Write a FITS image from pieces that cover its square once, in any order.
 
     With a `part`, they need cover only that, which is all that the file has. It appears when whole.
+    In a large export, `Tiles` that an earlier attempt has written are not fetched again.
     """
-    header = image_header(geometry, pointing, dtype, label, part)
-    height, width, stored = header["NAXIS2"], header["NAXIS1"], np.dtype(dtype).newbyteorder(">")
-    head = header.tostring().encode("ascii")
-    records = math.ceil(height * width * stored.itemsize / _RECORD_BYTES)
-    with atomic_output(path, replace=True) as draft, draft.open("wb") as file:
-        file.write(head)
-        file.truncate(len(head) + records * _RECORD_BYTES)
-        for y, x, pixels in checked_pieces(geometry, pieces, part):
-            for row, values in enumerate([pixels] if pixels.shape[1] == width else pixels, start=y):
-                file.seek(len(head) + (row * width + x) * stored.itemsize)
-                file.write(values.astype(stored, order="C").data)
+    head = image_header(geometry, pointing, dtype, label, part).tostring().encode("ascii")
+    layout = PixelLayout(head, geometry, dtype, part)
+    padding = bytes(-layout.pixel_bytes % RECORD_BYTES)
+    if isinstance(pieces, Tiles) and is_written(path, layout, pieces, padding):
+        with suppress(OSError):  # it may be another user's
+            return os.utime(path)
+    with writing_pixels(path, layout, isinstance(pieces, Tiles)) as file:
+        file.fill(0, pieces)
+        file.end_with(padding)
+    return None
 
 
 class Series(NamedTuple):

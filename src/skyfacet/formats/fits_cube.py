@@ -6,7 +6,6 @@ Times that are unevenly spaced are in `WCS-TAB` (Greisen et al. 2006, A&A 446, 7
 
 import io
 import math
-import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -20,9 +19,9 @@ from astropy.time import Time
 from skyfacet.data.planes import PlaneAxes, even_step
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.formats.fits import borders_of, history_cards, image_header
-from skyfacet.formats.output import MODEL, ImageMetadata, Piece, atomic_output, checked_pieces
+from skyfacet.formats.output import MODEL, ImageMetadata, Piece
+from skyfacet.formats.pixel_file import RECORD_BYTES, PixelLayout, writing_pixels
 
-_RECORD_BYTES = 2880
 _PIXEL = np.dtype(">f4")
 _AXIS_KEYWORDS = "CTYPE", "CRPIX", "CRVAL", "CDELT", "CUNIT"
 _ARCSECONDS = 3600 * 180 / math.pi
@@ -80,39 +79,31 @@ class FitsCube:
             )
             tables.append(fits.BinTableHDU.from_columns([column], name="WCS-TAB"))
         fits.HDUList([fits.PrimaryHDU(), *tables]).writeto(file := io.BytesIO())
-        padding = -self.axes.count * self._plane_bytes % _RECORD_BYTES
-        return bytes(padding) + file.getvalue()[_RECORD_BYTES:]
+        padding = -self.axes.count * self._plane_bytes % RECORD_BYTES
+        return bytes(padding) + file.getvalue()[RECORD_BYTES:]
 
-    def pieces_of_plane(self, pieces: Iterable[Piece], beam: Beam | None) -> Iterator[Piece]:
-        """Yield a plane's pieces as the cube holds them.
+    def pieces_of_plane(self, pieces: Iterable[Piece], beam: Beam | None) -> Iterable[Piece]:
+        """Return the pieces of a plane's square as the cube holds them.
 
         A plane that lacks a beam had no data. In an image in Jy/beam it is NaN.
         """
-        is_blank = beam is None and self.lists_beams
-        for y, x, pixels in checked_pieces(self.geometry, pieces):
-            yield y, x, np.full_like(pixels, np.nan) if is_blank else pixels
+        if beam is None and self.lists_beams:
+            return ((y, x, np.full_like(pixels, np.nan)) for y, x, pixels in pieces)
+        return pieces
 
     @contextmanager
     def writing(self, path: str | Path) -> Iterator[PlaneWriter]:
         """Yield a function that writes each plane, in any order. The file appears once whole."""
         head, beams = self.header().tostring().encode("ascii"), dict[int, Beam | None]()
-        width, count = self.geometry.sides[1], self.axes.count
+        layout = PixelLayout(head, self.geometry, "float32", planes=self.axes.count)
 
         def write_plane(plane: int, pieces: Iterable[Piece], beam: Beam | None) -> None:
-            for y, x, pixels in self.pieces_of_plane(pieces, beam):
-                stored = pixels.astype(_PIXEL)
-                start = len(head) + plane * self._plane_bytes + _PIXEL.itemsize * (y * width + x)
-                for row, values in enumerate([stored] if stored.shape[1] == width else stored):
-                    _write_at(
-                        file.fileno(), values.tobytes(), start + row * width * _PIXEL.itemsize
-                    )
+            file.fill(plane, self.pieces_of_plane(pieces, beam))
             beams[plane] = beam
 
-        with atomic_output(path, replace=True) as draft, draft.open("wb", buffering=0) as file:
-            _write_at(file.fileno(), head, 0)
+        with writing_pixels(path, layout, of_tiles=True) as file:
             yield write_plane
-            tables = self.tables([beams[plane] for plane in range(count)])
-            _write_at(file.fileno(), tables, len(head) + count * self._plane_bytes)
+            file.end_with(self.tables([beams[plane] for plane in range(layout.planes)]))
 
     @property
     def _plane_bytes(self) -> int:
@@ -151,10 +142,3 @@ def _beam_table(beams: Sequence[Beam | None]) -> fits.BinTableHDU:
     table = fits.BinTableHDU.from_columns(columns, name="BEAMS", ver=1)
     table.header.update(NCHAN=len(beams), NPOL=1)
     return table
-
-
-def _write_at(descriptor: int, data: bytes, start: int) -> None:
-    rest = memoryview(data)
-    while rest:
-        done = os.pwrite(descriptor, rest, start)
-        rest, start = rest[done:], start + done

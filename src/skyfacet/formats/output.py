@@ -1,11 +1,14 @@
 """Writing output files atomically, so that each appears whole or not at all."""
 
+import fcntl
+import logging
 import math
 import os
 import re
 import shutil
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+import stat
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -17,11 +20,31 @@ from numpy.typing import NDArray
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.errors import BadInputError, require_zarr_extra
 
+log = logging.getLogger(__name__)
+
 Piece = tuple[int, int, NDArray]
 """(y, x, pixels): part of an image, and where its first pixel lies."""
 
 Part = tuple[slice, slice]
 """The [y, x] pixels of an image's square that are cut out of it."""
+
+
+Place = tuple[int, int]
+"""The (y, x) of a tile's first pixel in an image's square."""
+
+
+@dataclass(frozen=True)
+class Tiles:
+    """The pieces of a stored image, whose checksums are known before they are fetched."""
+
+    side: int
+    checksums: Mapping[Place, str | None]
+    """Of each tile's little-endian pixels, padded with zeros. None stands for only zeros."""
+    fetch: Callable[[Sequence[Place]], Iterable[Piece]]
+    files: int = 1  # of this size in the same export
+
+    def __iter__(self) -> Iterator[Piece]:
+        return iter(self.fetch(list(self.checksums)))
 
 
 @dataclass(frozen=True)
@@ -108,23 +131,61 @@ def is_uvfits(path: Path) -> bool:
 
 
 @contextmanager
-def atomic_output(path: str | Path, replace: bool) -> Iterator[Path]:
-    """Yield a place to build a file or folder, which becomes `path` once whole and durable."""
+def atomic_output(path: str | Path, replace: bool, resumable: bool = False) -> Iterator[Path]:
+    """Yield a place to build a file or folder, which becomes `path` once whole and durable.
+
+    A `resumable` file is kept if the block fails for any reason but its disk, and the next
+    attempt finds it in that place.
+    """
     path = Path(path)
     check_destination(path, replace)
-    with (
-        reporting_write_errors(path),
-        TemporaryDirectory(".partial", f".{path.name}.", path.parent) as scratch,
-    ):
-        _scratches.add(scratch)
+    with reporting_write_errors(path), ExitStack() as stack:
+        draft = stack.enter_context(_lasting_draft(path)) if resumable else None
+        if draft is None:
+            scratch = stack.enter_context(
+                TemporaryDirectory(".partial", f".{path.name}.", path.parent)
+            )
+            _scratches.add(scratch)
+            stack.callback(_scratches.discard, scratch)
+            draft = Path(scratch, "draft")
+        yield draft
+        make_durable([*draft.rglob("*"), draft])
+        check_destination(path, replace)
+        draft.replace(path)
+        make_durable([path.parent])
+
+
+@contextmanager
+def _lasting_draft(path: Path) -> Iterator[Path | None]:
+    """Yield the one draft that every attempt at a file shares, or None if it cannot be had.
+
+    That is so while another process writes it, and if someone else could have put it there.
+    """
+    draft = path.with_name(f".{path.name}.partial") / "draft"
+    with ExitStack() as stack:
+        is_ours = False
+        with suppress(OSError):
+            draft.parent.mkdir(0o700, exist_ok=True)
+            folder = draft.parent.lstat()
+            if folder.st_uid == os.geteuid() and folder.st_mode & ~0o7700 == stat.S_IFDIR:
+                file = stack.enter_context(draft.open("ab"))
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                # Its last holder may have given it its final name since it was opened.
+                is_ours = os.path.samestat(os.fstat(file.fileno()), draft.stat())
+        if not is_ours:
+            yield None
+            return
         try:
-            yield (draft := Path(scratch, "draft"))
-            make_durable([*draft.rglob("*"), draft])
-            check_destination(path, replace)
-            draft.replace(path)
-            make_durable([path.parent])
+            yield draft
+        except OSError:
+            draft.unlink(missing_ok=True)
+            raise
+        except BaseException:
+            log.warning("Export %s again to go on, or else delete %s.", path, draft.parent)
+            raise
         finally:
-            _scratches.discard(scratch)
+            with suppress(OSError):  # unless the draft is still in it
+                draft.parent.rmdir()
 
 
 def discard_drafts() -> None:
@@ -154,13 +215,14 @@ def make_durable(paths: Iterable[Path]) -> None:
 
 
 def checked_pieces(
-    geometry: ImageGeometry, pieces: Iterable[Piece], part: Part | None = None
+    geometry: ImageGeometry, pieces: Iterable[Piece], part: Part | None = None, kept: int = 0
 ) -> Iterator[Piece]:
     """Cut the pieces of an image's square to its window, and yield them with their places there.
 
-    Raises at the end unless they have filled it. A `part` takes the place of the window.
+    Raises at the end unless they have filled it, with the `kept` pixels that are there already.
+    A `part` takes the place of the window.
     """
-    size, (rows, columns), count = geometry.size, part or geometry.window, 0
+    size, (rows, columns), count = geometry.size, part or geometry.window, kept
     for y, x, padded in pieces:
         if not (0 <= y < size and 0 <= x < size):
             raise ValueError(f"A piece at ({y}, {x}) lies outside an image of {size} pixels.")

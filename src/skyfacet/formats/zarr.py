@@ -75,7 +75,8 @@ def writing_cube(cube: FitsCube, path: str | Path) -> Iterator[PlaneWriter]:
     beams = dict[int, tuple[float, ...]]()
 
     def write_plane(plane: int, pieces: Iterable[Piece], beam: Beam | None) -> None:
-        _write_pieces(image, cube.pieces_of_plane(pieces, beam), plane)
+        own = cube.pieces_of_plane(pieces, beam)
+        _write_pieces(image, checked_pieces(cube.geometry, own), plane)
         beams[plane] = (beam.major, beam.minor, beam.angle) if beam else (np.nan,) * len(_BEAM)
 
     with atomic_output(path, replace=False) as draft:

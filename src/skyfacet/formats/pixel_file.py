@@ -1,0 +1,180 @@
+"""Writing the pixels of a FITS file in any order, and going on with a large one after a cut.
+
+No record is kept of what has been written. A tile counts as done only if the bytes that are now in
+the file have its checksum, which is so whatever a crash or a power cut has left there.
+"""
+
+import ctypes
+import math
+import os
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.formats.output import Part, Piece, Place, Tiles, atomic_output, checked_pieces
+
+RECORD_BYTES = 2880
+
+RESUMABLE_BYTES = 2**30
+"""An export of so many bytes of pixels goes on where it was cut short."""
+
+_BLOCK_BYTES = 2**19  # that are turned into the file's byte order at once, in the processor's cache
+_FLUSH_BYTES = 2**23
+_START_WRITING = 2  # SYNC_FILE_RANGE_WRITE, which waits for nothing and takes no error away
+
+
+@dataclass(frozen=True)
+class PixelLayout:
+    """A file that has a header and then planes of big-endian pixels, each a window of a square."""
+
+    head: bytes
+    geometry: ImageGeometry
+    dtype: str
+    part: Part | None = None  # in place of the geometry's window
+    planes: int = 1
+
+    @property
+    def window(self) -> Part:
+        return self.part or self.geometry.window
+
+    @property
+    def sides(self) -> tuple[int, int]:
+        rows, columns = self.window
+        return rows.stop - rows.start, columns.stop - columns.start
+
+    @property
+    def pixel_bytes(self) -> int:
+        return self.planes * math.prod(self.sides) * np.dtype(self.dtype).itemsize
+
+    def offset(self, plane: int, y: int, x: int) -> int:
+        """Return where a pixel of the window is in the file."""
+        height, width = self.sides
+        return len(self.head) + ((plane * height + y) * width + x) * np.dtype(self.dtype).itemsize
+
+
+class PixelFile:
+    """An open file of a `PixelLayout`. Threads may share it, if each has its own planes."""
+
+    def __init__(self, descriptor: int, layout: PixelLayout) -> None:
+        self._descriptor, self._layout = descriptor, layout
+        self._stored = np.dtype(layout.dtype).newbyteorder(">")
+        self.has_head = os.pread(descriptor, len(layout.head), 0) == layout.head
+        """Whether it was opened with this header in it, and so may hold some of the pixels."""
+
+    def fill(self, plane: int, pieces: Iterable[Piece]) -> None:
+        """Write a plane from pieces that cover it once. Of `Tiles`, only those that it lacks."""
+        layout, kept, flushed = self._layout, 0, 0
+        if self.has_head and isinstance(pieces, Tiles):
+            done = {place for place in pieces.checksums if self.holds(plane, pieces, place)}
+            kept = sum(math.prod(map(len, self._span(place, pieces.side))) for place in done)
+            pieces = pieces.fetch([place for place in pieces.checksums if place not in done])
+        for y, x, pixels in checked_pieces(layout.geometry, pieces, layout.part, kept):
+            is_last_in_rows = x + pixels.shape[1] == layout.sides[1]
+            step = max(1, _BLOCK_BYTES // (pixels.shape[1] * self._stored.itemsize))
+            for top in range(0, len(pixels), step):
+                block = pixels[top : top + step].astype(self._stored, order="C")
+                for run, start in self._runs(block, plane, y + top, x):
+                    write_at(self._descriptor, run, start)
+                if is_last_in_rows:
+                    flushed = self._start_flushing(plane, flushed, y + top + len(block))
+
+    def holds(self, plane: int, tiles: Tiles, place: Place) -> bool:
+        """Tell whether the file has a tile's very pixels. Any outside the window must be zeros."""
+        (rows, columns), window = self._span(place, tiles.side), self._layout.window
+        digest, is_zero = xxhash.xxh3_128(), True
+        step = max(1, _BLOCK_BYTES // (tiles.side * self._stored.itemsize))
+        for top in range(place[0], place[0] + tiles.side, step):
+            own = range(top, min(top + step, place[0] + tiles.side))
+            block = np.zeros((len(own), tiles.side), self._stored.newbyteorder("<"))
+            if columns and (held := range(max(top, rows.start), min(own.stop, rows.stop))):
+                found = np.empty((len(held), len(columns)), self._stored)
+                y, x = held.start - window[0].start, columns.start - window[1].start
+                for run, start in self._runs(found, plane, y, x):
+                    if os.preadv(self._descriptor, [run], start) < len(run):
+                        return False
+                block[held.start - top :, columns.start - place[1] :][
+                    : len(held), : len(columns)
+                ] = found
+            digest.update(block.data)
+            is_zero = is_zero and not block.view(np.uint8).any()
+        expected = tiles.checksums[place]
+        return digest.hexdigest() == expected if expected else is_zero
+
+    def end_with(self, tail: bytes) -> None:
+        """Write all that follows the last pixel."""
+        end = self._layout.offset(self._layout.planes, 0, 0)
+        write_at(self._descriptor, memoryview(tail), end)
+        os.ftruncate(self._descriptor, end + len(tail))
+
+    def _span(self, place: Place, side: int) -> tuple[range, ...]:
+        """Return the rows and the columns of the square that a tile has within the window."""
+        return tuple(
+            range(max(start, own.start), min(start + side, own.stop))
+            for start, own in zip(place, self._layout.window, strict=True)
+        )
+
+    def _runs(self, block: NDArray, plane: int, y: int, x: int) -> Iterator[tuple[memoryview, int]]:
+        """Yield the bytes of [y, x] pixels that are together in the file, and where they start."""
+        layout, data = self._layout, block.reshape(-1).view(np.uint8).data
+        start, row_bytes = layout.offset(plane, y, x), layout.sides[1] * block.itemsize
+        size = len(data) if block.shape[1] == layout.sides[1] else len(data) // len(block)
+        for row, at in enumerate(range(0, len(data), size)):
+            yield data[at : at + size], start + row * row_bytes
+
+    def _start_flushing(self, plane: int, first: int, stop: int) -> int:
+        """Have the disk begin on these rows if they are many, and return the first that is left.
+
+        Otherwise it would stand idle until the file is synced. Rows that are not whole only cost
+        time.
+        """
+        start, end = (self._layout.offset(plane, row, 0) for row in (first, stop))
+        if end - start < _FLUSH_BYTES and stop < self._layout.sides[0]:
+            return first
+        span = ctypes.c_int64(start), ctypes.c_int64(max(end - start, 1))
+        with suppress(AttributeError):  # it is only on Linux
+            ctypes.CDLL(None).sync_file_range(self._descriptor, *span, _START_WRITING)
+        return stop
+
+
+@contextmanager
+def writing_pixels(path: str | Path, layout: PixelLayout, of_tiles: bool) -> Iterator[PixelFile]:
+    """Yield a file with its header, which appears at `path` once the block has ended.
+
+    A large one that is made `of_tiles` goes on from what an earlier attempt has left.
+    """
+    resumable = of_tiles and layout.pixel_bytes >= RESUMABLE_BYTES
+    with (
+        atomic_output(path, replace=True, resumable=resumable) as draft,
+        draft.open("r+b" if draft.exists() else "w+b", buffering=0) as opened,
+    ):
+        file = PixelFile(opened.fileno(), layout)
+        if not file.has_head:
+            opened.truncate(0)
+            write_at(opened.fileno(), memoryview(layout.head), 0)
+        yield file
+
+
+def is_written(path: str | Path, layout: PixelLayout, tiles: Tiles, tail: bytes) -> bool:
+    """Tell whether a file of one plane of a large export is there already, byte for byte."""
+    if layout.pixel_bytes * tiles.files < RESUMABLE_BYTES:
+        return False
+    path, end = Path(path), layout.offset(1, 0, 0)
+    with suppress(OSError):
+        if path.is_file() and not path.is_symlink():
+            with path.open("rb") as opened:
+                file = PixelFile(opened.fileno(), layout)
+                if file.has_head and os.pread(opened.fileno(), len(tail) + 1, end) == tail:
+                    return all(file.holds(0, tiles, place) for place in tiles.checksums)
+    return False
+
+
+def write_at(descriptor: int, data: memoryview, start: int) -> None:
+    while data:
+        done = os.pwrite(descriptor, data, start)
+        data, start = data[done:], start + done
