@@ -15,7 +15,7 @@ from obstore.exceptions import GenericError
 
 from skyfacet.errors import UnavailableError
 from skyfacet.state.backends import open_store
-from skyfacet.store import Ref, Store, exists, read, s3, write
+from skyfacet.store import Ref, Store, exists, read, s3, s3_parts, write
 from skyfacet.store.s3 import S3Store
 from skyfacet.store.s3_parts import MultipartUpload
 from tests.support.servers import S3Service
@@ -202,6 +202,8 @@ def strict(monkeypatch):
     monkeypatch.setattr(s3, "PART_BYTES", 4)
     for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
         monkeypatch.setenv(name, "mock")
+    # A session keeps the first credentials that it finds, and later tests need the real ones.
+    monkeypatch.setattr(s3_parts, "_session", s3_parts._session.__wrapped__)
     with ThreadingHTTPServer(("127.0.0.1", 0), StrictS3) as server:
         server.parts, server.objects, server.failing = {}, {}, None
         server.store = S3Store("b", "p", [f"http://127.0.0.1:{server.server_port}"], timeout=1)
