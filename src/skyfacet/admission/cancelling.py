@@ -16,10 +16,11 @@ from skyfacet.planning.faceting import FINE_KERNELS
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import read_tile
 from skyfacet.store import Store
+from skyfacet.system.machine import usable_cores
 
 _READERS = 4
-_MOST_SUMMERS = 8
-_SUMMED_PIXELS = 2**25  # at once, unless `_READERS` tiles have more
+_MOST_THREADS = 16
+_SUMMED_PIXELS = 2**26  # at once, unless `_READERS` tiles have more
 
 
 def kernel_for(
@@ -75,7 +76,7 @@ def _probe(
 ) -> tuple[Probes, ModelSums]:
     """Return some probes of the data, with the sums of the whole model."""
     probes = probes_of(data, model.geometry, is_imaged)
-    threads = min(max(_READERS, _SUMMED_PIXELS // model.tile**2), _MOST_SUMMERS)
+    threads = max(_READERS, min(_SUMMED_PIXELS // model.tile**2, usable_cores(), _MOST_THREADS))
     with ThreadPoolExecutor(threads) as readers:
         terms, across = model.terms, -(-model.geometry.size // model.tile)
         factors = terms.powers(probes.frequencies) if terms else np.ones((1, 1))

@@ -335,7 +335,8 @@ def _peaks_of(blocks: NDArray[np.floating[Any]]) -> NDArray[np.float64]:
     peaks = np.empty(len(blocks))
     peaks[~can_cancel] = np.abs(blocks[~can_cancel]).sum(axis=(1, 2))
     if can_cancel.any():  # SciPy's FFT of many lines is five times as fast as NumPy's
-        peaks[can_cancel] = np.abs(scipy.fft.rfft2(blocks[can_cancel])).max(axis=(1, 2))
+        spectra = scipy.fft.rfft2(blocks if can_cancel.all() else blocks[can_cancel])
+        peaks[can_cancel] = np.abs(spectra).max(axis=(1, 2))
     return peaks
 
 
