@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from skyfacet.errors import UnavailableError
 from skyfacet.state.artifacts import ChunkRange
 from skyfacet.store import Ref, Store, checksum, delete_many, write_new
+from skyfacet.system.machine import usable_cores
 
 OBJECT_BYTES = 16 * 2**20
 """The most bytes in one object, unless it is a single chunk. A put costs as much as copying a few
@@ -29,6 +30,9 @@ BACKLOG_SHARE = 0.5
 
 BACKLOG_SECONDS = 2.0
 """It counts as behind for so long afterwards, because a unit makes its chunks in bursts."""
+
+OUTRUNNING_CORES, OUTRUNNING_SAMPLES = 12, 2**27
+"""So many cores predict faster than a disk writes, and so many samples make that worth heeding."""
 
 _NO_BUFFER = np.empty(0, np.uint8)
 
@@ -54,7 +58,16 @@ class BackgroundWriter:
     def __init__(self, store: Store, writers: Executor, size: int) -> None:
         self._store, self._writers, self._size = store, writers, size
         self._waiting: dict[Future[WrittenChunksObject], int] = {}  # with the size of its buffer
-        self._behind_until = -math.inf
+        self._behind_until, self._cores = -math.inf, usable_cores()
+
+    def should_pack(self, samples: int) -> bool:
+        """Tell whether the chunks of a pass of so many samples should now be packed.
+
+        A local disk that keeps up takes all the bytes for less than packing costs. But by the time
+        that many gridders have each seen it fall behind, they have queued seconds of writing.
+        """
+        will_outrun = self._cores >= OUTRUNNING_CORES and samples >= OUTRUNNING_SAMPLES
+        return self._store.remote or will_outrun or self.store_is_behind()
 
     def store_is_behind(self) -> bool:
         """Tell whether the store has lately taken objects more slowly than they were made."""
