@@ -15,6 +15,7 @@ from skyfacet.coordinator.passes.base import retry_until_available
 from skyfacet.runtime.ray import RayRuntime
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.cluster.identity import establish_store, open_cluster_store
+from skyfacet.state.cluster.rules import own_rules
 from skyfacet.state.runs import Runs
 from skyfacet.state.runs.commits import (
     DeposedError,
@@ -41,6 +42,7 @@ def main() -> None:
         coordinator = Coordinator(runs, runtime, flags.node, flags.fence, flags.heartbeat)
         loop = threading.Thread(target=_coordinate, args=(coordinator, flags.node), daemon=True)
         loop.start()
+        threading.Thread(target=own_rules, daemon=True).start()  # or the first run waits for it
         runtime.attach(flags.engine, flags.host, flags.folder)  # which wants the main thread
         loop.join()
 

@@ -14,6 +14,7 @@ from skyfacet.service.server import serve_in_processes
 from skyfacet.service.traffic import reset_shared_counts
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.cluster.identity import IdentifiedStore, open_cluster_store
+from skyfacet.state.cluster.rules import own_rules
 from skyfacet.system import allocator
 from skyfacet.system.logs import NODE, log_to_stderr
 
@@ -39,6 +40,7 @@ def main() -> None:
         parser.error("set SKYFACET_TOKEN to the token that clients must show")
     log_to_stderr("INFO", "api")
     reset_shared_counts()
+    own_rules()  # once for all the processes, and not during each one's first run
     allocator.keep_large_buffers(Limits().upload_bytes)
 
     def make_app() -> FastAPI:
