@@ -15,6 +15,7 @@ from functools import lru_cache, partial
 from itertools import accumulate, chain
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
+from urllib.parse import urlsplit
 
 import psutil
 from threadpoolctl import threadpool_limits
@@ -397,7 +398,9 @@ def ingest(
     is_repeat = source.is_whole and all(each.state == "sealed" for each in observations)
     if is_repeat and not source.files:
         raise _name_taken_error(observations[0])
-    nearby = nearby_urls(api.nodes(), source.machines)
+    if nearby := nearby_urls(api.nodes(), source.machines):
+        given = api.connection.locate().urls  # which no node need have reported as its own
+        nearby += tuple(url for url in given if _is_this_machine(urlsplit(url).hostname or url))
     try:
         destinations = _declare_all(api, observations, source)
         report = _IngestProgressReporter(api, destinations, source, progress)
