@@ -18,3 +18,50 @@ submits and while it waits, and starts a temporary cluster whenever the lock is 
 marks that cluster as temporary, so that later commands share its workers without depending on it.
 The price is that a run goes back to its last checkpoint when the command that started the cluster
 leaves first. Locks decide all this, not `cluster.json` or a pid, which a killed cluster leaves stale.
+
+## The cluster gave way to forks
+
+**Problem.** That cluster was 11 interpreters, with Ray and Redis, which spent 17 CPU seconds, mostly on imports. A small invert took 16 to 18 s on four cores, of which its pass took 0.3.
+The API's thread also kept the command from forking, so an ingest started new interpreters for its senders.
+
+| option | |
+|---|---|
+| start the same cluster sooner | a prototype took 12 s |
+| a second imager, in memory | a prototype took 1.4 s. It stores nothing, so nothing resumes, and every feature would be written twice |
+| workers as threads of the command | not built: they would share one interpreter lock, and none could be killed or held to a cap |
+| fork the command itself | not built: it may have threads or open tables by then, and the service's imports would follow its own |
+| a daemon that outlives the command | not built: see option 2 above |
+| **a keeper, started before the command's imports, whose forks are the API, the coordinator and the workers** | 3.3 s as first built |
+
+The locks above still decide who has the workers. Calls go over the cluster's streams, so the new runtime is 60 lines.
+The coordinator's process runs each node's `Membership`, and the keeper reuses `ManagedProcess`, the memory caps and the count of outside kills. So elections, marks of the store and the blame for crashes are the cluster's own.
+
+- **The keeper has one thread and never opens the catalog.** Neither a lock nor a connection to SQLite may cross a fork. Even its tidying is done in forks.
+- **It always stops by SIGKILL**, and then forgets the nodes. An orderly stop would wait on uvicorn's polling, and could not end a paused process.
+- **A lost coordinator takes its workers with it.** Adopting them would save the work since the checkpoints, on one machine, for a fault that takes the whole command far more often.
+- **A thread of the command replaces a killed keeper**, on the same listening socket, since senders in other processes know only that address. A handler of SIGCHLD would have had to interrupt casacore's calls.
+- **The queue waits for the workers**, for up to 2 s. A run that came before them would sleep 0.2 s for a gridder and up to 0.25 s for its facets.
+- **Ended runs are swept as a later command stops.** A coordinator sweeps after 5 s, which few now reach.
+
+SQLite is opened by each process, and not served on a socket. One that is paused in a commit holds the others up until the keeper kills it, after 15 or 20 s.
+
+## The fixed seconds
+
+These are the milliseconds that each removed piece took on a busy machine, by `-X importtime` or a timeline of requests.
+
+| change | saves | of |
+|---|---|---|
+| no collection of garbage during imports | 650; 60 | the service's imports; the command's |
+| SciPy's `fft`, `spatial` and `special` load when used | 360 | the service's imports |
+| files are opened while the keeper imports | up to 800 | a job on a Measurement Set |
+| what the outputs need is imported while the run goes | 600; 1,500 | a clean; a self-calibration |
+| httpx's own command, with Rich, is never imported | 70 | each process |
+| the command builds only the schemas that it uses | 70 | every command |
+| Redis and X.509 are not imported for the engine | 135 | the service's imports |
+| looking for an input's sub-bands, and the cluster's user name, load no transform and no records | 95 | a job |
+
+**Wrong guesses.** We expected a wait between steps. It is 10 ms, or 0.4 s of a self-calibration of 24 s, so it was left alone. Small passes are slow within: 60 tiny chunks take 0.3 s.
+Building the server's schemas lazily made it slower, and FastAPI warned. In the command it silently dropped `--priority` and its group, since a model has no signature until it is built.
+
+**The floor.** Python and NumPy start in 0.1 s. The keeper's imports take about 0.8 s, of which FastAPI and the schemas are 0.4, and 330 modules of dataclasses most of the rest.
+astropy takes 0.25 s to import, for one header. Going further needs a service with no HTTP, or a FITS writer of our own.

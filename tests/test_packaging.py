@@ -3,7 +3,7 @@
 import tomllib
 from pathlib import Path
 
-from tests.support.clusters import local_cluster
+from tests.support.clusters import embedded_engine
 from tests.support.commands import Shell
 
 ROOT = Path(__file__).parents[1]
@@ -23,7 +23,7 @@ def test_self_calibration_needs_none_of_the_optional_packages(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(hiding)
     shell = Shell(tmp_path / "home", tmp_path, PYTHONPATH=str(tmp_path))
     tiny = "--set antennas=12 --set dumps=4 --set channels=4 --set size=64 --set gain_phase=20"
-    with local_cluster(tmp_path / "home", nodes=1, cores_per_node=1):
+    with embedded_engine(tmp_path / "home"):
         image = shell.run(f"simulate standin --name a --ms obs.ms {tiny}").split("invert a")[1]
         assert "pip install" in shell.refusal(f"invert a {image} -o sky.zarr")
         shell.run(f"selfcal obs.ms {image} -o sky.fits --to-ms obs.ms")

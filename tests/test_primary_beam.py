@@ -20,7 +20,7 @@ from skyfacet.science.deconvolution.spectral_index import spectral_indices
 from skyfacet.science.primary_beam import AiryBeam, BeamCorrection, MeerkatBeam, SampledBeam
 from skyfacet.science.weighting import NATURAL
 from skyfacet.simulate import Simulation
-from tests.support.clusters import local_cluster
+from tests.support.clusters import embedded_engine
 from tests.support.commands import Shell
 from tests.support.measurement_sets import edit
 from tests.support.true_sky import TrueSky
@@ -32,7 +32,7 @@ CENTRE = 1.0, -0.5
 
 def test_corrected_fluxes_indices_and_the_catalogue_are_those_of_the_true_sky(tmp_path):
     simulation = Simulation("faint", 4, **SKY)
-    with local_cluster(tmp_path / "home", nodes=1), Client(home=tmp_path / "home") as client:
+    with embedded_engine(tmp_path / "home"), Client(home=tmp_path / "home") as client:
         client.simulate("faint", "sky", seed=4, options=SKY)
         shell = Shell(tmp_path / "home", tmp_path)
         flags = "--size 256 --scale 28.125asec --niter 100000 --auto-mask 5 --auto-threshold 1"
@@ -178,7 +178,7 @@ def test_a_shifted_flagged_set_is_corrected_with_a_flat_model(tmp_path):
             data += (seen * np.exp(2j * np.pi * np.outer(delays, hertz)))[..., None]
         main.putcol("DATA", data)
         main.putcol("FLAG", flags)
-    with local_cluster(tmp_path / "home", nodes=1):
+    with embedded_engine(tmp_path / "home"):
         Shell(tmp_path / "home", tmp_path).run(
             f"invert a.ms --size 128 --scale {pixel}rad --niter 5000 --threshold 1mJy "
             f"--spectral-terms 1 --primary-beam airy:{airy.diameter}m -o sky.fits"

@@ -15,7 +15,7 @@ from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
 from skyfacet.formats.output import MODEL
 from skyfacet.simulate import Simulation
-from tests.support.clusters import local_cluster
+from tests.support.clusters import embedded_engine
 from tests.support.commands import Shell
 from tests.support.weighted import gaussian
 from tests.support.wsclean import WSCLEAN_ERROR, assert_same_sky, column, wsclean
@@ -40,7 +40,7 @@ def test_images_and_predictions_agree_with_wsclean(tmp_path):
 
     wsclean(tmp_path, SIZE, pixel, "-weight natural theirs.ms")
     wsclean(tmp_path, SIZE, pixel, "-predict theirs.ms")
-    with local_cluster(tmp_path / "home", nodes=1):
+    with embedded_engine(tmp_path / "home"):
         shell = Shell(tmp_path / "home", tmp_path)
         shell.run("ingest ours.ms --name sky")
         shell.run(f"invert sky --size {SIZE} --scale {pixel!r}rad -o ours.fits")
@@ -80,7 +80,7 @@ def observed(tmp_path_factory):
     folder = tmp_path_factory.mktemp("weights")
     simulation = Simulation("demo", 2, antennas=32, dumps=12, channels=16, size=SIZE, flagged=0.2)
     write_simulation(simulation, folder / "sky.ms")
-    with local_cluster(folder / "home", nodes=1):
+    with embedded_engine(folder / "home"):
         shell = Shell(folder / "home", folder)
         shell.run("ingest sky.ms --name sky")
         yield shell, folder, simulation.image.pixel * 0.6

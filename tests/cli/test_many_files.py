@@ -9,7 +9,7 @@ from casacore.tables import table
 from skyfacet import reference
 from skyfacet.formats.ms import write_simulation
 from tests.cli.test_main_job import IMAGE, PIXEL, SIMULATION, expected_image
-from tests.support.clusters import local_cluster
+from tests.support.clusters import embedded_engine
 from tests.support.commands import Shell
 
 HALF = len(SIMULATION.frequencies) // 2
@@ -27,7 +27,7 @@ def test_files_from_two_senders_give_the_image_and_each_takes_its_prediction(tmp
         "ingest low-late.ms high-early.ms --name obs --sender 1/2 --shard 0/2",
         "ingest low-late.ms high-early.ms --name obs --sender 1/2 --shard 1/2",
     ]
-    with local_cluster(tmp_path / "home", nodes=2, cores_per_node=1):
+    with embedded_engine(tmp_path / "home", nodes=2, cores_per_node=1):
         with ThreadPoolExecutor() as threads:
             reports = list(threads.map(shell.run, commands))
         assert any(f"{SIMULATION.visibilities:,} visibilities" in each for each in reports)

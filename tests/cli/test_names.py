@@ -21,7 +21,7 @@ from skyfacet.reporting.views import run_status
 from skyfacet.simulate import Simulation
 from skyfacet.state.runs import Runs
 from tests.formats.test_ms_corrected import correction
-from tests.support.clusters import local_cluster
+from tests.support.clusters import embedded_engine
 from tests.support.commands import Shell
 from tests.support.measurement_sets import Setup, build, edit
 from tests.support.service import TOKEN, running_service
@@ -203,7 +203,7 @@ def test_two_fields_of_a_set_are_cleaned_together_and_both_corrected(tmp_path):
         data = main.getcol("DATA")
     shell, image = Shell(tmp_path / "home", tmp_path), simulation.image
     with (
-        local_cluster(tmp_path / "home", nodes=1, cores_per_node=1),
+        embedded_engine(tmp_path / "home"),
         Client(home=tmp_path / "home") as client,
     ):
         for field in range(2):

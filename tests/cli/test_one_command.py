@@ -16,7 +16,7 @@ from skyfacet.client.ingest import open_files
 from skyfacet.errors import ConflictError
 from skyfacet.formats.ms import write_simulation
 from tests.cli.test_main_job import IMAGE, SIMULATION, expected_image
-from tests.support.clusters import local_cluster
+from tests.support.clusters import embedded_engine
 from tests.support.commands import Shell
 from tests.support.measurement_sets import edit
 
@@ -36,7 +36,7 @@ def test_a_file_is_ingested_once_and_again_only_when_its_data_change(tmp_path):
         assert command.returncode == 0, errors
         return errors
 
-    with local_cluster(tmp_path / "home", nodes=1, cores_per_node=1):
+    with embedded_engine(tmp_path / "home"):
         assert "must be even" in shell.refusal("invert obs.ms --size 65")
         assert "no Measurement Set at" in shell.refusal("invert other.ms")
         assert observations() == 0
@@ -67,7 +67,7 @@ def test_a_file_is_ingested_again_once_its_feeds_or_antennas_have_been_corrected
 ):
     write_simulation(SIMULATION, path := tmp_path / "obs.ms")
     monkeypatch.setenv("SKYFACET_HOME", str(home := tmp_path / "home"))
-    with local_cluster(home, nodes=1, cores_per_node=1), Client(home=home) as client:
+    with embedded_engine(home), Client(home=home) as client:
         client.ingest(open_files([path]), "named")
         names = [*observation_names([str(path)], None, None)]
         for name, column, change in ("FEED", "RECEPTOR_ANGLE", 1.5), ("ANTENNA", "POSITION", 50):
@@ -88,7 +88,7 @@ def test_a_file_is_ingested_again_once_its_intervals_have_been_corrected(tmp_pat
         main.removecols("INTERVAL")
         main.addcols(makecoldesc("INTERVAL", description), OWN_FILE)
     found = []
-    with local_cluster(home, nodes=1, cores_per_node=1), Client(home=home) as client:
+    with embedded_engine(home), Client(home=home) as client:
         for seconds in 2.0, 8.0:
             with edit(path) as main:
                 main.putcol("INTERVAL", np.full(main.nrows(), seconds))
@@ -106,7 +106,7 @@ def test_a_file_is_ingested_again_once_its_intervals_have_been_corrected(tmp_pat
 def test_a_job_on_a_file_sends_again_what_the_store_has_lost(tmp_path):
     write_simulation(SIMULATION, tmp_path / "obs.ms")
     shell, stored = Shell(tmp_path / "home", tmp_path), tmp_path / "home/store/observations"
-    with local_cluster(tmp_path / "home", nodes=1, cores_per_node=1):
+    with embedded_engine(tmp_path / "home"):
         shell.run("suggest obs.ms")
     chunks = "*/chunks/**/*"
     for number, (lost, size) in enumerate(
@@ -114,7 +114,7 @@ def test_a_job_on_a_file_sends_again_what_the_store_has_lost(tmp_path):
     ):
         for each in filter(Path.is_file, list(stored.glob(lost))):
             each.unlink()
-        with local_cluster(tmp_path / "home", nodes=1, cores_per_node=1):
+        with embedded_engine(tmp_path / "home"):
             shell.run(f"invert obs.ms {size} -o {number}.fits")
         image = fits.getdata(tmp_path / f"{number}.fits")[0, 0]
         assert not size or reference.error(image, expected_image()) <= 1e-6

@@ -17,7 +17,7 @@ from skyfacet import reference
 from skyfacet.client import Client
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.formats.recordings import open_chunked_file
-from tests.support.clusters import local_cluster
+from tests.support.clusters import embedded_engine
 from tests.support.commands import Shell
 from tests.support.measurement_sets import edit
 from tests.support.polarised import CHANNELS, CIRCULAR, SIZE, Polarised, build_polarised, image_of
@@ -68,7 +68,7 @@ def desk(tmp_path_factory):
     folder = tmp_path_factory.mktemp("selection")
     linear = build_polarised(folder / "linear.ms")
     circular = build_polarised(folder / "circular.ms", CIRCULAR, seed=2, shift=1.3e7)
-    with local_cluster(folder / "home", nodes=1), Client(home=folder / "home") as client:
+    with embedded_engine(folder / "home"), Client(home=folder / "home") as client:
         shell = Shell(folder / "home", folder)
         shell.run("ingest linear.ms --name linear --stokes IQUV")
         client.ingest(open_chunked_file(folder / "circular.ms", stokes="IQUV"), "circular")

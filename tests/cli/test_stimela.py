@@ -12,7 +12,7 @@ from casacore.tables import table
 
 from skyfacet.formats.ms import write_simulation
 from tests.cli.test_main_job import IMAGE, SIMULATION
-from tests.support.clusters import local_cluster
+from tests.support.clusters import embedded_engine
 from tests.support.commands import Shell
 
 STIMELA = Path(sys.prefix, "stimela/bin/stimela")
@@ -28,7 +28,7 @@ def test_a_recipe_cleans_and_predicts(tmp_path):
     command = [STIMELA, "run", "cabs.yml", RECIPE, "ms=obs.ms"]
     path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
     variables = {"PATH": path, "SKYFACET_HOME": str(home), "HOME": str(tmp_path)}
-    with local_cluster(home, nodes=1, cores_per_node=1):
+    with embedded_engine(home):
         done = subprocess.run(
             [*command, f"size={size}", f"scale={scale}"],
             cwd=tmp_path,

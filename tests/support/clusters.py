@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -15,6 +15,8 @@ from unittest.mock import patch
 import psutil
 
 from skyfacet.catalog import Catalog
+from skyfacet.embedded.messages import TEMPORARY
+from skyfacet.embedded.service import EmbeddedService
 from skyfacet.node.local import temporary_cluster
 from skyfacet.node.membership import read_view
 from skyfacet.state.backends import open_catalog
@@ -123,6 +125,21 @@ def local_cluster(
         with patch.dict(os.environ, Holds(home).environment):
             running.enter_context(temporary_cluster(home, **settings))
         yield LocalCluster(home)
+
+
+@contextmanager
+def embedded_engine(home: Path, nodes: int = 1, cores_per_node: int = 1) -> Iterator[Path]:
+    """A command's own service, which clients and commands take for a cluster that is up in `home`.
+
+    It starts in a fifth of a cluster's time. Use it where no node or fault matters. Yields `home`.
+    """
+    with closing(EmbeddedService(home, will_work=True)) as service:
+        service.serve()
+        service.ensure_workers(nodes, cores_per_node)
+        (home / TEMPORARY / "lock").unlink()
+        (home / "token").write_text(service.token)
+        (home / "cluster.json").write_text(json.dumps({"urls": [service.url]}))
+        yield home
 
 
 def wait_for(condition: Callable[[], T | None], what: str, seconds: float = 120.0) -> T:

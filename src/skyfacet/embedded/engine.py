@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from skyfacet.embedded.leader import KillWorkers, StartWorker, lead
-from skyfacet.embedded.messages import TEMPORARY, Line
+from skyfacet.embedded.messages import TEMPORARY, Line, Work
 from skyfacet.embedded.workers import NodeWorkers
 from skyfacet.node.health_checks import FileModifiedCheck
 from skyfacet.node.home import catalog_url, store_url
@@ -25,14 +25,14 @@ class Engine:
     Runs then go on from their checkpoints, as after a cluster's cold start.
     """
 
-    def __init__(self, home: Path, log: Path, command: Line, locks: ExitStack) -> None:
+    def __init__(self, order: Work, home: Path, log: Path, command: Line, locks: ExitStack) -> None:
         """Lock the home until `locks` closes, or raise `ConflictError`, and start the coordinator.
 
         That will answer the `command`. Messages go to this process's `log`.
         """
         self._home, self._command, self._scratch = home, command, home / TEMPORARY / "run"
         self._heartbeat = home / TEMPORARY / "lock"  # touching it needs no room on the disk
-        self._secret = b""
+        self._order, self._secret = order, b""
         self._nodes: dict[str, NodeWorkers] = {}
         self.line, self._far_end = Line.pair()
         check = partial(FileModifiedCheck, self._heartbeat)
@@ -85,5 +85,5 @@ class Engine:
         with suppress(OSError):  # the gridders can do without their logs
             self._scratch.mkdir()
         lines = self._far_end, self._command
-        work = partial(lead, self._home, self._secret, self._heartbeat, *lines)
+        work = partial(lead, self._order, self._home, self._secret, self._heartbeat, *lines)
         return Fork("coordinator", work, [each.fileno() for each in lines])

@@ -74,8 +74,8 @@ class Keeper:
                 match self._command.hear()[0]:
                     case Serve() as order:
                         self._serve(order)
-                    case Work():
-                        self._work()
+                    case Work() as order:
+                        self._work(order)
                     case order:
                         return self._stop(order or Stop(tidy=False))
             if time.monotonic() >= tended + _TICK_SECONDS:
@@ -95,11 +95,12 @@ class Keeper:
         with suppress(OSError), home.passing_on_refusals(self._command, Serve):
             api.match_launch_spec(self._api[1])
 
-    def _work(self) -> None:
+    def _work(self, order: Work) -> None:
         from skyfacet.embedded.engine import Engine
 
         try:
-            self._engine = self._engine or Engine(self._home, self._log, self._command, self._locks)
+            if not self._engine:
+                self._engine = Engine(order, self._home, self._log, self._command, self._locks)
         except ConflictError:  # another command or a cluster came first, and has workers
             self._command.tell(Answer(Work))
         except (SkyfacetError, OSError) as error:

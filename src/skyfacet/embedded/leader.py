@@ -48,10 +48,13 @@ class KillWorkers:
     names: list[str]
 
 
-def lead(home: Path, secret: bytes, heartbeat: Path, keeper: Line, command: Line) -> None:
+def lead(
+    order: Work, home: Path, secret: bytes, heartbeat: Path, keeper: Line, command: Line
+) -> None:
     """Coordinate a home's runs until this process is killed or fails. Its lock must be held.
 
     Args:
+        order: Which says how large it is to be.
         home: Whose catalog and store it uses.
         secret: By which the workers know each other.
         heartbeat: A file to touch while all is well.
@@ -64,7 +67,7 @@ def lead(home: Path, secret: bytes, heartbeat: Path, keeper: Line, command: Line
         catalog, store = open_home(home)
         runs, identity = Runs(catalog, store), establish_store(store_url(home), catalog)
         forget_last_cluster(catalog)
-        nodes = _divide_machine(home, runs)
+        nodes = _divide_machine(order, home, runs)
         members, term = _join(nodes, catalog, store)
     command.tell(Answer(Work))
     runtime = EmbeddedRuntime(
@@ -80,10 +83,10 @@ def lead(home: Path, secret: bytes, heartbeat: Path, keeper: Line, command: Line
     asyncio.new_event_loop().run_until_complete(coordinator.run(workers))
 
 
-def _divide_machine(home: Path, runs: Runs) -> dict[str, NodeSettings]:
+def _divide_machine(order: Work, home: Path, runs: Runs) -> dict[str, NodeSettings]:
     """Return the nodes by name, the leader first. If all are drained, one is put back to work."""
-    count = min(max(usable_cores() // CORES_PER_NODE, 1), MAX_NODES)
-    resources = choose_node_resources(LocalSettings(nodes=count), runs)
+    count = order.nodes or min(max(usable_cores() // CORES_PER_NODE, 1), MAX_NODES)
+    resources = choose_node_resources(LocalSettings(count, order.cores_per_node), runs)
     drained = all_drains(runs.catalog)
     names = sorted((f"node{index}" for index in range(count)), key=drained.__contains__)
     if names[0] in drained:

@@ -24,7 +24,13 @@ class Serve:
 
 @dataclass(frozen=True)
 class Work:
-    """The command's order to start a coordinator and workers, unless the home has some."""
+    """The command's order to start a coordinator and workers, unless the home has some.
+
+    What is None is chosen to suit the machine.
+    """
+
+    nodes: int | None = None
+    cores_per_node: int | None = None
 
 
 @dataclass(frozen=True)

@@ -46,10 +46,13 @@ class EmbeddedService:
         make_private_folder(self.home)
         self._order(Serve(self.home, self.token), again=False)
 
-    def ensure_workers(self) -> None:
-        """Start workers, unless another command or a cluster has some in this home."""
+    def ensure_workers(self, nodes: int | None = None, cores_per_node: int | None = None) -> None:
+        """Start workers, unless another command or a cluster has some in this home.
+
+        By default they take the whole machine.
+        """
         if not in_use(self.home):
-            self._order(Work(), again=True)
+            self._order(Work(nodes, cores_per_node), again=True)
 
     def close(self, tidy: bool = True) -> None:
         """End every process. With `tidy`, first remove from the store what has been deleted."""
