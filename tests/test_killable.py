@@ -130,3 +130,20 @@ def test_a_process_that_is_out_of_files_says_to_try_again(monkeypatch):
     monkeypatch.setattr(socket, "socketpair", refuse)
     with pytest.raises(UnavailableError, match="Cannot start a process"):
         SERVER.fork()
+
+
+def test_a_server_dies_with_its_caller_even_if_it_reads_no_end_of_file(tmp_path):
+    (tmp_path / "stuck.py").write_text("import os, time\nprint(os.getpid())\ntime.sleep(600)")
+    program = """
+import threading, time
+from skyfacet.system.killable import ForkServer
+server = ForkServer("stuck")
+threading.Thread(target=server.start).start()
+time.sleep(600)
+"""
+    variables = os.environ | {"PYTHONPATH": str(tmp_path), "PYTHONUNBUFFERED": "1"}
+    command = [sys.executable, "-c", program]
+    with subprocess.Popen(command, env=variables, stdout=subprocess.PIPE) as caller:
+        server = psutil.Process(int(caller.stdout.readline()))
+        caller.kill()
+    await_end([server])

@@ -29,6 +29,7 @@ import time
 import traceback
 import weakref
 from collections.abc import Callable
+from concurrent.futures import Future
 from contextlib import ExitStack, suppress
 from functools import partial
 from io import FileIO
@@ -36,6 +37,8 @@ from pathlib import Path
 from typing import Any, NoReturn, Self, TypeVar
 
 from skyfacet.errors import UnavailableError
+from skyfacet.system.forking import IdleThread
+from skyfacet.system.tether import command_that_dies_with_parent
 
 T = TypeVar("T")
 
@@ -258,10 +261,34 @@ class ForkServer:
             ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with theirs:
                 command = [sys.executable, "-P", "-m", __name__, *self._modules]
-                process = subprocess.Popen(command, stdin=theirs.fileno(), process_group=0)
+                process = _start_to_die_with_us(command, theirs.fileno())
             ours.settimeout(self._birth_seconds)
             self._server = process, ours
         return self._server[1]
+
+
+def _start_to_die_with_us(command: list[str], stdin: int) -> subprocess.Popen[bytes]:
+    """Start a process that the kernel kills when this one ends, even if it is paused.
+
+    The kernel does that when the starting thread ends, so it gets one that lasts as long as it.
+    """
+    started = Future[subprocess.Popen[bytes]]()
+
+    def start_and_outlast() -> None:
+        try:
+            tethered = command_that_dies_with_parent(command)
+            started.set_result(process := subprocess.Popen(tethered, stdin=stdin, process_group=0))
+        except Exception as error:
+            started.set_exception(error)
+        else:
+            with suppress(ChildProcessError):
+                os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+
+    try:
+        IdleThread(target=start_and_outlast, daemon=True).start()
+    except RuntimeError as error:
+        raise OSError(str(error)) from None
+    return started.result()
 
 
 def call_with_scratch(folder: str, work: Callable[[], T]) -> T:
