@@ -16,6 +16,9 @@ LONG_UNIT = 2.0
 
 SHORTER = 4.0  # times, than the longest, that a borrower's units must be
 LENT_SHARE = 0.5
+TIMED_PER_SECOND = 4000
+"""The most attempts that are looked at. Where there are more, each takes many seconds."""
+
 MAX_CREDIT = 120.0  # seconds of each gridder
 
 
@@ -30,7 +33,7 @@ class Backfill:
         self._first: dict[Worker, tuple[float, float]] = {}
         """When each gridder was given its oldest attempt, and since when that has been oldest."""
         self._credit = math.inf  # gridder-seconds
-        self._last = now
+        self._last = self._timed = now
 
     def runs_barred_from(self, gridder: Worker) -> Collection[Schedule]:
         """Return the runs whose work units this gridder must not be given now."""
@@ -64,6 +67,11 @@ class Backfill:
         Only a gridder's oldest attempt counts, for the others are waiting behind it.
         """
         longest = {each: self._longest.get(each, each.longest_unit) for each in schedules}
+        attempts = sum(len(each.running) for each in schedules)
+        if attempts > TIMED_PER_SECOND * max(now - self._timed, 0.25):
+            self._longest = longest
+            return
+        self._timed = now
         oldest = dict[Worker, tuple[float, Schedule]]()
         for each in schedules:
             for attempt in each.running.values():
