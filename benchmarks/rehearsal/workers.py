@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import cache
-from itertools import groupby, takewhile
+from itertools import chain, groupby, takewhile
 from operator import itemgetter
 from typing import Any
 
@@ -483,9 +483,9 @@ class _FacetWorker(_Worker):
     def collect(self, reply: Reply, job: str, fence: int, offers: Offers, linger: float) -> None:
         workload, machine, now = self._workloads[job], self.machine, self.now()
         pulls, facets = self._pulls[job], workload.shards.facets
-        for takers, units in offers.units.items():
+        for takers, parcels in offers.parcels.items():
             costs = workload.pull_costs(tuple(each.facet // facets for each in takers))
-            for offered in units:
+            for offered in (unit for each in parcels for unit in each.units):
                 size, calls, folding = costs(offered.unit)
                 machine.owed += calls + folding
                 added = machine.facet_worker.serve(now, workload.host_seconds(size, calls, folding))
@@ -509,8 +509,9 @@ class _FacetWorker(_Worker):
                     units.append(offered)
             for incarnation in resident:
                 ledgers[incarnation][[each.unit for each in units]] = True
-            if len(resident) == len(takers):
-                reports.taken.units[takers] += units
+            if units and len(resident) == len(takers):
+                numbers = ((e.gridding, e.unit, e.contribution_bytes) for e in units)
+                reports.taken.numbers[takers].extend(chain.from_iterable(numbers))
             else:
                 offers = (UnitOffer(*each[:4], takers) for each in units)
                 reports.flawed += (DeliveryReport(offer, resident) for offer in offers)

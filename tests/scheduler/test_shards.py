@@ -11,6 +11,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, memory
 from skyfacet.planning.faceting import candidate_facetings
 from skyfacet.planning.shards import Shards
+from skyfacet.scheduler import invert
 from skyfacet.scheduler.invert import FinishFacetOrder, InvertSchedule, SaveCheckpointOrder
 from skyfacet.scheduler.messages import DeliveryReport, Worker
 from skyfacet.scheduler.offers import Deliveries
@@ -220,3 +221,21 @@ def test_only_large_facets_on_many_nodes_are_split(size, nodes, sub_bands, is_sh
     resources = WorkerResources(8 * nodes, nodes, 4 * GIB, 16 * GIB)
     [faceting] = candidate_facetings(ImageGeometry(size, 1e-6), resources, PlanOptions(facets=64))
     assert memory.is_worth_sharding(faceting, duties, resources) == is_sharded
+
+
+def test_among_many_hosts_units_are_offered_in_parcels_but_answered_singly(monkeypatch) -> None:
+    monkeypatch.setattr(invert, "FEW_HOSTS", 0)
+    schedule = sharded(units=3)
+    last = feed(schedule, Worker("other", "other", G1.memory))
+    first, second = grid(schedule, G1), grid(schedule, G1)
+    assert not any(schedule.backlog.values())
+    schedule.worker_lost(LOW, 0.0)
+    schedule.tick(0.25)
+    assert schedule.backlog[MAIN] == 2 and LOW not in schedule.backlog
+    offers, answers = pickle.loads(pickle.dumps(schedule.take_offers(MAIN))), Deliveries()
+    assert [len(each.units) for own in offers.parcels.values() for each in own] == [2]
+    assert [offer.unit for offer in offers] == [first.unit, second.unit]
+    assert last.unit not in {offer.unit for offer in schedule.take_offers(HIGH)}
+    answers.add(DeliveryReport(offer := list(offers)[1], list(offer.facets)))
+    schedule.on_offers_answered(MAIN, answers, 0.3)
+    assert schedule.backlog[MAIN] == 1

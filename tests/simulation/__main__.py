@@ -52,6 +52,7 @@ def main() -> int:
         help="unequal nodes, some with this or any fault that never heals",
     )
     parser.add_argument("--shards", action="store_true", help="make each plane of a facet a shard")
+    parser.add_argument("--parcels", action="store_true", help="offer units as to many hosts")
     parser.add_argument("--vast", action="store_true", help="have workers plan every run")
     parser.add_argument("--upgrades", action="store_true", help="keep changing nodes' builds")
     parser.add_argument("--episode", type=int, help="play only this one")
@@ -72,6 +73,7 @@ def main() -> int:
             flags.shards,
             flags.vast,
             flags.upgrades,
+            flags.parcels,
         )
         for number, size in enumerate(sizes)
         if flags.episode in (None, number)

@@ -16,6 +16,7 @@ from unittest.mock import patch
 
 from skyfacet.admission import sampling
 from skyfacet.coordinator.passes import map as map_pass
+from skyfacet.scheduler import invert
 from skyfacet.scheduler.links import SlowLinkDetector
 from skyfacet.store.hedged import HedgedStore
 from tests.faults.inside.bugs import BUGS, skip_reading_back
@@ -54,6 +55,7 @@ class Episode:
     shards: bool = False  # plan as for a vast cluster, with a shard for each plane
     vast: bool = False  # runs are accepted by a sample, and workers plan them and check predicts
     upgrades: bool = False  # nodes keep changing their build
+    parcels: bool = False  # offers wait for a tick, as among many hosts
 
 
 @dataclass(frozen=True)
@@ -81,6 +83,8 @@ def play(episode: Episode) -> Outcome:
         BUGS[episode.bug](SimulatedStore)
     if episode.shards:
         shard_as_if_large()
+    if episode.parcels:
+        invert.FEW_HOSTS = 0
     if episode.unconfirmed:
         _believe_the_first_put(lambda key: kind_of_object(key) == episode.unconfirmed)
     if episode.late_commands:

@@ -1,6 +1,7 @@
 """Shards in a small cluster, and bugs in their protocol that the checks must catch."""
 
 import random
+from collections.abc import Iterator
 from dataclasses import replace
 from functools import wraps
 from itertools import starmap
@@ -13,8 +14,8 @@ from skyfacet.operations import invert
 from skyfacet.operations.refine import slow_sums
 from skyfacet.planning import memory
 from skyfacet.scheduler.invert import InvertSchedule
-from skyfacet.scheduler.messages import WorkAbandonedError
-from skyfacet.scheduler.offers import Deliveries
+from skyfacet.scheduler.messages import DeliveryReport, UnitOffer, WorkAbandonedError
+from skyfacet.scheduler.offers import Deliveries, Offers
 from skyfacet.scheduler.residency import FacetLocations
 from skyfacet.state.runs import saved_parts
 from skyfacet.state.runs.saved_parts import SavedParts
@@ -74,6 +75,25 @@ def remember_old_hosts() -> None:
     )
 
 
+def believe_whole_parcels() -> None:
+    """A worker pulls only the first unit of each parcel, and says that it has taken them all."""
+    take, add = Offers.__iter__, Deliveries.add
+    others: dict[tuple[int, object], list[UnitOffer]] = {}
+
+    def firsts(self: Offers) -> Iterator[UnitOffer]:
+        for takers, parcels in self.parcels.items():
+            for first, *rest in (take(Offers({takers: [each]})) for each in parcels):
+                others[first.gridding, takers] = rest
+                yield first
+
+    def add_all(self: Deliveries, delivery: DeliveryReport) -> None:
+        offer = delivery.offer
+        for each in (offer, *others.pop((offer.gridding, offer.facets), ())):
+            add(self, replace(delivery, offer=each))
+
+    Offers.__iter__, Deliveries.add = firsts, add_all
+
+
 def lose_sub_band_pixels() -> None:
     """A sub-band's shard goes on from the ledger of its checkpoint, but without the pixels."""
     begin = invert._SubBandSums.__init__
@@ -130,6 +150,7 @@ BUGS_OF_SHARDS = {
     bug.__name__.replace("_", "-"): bug
     for bug in (
         believe_every_offer,
+        believe_whole_parcels,
         remember_old_hosts,
         lose_sub_band_pixels,
         finish_sub_band_early,

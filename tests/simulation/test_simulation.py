@@ -162,6 +162,17 @@ def test_a_bug_of_shards_is_caught(bug: str, evidence: str) -> None:
     assert outcome.returncode == 1
 
 
+def test_faults_among_parcels_break_no_promise() -> None:
+    outcome = simulate("--seed", 73, "--faults", 1000, "--by-kind", "nothing", "--parcels")
+    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+    assert "runs complete" in outcome.stdout
+
+
+def test_a_parcel_that_is_only_partly_taken_is_caught() -> None:
+    outcome = simulate("--faults", 10_000, "--parcels", "--bug", "believe-whole-parcels")
+    assert "is failed" in outcome.stdout and outcome.returncode == 1, outcome.stdout
+
+
 def test_a_misread_copy_of_the_model_is_caught() -> None:
     bug = "--bug", "misread-the-other-copy"
     outcome = simulate(

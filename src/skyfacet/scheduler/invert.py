@@ -10,7 +10,7 @@ fails is it gridded again.
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import compress
 from typing import Any
 
@@ -26,7 +26,8 @@ from skyfacet.scheduler.messages import (
     UnitGriddedReport,
     Worker,
 )
-from skyfacet.scheduler.offers import Deliveries, OfferedUnit, Offers, Takers, offered_unit
+from skyfacet.scheduler.offers import Deliveries, OfferedUnit, Offers, Parcel, Takers
+from skyfacet.scheduler.residency import FacetsByHost
 from skyfacet.scheduler.schedule import DropFacetOrder, ReleaseAttemptOrder, Schedule, UnitAttempt
 from skyfacet.state.records import Checkpoint
 from skyfacet.store import Ref
@@ -52,6 +53,12 @@ or saving large facets would cost more than their loss."""
 
 ONE_FAULT_SECONDS = 10.0
 """Workers that are lost within this long of each other count as one fault."""
+
+FEW_HOSTS = 32
+"""A unit for up to so many hosts is offered at once. Others wait for the next tick, in a parcel,
+which is sooner than so many hosts are called anyway."""
+
+_NONE = -1  # in place of an attempt's number
 
 
 @dataclass(frozen=True)
@@ -93,8 +100,6 @@ class TrimLogOrder:
 class _Gridding:
     attempt: UnitAttempt
     result: UnitGriddedReport
-    layers: int  # of shards, among which its contributions to a facet are shared
-    awaited: set[int] = field(default_factory=set)  # facets that have been offered it
     replayed: bool = False  # it is in the gridder's log, and takes no room in its outbox
 
 
@@ -132,6 +137,11 @@ class InvertSchedule(Schedule):
         self._shares_in = np.zeros(facet_count)
         self._gridded_before = np.zeros(plan.unit_count, bool)
         self._griddings: dict[int, _Gridding] = {}  # by unit
+        self._offered_attempt = np.full(plan.unit_count, _NONE)  # of each one's gridding
+        self._awaited = np.zeros(self._has.shape, bool)  # the facets that have been offered that
+        self._pulled = np.zeros((2, plan.unit_count))  # its bytes and subgrids, for each shard
+        self._open_parcels: dict[int, tuple[FacetsByHost, list[OfferedUnit]]] = {}
+        """The offers that no host has yet, by the id of the object that names their takers."""
         self._logged: dict[int, tuple[UnitAttempt, UnitGriddedReport]] = {}  # by unit
         self._adopted: set[FacetIncarnation] = set()
         self._unsent: defaultdict[Worker, Offers] = defaultdict(Offers)
@@ -203,8 +213,10 @@ class InvertSchedule(Schedule):
         return self._is_drained() and not (busy or self._is_saving_finished or self.done)
 
     def _is_drained(self) -> bool:
-        awaited = (each.awaited - self.facets.homeless for each in self._griddings.values())
-        return not self.running and not any(awaited)
+        if self.running:
+            return False
+        awaited = np.flatnonzero(self._awaited[list(self._griddings)].any(axis=0))
+        return self.facets.homeless.issuperset(awaited.tolist())
 
     def _needs_computing(self, unit: int) -> bool:
         return self._lacking[unit] > 0 and unit not in self._griddings
@@ -252,16 +264,18 @@ class InvertSchedule(Schedule):
     def _new_gridding(
         self, attempt: UnitAttempt, result: UnitGriddedReport, replayed: bool = False
     ) -> _Gridding:
-        layers = np.count_nonzero(self._reach[attempt.unit])
-        self._griddings[attempt.unit] = _Gridding(attempt, result, int(layers), replayed=replayed)
-        return self._griddings[attempt.unit]
+        unit, layers = attempt.unit, max(int(self._reach[attempt.unit].sum()), 1)
+        self._offered_attempt[unit], self._awaited[unit] = attempt.id, False
+        self._pulled[:, unit] = result.contribution_bytes // layers, result.subgrids / layers
+        self._griddings[unit] = _Gridding(attempt, result, replayed)
+        return self._griddings[unit]
 
     def take_offers(self, host: Worker) -> Offers:
         return self._unsent.pop(host, None) or Offers()
 
     def on_offers_answered(self, host: Worker, deliveries: Deliveries, now: float) -> None:
-        for takers, units in deliveries.taken.units.items():
-            self._on_answered(host, units, takers, takers)
+        for takers, offers in deliveries.taken.by_takers():
+            self._on_answered(host, offers, takers, takers)
         for delivery in deliveries.flawed:
             self.on_offer_delivered(host, delivery, now)
 
@@ -273,30 +287,31 @@ class InvertSchedule(Schedule):
         is_wanted = gridding and gridding.attempt.id == offer.gridding
         if delivery.unreachable and is_wanted and any(map(self.facets.is_current, offer.facets)):
             self.cuts.report(offer.gridder, host, now)
-        self._on_answered(host, [offered_unit(offer)], offer.facets, delivery.applied)
+        numbers = np.array([[offer.gridding], [offer.unit], [offer.contribution_bytes]])
+        self._on_answered(host, numbers, offer.facets, delivery.applied)
 
     def _on_answered(
         self,
         host: Worker,
-        units: list[OfferedUnit],
+        offers: NDArray[np.int64],
         takers: Takers,
         applied: Sequence[FacetIncarnation],
     ) -> None:
-        """Note that some units were offered to these `takers`, and `applied` to some of them."""
+        """Note that some units were offered to these `takers`, and `applied` to some of them.
+
+        `offers` are as in `AnsweredOffers`.
+        """
+        attempts, units, sizes = offers
         self.backlog[host] -= len(units)
-        self._note({each.unit for each in units}, list(filter(self.facets.is_serving, applied)))
-        answered = {each.facet for each in takers if self.facets.is_current(each)}
-        size, subgrids = 0, 0.0
-        for each in units:
-            gridding = self._griddings.get(each.unit)
-            if gridding and gridding.attempt.id == each.gridding:
-                size += each.contribution_bytes // gridding.layers
-                subgrids += gridding.result.subgrids / gridding.layers
-                gridding.awaited -= answered
-                if not gridding.awaited:
-                    self._free_unit_if_added(gridding)
-        self.pace.record(host, size=len(applied) * sum(each.contribution_bytes for each in units))
-        self.counts["exchanged_bytes"] += size * len(applied)
+        self._note(np.unique(units), list(filter(self.facets.is_serving, applied)))
+        answered = np.array([each.facet for each in takers if self.facets.is_current(each)], int)
+        wanted = units[self._offered_attempt[units] == attempts]
+        self._awaited[wanted[:, None], answered] = False
+        for unit in dict.fromkeys(wanted[~self._awaited[wanted].any(axis=1)].tolist()):
+            self._free_unit_if_added(self._griddings[unit])
+        self.pace.record(host, size=len(applied) * int(sizes.sum()))
+        size, subgrids = self._pulled[:, wanted].sum(axis=1).tolist()
+        self.counts["exchanged_bytes"] += round(size * len(applied))
         self.counts["contributions"] += round(subgrids * len(applied))
 
     def _offer(self, gridding: _Gridding, only: int | None = None) -> None:
@@ -304,21 +319,35 @@ class InvertSchedule(Schedule):
         attempt, size = gridding.attempt, gridding.result.contribution_bytes
         offered = OfferedUnit(attempt.id, attempt.unit, attempt.gridder, size, gridding.replayed)
         if only is None:
-            lacking = set(np.flatnonzero(~self._has[attempt.unit]).tolist())
+            lacking = np.flatnonzero(~self._has[attempt.unit]).tolist()
         else:
-            lacking = set() if self._has[attempt.unit, only] else {only}
-        takers = frozenset(lacking - self.facets.away)
-        gridding.awaited |= takers
-        for host, own in self.facets.hosts_of(takers).items():
-            self._unsent[host].units[own].append(offered)
-            self.backlog[host] += 1
-            if self.backlog[host] == 1:
-                self.actions.append(SendOffersOrder(host))
+            lacking = [] if self._has[attempt.unit, only] else [only]
+        takers = frozenset(lacking) - self.facets.away
+        self._awaited[attempt.unit, np.fromiter(takers, int, len(takers))] = True
+        hosts = self.facets.hosts_of(takers)  # the same object, until a facet moves
+        self._open_parcels.setdefault(id(hosts), (hosts, []))[1].append(offered)
+        if not self.running:
+            self._send_parcels()
+        elif len(hosts) <= FEW_HOSTS:
+            self._send_parcel(*self._open_parcels.pop(id(hosts)))
         self._free_unit_if_added(gridding)
 
-    def _note(self, units: Collection[int], takers: list[FacetIncarnation]) -> None:
-        """Enter in the table that each of these facets has each of these units."""
-        rows, facets = np.fromiter(units, int), np.array([each.facet for each in takers], int)
+    def _send_parcels(self) -> None:
+        parcels, self._open_parcels = self._open_parcels, {}
+        for hosts, units in parcels.values():
+            self._send_parcel(hosts, units)
+
+    def _send_parcel(self, hosts: FacetsByHost, units: list[OfferedUnit]) -> None:
+        parcel = Parcel(units)
+        for host, own in hosts.items():
+            self._unsent[host].parcels[own].append(parcel)
+            if not self.backlog[host]:
+                self.actions.append(SendOffersOrder(host))
+            self.backlog[host] += len(units)
+
+    def _note(self, rows: NDArray[np.int64], takers: list[FacetIncarnation]) -> None:
+        """Enter in the table that each of these facets has each of these distinct units."""
+        facets = np.array([each.facet for each in takers], int)
         new = ~self._has[rows[:, None], facets]
         self._has[rows[:, None], facets] = True
         gained = new.sum(axis=0)
@@ -335,7 +364,7 @@ class InvertSchedule(Schedule):
         a unit is freed only if it can be offered from the log. That keeps the others supplied.
         """
         attempt, in_outbox = gridding.attempt, not gridding.replayed
-        if gridding.awaited:
+        if self._awaited[attempt.unit].any():
             return
         if not self._reaches_absent_facet(attempt.unit):
             self._forget(gridding)
@@ -357,6 +386,7 @@ class InvertSchedule(Schedule):
     def _forget(self, gridding: _Gridding) -> None:
         unit = gridding.attempt.unit
         del self._griddings[unit]
+        self._offered_attempt[unit] = _NONE
         if self._lacking[unit]:  # it could not be pulled, so a second try would only cost time
             self._logged.pop(unit, None)
         else:
@@ -393,7 +423,7 @@ class InvertSchedule(Schedule):
         elif facet not in self.tiles:
             self._units_saved[facet] = self._units_in[facet]
         for gridding in list(self._griddings.values()):
-            gridding.awaited.discard(facet)
+            self._awaited[gridding.attempt.unit, facet] = False
             self._offer(gridding, only=facet)
         self._enqueue(forgotten.tolist())
         self._finish_if_ready(incarnation)
@@ -449,7 +479,7 @@ class InvertSchedule(Schedule):
             self._durable[:, incarnation.facet] = True
             self._retire(incarnation)
             for gridding in list(self._griddings.values()):
-                gridding.awaited.discard(incarnation.facet)
+                self._awaited[gridding.attempt.unit, incarnation.facet] = False
                 self._free_unit_if_added(gridding)
             for facet, others in self.awaited.items():
                 waiting = self.facets.current.get(facet)
@@ -532,7 +562,7 @@ class InvertSchedule(Schedule):
         self._stayed.add(facet)
         self.facets.away.discard(facet)
         for gridding in list(self._griddings.values()):
-            if facet not in gridding.awaited:
+            if not self._awaited[gridding.attempt.unit, facet]:
                 self._offer(gridding, only=facet)
 
     def _save(self, incarnation: FacetIncarnation, now: float) -> None:
@@ -541,6 +571,7 @@ class InvertSchedule(Schedule):
 
     def tick(self, now: float) -> None:
         elapsed, self._last_tick = now - self._last_tick, now
+        self._send_parcels()
         for host, waiting in (+self.backlog).items():
             self.pace.record(host, elapsed, waiting=waiting)
         if not self.facets.away:
@@ -598,6 +629,7 @@ class InvertSchedule(Schedule):
         for gridding in list(self._griddings.values()):
             if gridding.attempt.gridder == worker:
                 self._forget(gridding)
+        self._send_parcels()  # so that none is left for this worker
         self._unsent.pop(worker, None)
         del self.backlog[worker]
         super().worker_lost(worker, now, stalled)
