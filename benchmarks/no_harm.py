@@ -34,6 +34,8 @@ _FIGURES = (
     *("phase_rms", "phase_significance", "amplitude_rms", "change", "shift", "possible_shift"),
     *("moved_sky", "directions", "outside_sources", "varying_sources", "transients"),
     *("rejected_fraction", "outliers_sky", "outliers_noise", "peaks_lost"),
+    *("screens", "screen_signal", "screen_unknowns", "screen_change", "screen_phase_rms"),
+    *("screen_amplitude_rms", "change_significance"),
 )
 
 

@@ -90,6 +90,7 @@ OPTIONS: dict[str, Row | TestedBy] = {
     "--search": Row("--search"),
     "--outliers": Row("--outliers 2.5"),
     "--outside": Row("--no-outside"),
+    "--screens": TestedBy("science/test_screened_fields.py::test_screens_can_be_turned_off"),
     "--extended": Row("--no-extended"),
     "--max-reads": TestedBy("workflows/test_refining.py::test_whatever_is_found_a_firm_limit"),
     "--cycles": Row("--cycles 0 --cycle -"),

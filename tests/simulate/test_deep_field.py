@@ -99,3 +99,16 @@ def test_the_judge_finds_each_kind_of_fault(spoil, missed):
 def test_the_test_pattern_refuses_the_options_of_a_deep_field():
     with pytest.raises(BadInputError, match="only for dishes"):
         Simulation("standin", 1, ionosphere=1)
+
+
+def test_only_a_smooth_ionosphere_does_little_but_move_a_source():
+    def beyond_a_shift(kilometres):
+        alone = QUIET | {"sources": 0, "extended": 0, "diffuse": 0, "outside": 0, "bright": 1}
+        still, moving = (
+            next(Simulation("dishes", 2, **alone, dead=0, **ionosphere).dumps())
+            for ionosphere in ({"ionosphere": 0}, {"ionosphere_scale": kilometres})
+        )
+        phases = np.angle(moving.visibilities / still.visibilities)[:, 0]
+        return np.linalg.lstsq(still.uvw[:, :2], phases)[1][0] / (phases @ phases)
+
+    assert beyond_a_shift(0.5) > 10 * beyond_a_shift(50)

@@ -149,6 +149,8 @@ def report(client: Client, run: str) -> None:
     names = [each.name for each in info.chain.directions] if info.chain else []
     if names:
         print(f"Directions with gains of their own: {', '.join(names)}.")
+    if info.chain and info.chain.has_screens:
+        print("The rest of the sky has a screen for each antenna.")
     say_which_regions_lack_gains(client, run)
 
 

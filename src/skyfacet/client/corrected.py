@@ -166,10 +166,10 @@ def with_gains(
         table, contents = copy(table), api.contents(destination.observation)
         table.limits = info.solving.for_data(contents).limits
     overall = copy(table)
-    overall.directions = ()
+    overall.directions, overall.screens = (), None
     correction = replace(destination.correction, gains=partial(_corrections, overall))
     own = api.observation(destination.observation).pointing
-    if peel and info.chain and info.chain.directions_for(own.at(info.direction)):
+    if peel and info.chain and info.chain.adds_sky_to(own.at(info.direction)):
         shift = PhaseShift(own.direction, info.direction)
         return replace(correction, peeling=partial(_peeling, table, shift))
     return correction
@@ -454,7 +454,7 @@ def _corrections(table: GainTable, sampling: Sampling) -> NDArray[np.complex64]:
 
 
 def _peeling(table: GainTable, shift: PhaseShift, sampling: Sampling) -> NDArray[np.complex64]:
-    """Return what the table's own correction adds to each sample, on account of its directions."""
+    """Return what the table's own correction adds to each sample, for directions and screens."""
     return shift.undo(_corrected(table, shift.sampling(sampling), 0), sampling)
 
 

@@ -368,9 +368,7 @@ class Jobs(Api):
         `outliers` is the threshold for rejecting residuals: 3.6 medians is usual, and 0 keeps all.
         """
         options = options or RunOptions()
-        needs_pixels = (
-            residual or gains or any(e.directions or e.regions or e.search for e in refinements)
-        )
+        needs_pixels = residual or gains or any(each.needs_pixels for each in refinements)
         with self.model_uploader(
             [name], options, progress, None, selection, may_sum=not needs_pixels
         ) as stored:

@@ -240,7 +240,14 @@ def _fetch_solutions(api: Api, run: str, info: GainsInfo) -> GainTable:
     bandpass, bins = np.frombuffer(tiles.pop(), "<c8").reshape(antennas, -1), info.solving.bins
     rows = np.frombuffer(bytearray().join(tiles), chain_dtype(chain.solved)).reshape(-1, antennas)
     parts = BandpassBins(bins), bandpass, chain.directions, chain.levels
-    return ChainTable(intervals, rows.__getitem__, *parts)
+    screens = None
+    if chain.screen and chain.screen.is_solved:
+        from skyfacet.science.calibration.screens.table import ScreenTable
+
+        stop = info.tiles + chain.screen.sky_tiles + chain.screen.solved_tiles
+        own = list(in_threads(fetch, range(info.tiles, stop), _TRANSFERS_AT_ONCE))
+        screens = ScreenTable(chain, intervals, own.__getitem__, list(map(len, own)))
+    return ChainTable(intervals, rows.__getitem__, *parts, screens)
 
 
 def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":
@@ -273,7 +280,7 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
     dumps = list(info.solving.unsolved_dumps)
     if not channels:
         channels, dumps = _axes_of_earlier_gains(api, status, table)
-    regions = regions_beside(path) if table.directions else None
+    regions = regions_beside(path) if table.directions or table.screens else None
     offsets = [each.pointing.clock_offset for each in status.observations]
     if max(offsets) > min(offsets):
         raise BadInputError(
@@ -283,8 +290,8 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
     write_h5parm(path, table, info.direction, channels, run, dumps, offsets[0])
     if not regions:
         return [path]
-    image = status.description.image
-    farthest = max(max(abs(d.l), abs(d.m)) for d in table.directions)
+    image = table.screens.screen.field if table.screens else status.description.image
+    farthest = max((max(abs(d.l), abs(d.m)) for d in table.directions), default=0)
     reach = 0.51 * image.size * image.pixel if image else min(1.2 * farthest, 0.7)
     write_regions(regions, table, info.direction, reach, run, info.frame)
     return [path, regions]

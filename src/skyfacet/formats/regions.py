@@ -103,6 +103,7 @@ def write_regions(
         frame: That of the phase centre, FK5 or ICRS.
     """
     places = np.array([(0.0, 0.0), *((each.l, each.m) for each in table.directions)])
+    places = np.vstack([places, table.screens.places]) if table.screens else places
     lines = ["# Region file format: DS9 version 4.1", "global color=green", frame.lower()]
     for (name, direction), place in zip(
         named_directions(table, centre).items(), places, strict=True

@@ -6,7 +6,7 @@ from typing import Any, Literal
 from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result
 from skyfacet.operations.shapes import Facet, PerFacet
 from skyfacet.science.calibration.gains.directions import SurveyedSky
-from skyfacet.state.artifacts import ArtifactKind, Manifest
+from skyfacet.state.artifacts import ArtifactKind, Manifest, StoredGains
 from skyfacet.store import Ref, Store, read
 
 
@@ -41,7 +41,7 @@ class Copy(PerFacet):
     def finish(self, facet: Facet, state: Any, orders: None) -> list[Ref | None]:
         if isinstance(state, SurveyedSky):
             return []
-        own = state.tiles[facet.index :: facet.job.layout.facet_count]
+        own = _tiles_of(state)[facet.index :: facet.job.layout.facet_count]
         return [tile and facet.write("copies", read(facet.store, tile)) for tile in own]
 
     def result(self, gathered: PassResults) -> Result:
@@ -49,8 +49,16 @@ class Copy(PerFacet):
         manifest = Manifest(original.accepted, original.counted, accuracy=original.accuracy)
         if isinstance(found, SurveyedSky):
             return Result(replace(manifest, surveyed=found), found.counts)
-        tiles = list(found.tiles)
+        tiles, count = _tiles_of(found), len(found.tiles)
         for facet, copies in enumerate(gathered.parts):
             tiles[facet :: len(gathered.parts)] = copies
-        copy: dict[str, Any] = {self.artifact: replace(found, tiles=tuple(tiles))}
+        screens = {"screen_tiles": tuple(tiles[count:])} if tiles[count:] else {}
+        copy: dict[str, Any] = {
+            self.artifact: replace(found, tiles=tuple(tiles[:count]), **screens)
+        }
         return Result(replace(manifest, **copy), {})
+
+
+def _tiles_of(artifact: Any) -> list[Ref | None]:
+    screens = artifact.screen_tiles if isinstance(artifact, StoredGains) else ()
+    return [*artifact.tiles, *screens]

@@ -34,7 +34,7 @@ _AIRY_WIDTH = 1.029  # the full width at half power, in wavelengths over the dia
 
 _SCREEN_HEIGHT = 300e3  # metres
 _SCREEN_WAVES = 48
-_SCREEN_WAVELENGTHS = 8e3, 400e3  # metres
+_LONGEST_WAVE = 400e3  # metres
 _SCREEN_SPEED = 25.0  # metres a second
 
 _TILE_CHANNELS = 64
@@ -224,7 +224,7 @@ class _PhaseScreen:
         directions: NDArray[np.float64],
         rng: np.random.Generator,
     ) -> None:
-        lengths = np.geomspace(*_SCREEN_WAVELENGTHS, _SCREEN_WAVES)
+        lengths = np.geomspace(1e3 * preset.ionosphere_scale, _LONGEST_WAVE, _SCREEN_WAVES)
         headings = np.exp(2j * np.pi * rng.random(_SCREEN_WAVES))
         vectors = 2 * np.pi / lengths * np.stack([headings.real, headings.imag])
         heights = lengths ** (5 / 6) * np.exp(2j * np.pi * rng.random(_SCREEN_WAVES))

@@ -59,6 +59,7 @@ class Preset:
     beam_ellipticity: float = 0.0  # of the beam, which turns with the parallactic angle
     pointing_error: float = 0.0  # rms of each antenna's, as a share of the beam's width
     ionosphere: float = 0.0  # rms degrees by which phases differ, a quarter of the image apart
+    ionosphere_scale: float = 8.0  # km: its shortest wave, at a height of 300 km
 
     @property
     def is_realistic(self) -> bool:
@@ -224,6 +225,7 @@ OPTIONS: dict[str, tuple[type, float, float]] = {
     "beam_ellipticity": (float, 0, 0.2),
     "pointing_error": (float, 0, 0.1),
     "ionosphere": (float, 0, 360),
+    "ionosphere_scale": (float, 0.1, 100),
 }
 """The fields of a preset that a user may set: each one's type, least and greatest value."""
 

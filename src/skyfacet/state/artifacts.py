@@ -125,6 +125,7 @@ class StoredGains:
     tiles: tuple[Ref, ...]
     amplitudes_applied: bool = True  # otherwise the gains are read as their phases alone
     chain: Chain | None = None
+    screen_tiles: tuple[Ref, ...] = ()  # as the chain's `screen` describes them
 
 
 class ChunkRange(NamedTuple):

@@ -24,6 +24,7 @@ from skyfacet.science.calibration.gains.gain_table import (
     take_out_light_curves,
 )
 from skyfacet.science.calibration.gains.referring import referred
+from skyfacet.science.calibration.screens.table import ScreenTable
 from skyfacet.science.calibration.solving.centring import gains_for_shifted_model
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.chunks.sources import WholeSource
@@ -175,4 +176,16 @@ def open_gains(
     bandpass = read_tile(store, stored, len(refs))
     directions = chain.directions_for(data) if data else chain.directions
     bins = BandpassBins(stored.solving.bins)
-    return ChainTable(intervals, row, bins, bandpass, directions, chain.levels)
+    screens = _open_screens(store, stored, chain, data)
+    return ChainTable(intervals, row, bins, bandpass, directions, chain.levels, screens)
+
+
+def _open_screens(
+    store: Store, stored: StoredGains, chain: Chain, data: Pointing | None
+) -> ScreenTable | None:
+    """Their sky, like the directions', is known in only one Stokes parameter."""
+    if not chain.screen or (data and chain.stokes not in (None, data.stokes)):
+        return None
+    refs, intervals = stored.screen_tiles, stored.solving.intervals
+    sizes = [each.size for each in refs]
+    return ScreenTable(chain, intervals, lambda index: read(store, refs[index]), sizes, data)

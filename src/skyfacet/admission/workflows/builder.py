@@ -336,7 +336,7 @@ class WorkflowBuilder:
             )
         if gains.summary.flagged == gains.summary.solutions:
             raise BadInputError(f"Every gain of run {id} is flagged: solve with longer intervals.")
-        if gains.chain and gains.chain.directions:
+        if gains.chain and (gains.chain.directions or gains.chain.has_screens):
             self._require_directions_suit(run, gains.chain, refined_on)
         manifest = run.result_of(name)
         assert manifest
@@ -381,7 +381,8 @@ class WorkflowBuilder:
         """Return the dimensions of some gains, if they are a whole chain."""
         if not (stored and stored.chain):
             return None
-        return ChainSize(stored.solving.intervals, len(stored.chain.directions))
+        chain = stored.chain
+        return ChainSize(stored.solving.intervals, len(chain.directions), chain.has_screens)
 
     def solve_setup(self, calibration: Calibration) -> GainSolveSetup:
         """Return the solution intervals that cover the selected data."""

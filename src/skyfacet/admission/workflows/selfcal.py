@@ -27,6 +27,7 @@ from skyfacet.operations.solve import SolvingMemory
 from skyfacet.planning import ExtraPassWork, Plan
 from skyfacet.planning.sub_bands import is_vast
 from skyfacet.science.calibration import (
+    MIN_SCREEN_ANTENNAS,
     GainSolveSetup,
     Refinement,
 )
@@ -209,11 +210,11 @@ def _stages(
     plain table has no directions, so no cycle before one searches for sources outside the image.
     """
     wanted = Refinement(True, new.strategy.directions, tuple(new.regions), new.strategy.outside)
+    is_large = bool(solvings) and len(solvings[0].intervals.antennas) >= MIN_SCREEN_ANTENNAS
+    wanted = replace(wanted, screens=new.strategy.screens and is_large)
     one_band = not inherited or len(inherited.solving.intervals.bands) == 1
-    stages, plain, chain = list[SelfcalStage](), list[GainSolveSetup](), None
-    if inherited and inherited.chain:
-        chain = ChainSize(inherited.solving.intervals, len(inherited.chain.directions))
-    known = chain
+    stages, plain = list[SelfcalStage](), list[GainSolveSetup]()
+    known = chain = builder.chain_size(inherited)
     for number, (cycle, solving) in enumerate(zip(new.cycles, solvings, strict=True), first):
         one_band &= len(solving.intervals.bands) == 1
         few = len(solving.intervals.antennas) <= MAX_BASELINE_SOLVE
@@ -232,7 +233,7 @@ def _stages(
             intervals = replace(solving.intervals, times=times)
             later = new.cycles[number - first :]
             stays = all(each.refined and each.calibration.bands == 1 for each in later)
-            refinement = wanted if stays else replace(wanted, search=False)
+            refinement = wanted if stays else replace(wanted, search=False, screens=False)
             size = ChainSize.of(intervals, [refinement], known)
             chain = max(chain or size, size, key=lambda each: each.table_bytes)
             solver = builder.solver(solving)

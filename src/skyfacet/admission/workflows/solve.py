@@ -27,12 +27,14 @@ def solve_workflow(builder: WorkflowBuilder, new: NewSolve) -> Calibrate:
     builder.observation = whole.observation
     if new.refinements and new.calibration.bands > 1:
         raise BadInputError("A chain of gains has a bandpass, and no bands: solve in one band.")
-    if model.listed and any(e.directions or e.regions or e.search for e in new.refinements):
+    if model.listed and any(each.needs_pixels for each in new.refinements):
         raise needs_pixels_error(new.model)
     if new.gains and not (new.residual or new.refinements):
         raise BadInputError("A solve applies earlier gains only to its residual: ask for that too.")
     solving = builder.solve_setup(new.calibration)
     found = builder.find_gains(new.gains, model.geometry if new.refinements else None)
+    if model.listed and new.refinements and found and found.chain and found.chain.has_screens:
+        raise needs_pixels_error(new.model)
     gains = builder.documents.gains(found) if found else None
     duties = ExtraPassWork(subtracting=True, imaging=new.residual, terms=term_count(model))
     known, correcting = builder.chain_size(found), CorrectingMemory() if gains else None

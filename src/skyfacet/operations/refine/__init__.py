@@ -9,5 +9,6 @@ also fits the bright patches of its own part of the model. See docs/calibration.
     unit_sums       a gridder's sums for one work unit
     facet_sums      a facet's running sums, and the fits that it makes of them
     bright_patches  the parts of the model that may get gains of their own
+    screen_sums     a facet's sums for screens, their fit, and the sky that they are to act on
     assembly        the new table, which the coordinator makes of what the facets have found
 """

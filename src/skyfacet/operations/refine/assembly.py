@@ -8,6 +8,7 @@ import numpy as np
 
 from skyfacet.operations.refine.chain import ChainRefinement
 from skyfacet.operations.refine.facet_sums import RefinedShard
+from skyfacet.operations.refine.screen_sums import with_screens
 from skyfacet.science.calibration import (
     BRIGHT_PREFIX,
     OUTSIDE_PREFIX,
@@ -130,7 +131,11 @@ def new_gains(
     places = np.array([(each.l, each.m) for each in refinement.table.directions if each.inside])
     # A sample sees sources that are too faint to be directions, but the model hides more of theirs.
     lost = scattering.typical_loss(losses, places) or last.sampled_loss
-    return StoredGains(refinement.solving, summary, tiles, amplitudes, chain), {
+    gains = StoredGains(refinement.solving, summary, tiles, amplitudes, chain)
+    gains, of_screens = with_screens(gains, refinement, [e.screens for e in shards], scale)
+    if of_screens.get("screens"):  # only a sample shows what they leave
+        lost = last.sampled_loss if refinement.chain.has_screens else None
+    return gains, of_screens | {
         "scale": scale,
         "brightness": refinement.scale * total.brightness,
         "change": total.change,

@@ -98,6 +98,8 @@ class ChainRefinement:
         self.seeks_variables = is_large and settings.directions > 0
         room = sum(each.is_from_search for each in self.table.directions) < MAX_OUTSIDE
         self.searches = (settings.search and room) or any(map(self.is_outside, self.new_regions))
+        self.keeps_screens = settings.screens or self.chain.has_screens
+        """Whether the new table lists the sky for screens, which are solved if the old one did."""
 
     def is_outside(self, region: SkyCircle) -> bool:
         return outside.is_outside(self.job.layout.image, region.l, region.m)
@@ -133,6 +135,5 @@ def as_chain(store: Store, stored: StoredGains | None, solving: GainSolveSetup) 
         return ChainTable(intervals, row, BandpassBins(()))
     if (stored.solving.bins, table.band) != (solving.bins, solving.intervals.bands[0]):
         raise BadInputError("A chain of gains can be refined only with the channels that it has.")
-    return ChainTable(
-        table.intervals, row, table.bins, table.bandpass, table.directions, table.levels
-    )
+    parts = table.bins, table.bandpass, table.directions, table.levels, table.screens
+    return ChainTable(table.intervals, row, *parts)

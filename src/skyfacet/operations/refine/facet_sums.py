@@ -14,6 +14,7 @@ from skyfacet.operations.fitting import coarse_image, turn_to_fit
 from skyfacet.operations.refine.bright_patches import BrightPatches
 from skyfacet.operations.refine.chain import ChainRefinement
 from skyfacet.operations.refine.memory import searches_side_by_side
+from skyfacet.operations.refine.screen_sums import FacetScreens, FacetScreenSums
 from skyfacet.operations.refine.slow_sums import shares_of
 from skyfacet.operations.refine.unit_sums import FacetTerms, times_of
 from skyfacet.operations.shapes import Facet
@@ -97,6 +98,7 @@ class RefinedShard(NamedTuple):
     losses: Sequence[Floats] = ()  # by the directions, in each of its blocks: see `scattering`
     sampled_loss: float | None = None  # by the runners-up, in the last facet's sample
     has_fan_beam: bool = False  # in which neighbours overlap, so that their curves would swing
+    screens: FacetScreens | None = None
 
 
 class ChainFacetSums:
@@ -115,10 +117,12 @@ class ChainFacetSums:
         self._share = np.zeros(shares[facet.index].stop - shares[facet.index].start)
         self._fewest = refinement.solving.calibration.min_baselines
         self._connections = Connections(times_of(self._blocks if self._fewest else []), antennas)
+        self._screens = FacetScreenSums(refinement, facet)
         sample = None
         if sums is not None:
-            ends = np.cumsum([self._fast.size, self._share.size, self._connections.saved_size])
-            fast, self._share[:], connections, sample = np.split(sums.ravel(), ends)
+            sizes = self._fast.size, self._share.size, self._connections.saved_size
+            parts = np.split(sums.ravel(), np.cumsum([*sizes, self._screens.flat.size]))
+            fast, self._share[:], connections, self._screens.flat[:], sample = parts
             self._connections.load(connections)
             self._fast[:] = fast.reshape(self._fast.shape)
         self._reservoir = Reservoir(facet.job.layout.image, sample)
@@ -128,12 +132,14 @@ class ChainFacetSums:
         self._fast.reshape(-1, self._fast.shape[-1])[terms.fast.solutions] += terms.fast.in_full()
         terms.slow.add_to(self._share)
         self._connections.add(terms.marks)
+        if terms.screens:
+            self._screens.add(terms.screens)
         if terms.sample is not None:
             self._reservoir.add(terms.sample)
 
     def snapshot(self) -> Floats:
-        parts = self._fast.ravel(), self._share, self._connections.saved(), self._reservoir.saved()
-        return np.concatenate(parts)[None]
+        parts = self._fast.ravel(), self._share, self._connections.saved(), self._screens.flat
+        return np.concatenate([*parts, self._reservoir.saved()])[None]
 
     def finish(self, tally: Tally) -> RefinedShard:
         tiles, statistics, flares, pools = [], [], [], Pools()
@@ -152,6 +158,7 @@ class ChainFacetSums:
             tiles, statistics, *self._patches.for_directions(), pools=pools, flares=flares
         )
         shard = shard._replace(has_fan_beam=has_fan_beam(self._fast), losses=self._losses())
+        shard = shard._replace(screens=self._screens.finish())
         if not self._is_last:
             return shard._replace(slow=self._share)
         slow, sample = self._whole_slow_sums(), self._reservoir.kept()
@@ -251,7 +258,7 @@ class ChainFacetSums:
         power = self._refinement.chain.typical_power
         with turn_to_fit(self._facet):
             known, elsewhere = self._refinement.hosts.subtracted(block)
-            flares = np.zeros_like(known)
+            flares, sums = np.zeros_like(known), self._screens.with_measured_rest(sums, block)
             if calibration.cautious:
                 sums, flares = without_flares(sums, old, inside, known, elsewhere)
             refined = refine_fast_terms(

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Self
 
 from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.spectra import MAX_TERMS
 from skyfacet.operations.invert import INTERVAL_AXES_BYTES
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
@@ -17,6 +18,11 @@ from skyfacet.science.calibration import (
 )
 from skyfacet.science.calibration.gains.gain_table import BLOCK_ROWS, BLOCK_SAMPLES, chain_dtype
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES
+from skyfacet.science.calibration.screens.cells import cache_bytes
+from skyfacet.science.calibration.screens.modes import MODES
+from skyfacet.science.calibration.screens.sky import MOST_PIXELS
+from skyfacet.science.calibration.screens.sums import COLUMNS
+from skyfacet.science.calibration.screens.table import ROWS_AT_ONCE, SCREEN_CACHE_BYTES
 from skyfacet.science.calibration.solving.antenna_sums import (
     blocks_of_shard,
     columns_for,
@@ -32,6 +38,9 @@ _OTHER_SEARCHES_BYTES = 256 * MIB  # for lines and for changes, beside the searc
 _MANY_ANTENNAS = 64
 
 _SMALL_SUMS = 16 * MIB  # a refinement's sums that every unit can hold whole
+_LISTED_SKY_BYTES = 4 * (2 + MAX_TERMS) * MOST_PIXELS
+_POINT_BYTES = 256  # of a screen's sky, while it is made ready
+_NODE_BYTES = 8 * 1024  # for each row: two antennas' screens at the nodes, and their gradients
 
 
 def searches_side_by_side(intervals: SolutionIntervals) -> bool:
@@ -45,6 +54,7 @@ class ChainSize(OperationMemory):
 
     intervals: SolutionIntervals
     directions: int  # the most that it may come to have, inside and outside the image
+    screens: bool = False  # whether it may come to have any
 
     @classmethod
     def of(
@@ -61,18 +71,31 @@ class ChainSize(OperationMemory):
         return cls(
             intervals,
             (start.directions if start else 0) + inside + regions + bool(searches) * MAX_OUTSIDE,
+            bool(start and start.screens) or any(each.screens for each in refinements),
         )
 
     @property
     def table_bytes(self) -> int:
-        """The most bytes of the stored table, with its bandpass."""
+        """The most bytes of the stored table, with its bandpass and its screens."""
+        return self.chain_bytes + self.screens * (self._screen_bytes + _LISTED_SKY_BYTES)
+
+    @property
+    def _screen_bytes(self) -> int:
+        return 4 * MODES * self.intervals.solutions
+
+    @property
+    def chain_bytes(self) -> int:
+        """Those without the screens."""
         bandpass = 8 * MAX_BANDPASS_BINS * len(self.intervals.antennas)
         return self.intervals.solutions * chain_dtype(self.directions).itemsize + bandpass
 
     def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
         block = 48 * min(chunk.samples, BLOCK_SAMPLES) + 512 * chunk.channels * self.directions
         block += min(chunk.rows, BLOCK_ROWS) * 256 * (1 + self.directions)
-        return block + min(self.table_bytes, CHAIN_CACHE_BYTES)
+        if self.screens:
+            block += 32 * chunk.samples + min(self._screen_bytes, SCREEN_CACHE_BYTES)
+            block += _sky_bytes(image) + _NODE_BYTES * min(chunk.rows, ROWS_AT_ONCE)
+        return block + min(self.chain_bytes, CHAIN_CACHE_BYTES)
 
 
 @dataclass(frozen=True)
@@ -117,13 +140,13 @@ class RefiningMemory(OperationMemory):
         """That is for one block of intervals, with what only the last facet holds."""
         intervals, directions = self.chain.intervals, self.chain.directions
         solutions = len(time_blocks(intervals)[-1]) * len(intervals.antennas)
-        fitting = solutions * (4000 + 500 * directions) + 12 * self._slow_bytes
+        fitting = solutions * (4000 + 500 * directions + 8000 * self.chain.screens) + 12 * self._slow_bytes
         fitting += solutions * 2 * self._solution_bytes  # a copy of its sums, without flares
         fitting += 10 * self._baselines
         searching = SearchingMemory().finishing_bytes()
         searching += searches_side_by_side(intervals) * _OTHER_SEARCHES_BYTES
         searching *= bool(directions)
-        old = min(self.chain.table_bytes, 2 * solutions * chain_dtype(directions).itemsize)
+        old = min(self.chain.chain_bytes, 2 * solutions * chain_dtype(directions).itemsize)
         return INTERVAL_AXES_BYTES + max(fitting, searching) + old
 
     @property
@@ -133,7 +156,7 @@ class RefiningMemory(OperationMemory):
 
     @property
     def _solution_bytes(self) -> int:
-        return 4 * columns_for(self.chain.directions)
+        return 4 * columns_for(self.chain.directions) + self.chain.screens * 8 * (COLUMNS + 2)
 
     @property
     def _fast_bytes(self) -> int:
@@ -147,3 +170,8 @@ class RefiningMemory(OperationMemory):
     @property
     def _slow_bytes(self) -> int:
         return 24 * MAX_BANDPASS_BINS * len(self.chain.intervals.antennas)
+
+
+def _sky_bytes(image: ImageGeometry) -> int:
+    """Return the memory for the points and the cells of one `ScreenedSky`."""
+    return cache_bytes(image) + _POINT_BYTES * min(image.size**2, MOST_PIXELS)

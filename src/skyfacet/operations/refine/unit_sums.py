@@ -7,6 +7,7 @@ import numpy as np
 
 from skyfacet.operations.base import Job, Visibilities
 from skyfacet.operations.refine.chain import ChainRefinement
+from skyfacet.operations.refine.screen_sums import screens_by_facet, unit_screen_sums
 from skyfacet.operations.refine.slow_sums import SparseFloats, shares_of
 from skyfacet.science.calibration import (
     GainSolveSetup,
@@ -23,6 +24,7 @@ from skyfacet.science.calibration.samples import (
     Samples,
     draw_sample,
 )
+from skyfacet.science.calibration.screens.sums import ScreenTerms
 from skyfacet.science.calibration.solving.antenna_sums import (
     FastTerms,
     UnitAntennaSums,
@@ -40,6 +42,7 @@ class FacetTerms(NamedTuple):
     slow: SparseFloats  # its share of them
     sample: Samples | None = None
     marks: Marks = np.empty(0, np.int64)
+    screens: ScreenTerms | None = None
 
 
 class ChainUnitSums(SolverSums):
@@ -57,6 +60,7 @@ class ChainUnitSums(SolverSums):
         power, bins = refinement.chain.typical_power, refinement.solved_bins
         self._sums = UnitAntennaSums(refinement.solving, refinement.table, bins, power)
         self._samples = [np.empty(0, SAMPLE)]
+        self._screens = unit_screen_sums(refinement)
 
     def begin_chunk(self) -> None:
         self._sums.begin_chunk(next(self._bundles, None))
@@ -65,6 +69,8 @@ class ChainUnitSums(SolverSums):
         refinement, lines, scale = self._refinement, self._refinement.lines, self._scale
         # When it only measures, what the directions add is on the data's scale already.
         swept = self._sums.add(block, scale, lines, with_added=not refinement.only_measures)
+        if self._screens:
+            self._screens.add(block, swept)
         if refinement.searches or refinement.faint_flares:
             solving, job = refinement.solving, refinement.job
             self._samples.append(sample_of(block, swept, solving, job, True, scale, lines))
@@ -81,6 +87,9 @@ class ChainUnitSums(SolverSums):
             own_fast = FastTerms(fast.solutions[part] - first, fast.sums[part])
             own_marks = Connections.within(marks, own, len(intervals.antennas))
             terms.append(FacetTerms(own_fast, SparseFloats.of(slow[share]), marks=own_marks))
+        if self._screens:
+            shares = zip(terms, screens_by_facet(self._refinement, self._screens), strict=True)
+            terms = [own._replace(screens=screens) for own, screens in shares]
         terms[-1] = terms[-1]._replace(sample=np.concatenate(self._samples))
         return terms
 

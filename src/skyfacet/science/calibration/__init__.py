@@ -26,6 +26,7 @@ MAX_INTERVALS = 2**17
 MAX_BANDPASS_BINS = 256
 MAX_DIRECTIONS = 32
 MAX_OUTSIDE = 12  # sources that a search may add to those
+MIN_SCREEN_ANTENNAS = 82  # so that each has a baseline for every mode of its screen's phase
 BRIGHT_PREFIX, OUTSIDE_PREFIX = "source-", "outside-"  # of the directions that no user has named
 MAX_VARIABLE = 4  # of the `MAX_OUTSIDE`, that may instead be faint sources in the image which vary
 VARIABLE_PREFIX = f"{BRIGHT_PREFIX}variable-"
@@ -120,6 +121,12 @@ class Refinement:
     sky_has_moved: bool = False  # from there to its true place, so it is not pulled back
     first_model: bool = False  # it is solved against that of the first round, which is shallow
     is_late: bool = False  # too few rounds are left for a model to follow, so the sky is not moved
+    screens: bool = False  # it looks for them. Those that the gains have are refined in any case
+
+    @property
+    def needs_pixels(self) -> bool:
+        """Whether it reads the model's pixels, for which a list of sources will not do."""
+        return bool(self.directions or self.regions or self.search or self.screens)
 
     def __post_init__(self) -> None:
         if not 0 < self.step <= 1:

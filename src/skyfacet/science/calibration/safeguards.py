@@ -331,6 +331,11 @@ def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = Fals
         reason = f"Of the samples, {rejected:.0%} were outliers, and more may be hidden: flag them"
     elif image["peak"] > max(-3 * negative, 10 * image["noise"]):
         reason = "Sources are left in the residual: raise --niter and --nmiter, or widen any --mask"
+    elif residual.get("screens"):
+        reason = (
+            "The screens have not followed all the gains' changes across the field, which may be "
+            "too large or too fine: try more --cycles and --directions, or a smaller field"
+        )
     elif residual.get("change_significance", 0) > STILL_CHANGING:
         reason = "The gains were still changing at the end: try more --cycles"
     elif rms > MAX_THERMAL_RATIO * image["noise"]:

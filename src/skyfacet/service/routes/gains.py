@@ -14,7 +14,7 @@ from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, Download
 from skyfacet.state.gains import for_all_times, gains_of, open_gains, read_shown_tile
-from skyfacet.store import Bytes
+from skyfacet.store import Bytes, read
 from skyfacet.upgrades.migration import setup_of
 
 _DRAWN = 128  # antennas, and times
@@ -80,14 +80,19 @@ def get_gain_tile(
     two complex64 slopes and three coefficients for each solved direction, and the last tile is the
     logarithm of the bandpass, as complex64 [antenna, bin]. With `levels`, its records end with
     the two float32 levels of the antenna's residuals, which are 0 if they are not known.
+
+    Those of any screens follow all these, as the chain's `screen` describes them.
     """
     gains = for_all_times(gains_of(context.runs, context.runs.get(id), product)[1])
-    if index >= len(gains.tiles):
-        raise NotFoundError(f"These gains have tiles 0 to {len(gains.tiles) - 1}, not {index}.")
+    refs = *gains.tiles, *gains.screen_tiles
+    if index >= len(refs):
+        raise NotFoundError(f"These gains have tiles 0 to {len(refs) - 1}, not {index}.")
 
     def contents() -> list[Bytes]:
+        if index >= len(gains.tiles):
+            return [read(context.store, refs[index])]
         tile = read_shown_tile(context.store, gains, index)
         names = [name for name in tile.dtype.names or () if levels or name != "levels"]
         return [(repack_fields(tile[names]) if names else tile).tobytes()]
 
-    return Download(context.downloads, 4 * gains.tiles[index].size, contents)
+    return Download(context.downloads, 4 * refs[index].size, contents)

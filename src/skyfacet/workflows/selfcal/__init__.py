@@ -10,6 +10,7 @@
 | `cycles`     | one cycle's major cycles, and when they end                   |
 | `deepening`  | a large array's last cycle: one read, and then deltas         |
 | `solving`    | what each solve solves for, and whether its gains are applied |
+| `screening`  | when the solves look for screens, and wait for them           |
 | `comparison` | cleaning alone, and the evidence for `calibration.judge`      |
 | `continuum`  | a second model, without the channels of faint lines           |
 | `imaging`    | PSFs and weights that follow the gains, and the count of reads|
@@ -131,7 +132,9 @@ def _is_calibrated(restored: Attempt) -> bool:
 def _with_scattering_told(imager: Imager, restored: Attempt) -> Attempt:
     """Warn of smeared sources. Gains that were given up show them too, unless they began from 1."""
     refined = (e for e in imager.history.outcomes if "gains" in e.operation.inputs)
-    warning = scattering_warning([each.statistics for each in refined], _is_calibrated(restored))
+    screens = comparison.figures_of_gains(imager, restored).get("screens", 0)
+    alike = [each.statistics for each in refined if each.statistics.get("screens", 0) == screens]
+    warning = scattering_warning(alike, _is_calibrated(restored))
     return restored.warn(warning) if warning else restored
 
 

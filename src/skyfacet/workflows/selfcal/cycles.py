@@ -12,7 +12,7 @@ from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.science.transients.ridges import LEAST_LEFT
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of, is_empty
-from skyfacet.workflows.selfcal import solving
+from skyfacet.workflows.selfcal import screening, solving
 from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, MajorCycle, Verdict
 from skyfacet.workflows.selfcal.imaging import DEEP_GAIN, SHALLOW_GAIN, Imager
 from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalStage
@@ -62,7 +62,7 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     stage, later = attempt.stages[0], attempt.stages[1:]
     attempt = replace(attempt, stages=later)
     attempt = replace(attempt, in_cycle=_has_reads_for(imager, attempt, stage))
-    for place in range(stage.cycle.cleaning.nmiter):
+    for place in range(screening.most_major_cycles(stage)):
         major_cycle = MajorCycle(stage, place)
         if attempt.in_cycle:
             attempt = _checked(imager, _clean(imager, attempt, major_cycle), major_cycle)
@@ -72,6 +72,7 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
         attempt = _solve_and_subtract(imager, attempt, major_cycle)
         attempt = _with_faint_flares(imager, attempt, major_cycle)
         must_follow = _has_moved_sky(attempt.solves[-1:]) or _needs_more_solves(imager, attempt)
+        must_follow = must_follow and _has_rounds(imager, attempt, major_cycle)
         if major_cycle.is_last and (imager.settings.max_reads or not must_follow):
             break
         if attempt.last.kind == "survey" and not _has_passes(imager, attempt, stage, 1):
@@ -158,9 +159,17 @@ def _rise_of_noise(attempt: Attempt) -> float:
 
 def _has_room(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     """Return whether the limits allow another major cycle after this one."""
-    stage = major_cycle.stage
-    has_rounds = major_cycle.place < stage.cycle.cleaning.nmiter - 1
-    return has_rounds and _has_passes(imager, attempt, stage, 2)
+    has_rounds = _has_rounds(imager, attempt, major_cycle)
+    return has_rounds and _has_passes(imager, attempt, major_cycle.stage, 2)
+
+
+def _has_rounds(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
+    """Return whether its cycle may have more major cycles than this one."""
+    stage, done = major_cycle.stage, major_cycle.place + 1
+    if done < stage.cycle.cleaning.nmiter:
+        return True
+    thermal = imager.thermal_noise(attempt) or math.inf
+    return done < screening.most_major_cycles(stage) and screening.are_slow(attempt, thermal)
 
 
 def _has_just_found_a_variable(attempt: Attempt) -> bool:
@@ -219,19 +228,22 @@ def _with_faint_flares(imager: Imager, attempt: Attempt, major_cycle: MajorCycle
 def _needs_no_more_gains(imager: Imager, attempt: Attempt, data: Dataset) -> bool:
     """Return whether the gains of the next pass would be neither applied nor judged."""
     is_last_read = attempt.verdict is Verdict.SETTLED and not (data.thin or imager.may_read(2))
-    return not attempt.stages and (is_last_read or imager.is_finishing(attempt))
+    is_done = imager.is_finishing(attempt) and not screening.are_unsettled(imager.settings, attempt)
+    return not attempt.stages and (is_last_read or is_done)
 
 
 def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     """Return whether the major cycle that the latest round begins is the last of its cycle."""
     stage, round = major_cycle.stage, imager.history.outcomes[-1]
     data = imager.data_for(attempt, stage)
-    if major_cycle.place == stage.cycle.cleaning.nmiter - 1:
+    if not _has_rounds(imager, attempt, major_cycle):
         return True
     if _has_no_sky(attempt, round):
         return False
     if not _has_passes(imager, attempt, stage, 2):  # this one and the next
         return True
+    if screening.are_unsettled(imager.settings, attempt):
+        return False
     if not attempt.stages and imager.is_finishing(attempt):
         return True
     is_own = round is attempt.last and round.data.thin == data.thin
@@ -265,7 +277,7 @@ def _has_moved_sky(solves: list[StepOutcome]) -> bool:
 
 def _needs_more_solves(imager: Imager, attempt: Attempt) -> bool:
     """Return whether the last cycle must go on, though cleaning has nothing more to gain."""
-    if _changes_are_unsettled(attempt):
+    if _changes_are_unsettled(attempt) or screening.are_unsettled(imager.settings, attempt):
         return True
     if attempt.stages or len(attempt.solves) < 2 or len(attempt.rounds) < 2:
         return False

@@ -11,6 +11,7 @@ from skyfacet.science.calibration.safeguards import Figures
 from skyfacet.science.calibration.selfcal import UNCALIBRATED, WANTED_SNR, intervals_to_join
 from skyfacet.workflows.calibrate import describe_flagging, has_enough_unflagged_gains
 from skyfacet.workflows.candidate import cleaning_of
+from skyfacet.workflows.selfcal import screening
 from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, MajorCycle
 from skyfacet.workflows.selfcal.imaging import Imager
 from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalSettings, SelfcalStage
@@ -63,6 +64,7 @@ def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Sol
         complete |= depth < safeguards.SHALLOW_ENOUGH
     # Each search sees deeper than the last, as the residual falls.
     searches = major_cycle.place in (0, 2) or has_found_outside_source(attempt)
+    searches |= screening.have_nearly_settled(attempt)  # its sample shows what they leave
     mature = len(rounds) > 2 or is_deep or bool(settings.branch)
     refinement = replace(
         refinement,
@@ -74,6 +76,7 @@ def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Sol
         directions=refinement.directions * mature,
         regions=refinement.regions if mature else (),
         search=refinement.search and searches and (mature or len(rounds) > 1),
+        screens=refinement.screens and screening.should_look(attempt),
         step=DAMPED_STEP if any("change" in each.statistics for each in attempt.solves) else 1,
     )
     return replace(

@@ -22,6 +22,10 @@ class Correction:
         """Apply all that the sweep does not. The chunk keeps its tally and its precision."""
         return chunk
 
+    def with_screens(self, model: NDArray[Any], sampling: Sampling) -> NDArray[Any]:
+        """Return a [row, channel] model plus what any screens add to it, without changing it."""
+        return model
+
     def of_rows(self, sampling: Sampling) -> RowGains | None:
         """Return what the sweep is to apply to one block of rows, if it `ACTS_IN_SWEEP`."""
         return None

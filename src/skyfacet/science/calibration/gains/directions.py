@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 from itertools import compress, count
 from typing import Any, Literal
 
-from skyfacet.data.sky import Pointing
+from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import BRIGHT_PREFIX, VARIABLE_PREFIX, Span
 
@@ -71,6 +71,34 @@ class UsualLevels:
 
 
 @dataclass(frozen=True)
+class Piece:
+    """Some neighbouring channels, across which a screen's effect is interpolated. In Hz."""
+
+    highest: float
+    middle: float
+    spread: float  # their standard deviation
+    channels: int
+
+
+@dataclass(frozen=True)
+class Screen:
+    """What a chain's screens hold besides their tiles: see `science.calibration.screens`."""
+
+    field: ImageGeometry  # the model's
+    pieces: tuple[Piece, ...]  # ascending
+    terms: int  # in each pixel's spectrum
+    lowest_rank: int  # of the pixels that count
+    scale: float  # by which those are multiplied
+    sky_tiles: int  # that list them, and come first
+    solved_tiles: int = 0  # of float32 [interval, antenna, mode] coefficients
+
+    @property
+    def is_solved(self) -> bool:
+        """Whether it changes the data. If not, it only has the sky for the next solve to try."""
+        return self.solved_tiles > 0
+
+
+@dataclass(frozen=True)
 class Chain:
     """What a table with a whole chain of gains holds besides its tiles."""
 
@@ -104,10 +132,21 @@ class Chain:
     """Whether reading takes those curves out. An image of all the times is better with them."""
     watched: tuple[str, ...] = ()
     """The sources outside whose curves it then takes out too, since a job looks right at them."""
+    screen: Screen | None = None
+    """The gains that vary smoothly across the field, for the sky beyond the directions."""
 
     @property
     def solved(self) -> int:
         return len(self.columns)
+
+    @property
+    def has_screens(self) -> bool:
+        return bool(self.screen and self.screen.is_solved)
+
+    def adds_sky_to(self, pointing: Pointing) -> bool:
+        """Return whether it subtracts anything from data that have this centre and parameter."""
+        has_screens = self.has_screens and self.stokes in (None, pointing.stokes)
+        return has_screens or bool(self.directions_for(pointing))
 
     def directions_for(self, pointing: Pointing) -> tuple[Direction, ...]:
         """Return the directions as they lie in data that have this phase centre and parameter.

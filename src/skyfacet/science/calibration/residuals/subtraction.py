@@ -175,6 +175,7 @@ class Subtraction:
         """Sweep each block of a chunk that has had all the correction that comes before that."""
         correction, shape, rejected = self.gains or _NO_GAINS, chunk.sampling.shape, 0.0
         sky = blank_model(shape) if model is None else model
+        sky = correction.with_screens(sky, chunk.sampling)
         blocks, good, losses = list(self._blocks(stored)), np.ones((shape[0], 2), bool), []
         out = np.empty(shape if len(blocks) > 1 else 0, complex if self.doubles else np.complex64)
         for number, rows, channels in blocks:

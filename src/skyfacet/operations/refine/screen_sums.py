@@ -1,0 +1,167 @@
+"""The screens' part in a refinement, on gridders, on facets and on the coordinator.
+
+A refinement that looks for screens first lists the model's pixels, as the sky that they would act
+on. The next one finds their gradients through that sky, and keeps them if they are clear. From
+then on each one improves them, and lists its own model for them.
+"""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.operations.fitting import turn_to_fit
+from skyfacet.operations.refine.chain import ChainRefinement
+from skyfacet.operations.shapes import Facet
+from skyfacet.science.calibration.gains.chain import Floats
+from skyfacet.science.calibration.gains.directions import Screen
+from skyfacet.science.calibration.screens import fitting, sky
+from skyfacet.science.calibration.screens.fitting import ScreenStatistics, refine_screens
+from skyfacet.science.calibration.screens.sums import COLUMNS, ScreenTerms, UnitScreenSums
+from skyfacet.science.calibration.screens.table import ScreenTable
+from skyfacet.science.calibration.screens.taps import pieces_of
+from skyfacet.science.calibration.solving.antenna_sums import blocks_of_shard
+from skyfacet.state.artifacts import StoredGains
+from skyfacet.state.gains import TILE_BYTES
+from skyfacet.store import Ref
+
+_PIXELS_IN_TILE = 2**13
+_PIXELS_AT_ONCE = 2**20
+
+
+class FacetScreens(NamedTuple):
+    """What one facet has found of the screens."""
+
+    sky_tiles: list[tuple[int, Ref]]  # each with the rank of its largest pixel
+    ranks: dict[int, int]  # how many of its pixels have each
+    solved_tiles: list[Ref]
+    statistics: list[ScreenStatistics]
+
+
+def _old_screens(refinement: ChainRefinement) -> ScreenTable | None:
+    """Return the screens that a refinement starts from, if it solves for any."""
+    return refinement.table.screens if refinement.keeps_screens else None
+
+
+def _times_of(refinement: ChainRefinement, facet: int) -> range:
+    count = refinement.job.layout.facet_count
+    blocks = blocks_of_shard(refinement.solving.intervals, facet, count)
+    return range(blocks[0].start, blocks[-1].stop) if blocks else range(0)
+
+
+def unit_screen_sums(refinement: ChainRefinement) -> UnitScreenSums | None:
+    if not (table := _old_screens(refinement)):
+        return None
+    power, count = refinement.chain.typical_power, refinement.job.observation.accepted.visibilities
+    return UnitScreenSums(refinement.solving, table, power, count, refinement.lines)
+
+
+def screens_by_facet(refinement: ChainRefinement, sums: UnitScreenSums) -> Iterator[ScreenTerms]:
+    """Deal out a unit's sums, each numbered from its facet's first interval."""
+    terms, each = sums.terms(), 2 * len(refinement.solving.intervals.antennas)
+    for facet in range(refinement.job.layout.facet_count):
+        own = _times_of(refinement, facet)
+        part = slice(*terms.halves.searchsorted([each * own.start, each * own.stop]))
+        normal = terms.normal if own else None
+        yield ScreenTerms(terms.halves[part] - each * own.start, terms.sums[part], normal)
+
+
+class FacetScreenSums:
+    """One facet's running sums for screens.
+
+    Attributes:
+        flat: All of them, for a checkpoint. It is empty unless screens are being solved.
+    """
+
+    def __init__(self, refinement: ChainRefinement, facet: Facet) -> None:
+        self._refinement, self._facet, self._old = refinement, facet, _old_screens(refinement)
+        self._times = _times_of(refinement, facet.index) if self._old else range(0)
+        shape = len(self._times), len(refinement.solving.intervals.antennas), 2, COLUMNS
+        self.flat = np.zeros(np.prod(shape) + bool(self._times) * COLUMNS**2)
+        sums, normal = np.split(self.flat, [np.prod(shape)])
+        self._sums, self._normal = sums.reshape(shape), normal.reshape(-1, COLUMNS)
+
+    def add(self, terms: ScreenTerms) -> None:
+        self._sums.reshape(-1, COLUMNS)[terms.halves] += terms.sums
+        if terms.normal is not None:
+            self._normal += terms.normal
+
+    def with_measured_rest(self, chain_sums: Floats, block: range) -> Floats:
+        """Return one block's sums for the chain, as gains that have screens need them."""
+        if not (self._old and self._old.screen.is_solved):
+            return chain_sums
+        return fitting.with_measured_rest(chain_sums, self._sums_of(block), self._normal)
+
+    def finish(self) -> FacetScreens | None:
+        if not self._refinement.keeps_screens:
+            return None
+        conversion = sky.spectra_from_terms(
+            self._refinement.model.terms, self._refinement.table.band
+        )
+        pixels, ranks = sky.largest_pixels(self._strips_of_model(), conversion)
+        parts = (pixels[i : i + _PIXELS_IN_TILE] for i in range(0, len(pixels), _PIXELS_IN_TILE))
+        tiles = [(int(sky.ranks_of(each[:1])[0]), self._write(each)) for each in parts]
+        found = FacetScreens(tiles, dict(ranks), [], [])
+        intervals, count = self._refinement.solving.intervals, self._facet.job.layout.facet_count
+        for block in blocks_of_shard(intervals, self._facet.index, count) if self._old else ():
+            new, statistics = self._refine_block(block)
+            step = max(TILE_BYTES // (4 * new[0].size), 1)
+            found.solved_tiles.extend(
+                self._write(new[i : i + step]) for i in range(0, len(new), step)
+            )
+            found.statistics.append(statistics)
+        return found
+
+    def _refine_block(self, block: range) -> tuple[Floats, ScreenStatistics]:
+        assert self._old
+        times = np.mean(self._refinement.solving.intervals.times[block.start : block.stop], axis=1)
+        old = np.array([self._old.at(each) for each in times], float)
+        sums, share = self._sums_of(block), self._refinement.settings.step
+        with turn_to_fit(self._facet):
+            return refine_screens(sums, self._normal, old, share)
+
+    def _sums_of(self, block: range) -> Floats:
+        return self._sums[block.start - self._times.start :][: len(block)]
+
+    def _strips_of_model(self) -> Iterator[tuple[NDArray, tuple[int, int]]]:
+        model = self._refinement.model
+        rows, columns = self._facet.job.layout.facet_region(self._facet.index)
+        step = max(_PIXELS_AT_ONCE // (columns.stop - columns.start), 1)
+        for top in range(rows.start, rows.stop, step):
+            strip = slice(top, min(top + step, rows.stop)), columns
+            planes = [self._facet.read(model, strip, "model", each) for each in model.term_planes]
+            yield np.array(planes), (top, columns.start)
+
+    def _write(self, values: NDArray) -> Ref:
+        return self._facet.write("gains", values.astype("<f4").tobytes())
+
+
+def with_screens(
+    gains: StoredGains,
+    refinement: ChainRefinement,
+    shards: Sequence[FacetScreens | None],
+    scale: float,
+) -> tuple[StoredGains, dict[str, float]]:
+    """Add to a new chain what the facets have found of its screens, with some statistics.
+
+    `scale` puts the model on the data's scale. The statistic `screens` is 1 if it has any.
+    """
+    if not (gains.chain and (found := [each for each in shards if each])):
+        return gains, {}
+    total = ScreenStatistics.total(each for shard in found for each in shard.statistics)
+    has_screens = refinement.chain.has_screens or total.shows_screens
+    solved = [tile for shard in found for tile in shard.solved_tiles if has_screens]
+    lowest = sky.lowest_rank(sum((Counter(each.ranks) for each in found), Counter[int]()))
+    listed = [tile for shard in found for rank, tile in shard.sky_tiles if rank >= lowest]
+    model, band, solving = refinement.model, refinement.table.band, refinement.solving
+    terms = sky.spectra_from_terms(model.terms, band).shape[1]
+    pieces = pieces_of(solving.channels, band)
+    screen = Screen(model.geometry, pieces, terms, lowest, scale, len(listed), len(solved))
+    gains = replace(
+        gains, chain=replace(gains.chain, screen=screen), screen_tiles=(*listed, *solved)
+    )
+    figures = total.figures if _old_screens(refinement) else {}
+    return gains, figures | {"screens": float(has_screens)}

@@ -1,0 +1,86 @@
+"""Refinements that solve for screens, on any plan and after any restart."""
+
+from dataclasses import replace
+from functools import cache
+
+import numpy as np
+import pytest
+
+from skyfacet.operations import Copy, Solve
+from skyfacet.science.calibration import Calibration, Refinement
+from skyfacet.science.calibration.screens import sky
+from skyfacet.state.records import SimulationSpec
+from tests.support.inline import InlineCluster
+
+SIZES = {"antennas": 40, "channels": 8, "dumps": 3, "size": 128, "extended": 1, "sources": 12}
+RECIPE = SimulationSpec("standin", 2, SIZES | {"noise": 0.02})
+
+
+def behind_screens(facets: int, units: int, slope: float) -> InlineCluster:
+    """Each antenna's phase has an rms `slope`, in radians across the field."""
+    cluster = InlineCluster(RECIPE, facets, units)
+    simulation, image = cluster.simulation, cluster.simulation.image
+    slopes = np.random.default_rng(0).normal(0, slope, (SIZES["antennas"], 2))
+    slopes /= 2 * np.pi * image.size * image.pixel / 299792458.0  # in metres times Hz
+    for index, chunk in enumerate(cluster.chunks):
+        at, values = chunk.sampling, chunk.visibilities.copy()
+        values -= simulation.sky.visibilities(at.uvw, at.frequencies)
+        shifts = np.pad(slopes[at.antennas[:, 0]] - slopes[at.antennas[:, 1]], [(0, 0), (0, 1)])
+        for channel, hertz in enumerate(at.frequencies):
+            uvw = at.uvw + shifts * simulation.preset.frequency / hertz**2
+            values[:, channel] += simulation.sky.visibilities(uvw, np.array([hertz]))[:, 0]
+        cluster.chunks[index] = replace(chunk, visibilities=values)
+    return cluster
+
+
+def solved(facets: int = 1, units: int = 1, restarts: bool = False, slope: float = 0.5):
+    cluster, gains = behind_screens(facets, units, slope), None
+    model = cluster.model(cluster.simulation.model(slice(None), slice(None)))
+    solver = cluster.solver(Calibration(), refinement=Refinement(screens=True, step=0.7))
+    for _ in range(4):
+        gains = cluster.run(Solve(model=model, solver=solver, gains=gains), restarts)
+    return cluster, gains
+
+
+@cache
+def usual():
+    return solved()
+
+
+def effect_of(cluster, gains):
+    screens = cluster.gains(gains).screens
+    return np.concatenate([screens.effect(each.sampling).ravel() for each in cluster.chunks])
+
+
+def test_the_screens_are_found_and_their_size_is_reported():
+    found = usual()[0].statistics
+    assert found["screens"] and 8 < found["screen_phase_rms"] < 20
+
+
+def test_data_without_any_get_none():
+    cluster, gains = solved(slope=0)
+    assert (
+        not cluster.statistics["screens"] and not gains.read(cluster.store).gains.chain.has_screens
+    )
+
+
+@pytest.mark.parametrize(("facets", "units", "restarts"), [(4, 3, False), (4, 3, True)])
+def test_they_are_the_same_on_any_plan_and_after_restarts(facets, units, restarts):
+    wanted = effect_of(*usual())
+    found = effect_of(*solved(facets, units, restarts))
+    assert np.abs(found - wanted).max() < 1e-4 * np.abs(wanted).max()
+
+
+def test_the_facets_have_no_say_in_which_pixels_they_act_on(monkeypatch):
+    monkeypatch.setattr(sky, "MOST_PIXELS", 30)
+    one, four = (each.gains(gains).screens.points() for each, gains in (solved(1), solved(4)))
+    assert 12 < len(one.places) <= 30 and np.array_equal(one.places, four.places)
+
+
+def test_a_copy_has_screens_of_its_own():
+    cluster, gains = solved(4)
+    wanted = effect_of(cluster, gains)
+    copy = cluster.run(Copy(original=gains, artifact="gains", original_kind="solve", size=0))
+    for tile in gains.read(cluster.store).gains.screen_tiles:
+        cluster.store.delete(tile.key)
+    assert np.array_equal(effect_of(cluster, copy), wanted)

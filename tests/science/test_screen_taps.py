@@ -1,0 +1,113 @@
+"""Screens against direct sums. See docs/calibration.md."""
+
+import numpy as np
+import pytest
+
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.science.calibration.gains.chain import band_position
+from skyfacet.science.calibration.gains.directions import Screen
+from skyfacet.science.calibration.screens import _native, modes
+from skyfacet.science.calibration.screens.cells import Points
+from skyfacet.science.calibration.screens.taps import ScreenedSky, pieces_of
+
+
+class Scene:
+    """Some rows of a sky of points, whose antennas have Kolmogorov screens."""
+
+    def __init__(
+        self, channels: int, degrees: float, field: float = 0.05, points: int = 60
+    ) -> None:
+        dice, rows = np.random.default_rng(channels), 150
+        self.image, self.band = ImageGeometry(400, field / 400), (0.85e9, 1.15e9)
+        self.frequencies = np.linspace(*self.band, channels)
+        spectra = dice.normal([1, -0.2, 0.03], [0.3, 0.1, 0.02], (points, 3))
+        self.points = Points(dice.uniform(-0.5, 0.5, (points, 2)) * field, spectra)
+        lengths = 0.3 / self.image.pixel * SPEED_OF_LIGHT / self.band[1]
+        self.uvw = dice.uniform(-1, 1, (rows, 3)) * dice.random((rows, 1)) * lengths
+        self.pairs = np.array([dice.choice(12, 2, replace=False) for _ in range(rows)])
+        sizes = modes.RINGS.clip(1) ** (-11 / 6) * np.where(modes.IS_PHASE, 1, 0.1)
+        coefficients = dice.normal(size=(12, modes.MODES)) * sizes
+        rms = (coefficients * modes.IS_PHASE @ self.modes).std(axis=1).mean()
+        self.coefficients = (coefficients * np.radians(degrees) / rms).astype(np.float32)
+        pieces = pieces_of([self.frequencies.tolist()], self.band)
+        self.sky = ScreenedSky(Screen(self.image, pieces, 3, 0, 1.0, 0), self.points, self.band)
+
+    @property
+    def modes(self) -> np.ndarray:
+        return modes.modes_at(self.points.places / (self.image.size * self.image.pixel))
+
+    def effect(self, rows=slice(None), channels=slice(None)) -> np.ndarray:
+        where = self.uvw[rows], self.frequencies[channels], self.pairs[rows]
+        return self.sky.effect(*where, self.coefficients)
+
+    def direct_sum(self, coefficients: np.ndarray) -> np.ndarray:
+        x, (places, spectra) = self.frequencies[:, None, None] / 1e9, self.points
+        sizes, phases = (
+            coefficients * own @ self.modes for own in (~modes.IS_PHASE, modes.IS_PHASE)
+        )
+        gains = np.exp(sizes * x**2 + 1j * phases / x)
+        paths = self.uvw @ np.vstack([places.T, np.sqrt(1 - (places**2).sum(axis=1)) - 1])
+        fringes = np.exp(2j * np.pi * paths * x * 1e9 / SPEED_OF_LIGHT)
+        fluxes = np.vander(band_position(self.band, self.frequencies), 3, True) @ spectra.T
+        both = gains[:, self.pairs[:, 0]] * gains[:, self.pairs[:, 1]].conj()
+        return ((both - 1) * fringes * fluxes[:, None]).sum(axis=2).T
+
+
+def error_of(found: np.ndarray, wanted: np.ndarray) -> float:
+    return np.linalg.norm(found - wanted) / np.linalg.norm(wanted)
+
+
+@pytest.mark.parametrize("channels", [2, 9, 300])
+@pytest.mark.parametrize(("degrees", "field"), [(3, 0.05), (30, 0.05), (10, 0.5), (10, 1e-3)])
+def test_the_effect_is_within_one_per_cent_of_a_direct_sum(channels, degrees, field):
+    scene = Scene(channels, degrees, field)
+    assert error_of(scene.effect(), scene.direct_sum(scene.coefficients)) < 0.01
+
+
+def test_so_it_is_for_so_many_points_that_the_squares_are_wide():
+    scene = Scene(2, 10, points=40_000)
+    assert error_of(scene.effect(), scene.direct_sum(scene.coefficients)) < 0.01
+
+
+@pytest.mark.parametrize("channels", [9, 300])
+def test_a_sample_has_one_value_whatever_others_are_with_it(channels):
+    scene = Scene(channels, 10)
+    whole, shuffled = scene.effect(), np.random.default_rng(0).permutation(channels)
+    for rows, some in (np.s_[::7], np.s_[4:5]), (np.s_[3:4], np.s_[::-1]), (np.s_[:], shuffled):
+        assert (
+            np.abs(scene.effect(rows, some) - whole[rows, some]).max() < 1e-6 * np.abs(whole).max()
+        )
+
+
+@pytest.mark.parametrize("channels", [9, 300])
+def test_nothing_is_added_off_the_grid(channels):
+    scene = Scene(channels, 10)
+    scene.uvw *= 2.5
+    reach = np.outer(np.abs(scene.uvw[:, :2]).max(axis=1), scene.frequencies) / SPEED_OF_LIGHT
+    on_grid = reach * scene.image.pixel < 0.5
+    assert (on_grid.any(axis=1) != on_grid.all(axis=1)).any()
+    assert np.array_equal(scene.effect() != 0, on_grid)
+    assert error_of(scene.effect(), scene.direct_sum(scene.coefficients) * on_grid) < 0.01
+
+
+@pytest.mark.parametrize("channels", [9, 300])
+def test_the_gradients_are_those_of_a_direct_sum(channels):
+    scene, dice = Scene(channels, 20), np.random.default_rng(1)
+    residuals = scene.direct_sum(scene.coefficients * dice.normal(1, 0.5, (12, 1)))
+    where = scene.uvw, scene.frequencies, scene.pairs, scene.coefficients
+    gradients = scene.sky.gradients(*where, residuals, scene.pairs)[:, : modes.MODES]
+    steps = 1e-5 * dice.normal(size=(8, *gradients.shape))
+    changes = (
+        scene.direct_sum(scene.coefficients + e) - scene.direct_sum(scene.coefficients - e)
+        for e in steps
+    )
+    wanted = np.array([np.vdot(residuals, each).real / 2 for each in changes])
+    assert error_of((steps * gradients).sum(axis=(1, 2)), wanted) < 0.02
+
+
+def test_every_instruction_set_gives_the_same():
+    found = []
+    for name in _native.instruction_sets():  # which ends with the usual one
+        _native.use_instruction_set(name)
+        found.append(Scene(300, 10).effect())
+    assert all(error_of(each, found[-1]) < 1e-5 for each in found)
