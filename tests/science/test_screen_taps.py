@@ -95,7 +95,7 @@ def test_the_gradients_are_those_of_a_direct_sum(channels):
     scene, dice = Scene(channels, 20), np.random.default_rng(1)
     residuals = scene.direct_sum(scene.coefficients * dice.normal(1, 0.5, (12, 1)))
     where = scene.uvw, scene.frequencies, scene.pairs, scene.coefficients
-    gradients = scene.sky.gradients(*where, residuals, scene.pairs)[:, : modes.MODES]
+    gradients = scene.sky.gradients(*where, residuals, scene.pairs)
     steps = 1e-5 * dice.normal(size=(8, *gradients.shape))
     changes = (
         scene.direct_sum(scene.coefficients + e) - scene.direct_sum(scene.coefficients - e)

@@ -258,7 +258,7 @@ class ChainFacetSums:
         power = self._refinement.chain.typical_power
         with turn_to_fit(self._facet):
             known, elsewhere = self._refinement.hosts.subtracted(block)
-            flares, sums = np.zeros_like(known), self._screens.with_measured_rest(sums, block)
+            flares = np.zeros_like(known)
             if calibration.cautious:
                 sums, flares = without_flares(sums, old, inside, known, elsewhere)
             refined = refine_fast_terms(

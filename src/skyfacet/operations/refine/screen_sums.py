@@ -18,7 +18,7 @@ from skyfacet.operations.refine.chain import ChainRefinement
 from skyfacet.operations.shapes import Facet
 from skyfacet.science.calibration.gains.chain import Floats
 from skyfacet.science.calibration.gains.directions import Screen
-from skyfacet.science.calibration.screens import fitting, sky
+from skyfacet.science.calibration.screens import sky
 from skyfacet.science.calibration.screens.fitting import ScreenStatistics, refine_screens
 from skyfacet.science.calibration.screens.sums import COLUMNS, ScreenTerms, UnitScreenSums
 from skyfacet.science.calibration.screens.table import ScreenTable
@@ -89,12 +89,6 @@ class FacetScreenSums:
         if terms.normal is not None:
             self._normal += terms.normal
 
-    def with_measured_rest(self, chain_sums: Floats, block: range) -> Floats:
-        """Return one block's sums for the chain, as gains that have screens need them."""
-        if not (self._old and self._old.screen.is_solved):
-            return chain_sums
-        return fitting.with_measured_rest(chain_sums, self._sums_of(block), self._normal)
-
     def finish(self) -> FacetScreens | None:
         if not self._refinement.keeps_screens:
             return None
@@ -119,12 +113,9 @@ class FacetScreenSums:
         assert self._old
         times = np.mean(self._refinement.solving.intervals.times[block.start : block.stop], axis=1)
         old = np.array([self._old.at(each) for each in times], float)
-        sums, share = self._sums_of(block), self._refinement.settings.step
+        sums = self._sums[block.start - self._times.start :][: len(block)]
         with turn_to_fit(self._facet):
-            return refine_screens(sums, self._normal, old, share)
-
-    def _sums_of(self, block: range) -> Floats:
-        return self._sums[block.start - self._times.start :][: len(block)]
+            return refine_screens(sums, self._normal, old, self._refinement.settings.step)
 
     def _strips_of_model(self) -> Iterator[tuple[NDArray, tuple[int, int]]]:
         model = self._refinement.model

@@ -27,7 +27,6 @@ def add_gradients(
     residuals: NDArray[np.complex64],
     slots: NDArray[np.int32],
     out: NDArray[np.float32],
-    common: NDArray[np.float32],
 ) -> None:
     """Add the derivatives of sum Re(conj(residuals) effect) by the screens' values at the nodes.
 
@@ -36,7 +35,6 @@ def add_gradients(
         residuals: [row, channel], times their weights.
         slots: [row, 2], where in `out` the derivatives for each end of a row go.
         out: [slot, (amplitude, phase), node, node].
-        common: [slot, (amplitude, phase), term], for those by the terms of a gain of the whole sky.
     """
 
 def spread(

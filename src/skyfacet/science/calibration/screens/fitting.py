@@ -14,18 +14,8 @@ from typing import NamedTuple, Self
 
 import numpy as np
 
-from skyfacet.data.linear import pinv
-from skyfacet.science.calibration.gains.chain import FAST_TERMS, Floats
-from skyfacet.science.calibration.refinement.newton import weighted_mean
+from skyfacet.science.calibration.gains.chain import Floats
 from skyfacet.science.calibration.screens.modes import IS_PHASE, MODES, RINGS
-from skyfacet.science.calibration.solving.antenna_sums import (
-    IMAGINARY,
-    PAIRS,
-    POWER,
-    REAL,
-    parts_of,
-)
-from skyfacet.science.calibration.solving.shrinkage import times
 
 _VARIES = RINGS > 0
 _KINDS, _GROUPS = np.unique(np.c_[IS_PHASE, RINGS][_VARIES], axis=0, return_inverse=True)
@@ -34,7 +24,6 @@ _LEAST_VARIANCE = 1e-14
 _MOST_VARIANCES = np.where(_KINDS[:, 0], 0.3, 3e-3) * _KINDS[:, 1] ** (-11 / 3)
 """For each ring: those of a Kolmogorov screen of 60 degrees, and of 10% in amplitude. A freer
 screen would follow the errors of bright sources, by what cleaning has scattered around them."""
-_RIDGE = 1e-5  # keeps a fit to one or two channels solvable
 _ROUNDS = 40  # of learning the prior
 _LONGEST_STEP = 0.6  # rms radians over the sky's power, since a step is linear
 _CLEAR_SIGMAS = 6.0
@@ -91,11 +80,11 @@ def refine_screens(
         The new coefficients, which are the old where an antenna lacks data, and their statistics.
     """
     used = sums[..., -1].min(axis=2) > 0
-    if used.sum() < 2 or not normal[:MODES, :MODES].any():
+    if used.sum() < 2 or not normal[:-1, :-1].any():
         return old, ScreenStatistics()
     powers = sums[..., -1] * used[..., None]
-    hessian, means = _beyond_the_mean(normal[:MODES, :MODES] / normal[-1, -1])
-    gradients = sums[..., :MODES] / np.where(used[..., None], powers, 1)[..., None]
+    hessian, means = _beyond_the_mean(normal[:-1, :-1] / normal[-1, -1])
+    gradients = sums[..., :-1] / np.where(used[..., None], powers, 1)[..., None]
     gradients = gradients[..., _VARIES] - gradients[..., ~_VARIES] @ means
     weights = powers.sum(axis=2)
     # For each half, the normal matrix times the coefficients that it asks for.
@@ -135,36 +124,6 @@ def refine_screens(
         phase_squares=float(_squares(found * IS_PHASE[_VARIES], hessian).sum()),
         amplitude_squares=float(_squares(found * ~IS_PHASE[_VARIES], hessian).sum()),
     )
-
-
-def with_measured_rest(chain_sums: Floats, sums: Floats, normal: Floats) -> Floats:
-    """Return a chain's sums, in which the rest of the sky asks for what the screens' sky does.
-
-    The chain's own rest includes what the directions' points leave of their sources. Behind a
-    strong screen that would lead the common gains astray, and with them the mean of every screen.
-    What all the antennas of an interval ask for stays, since it may be a change of the sky.
-
-    Args:
-        chain_sums: [interval, antenna, column], as in `antenna_sums`.
-        sums, normal: As for `refine_screens`.
-    """
-    powers, hessian = sums[..., -1].sum(axis=2), normal[MODES:-1, MODES:-1]
-    if not hessian.any():
-        return chain_sums
-    inverse = pinv(hessian / normal[-1, -1] + _RIDGE * np.eye(len(hessian)), hermitian=True)
-    steps = sums[..., MODES:-1].sum(axis=2) @ inverse / powers.clip(1e-300)[..., None]
-    steps = np.array([1, 1j]) @ _about_antennas(steps, powers).reshape(*powers.shape, 2, -1)
-    out = chain_sums.copy()
-    rest, used = parts_of(out)[:, :, 0], powers > 0
-    normals, (rows, others) = np.zeros((*steps.shape, FAST_TERMS)), PAIRS
-    normals[..., rows, others] = normals[..., others, rows] = rest[..., POWER]
-    normals *= used[..., None, None]
-    cross = rest[..., REAL] + 1j * rest[..., IMAGINARY]
-    shared = times(pinv(normals.sum(1), hermitian=True), (cross * used[..., None]).sum(1))
-    steps += shared[:, None] - weighted_mean(steps, normals, 1)
-    cross = np.where(used[..., None], times(normals, steps), cross)
-    rest[..., REAL], rest[..., IMAGINARY] = cross.real, cross.imag
-    return out
 
 
 def _beyond_the_mean(normal: Floats) -> tuple[Floats, Floats]:

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.science.calibration import GainSolveSetup, Span
-from skyfacet.science.calibration.gains.chain import FAST_TERMS, Floats, Visibilities
+from skyfacet.science.calibration.gains.chain import Floats, Visibilities
 from skyfacet.science.calibration.residuals.subtraction import Block
 from skyfacet.science.calibration.residuals.sweep import Singles, Swept
 from skyfacet.science.calibration.screens.modes import MODES
@@ -28,7 +28,7 @@ from skyfacet.science.calibration.screens.table import ROWS_AT_ONCE, ScreenTable
 from skyfacet.science.calibration.solving.antenna_sums import POWER, weights_beside
 from skyfacet.science.calibration.solving.gain_sums import IntervalLocator, weights_for_solving
 
-COLUMNS = MODES + 2 * FAST_TERMS + 1
+COLUMNS = MODES + 1
 """The `gradients` of one half of an antenna's baselines, and then their power."""
 
 _NORMAL_SAMPLES = 2**14

@@ -210,10 +210,10 @@ void add_gradients(const Job& job, const Tower& tower, const Segment* segments, 
         for (int end = 0; end < 2; ++end) by_tap[end][a].add(sky, shares[end].real(), shares[end].imag());
       }
     }
-    const Index first = job.slots[2 * each->row + ray.is_turned], second = job.slots[2 * each->row + !ray.is_turned];
-    float *p = job.gradients + first * 2 * NODES * NODES, *q = job.gradients + second * 2 * NODES * NODES;
+    float* p = job.gradients + Index(job.slots[2 * each->row + ray.is_turned]) * 2 * NODES * NODES;
+    float* q = job.gradients + Index(job.slots[2 * each->row + !ray.is_turned]) * 2 * NODES * NODES;
     for (int end = 0; end < 2; ++end) {
-      Complex gains[NODES], by_node[NODES], total = {};
+      Complex gains[NODES], by_node[NODES];
       gains_at_nodes(job, each->row, end, gains);
       to_nodes.on_both_axes(by_tap[end], by_node);
       for (int j = 0; j < NODES; ++j) {
@@ -222,14 +222,6 @@ void add_gradients(const Job& job, const Tower& tower, const Segment* segments, 
         const Vector amplitude = job.factors[2 * end] * z.real, phase = job.factors[2 * end + 1] * z.imaginary;
         at(p + j * NODES) += amplitude, at(p + (NODES + j) * NODES) -= phase;
         at(q + j * NODES) += amplitude, at(q + (NODES + j) * NODES) += phase;
-        total.add(z, 1.0f);
-      }
-      const float amplitude = sum_lanes(total.real), phase = sum_lanes(total.imaginary);
-      for (int term = 0; term < TERMS; ++term) {
-        float *of_p = job.common + first * 2 * TERMS + term, *of_q = job.common + second * 2 * TERMS + term;
-        const float factor = job.basis[end * TERMS + term];
-        of_p[0] += factor * amplitude, of_p[TERMS] -= factor * phase;
-        of_q[0] += factor * amplitude, of_q[TERMS] += factor * phase;
       }
     }
   }
