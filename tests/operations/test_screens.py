@@ -53,7 +53,7 @@ def effect_of(cluster, gains):
 
 
 def test_the_screens_are_found_and_their_size_is_reported():
-    found = usual()[0].statistics
+    found = solved()[0].statistics
     assert found["screens"] and 8 < found["screen_phase_rms"] < 20
 
 
@@ -84,3 +84,9 @@ def test_a_copy_has_screens_of_its_own():
     for tile in gains.read(cluster.store).gains.screen_tiles:
         cluster.store.delete(tile.key)
     assert np.array_equal(effect_of(cluster, copy), wanted)
+
+
+def test_or_none_if_a_branch_wants_none():
+    cluster, gains = usual()
+    copy = Copy(original=gains, artifact="gains", original_kind="solve", size=0)
+    assert not cluster.gains(cluster.run(replace(copy, keeps_screens=False))).screens

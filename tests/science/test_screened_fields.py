@@ -23,7 +23,7 @@ def test_screens_bring_a_field_to_the_noise():
 
 def test_screens_can_be_turned_off_and_the_run_then_says_what_it_has_lost():
     run = FIELD.service.selfcal(**FIELD.request, strategy=Strategy(screens=False))
-    assert not figures_named(run, "screens") and FIELD.quality(run).peaks > 0.05
+    assert not figures_named(run, "screens") and FIELD.quality(run).noise > 1.5
     assert any(each.startswith(PEAKS_ARE_LOW) for each in run.history.warnings)
 
 
@@ -33,7 +33,7 @@ def test_a_field_without_any_is_not_even_searched_for_them():
 
 
 def test_a_run_that_cannot_follow_its_screens_says_so():
-    field = replace(FIELD, degrees=25, finest=0.03, dynamic_range=3e4)
+    field = replace(FIELD, degrees=10, finest=0.03, dynamic_range=3e4)
     run = field.service.selfcal(**field.request)
     assert field.quality(run).noise > 1.5
     assert any("screens have not followed" in each for each in run.history.warnings)

@@ -22,6 +22,7 @@ class Copy(PerFacet):
     original_kind: str
     size: int  # bytes
     without: tuple[str, ...] = ()  # the names of the directions that gains lose
+    keeps_screens: bool = True
 
     @property
     def kind(self) -> str:
@@ -36,6 +37,8 @@ class Copy(PerFacet):
 
     def prepare(self, job: Job, store: Store) -> Any:
         found = getattr(self.original.read(store), self.artifact)
+        if not self.keeps_screens and found.chain:
+            found = replace(found, chain=replace(found.chain, screen=None), screen_tiles=())
         return replace(found, chain=found.chain.without(self.without)) if self.without else found
 
     def finish(self, facet: Facet, state: Any, orders: None) -> list[Ref | None]:

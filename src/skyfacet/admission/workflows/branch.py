@@ -191,7 +191,8 @@ def steps_copied_from_parent(
         operation = Copy(original=original, artifact=artifact, original_kind=kind, size=size)
         if artifact == "gains":
             stored = original.read(builder.context.store).gains
-            operation = replace(operation, without=_unwanted_directions(stored, new))
+            unwanted = _unwanted_directions(stored, new)
+            operation = replace(operation, without=unwanted, keeps_screens=new.strategy.screens)
         return operation, replace(data, observation=observation, thin=step.thin)
 
     if (model := _last_model(parent, series)) is None:

@@ -140,7 +140,10 @@ class RefiningMemory(OperationMemory):
         """That is for one block of intervals, with what only the last facet holds."""
         intervals, directions = self.chain.intervals, self.chain.directions
         solutions = len(time_blocks(intervals)[-1]) * len(intervals.antennas)
-        fitting = solutions * (4000 + 500 * directions + 8000 * self.chain.screens) + 12 * self._slow_bytes
+        fitting = (
+            solutions * (4000 + 500 * directions + 8000 * self.chain.screens)
+            + 12 * self._slow_bytes
+        )
         fitting += solutions * 2 * self._solution_bytes  # a copy of its sums, without flares
         fitting += 10 * self._baselines
         searching = SearchingMemory().finishing_bytes()

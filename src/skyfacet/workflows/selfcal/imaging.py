@@ -114,7 +114,11 @@ class Imager(Cleaner[Attempt]):
         began_again = any(each.name == CORRECTED_DIRTY for each in attempt.steps)
         has_sample = self.settings.reads_once and attempt.sample
         is_usual = has_sample and not (began_again or self.settings.needs_finer(self.history))
-        return bool(is_usual and attempt.is_steady)
+        # Screens have many unknowns, which only the sample of vast data has samples enough for.
+        has_screens = any(each.statistics.get("screens") for each in attempt.solves)
+        return bool(
+            is_usual and attempt.is_steady and (self.settings.judges_sample or not has_screens)
+        )
 
     def _goes_on_by_delta(self, attempt: Attempt) -> bool:
         residual = attempt.residual
