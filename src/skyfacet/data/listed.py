@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -13,8 +14,12 @@ if TYPE_CHECKING:
     import numpy as np
     from numpy.typing import NDArray
 
-MAX_SUMMED = 256
-"""The most sources that a model may list for a direct sum. They go with each call to a gridder."""
+MAX_SUMMED = 4096
+"""The most sources that a model may list for a direct sum. They must fit in the model's record in
+the catalog, and go with each call to a gridder."""
+
+MOST_PLACES = 256
+"""The most that a drawing names."""
 
 
 @dataclass(frozen=True)
@@ -45,22 +50,39 @@ class ListedSource:
         if self.terms and not self.reference > 0:
             raise BadInputError(f"Give the spectrum of {self.name[:40]} a reference frequency.")
 
+    @property
+    def is_point(self) -> bool:
+        return not (self.major or self.minor)
+
     def flux(self, stokes: Stokes, frequencies: NDArray[np.float64]) -> NDArray[np.floating]:
-        """Return the flux in Jy at some frequencies in Hz.
+        """Return the flux in Jy at some frequencies in Hz."""
+        return fluxes_of([self], stokes, frequencies)[0]
 
-        With x = frequency / reference and the terms c, a logarithmic spectrum is
-        flux * x^(c0 + c1 log10 x + ...), and an ordinary one is flux + c0 (x - 1) + ...
-        """
-        import numpy as np
-        from numpy.polynomial import polynomial
 
-        flux = self.fluxes[STOKES.index(stokes)]
-        if not self.terms or stokes != self.terms_of:
-            return np.full(len(frequencies), flux)
-        x = frequencies / self.reference
-        if self.logarithmic:
-            return flux * x ** polynomial.polyval(np.log10(x), self.terms)
-        return polynomial.polyval(x - 1, (flux, *self.terms))
+def fluxes_of(
+    sources: Sequence[ListedSource], stokes: Stokes, frequencies: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Return the fluxes in Jy at some frequencies in Hz, as [source, frequency].
+
+    With x = frequency / reference and the terms c, a logarithmic spectrum is
+    flux * x^(c0 + c1 log10 x + ...), and an ordinary one is flux + c0 (x - 1) + ...
+    """
+    import numpy as np
+    from numpy.polynomial.polynomial import polyval
+
+    place, alike = STOKES.index(stokes), dict[tuple[bool, int], list[int]]()
+    fluxes = np.outer([each.fluxes[place] for each in sources], np.ones(len(frequencies)))
+    for number, each in enumerate(sources):
+        if each.terms and stokes == each.terms_of:
+            alike.setdefault((each.logarithmic, len(each.terms)), []).append(number)
+    for (logarithmic, _), numbers in alike.items():
+        x = frequencies / np.array([[sources[each].reference] for each in numbers])
+        terms = np.transpose([sources[each].terms for each in numbers])[..., None]
+        if logarithmic:
+            fluxes[numbers] *= x ** polyval(np.log10(x), terms, tensor=False)
+        else:
+            fluxes[numbers] += (x - 1) * polyval(x - 1, terms, tensor=False)
+    return fluxes
 
 
 @dataclass(frozen=True)
@@ -75,7 +97,7 @@ class ListDrawing:
 
     def __post_init__(self) -> None:
         is_on_sky = all(abs(dec) <= math.pi / 2 and abs(w) < math.pi for _, dec, w in self.places)
-        if not (len(self.places) <= MAX_SUMMED and is_on_sky and 0 <= self.radius <= 1):
+        if not (len(self.places) <= MOST_PLACES and is_on_sky and 0 <= self.radius <= 1):
             raise BadInputError(
-                f"Give a drawing a radius and at most {MAX_SUMMED} places on the sky."
+                f"Give a drawing a radius and at most {MOST_PLACES} places on the sky."
             )

@@ -23,7 +23,7 @@ from skyfacet.data import linear
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.contents import LOWEST_FREQUENCY
 from skyfacet.data.directions import PhaseShift, direction_cosines, rotation_between
-from skyfacet.data.listed import MAX_SUMMED, ListDrawing, ListedSource
+from skyfacet.data.listed import MAX_SUMMED, MOST_PLACES, ListDrawing, ListedSource
 from skyfacet.data.sky import (
     DIRECTION_ROUNDING,
     HALF_POWER,
@@ -257,11 +257,11 @@ class DrawnSources:
     def record(self) -> ListDrawing:
         """Describe the drawing for its later users, who have only its pixels."""
         lit = np.flatnonzero(self._strengths)
-        if len(lit) > MAX_SUMMED:
+        if len(lit) > MOST_PLACES:
             places, strengths = self._places[lit], self._strengths[lit]
             nearest = scipy.spatial.KDTree(places).query(places, _NEIGHBOURS)[1]
             brightest = strengths[nearest].max(axis=1)
-            lit = lit[np.argsort(strengths / brightest)[:MAX_SUMMED]]
+            lit = lit[np.argsort(strengths / brightest)[:MOST_PLACES]]
         sources = (self._sky[0][each] for each in lit.tolist())
         stated = tuple(
             (float(e.direction[0]), float(e.direction[1]), float(e.major)) for e in sources

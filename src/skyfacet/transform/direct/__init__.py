@@ -1,17 +1,20 @@
-"""The visibilities of a short list of sources by a direct sum, which needs no image."""
+"""The visibilities of a list of sources by a direct sum, which needs no image, and its adjoint."""
 
 import math
 from collections.abc import Callable, Sequence
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.directions import direction_cosines, rotation_between
-from skyfacet.data.listed import ListedSource
+from skyfacet.data.listed import ListedSource, fluxes_of
 from skyfacet.data.sky import HALF_POWER, SPEED_OF_LIGHT, Direction, Pointing
+from skyfacet.transform.direct import _native
 
 _SAMPLES_IN_CACHE = 2**14
+_SHAPES_KEPT = 4096  # of Gaussians, for which each chunk asks again
 _CUBIC_PHASE = 4e-7  # radians at one sigma of a Gaussian, which the sum may leave out
 
 
@@ -36,16 +39,15 @@ def add_sources(
     if not sources:
         return
     centre, waves = pointing.direction, sampling.frequencies / SPEED_OF_LIGHT
-    places = [direction_cosines(*each.direction, centre) for each in sources]
-    spectra = [each.flux(pointing.stokes, sampling.frequencies) for each in sources]
+    sources = sorted(sources, key=lambda each: each.is_point)
+    places = _places_of(sources, centre)
+    fluxes = fluxes_of(sources, pointing.stokes, sampling.frequencies)
+    shapes = np.array([_shape_of(each, centre) for each in sources if not each.is_point])
     step = max(1, _SAMPLES_IN_CACHE // len(waves))
     for rows in (slice(first, first + step) for first in range(0, len(visibilities), step)):
         check()
-        uvw, total = sampling.uvw[rows], visibilities[rows].astype(np.complex128)
-        for source, place, fluxes in zip(sources, places, spectra, strict=True):
-            fringes = fluxes * np.exp(2j * np.pi * np.outer(uvw @ place, waves))
-            is_point = not (source.major or source.minor)
-            total += fringes if is_point else fringes * _gaussian(source, centre, uvw, waves)
+        uvw, total = sampling.uvw[rows], visibilities[rows].astype(np.complex128, "C")
+        _native.add_sources(total, uvw, waves, places, fluxes, shapes)
         on_grid = np.outer(np.abs(uvw[:, :2]).max(axis=1), waves) * pixel < 0.5
         np.copyto(visibilities[rows], total, where=on_grid)
 
@@ -54,9 +56,26 @@ def unit_visibilities(
     source: ListedSource, centre: Direction, uvw: NDArray[np.float64]
 ) -> NDArray[np.complex128]:
     """Return the visibilities of a source of 1 Jy at [sample, 3] baselines, in wavelengths."""
-    fringes = np.exp(2j * np.pi * (uvw @ direction_cosines(*source.direction, centre)))
-    is_point = not (source.major or source.minor)
-    return fringes if is_point else fringes * _gaussian(source, centre, uvw, np.ones(1))[:, 0]
+    values, one = np.zeros((len(uvw), 1), np.complex128), np.ones(1)
+    shapes = np.empty(0) if source.is_point else _shape_of(source, centre)
+    _native.add_sources(values, uvw, one, _places_of([source], centre), one, shapes)
+    return values[:, 0]
+
+
+def sums_at(
+    places: NDArray[np.float64], sampling: Sampling, values: NDArray[np.complex128]
+) -> NDArray[np.float64]:
+    """Sum Re(V exp(-2 pi i (u l + v m + w (n - 1)))) over the rows, in double precision.
+
+    Args:
+        places: [3, place], each as (l, m, n - 1).
+        sampling: The coordinates of the values.
+        values: [row, channel].
+
+    Returns:
+        [place, channel].
+    """
+    return _native.at_places(values, sampling.uvw, sampling.frequencies / SPEED_OF_LIGHT, places.T)
 
 
 def can_be_summed(sources: Sequence[ListedSource], centre: Direction, longest: float) -> bool:
@@ -75,26 +94,32 @@ def neglected_phase(source: ListedSource, centre: Direction, longest: float) -> 
     return math.pi * longest * sigma**3 * (radius + sigma) / n**5
 
 
-def _gaussian(
-    source: ListedSource, centre: Direction, uvw: NDArray[np.float64], waves: NDArray[np.float64]
-) -> NDArray[np.complex128]:
-    """Return a Gaussian's visibilities over those of a point at its middle, as [row, channel].
+def _places_of(sources: Sequence[ListedSource], centre: Direction) -> NDArray[np.float64]:
+    east, north = np.transpose([each.direction for each in sources])
+    return direction_cosines(east, north, centre).T.copy()
+
+
+@lru_cache(maxsize=_SHAPES_KEPT)
+def _shape_of(source: ListedSource, centre: Direction) -> NDArray[np.float64]:
+    """Describe a Gaussian's visibilities over those of a point at its middle.
 
     With x in sigmas along its axes, the phase across it is k.x - x.H.x / 2 to second order, where H
     comes from the w term. The mean of exp(i phase) is then exp(-k.A^-1.k / 2) / sqrt(det A), for
     A = 1 + i H.
+
+    Returns:
+        [4, (u, v, w)], whose products with a baseline in wavelengths are k / sqrt(2) along the two
+        axes of H, and H's two values there.
     """
     cos, sin = math.cos(source.angle), math.sin(source.angle)
     sigmas = np.array([source.major, source.minor]) / math.sqrt(2 * HALF_POWER)
     axes = np.array([[sin, cos], [cos, -sin]]) * sigmas  # [(l, m), (major, minor)]
     l, m, drop = direction_cosines(*source.direction, centre)
+    uvw = np.eye(3)
     if source.own_north or drop <= -1:  # no image's plane reaches beyond the horizon
-        uvw, l, m, drop = uvw @ rotation_between(centre, source.direction).T, 0.0, 0.0, 0.0
+        uvw, l, m, drop = rotation_between(centre, source.direction).T, 0.0, 0.0, 0.0
     slope = np.array([l, m]) / (1 + drop)
     curvatures, turn = np.linalg.eigh(axes.T @ (np.eye(2) + np.outer(slope, slope)) @ axes)
     rates = (uvw[:, :2] - uvw[:, 2:] * slope) @ axes @ turn
-    shape = np.ones((len(uvw), len(waves)), np.complex128)
-    for rate, curvature in zip(rates.T, curvatures / (1 + drop), strict=True):
-        a = 1 + 2j * np.pi * curvature * np.outer(uvw[:, 2], waves)
-        shape *= np.exp(-2 * (np.pi * np.outer(rate, waves)) ** 2 / a) / np.sqrt(a)
-    return shape
+    bends = np.outer(curvatures / (1 + drop), uvw[:, 2])
+    return np.vstack([math.sqrt(2) * math.pi * rates.T, math.tau * bends])
