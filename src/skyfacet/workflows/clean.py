@@ -94,10 +94,13 @@ class Clean(Workflow):
 
     def recipe(self, history: StepHistory) -> Candidate:
         """Take the run's steps in turn, and return the candidate whose image it gives."""
-        cleaner = Cleaner[Candidate](self, history)
+        cleaner = self.cleaner(history)
         candidate = cleaner.dirty_image(Candidate(model=self.model, gains=self.gains))
         candidate = cleaner.major_cycles(candidate, CLEANING, self.data)
         return cleaner.with_a_model(cleaner.no_worse_than_before(cleaner.restore(candidate)))
+
+    def cleaner(self, history: StepHistory) -> "Cleaner[Candidate]":
+        return Cleaner[Candidate](self, history)
 
     def forecast(self, ahead: Forecaster, candidate: Candidate) -> None:
         """Add the steps that are likely to follow the one under way."""

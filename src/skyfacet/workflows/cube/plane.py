@@ -1,4 +1,4 @@
-"""Making one plane of a cube on one gridder, by the very steps that a run of its own would take."""
+"""Making one plane of a cube on one gridder, by the steps that a run of its own would take."""
 
 import math
 from collections.abc import Sequence
@@ -30,9 +30,10 @@ from skyfacet.store import Ref
 from skyfacet.system import allocator
 from skyfacet.transform.layout import FACET_QUANTA
 from skyfacet.workflows.base import StepHistory, StepOutcome
-from skyfacet.workflows.clean import Clean, quietest_of
+from skyfacet.workflows.clean import quietest_of
 from skyfacet.workflows.cube.memory import PlaneMemory
 from skyfacet.workflows.cube.samples import PlaneSamples
+from skyfacet.workflows.cube.steering import SteeredClean
 from skyfacet.workflows.cube.work import FinishedStep, PlaneWork
 from skyfacet.workflows.image import Band, Image
 
@@ -185,7 +186,8 @@ def _take_steps(
         image = Image(bands=(band,), weighting=recipe.weighting, psf=recipe.psf)
         made = image.sub_band(history, band, "plane-")
         return {name: made[name] for name in recipe.products}
-    clean = Clean(
+    clean = SteeredClean(
+        image=recipe.image,
         data=data[0],
         cleaning_plan=data[0].plan,
         cleaning=recipe.cleaning,
@@ -287,7 +289,7 @@ class _PlaneSteps(StepHistory):
 
     def _forget_old_cycle(self) -> None:
         """Free the image of a major cycle's step, once nothing can go back to it."""
-        cycles = [each for each in self.outcomes if each.series]
+        cycles = [each for each in self.outcomes if each.series and not each.discarded]
         best = quietest_of(cycles)
         needed = best.operation.inputs.values() if best else ()
         for old in (each for each in cycles[: 2 - _KEPT_STEPS] if each.name not in needed):
