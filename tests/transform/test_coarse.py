@@ -15,7 +15,7 @@ from skyfacet.transform import FacetAccumulator, Layout, Unit, cut_contributions
 from skyfacet.transform.coarse import COARSE_KERNELS, STEERING
 from tests.support.methods import METHODS, forced
 from tests.support.samples import GIB, Samples, band, geometry, inverted, noise
-from tests.transform.test_spectra import degridded, true_visibilities
+from tests.transform.test_spectra import degridded, spectral_model, true_visibilities
 
 CASES = {
     "narrow field": Samples.scattered(geometry(128, 0.1), 200, band(300), w_depth=0.01),
@@ -56,6 +56,20 @@ def test_a_coarse_kernel_errs_by_no_more_than_it_says(case, tolerance, method) -
     with forced(method):
         errors = errors_of(CASES[case], layout)
     assert tolerance / 100 < max(errors.values()) <= layout.tolerance == tolerance, errors
+
+
+@pytest.mark.parametrize("tolerance", sorted(COARSE_KERNELS))
+@pytest.mark.parametrize("power", [1, 2, 3, 5])
+def test_nor_does_it_for_a_high_term_on_rays_of_any_length(power, tolerance) -> None:
+    samples = Samples.scattered(geometry(256, 1), 300, band(200, 0.7), reach=0.98, seed=power)
+    samples = replace(samples, uvw=samples.uvw * np.geomspace(0.01, 1, 300)[:, None])
+    pixels, terms = spectral_model(samples, power + 1, "corner")
+    pixels[:-1] = 0
+    layout = samples.plan().layout.coarsened(tolerance)
+    with forced("rays"):
+        unit = Unit(layout, [samples.chunk().sampling], "predict", terms=terms)
+        (found,) = degridded(layout, unit, pixels)
+    assert reference.error(found, true_visibilities(samples, pixels, terms)) <= tolerance
 
 
 def test_the_coarsest_kernel_within_a_tolerance_is_taken() -> None:

@@ -10,20 +10,21 @@ from typing import NamedTuple
 
 
 class CoarseKernel(NamedTuple):
-    """How many times as finely as they strictly need to be, each of these is sampled."""
+    """A kernel. The first three say how many times too finely each of those is sampled."""
 
     grid: float  # along u, v and w
     rays: float
     lattices: float
     window_bins: int  # as in `Faceting`
+    steps_per_power: float  # as in native/data.hpp
 
 
 STEERING = 2e-3
 """The tolerance at which a unit of a narrow band also degrids one term fewer of a model."""
 
 COARSE_KERNELS = {
-    1e-5: CoarseKernel(1.5, 1.3, 1.75, 15),
-    2e-4: CoarseKernel(1.25, 1.3, 1.5, 13),
-    STEERING: CoarseKernel(1.25, 1.3, 1.5, 13),
+    1e-5: CoarseKernel(1.5, 1.3, 1.75, 15, 24),
+    2e-4: CoarseKernel(1.25, 1.3, 1.5, 13, 8),
+    STEERING: CoarseKernel(1.25, 1.3, 1.5, 13, 8),
 }
 """The kernels by their tolerances. A checkpoint depends on them, as on `FORMAT_VERSION`."""
