@@ -39,9 +39,10 @@ def second_pass(chunk, sky, image, later_sky=None, **rule):
     subtraction.residuals(chunk, np.full_like(chunk.visibilities, sky), sweeping_by(sums.add))
     terms = sums.fast_terms()
     rows.ravel()["levels"][terms.solutions] = mean_levels(terms.in_full()[:, LEVELS])
-    table.levels = usual_levels(sums.slow.levels, median_levels(rows["levels"]), 1)
+    levels = usual_levels(sums.slow.levels, median_levels(rows["levels"]), 1)
+    solved = ChainTable(intervals, rows.__getitem__, bins, levels=levels)
     model = np.full_like(chunk.visibilities, sky if later_sky is None else later_sky)
-    return subtraction.residuals(chunk, model).outliers.all(axis=1)
+    return replace(subtraction, gains=solved).residuals(chunk, model).outliers.all(axis=1)
 
 
 def rejected_in_track(extra, model=0.0, weights=1.0, noise=1.0, east_west=False):

@@ -125,7 +125,7 @@ class Piece:
 
     @property
     def uvw(self) -> NDArray[np.float64]:
-        return self.sampling.uvw[self.rows]
+        return self.sampling.uvw.take(self.rows, axis=0)
 
     @property
     def frequencies(self) -> NDArray[np.float64]:
@@ -138,7 +138,7 @@ class Piece:
         """Return whether it is small enough to be left whole, however small the gridders are."""
         uvw, frequencies, edge = self.uvw, self.frequencies, 0.5 / image.pixel
         credible = np.abs(uvw[:, 2]) * (frequencies.max() / SPEED_OF_LIGHT) <= WILD * edge
-        box = footprints(uvw[credible] if credible.any() else 0 * uvw, [frequencies])
+        box = footprints(uvw.compress(credible, 0) if credible.any() else 0 * uvw, [frequencies])
         box["rows"] = len(uvw)
         return bool(are_small(box, image, grown=grown)[0])
 

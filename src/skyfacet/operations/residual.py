@@ -40,12 +40,13 @@ class Residual(Invert):
     def grid_residuals(self, unit: Unit, subtraction: Subtraction, solver: SolverSums) -> Gridding:
         """Grid the residuals of a unit's chunks, and add each to a solver's sums on the way."""
         weigh, total = unit.cached(self.chunk_weigher), unit.job.observation.accepted.visibilities
+        image = unit.job.layout.image
 
         def residuals() -> Iterator[Chunk]:
             for stored, model in with_whole_model(unit, self.model, self.survey):
                 found = subtraction.residuals(stored, model, solver)
                 chunk = weigh(found.chunk)
-                sums = noise_sums(chunk, stored.weights, unit.job.layout.image, total)
+                sums = noise_sums(chunk, stored.weights, image, total, found.neighbourhoods)
                 size = chunk.tally.visibilities
                 sums = replace(sums, samples=model.size, outliers=found.rejected, visibilities=size)
                 yield replace(chunk, whole=replace(chunk.tally, noise=sums))

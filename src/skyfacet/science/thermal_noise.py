@@ -15,13 +15,14 @@ so those give s if they give clearly less. See docs/selfcal.md.
 """
 
 import math
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk
-from skyfacet.data.neighbourhoods import neighbourhoods
+from skyfacet.data.neighbourhoods import Region, neighbourhoods
 from skyfacet.data.noise import NoiseBounds, NoiseSums, Scatter
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 
@@ -78,7 +79,11 @@ def image_noise(
 
 
 def noise_sums(
-    chunk: Chunk, data_weights: NDArray[np.float32], image: ImageGeometry, visibilities: int = 1
+    chunk: Chunk,
+    data_weights: NDArray[np.float32],
+    image: ImageGeometry,
+    visibilities: int = 1,
+    known: Sequence[Region] = (),
 ) -> NoiseSums:
     """Measure the noise in some of a chunk's baselines, and scale the sums to the whole chunk.
 
@@ -89,9 +94,10 @@ def noise_sums(
         data_weights: The weights as they are stored, [row, channel] or [row, 1].
         image: The image that is being made.
         visibilities: How many there are in the whole pass.
+        known: The chunk's neighbourhoods, if they have been found already.
     """
     sums = NoiseSums()
-    for rows, channels in neighbourhoods(chunk.sampling, image):
+    for rows, channels in known or neighbourhoods(chunk.sampling, image):
         own = data_weights[rows, channels if data_weights.shape[1] > 1 else slice(None)]
         sums += _sums_of_neighbourhood(chunk.take(rows, channels), own, image, visibilities)
     return sums

@@ -99,4 +99,5 @@ def expected(usual: UsualLevels, uvw: Floats, antennas: NDArray[np.float32]) -> 
     """Look up some rows, whose antennas had these levels, [row, antenna, 2], in their intervals."""
     metres = np.hypot(*uvw[:, :2].T)
     levels = np.column_stack([np.interp(metres, usual.metres, each) for each in usual.by_length])
-    return Expected(levels, (antennas / usual.overall).min(axis=2).max(axis=1), usual.inflation)
+    of_antennas = np.minimum(*(antennas / usual.overall).T)  # NumPy is slow to reduce rows of 2
+    return Expected(levels, np.maximum(*of_antennas), usual.inflation)

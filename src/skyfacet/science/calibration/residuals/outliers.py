@@ -104,7 +104,8 @@ def find_limits(
     limits.caps[suspects] = _share(everywhere)
     rows[suspects] = np.maximum(rows[suspects], everywhere)
     if expected:
-        raised = (levels_of(medians, block.weight_totals) / expected.levels).min(axis=1) / threshold
+        ratios = levels_of(medians, block.weight_totals) / expected.levels
+        raised = np.minimum(*ratios.T) / threshold
         still = np.minimum(raised, expected.loudness / threshold) * expected.inflation
         if times is not None and (still > _KEPT).any():
             # A jet makes every antenna loud while a fan beam lies along it, but smoothly.
@@ -206,17 +207,18 @@ def _long_bursts(
     Such rows are each other's nearest neighbours, as are those on a ridge of real sky. But the sky
     changes smoothly along a track: it cannot leap from two quiet dumps to a level that it keeps.
     """
-    found, raised = (
-        np.zeros(len(medians)),
-        _ratio(medians, threshold * np.quantile(medians, [0.25])),
-    )
-    if np.count_nonzero(raised > _KEPT) < _LONG_BURST or len(medians) < _LONG_BURST + 2:
+    found, pairs = np.zeros(len(medians)), antennas.astype(np.int64) @ [1, 2**32]
+    ordered, reach = np.sort(pairs), _LONG_BURST + 1
+    if not (ordered[reach:] == ordered[:-reach]).any():  # no baseline has so many dumps here
         return found
-    forwards = np.lexsort((times, *antennas.T))
+    raised = _ratio(medians, threshold * np.quantile(medians, [0.25]))
+    if np.count_nonzero(raised > _KEPT) < _LONG_BURST:
+        return found
+    forwards = np.lexsort((times, pairs))
     for order in (forwards, forwards[::-1]):
-        follows = np.r_[False, ~np.diff(antennas[order], axis=0).any(axis=1)]
-        level, when, high, joined = (
-            sliding_window_view(each, 2 + _LONG_BURST)
+        follows = np.r_[False, np.diff(pairs[order]) == 0]
+        level, when, high, joined = (  # with the windows' rows apart, which NumPy reduces faster
+            np.array([each[first : len(each) - reach + first] for first in range(reach + 1)]).T
             for each in (medians[order].astype(float), times[order], raised[order], follows)
         )
         # A smooth flank is steep only if the rows beyond it differ much more among themselves.

@@ -63,6 +63,7 @@ class Residuals(NamedTuple):
     chunk: Chunk
     losses: Sequence[Losses] | None = None  # if outliers were looked for
     rejected: float = 0.0  # samples, each by the share of its residual that was taken away
+    neighbourhoods: Sequence[Region] = ()  # if it has found those that the present rule has
 
     @property
     def shares(self) -> Singles | None:
@@ -176,7 +177,8 @@ class Subtraction:
         correction, shape, rejected = self.gains or _NO_GAINS, chunk.sampling.shape, 0.0
         sky = blank_model(shape) if model is None else model
         sky = correction.with_screens(sky, chunk.sampling)
-        blocks, good, losses = list(self._blocks(stored)), np.ones((shape[0], 2), bool), []
+        regions, good, losses = self._regions(stored), np.ones((shape[0], 2), bool), []
+        blocks = list(self._blocks(stored, regions))
         out = np.empty(shape if len(blocks) > 1 else 0, complex if self.doubles else np.complex64)
         for number, rows, channels in blocks:
             own = chunk.take(rows, channels)
@@ -207,7 +209,8 @@ class Subtraction:
             else:
                 out = swept.residuals
         chunk = replace(without_flagged_rows(chunk, good), visibilities=out)
-        return Residuals(chunk, losses if self.rejection else None, rejected)
+        usual = regions if self._rule >= OutlierRule.SHARES else ()
+        return Residuals(chunk, losses if self.rejection else None, rejected, usual)
 
     def _with_limits(
         self, block: Block, has_model: bool, stored: Chunk, rows: NDArray[np.int64] | slice
@@ -248,13 +251,15 @@ class Subtraction:
             taken, flat[:] = flat[swept.places], 0
             flat[swept.places] = taken
 
-    def _blocks(self, chunk: Chunk) -> Iterator[tuple[int | None, *Region]]:
+    def _regions(self, chunk: Chunk) -> list[Region]:
+        """List a chunk's neighbourhoods, as the rule has them."""
+        if self._rule < OutlierRule.NEIGHBOURHOODS:
+            return [(slice(None), slice(0, chunk.sampling.shape[1]))]
+        return list(neighbourhoods(chunk.sampling, self.image, self._rule >= OutlierRule.SHARES))
+
+    def _blocks(self, chunk: Chunk, regions: list[Region]) -> Iterator[tuple[int | None, *Region]]:
         """Yield the blocks of rows of each neighbourhood, which no plan can change."""
-        whole: Region = slice(None), slice(0, chunk.sampling.shape[1])
-        is_grown = self._rule >= OutlierRule.SHARES
-        found = neighbourhoods(chunk.sampling, self.image, is_grown)
-        regions = list(found) if self._rule >= OutlierRule.NEIGHBOURHOODS else [whole]
-        most = BLOCK_SAMPLES if is_grown else _EARLIER_BLOCK_SAMPLES
+        most = BLOCK_SAMPLES if self._rule >= OutlierRule.SHARES else _EARLIER_BLOCK_SAMPLES
         is_whole = len(regions) == 1 and (chunk.whole is None or chunk.whole.chunks > 0)
         for rows, channels in regions:
             count = len(chunk.sampling.uvw if isinstance(rows, slice) else rows)
@@ -266,7 +271,7 @@ class Subtraction:
     def weights_on_grid(self, block: Chunk) -> NDArray[np.float32]:
         """Return [row, channel] weights that are 0 off the grid, where there is no model."""
         sampling = block.sampling
-        reach = np.abs(sampling.uvw[:, :2]).max(axis=1) * (self.image.pixel / SPEED_OF_LIGHT)
+        reach = np.maximum(*np.abs(sampling.uvw.T[:2])) * (self.image.pixel / SPEED_OF_LIGHT)
         if reach.max() * sampling.frequencies.max() >= 0.5:
             return block.weights * (np.outer(reach, sampling.frequencies) < 0.5)
         return np.broadcast_to(block.weights, sampling.shape)

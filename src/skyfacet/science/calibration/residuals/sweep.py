@@ -123,6 +123,13 @@ class Swept(NamedTuple):
         return np.where(is_listed, np.append(self.shares, np.float32(1))[found], 1)
 
 
+class Glimpse(NamedTuple):
+    """Some rows, at only those channels that give their medians."""
+
+    residuals: Visibilities
+    weights: Singles
+
+
 @dataclass(frozen=True)
 class Rows:
     """Some rows that are ready to be swept. The arrays are [row, channel], with any strides."""
@@ -153,13 +160,13 @@ class Rows:
         return self.sweep().residuals
 
     @cached_property
-    def glimpse(self) -> "Rows":
-        """These rows, at only those channels that give their medians."""
+    def glimpse(self) -> Glimpse:
         step = median_step(self.weights.shape[1])
         if step == 1:
-            return Rows(self.visibilities, self.weights, self.model, self.gains)
+            return Glimpse(self.residuals, self.weights)
         weights, gains = self.weights[:, ::step].copy(), self.gains and self.gains.at_every(step)
-        return Rows(self.visibilities[:, ::step], weights, self.model[:, ::step], gains)
+        some = Rows(self.visibilities[:, ::step], weights, self.model[:, ::step], gains)
+        return Glimpse(some.residuals, weights)
 
 
 class Digest(NamedTuple):
@@ -191,9 +198,8 @@ class DigestedRows(Rows):
         return self.digest.weight_totals
 
     @cached_property
-    def glimpse(self) -> Rows:
-        residuals = self.digest.residuals
-        return Rows(residuals, self.digest.weights, blank_model(residuals.shape))
+    def glimpse(self) -> Glimpse:
+        return Glimpse(self.digest.residuals, self.digest.weights)
 
 
 def blank_model(shape: tuple[int, int]) -> Visibilities:
