@@ -232,6 +232,7 @@ class Tracks:
         scratch: NDArray[np.uint8],
         lattice: LatticeKernel,
         volume: NDArray[np.float64],
+        reference: float = 0.0,  # which only `degrid` uses
     ) -> int:
         """image = sum over layers k of exp(2 pi i (height + k) z) * (the transform of layer k).
 

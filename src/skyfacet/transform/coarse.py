@@ -24,7 +24,7 @@ STEERING = 2e-3
 
 COARSE_KERNELS = {
     1e-5: CoarseKernel(1.5, 1.3, 1.75, 15, 24),
-    2e-4: CoarseKernel(1.25, 1.3, 1.5, 13, 8),
-    STEERING: CoarseKernel(1.25, 1.3, 1.5, 13, 8),
+    2e-4: CoarseKernel(1.25, 1.3, 1.5, 13, 12),
+    STEERING: CoarseKernel(1.25, 1.3, 1.5, 13, 12),
 }
 """The kernels by their tolerances. A checkpoint depends on them, as on `FORMAT_VERSION`."""

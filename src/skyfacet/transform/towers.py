@@ -15,7 +15,7 @@ data.
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import lru_cache, partial
+from functools import lru_cache
 
 import numpy as np
 from numpy.typing import NDArray
@@ -224,17 +224,19 @@ class SortedBatch:
         With a `reference`, in wavelengths for each metre, this is a step of Horner's rule. The rays
         then also keep their old values, times (waves / reference - 1).
         """
-        step = partial(self._tracks.degrid, reference=reference)
-        self._transform_tower(step, tower, image.T if self._towers.swapped else image)
+        image = image.T if self._towers.swapped else image
+        self._transform_tower(self._tracks.degrid, tower, image, reference)
 
-    def _transform_tower(self, step: Callable[..., int], tower: WTower, image: Image) -> None:
+    def _transform_tower(
+        self, step: Callable[..., int], tower: WTower, image: Image, reference: float = 0.0
+    ) -> None:
         layout, bands, slabs = self._towers.layout, self._towers.bands(tower), tower.box[2]
         along, across = (_image_points(layout, band) for band in bands)
         z = layout.w_screen(across, along).evaluate([1, 0])
         height = layout.first_layer_height(slabs[0], self._towers.subgrids[tower.index].plane)
         points = self._runs, self._bases[5], self._edges(tower)
         place = *_axes(layout, bands, tower.box), slabs[0]
-        means = self._scratch, self._lattice, self._volume
+        means = self._scratch, self._lattice, self._volume, reference
         merged = step(*points, self._rays, self._store, *place, z, height, image, *means)
         self._towers.merged_steps += merged
 
