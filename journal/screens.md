@@ -42,7 +42,7 @@ The first version converged, and then swung or drifted away. Each row below is o
 
 | wrong guess | what happened |
 |---|---|
-| The common gains follow what the directions leave, and so lead the screens astray. In COMMIT they took their step from the screens' sky | They changed half as much, but the image ended at 1.10 against 1.11. It was removed |
+| The common gains follow what the directions leave, and so lead the screens astray. In 9d538da53 they took their step from the screens' sky | They changed half as much, but the image ended at 1.10 against 1.11. It was removed |
 | The screen should have its own mean | It and the common gains chased each other for ever, by a degree in each pass |
 | More points for each direction would leave less | A tolerance of 0.1% for 1% changed nothing. Six points cannot fit a source that cleaning has scattered |
 | A wider hole around each direction, or a step of 0.4, would end the swing at 20 degrees | The screen's steps were calmer, but the residual swung as before. It does so with no screens too |

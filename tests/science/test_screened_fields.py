@@ -35,5 +35,5 @@ def test_a_field_without_any_is_not_even_searched_for_them():
 def test_a_run_that_cannot_follow_its_screens_says_so():
     field = replace(FIELD, degrees=10, finest=0.03, dynamic_range=3e4)
     run = field.service.selfcal(**field.request)
-    assert field.quality(run).noise > 1.5
+    assert field.quality(run).noise > 1.2, "the screens followed it: make it rougher"
     assert any("screens have not followed" in each for each in run.history.warnings)

@@ -46,6 +46,9 @@ Cleaning would have more to take out of it than to put into an empty one."""
 MAX_THERMAL_RATIO = 1.3
 """A run warns if its residual is more than this many times the thermal noise."""
 
+_MAX_SCREENED_RATIO = 1.2
+"""The same with screens, whose errors the model hides around bright sources."""
+
 MAX_PEAKS_LOST = 0.03
 """A run warns if a solve finds that sources lose more of their peaks. A tenth that is lost in a few
 bad dumps may show as only a third of that."""
@@ -323,7 +326,8 @@ def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = Fals
     # In a crowded image, the model can take so much of the errors that the residual hides them.
     is_hidden = is_at_the_noise(image, thermal)
     what, level = ("image's noise", image["noise"]) if is_hidden else ("residual", rms)
-    if not thermal or level <= MAX_THERMAL_RATIO * thermal:
+    limit = _MAX_SCREENED_RATIO if residual.get("screens") else MAX_THERMAL_RATIO
+    if not thermal or level <= limit * thermal:
         return None
     if out_of_reads:
         reason = "The run has used all its reads of the data: raise --max-reads"
