@@ -1,16 +1,31 @@
-# A direct sum for short source lists
+# Direct sums in native loops
 
-A list was always drawn on an image whose pixels suit the longest baseline, and which holds the furthest source. Two points 3 degrees apart, on baselines of 1,000 km at 140 MHz, so asked for a terabyte to predict 1,056 samples.
+## The problem
 
-| option | verdict |
+On 5.7e6 visibilities and four cores, a solve against 10 listed points took 9.0 s where DP3 took 1.6, and a predict of 2,000 took 13.5 s where DP3 took 12.
+NumPy's sum cost 45 ns a fringe, so both lists were drawn on images of thousands of pixels, and transformed. That took about 14 core seconds, and for the long list several more in the client.
+
+## Options
+
+| | why |
 |---|---|
-| one small image for each source, with `--centre` | not built: a pass and a stored prediction for each source, and nothing adds them up |
-| a sum in the client | not built: every visibility would cross the client, and a solve could not use it |
-| a new operation | not built: predict, solve and the residual would each need one |
-| a model that lists sources beside its pixels | chosen. Gridders add them at the two places where a model's visibilities are made, so ledgers, checkpoints and packing are unchanged |
+| The calibration's sweep | Its loops are in single precision and have no Gaussians, and a list is held to 1e-6 even where its sources cancel |
+| Turning each phasor by a complex product, as an earlier trial did | Six operations for each fringe |
+| **z[k + 1] = 2 cos(step) z[k] - z[k - 1]** | Four. Its error grows as the square of the channels, so it begins again every 64 |
 
-A summed list has blank pixels. The client sums when sources times visibilities is under ten times the pixels that drawing would need, or when drawing is refused. That factor is an estimate, and was not measured. The list goes with each call to a gridder, hence the limit of 256. The sum is NumPy in double precision, and the planner's forecast does not count it.
+One generator of fringes serves the sum over sources and its adjoint, which makes dynamic spectra. Uneven channels take a phasor each.
 
-A Gaussian is transformed in closed form, with the w term to second order, so that it equals a drawn one. Against a quadrature of 1,600 points, up to 35 degrees from the centre, the error is under 2e-7 (`tests/transform/test_direct.py`). The client draws any Gaussian whose third order could pass 4e-7 radians, and the service refuses to sum one.
+| ns for each fringe, on 1,000 rows of 64 channels | NumPy | native | difference |
+|---|---|---|---|
+| 20 points | 55 | 2.2 | 1e-12 |
+| 200 points | 46 | 0.46 | 7e-13 |
+| 20 Gaussians | 178 | 9.0 | 4e-13 |
+| 1,000 places of a dynamic spectrum | not timed | 0.16 | |
 
-Cleaning and directions work on pixels, so the service refuses them a summed model.
+These are single runs on a crowded Xeon with AVX-512. Four operations on eight lanes at two a cycle would take 0.1 ns. The lists' figures include Python's set-up for each chunk, and the copies around the sum.
+
+## Choosing between a sum and a drawing
+
+A list is summed if its fringes number under 2,000 for each pixel that a drawing would have, where a Gaussian counts as 40. That ratio is rough: it comes from the one profile above.
+The limit rose from 256 sources to 4,096, which take 1.2 MB of the model's record in the catalog. If a user's quota refuses that, the list is drawn.
+A list of over 256 is summed only for its cost, and not for its accuracy, since the list goes with each call to a gridder.

@@ -51,7 +51,7 @@ where the plan exchanges 12 GB for each term. That its passes take 20 s, with gr
 
 - **Only a self-calibration has a pass with everything.** `solve` has no imaging weights or sub-bands. So `calibrated_pass` runs a short one from the true sky, and times its last pass.
 - **The true run's plan needs 16,384 pixels or 100,000 chunks.** The benchmark lowers that threshold from outside. It uses 4,096 pixels to fit in a few minutes, so its units are smaller than the true run's, and `true_pass` remains the measure of those.
-- **Restoring a wedge took 55 s of 152** at 2,048 pixels, probably because its fitted beam is very long. The benchmark pauses the run before that step.
+- **Restoring a wedge took 55 s of 152** at 2,048 pixels, probably because its fitted beam is very long. [Such beams](fast-minor-cycles.md#long-beams) are now restored far faster. The benchmark pauses the run before that step.
 - **The check of the residual is not wholly independent.** Weights, corrections and sums are its own, but outliers are found by the export's code. The sky has no errors that differ between directions, so their gains are near 1.
   Its first version gave 0.25, since it blanked only the real parts of rejected samples.
 - **A sender with one process ignores its own machine's API.** A push with three copies then took 39 bytes a visibility on the wire, which is one trip more than it needs. `journey` gives each sender two.

@@ -58,7 +58,7 @@ def test_the_highest_peak_is_among_the_allowed_pixels(negative):
 def test_stamps_add_up_to_the_convolution(side):
     model, kernel = noise(50, 77)[:, 3:], noise(side, side).astype(float)
     model *= np.abs(model) > 2
-    model[0, 0], model[-1, -1], model[20:33] = 1, 2, 0
+    model[0, 0], model[-1, -1], model[20:33], model[40, 5:] = 1, 2, 0, 0.5
     image = np.ones_like(model)
     _native.add_stamps(image, model, kernel)
     true = 1 + scipy.signal.fftconvolve(model.astype(float), kernel, "same")

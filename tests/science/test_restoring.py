@@ -6,7 +6,7 @@ import scipy
 
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.operations.cleaning_memory import _BOX_PIXEL_BYTES
-from skyfacet.science.deconvolution import blends
+from skyfacet.science.deconvolution import blends, restoring
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, CleaningBox
 from skyfacet.science.deconvolution.restoring import add_far_wings, find_sources, restore
 
@@ -187,8 +187,26 @@ def test_each_source_of_a_large_group_has_its_own_flux(count):
     assert np.sort(listed(model), order="x")["flux"] == pytest.approx(fluxes, rel=0.05)
 
 
+@pytest.mark.parametrize("products", [0, np.inf], ids=["by FFTs", "directly"])
+@pytest.mark.parametrize("angle", [0, 0.5, np.pi / 2, -1.2])
+def test_a_long_beam_brings_the_light_of_the_whole_model_into_a_box(angle, products, monkeypatch):
+    monkeypatch.setattr(restoring, "_PRODUCTS_PER_WING", products)
+    image, beam, region = ImageGeometry(900, 1e-5), Beam(2e-3, 4e-5, angle), np.s_[100:700, 300:900]
+    places, model = np.random.default_rng(0).integers(0, 900, (12, 2)), np.zeros((900, 900), "f4")
+    model[*places.T], restored, true = 1, *np.zeros((2, 600, 600), np.float32)
+    scene = BoxImages(CleaningBox(region, region), restored, model[region], None, 28)
+    add_far_wings(found := restore(scene, beam, 1e-5), region, model.__getitem__, beam, image)
+    for y, x in places:
+        restoring.add_point(true, region, (1e-5 * (450 - x), 1e-5 * (y - 450), 1), beam, image)
+    np.testing.assert_allclose(found, true, atol=3e-7)
+
+
+@pytest.mark.parametrize("products", [0, np.inf], ids=["by FFTs", "directly"])
 @pytest.mark.parametrize("side", [640, 1024])
-def test_a_wide_beams_wings_are_added_in_the_memory_that_is_planned_for_a_box(side):
+def test_a_wide_beams_wings_are_added_in_the_memory_that_is_planned_for_a_box(
+    side, products, monkeypatch
+):
+    monkeypatch.setattr(restoring, "_PRODUCTS_PER_WING", products)
     image, beam = ImageGeometry(2048, 1e-5), Beam(5e-3, 5e-3, 0.0)
     model = np.zeros((2048, 2048), np.float32)
     model[700, 1100] = 1

@@ -72,6 +72,25 @@ def to_pixels(spectrum: NDArray[np.number], factor: float, pixels: NDArray[np.fl
 def add_stamps(image: NDArray[np.float32], model: NDArray[np.float32], kernel: Floats) -> None:
     """Add a model's convolution with an odd, square kernel to an image. All are [y, x]."""
 
+def add_wings(
+    sums: Floats,
+    places: NDArray[np.intp],
+    fluxes: NDArray[np.float32],
+    form: tuple[float, float, float],
+    limit: float,
+    margin: int,
+) -> None:
+    """Add exp(-(a dy^2 + 2 b dy dx + c dx^2)) times each component's flux to an image.
+
+    Args:
+        sums: [y, x].
+        places: [(y, x), component], which may lie beyond it.
+        fluxes: [component].
+        form: (a, b, c).
+        limit: The largest exponent that counts.
+        margin: A component within the image adds nothing within so many pixels along both axes.
+    """
+
 def fit_gaussian(places: Floats, values: Floats, trials: int, fit: Floats, slopes: Floats) -> bool:
     """Fit p 2^(-4 (a dy^2 + 2 b dy dx + c dx^2)) to some values, and return whether that settled.
 

@@ -36,6 +36,8 @@ from skyfacet.science.noise_map import CELL_BEAMS, local_noise
 
 _REACH = 3  # widths of the beam, where it is 1e-11
 _PRODUCTS_PER_PIXEL = 100  # of a direct convolution, which then takes as long as one by FFTs
+_PRODUCTS_PER_WING = 500  # the same for what a block of the model adds to a box by a long beam
+_NEGLIGIBLE = 1e-16  # of a beam's peak
 _FITS_AT_ONCE = 8192  # pixels
 _ODD_BEAM = 1.5  # times what its frequency suggests: a sub-band so flagged must not blur the rest
 _PARTING = 0.5  # of the beam: so narrow a one parts close sources, but not one point's components
@@ -59,6 +61,7 @@ def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
     """
     reach = min(MARGIN, math.ceil(_REACH * beam.major / pixel))
     kernel = _gaussian(beam, *np.mgrid[-reach : reach + 1, -reach : reach + 1] * pixel)
+    kernel[kernel < _NEGLIGIBLE] = 0  # as most of a long beam's square is
     kernel.flags.writeable = False
     return kernel
 
@@ -85,8 +88,19 @@ def add_far_wings(
         return
     y, x = (slice(max(0, s.start - reach), min(image.size, s.stop + reach)) for s in region)
     block = math.ceil(max(restored.shape) / 2)  # so that no FFT is larger than the box
+    lit = min(math.pi * _REACH**2 * beam.major * beam.minor / image.pixel**2, restored.size)
     for source in boxes((y, x), image.size, block):
         if not (components := model(source.core)).any():
+            continue
+        if np.count_nonzero(components) * lit < _PRODUCTS_PER_WING * restored.size:
+            places = np.array(components.nonzero())
+            offset = [[own.start - box.start] for own, box in zip(source.core, region, strict=True)]
+            shape = _quadratic_form(beam, image.pixel), HALF_POWER * _REACH**2, MARGIN
+            _native.add_wings(
+                sums := np.zeros(restored.shape), places + offset, components[*places], *shape
+            )
+            restored += sums
+            del sums
             continue
         rows, columns = (
             (side.start <= own) & (own < side.stop)
@@ -155,6 +169,17 @@ def _gaussian(
     along = north * math.cos(beam.angle) - west * math.sin(beam.angle)
     across = north * math.sin(beam.angle) + west * math.cos(beam.angle)
     return np.exp(-HALF_POWER * ((along / beam.major) ** 2 + (across / beam.minor) ** 2))
+
+
+def _quadratic_form(beam: Beam, pixel: float) -> tuple[float, float, float]:
+    """Return (a, b, c), such that `_gaussian` is exp(-(a dy^2 + 2 b dy dx + c dx^2)) in pixels."""
+    cos, sin = math.cos(beam.angle), math.sin(beam.angle)
+    along, across = (HALF_POWER * (pixel / each) ** 2 for each in (beam.major, beam.minor))
+    return (
+        along * cos**2 + across * sin**2,
+        (across - along) * sin * cos,
+        along * sin**2 + across * cos**2,
+    )
 
 
 def restore(scene: BoxImages, beam: Beam, pixel: float) -> Pixels:
@@ -280,7 +305,7 @@ def _convolved(model: Pixels, beam: Beam, pixel: float) -> Pixels:
 
 def _add_convolved(restored: Pixels, model: Pixels, kernel: NDArray[np.float64]) -> Pixels:
     reach = len(kernel) // 2
-    if np.count_nonzero(model != 0) * kernel.size < _PRODUCTS_PER_PIXEL * model.size:
+    if np.count_nonzero(model != 0) * np.count_nonzero(kernel) < _PRODUCTS_PER_PIXEL * model.size:
         _native.add_stamps(restored, model, kernel)
         return restored
     for patch in _regions_with_components(model, reach):

@@ -62,6 +62,16 @@ struct PointTask {
   int trials;
 };
 
+// Components at [(y, x)][component], in or beyond an image, and the beam exp(-(a dy^2 + 2 b dy dx + c dx^2)).
+struct WingTask {
+  double* sums;
+  const int* places;
+  const float* fluxes;
+  int height, width, count, margin;
+  std::array<double, 3> form;
+  double limit;  // of the exponent
+};
+
 // The entrances to one instruction set's loops.
 struct Loops {
   int64_t (*clean_peaks)(const CleanTask&);
@@ -73,4 +83,5 @@ struct Loops {
   bool (*fit_gaussian)(const GaussianTask&);
   void (*fit_point)(const PointTask&);
   int64_t (*clean_listed)(const ListTask&);
+  void (*add_wings)(const WingTask&);
 };

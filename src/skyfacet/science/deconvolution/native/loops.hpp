@@ -20,4 +20,4 @@ inline void add_multiple(Real* __restrict to, const Real* __restrict from, Real 
 #include "stamps.hpp"
 
 constexpr Loops LOOPS{clean_peaks, highest_peak, apply_psfs, singles::to_spectrum, singles::to_pixels, add_stamps,
-                      fit_gaussian, fit_point, clean_listed};
+                      fit_gaussian, fit_point, clean_listed, add_wings};

@@ -103,6 +103,13 @@ void add_stamps(Strided<float> image, Strided<float> model, Packed<double> kerne
   loops->add_stamps(to, from, kernel.data(), kernel.shape(0));
 }
 
+void add_wings(Packed<double> sums, Cast<int> places, Cast<float> fluxes, std::array<double, 3> form, double limit, int margin) {
+  require(sums.ndim() == 2 && fluxes.size() && places.size() == 2 * fluxes.size() && form[2] > 0, "bad shapes");
+  const WingTask task{sums.mutable_data(), places.data(), fluxes.data(), int(sums.shape(0)), int(sums.shape(1)), int(fluxes.size()), margin, form, limit};
+  py::gil_scoped_release release;
+  loops->add_wings(task);
+}
+
 bool fit_gaussian(Cast<double> places, Cast<double> values, int trials, Packed<double> fit, Packed<double> slopes) {
   const int count = values.size();
   require(places.size() == 2 * count && fit.size() == 6 && slopes.size() == 6 * count, "bad shapes");
@@ -140,6 +147,7 @@ PYBIND11_MODULE(_native, module) {
   module.def("to_spectrum", to_spectrum, "pixels"_a, "spectrum"_a.noconvert());
   module.def("to_pixels", to_pixels, "spectrum"_a, "factor"_a, "pixels"_a.noconvert());
   module.def("add_stamps", add_stamps, "image"_a.noconvert(), "model"_a, "kernel"_a);
+  module.def("add_wings", add_wings, "sums"_a.noconvert(), "places"_a, "fluxes"_a, "form"_a, "limit"_a, "margin"_a);
   module.def("fit_gaussian", fit_gaussian, "places"_a, "values"_a, "trials"_a, "fit"_a.noconvert(), "slopes"_a.noconvert());
   module.def("fit_point", fit_point, "response"_a, "values"_a, "down"_a, "across"_a, "trials"_a, "fit"_a.noconvert());
   module.def("draw", draw, "shape"_a, "top"_a, "bottom"_a, "left"_a, "right"_a);
