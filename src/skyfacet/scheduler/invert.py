@@ -303,7 +303,7 @@ class InvertSchedule(Schedule):
         """
         attempts, units, sizes = offers
         self.backlog[host] -= len(units)
-        self._note(np.unique(units), list(filter(self.facets.is_serving, applied)))
+        self._note(set(units.tolist()), list(filter(self.facets.is_serving, applied)))
         answered = np.array([each.facet for each in takers if self.facets.is_current(each)], int)
         wanted = units[self._offered_attempt[units] == attempts]
         self._awaited[wanted[:, None], answered] = False
@@ -345,9 +345,9 @@ class InvertSchedule(Schedule):
                 self.actions.append(SendOffersOrder(host))
             self.backlog[host] += len(units)
 
-    def _note(self, rows: NDArray[np.int64], takers: list[FacetIncarnation]) -> None:
-        """Enter in the table that each of these facets has each of these distinct units."""
-        facets = np.array([each.facet for each in takers], int)
+    def _note(self, units: Collection[int], takers: list[FacetIncarnation]) -> None:
+        """Enter in the table that each of these facets has each of these units."""
+        rows, facets = np.fromiter(units, int), np.array([each.facet for each in takers], int)
         new = ~self._has[rows[:, None], facets]
         self._has[rows[:, None], facets] = True
         gained = new.sum(axis=0)
@@ -364,7 +364,7 @@ class InvertSchedule(Schedule):
         a unit is freed only if it can be offered from the log. That keeps the others supplied.
         """
         attempt, in_outbox = gridding.attempt, not gridding.replayed
-        if self._awaited[attempt.unit].any():
+        if np.count_nonzero(self._awaited[attempt.unit]):
             return
         if not self._reaches_absent_facet(attempt.unit):
             self._forget(gridding)
@@ -375,6 +375,12 @@ class InvertSchedule(Schedule):
             return
         if in_outbox:
             self.actions.append(ReleaseAttemptOrder(attempt))
+
+    def _await_nothing_of(self, facet: int) -> tuple[NDArray[np.int64], NDArray[np.bool_]]:
+        """Forget a facet's offers. Return the gridded units, and which now await no facet."""
+        units = np.fromiter(self._griddings, int, len(self._griddings))
+        self._awaited[units, facet] = False
+        return units, ~self._awaited[units].any(axis=1)
 
     def _reaches_absent_facet(self, unit: int) -> bool:
         layers = {facet // self.shards.facets for facet in self.facets.away}
@@ -422,9 +428,9 @@ class InvertSchedule(Schedule):
             self._units_saved[facet] = 0
         elif facet not in self.tiles:
             self._units_saved[facet] = self._units_in[facet]
-        for gridding in list(self._griddings.values()):
-            self._awaited[gridding.attempt.unit, facet] = False
-            self._offer(gridding, only=facet)
+        units, is_answered = self._await_nothing_of(facet)
+        for unit in units[is_answered | ~has[units]].tolist():
+            self._offer(self._griddings[unit], only=facet)
         self._enqueue(forgotten.tolist())
         self._finish_if_ready(incarnation)
 
@@ -478,9 +484,9 @@ class InvertSchedule(Schedule):
             self.tiles[incarnation.facet] = tile, tally
             self._durable[:, incarnation.facet] = True
             self._retire(incarnation)
-            for gridding in list(self._griddings.values()):
-                self._awaited[gridding.attempt.unit, incarnation.facet] = False
-                self._free_unit_if_added(gridding)
+            units, is_answered = self._await_nothing_of(incarnation.facet)
+            for unit in units[is_answered].tolist():
+                self._free_unit_if_added(self._griddings[unit])
             for facet, others in self.awaited.items():
                 waiting = self.facets.current.get(facet)
                 if (
