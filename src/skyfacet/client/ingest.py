@@ -399,8 +399,9 @@ def ingest(
     if is_repeat and not source.files:
         raise _name_taken_error(observations[0])
     if nearby := nearby_urls(api.nodes(), source.machines):
-        given = api.connection.locate().urls  # which no node need have reported as its own
-        nearby += tuple(url for url in given if _is_this_machine(urlsplit(url).hostname or url))
+        with suppress(UnavailableError):  # uploads are more patient
+            given = api.connection.locate().urls  # which no node need have reported as its own
+            nearby += tuple(url for url in given if _is_this_machine(urlsplit(url).hostname or url))
     try:
         destinations = _declare_all(api, observations, source)
         report = _IngestProgressReporter(api, destinations, source, progress)

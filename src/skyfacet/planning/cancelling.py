@@ -15,7 +15,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from itertools import pairwise, product
+from itertools import pairwise
 from typing import Any, Self
 
 import numpy as np
@@ -202,15 +202,19 @@ class Probes:
         across = across.view(np.float64).astype(real)
         edges, power = np.arange(_BLOCKS + 1) * size // _BLOCKS, 0.0
         rows, columns = _blocks_of(edges - y, len(up)), _blocks_of(edges - x, len(across))
-        # Blocks of one shape are summed together, or threads would queue for the GIL.
-        for (i, own_rows), alike in product(rows, _by_length(columns)):
-            is_used = pixels[own_rows].any(axis=0)
-            if used := {j: own for j, own in alike if is_used[own].any()}:
-                stack: NDArray[Any] = np.array([pixels[own_rows, e] for e in used.values()], real)
-                sums = (stack @ [across[own] for own in used.values()]).astype(float).view(complex)
-                blocks[i, [*used]] = np.einsum("byp,yp->bp", sums, up[own_rows])
-                peaks[i, [*used]] = _peaks_of(stack)
-                power += float(np.vecdot(stack, stack).sum(dtype=float))
+        # A row of blocks takes only a few calls, since threads queue for the GIL after each.
+        for numbers, places in _by_length(columns):
+            fringes, flat = across[places], places.ravel()
+            run = slice(flat[0], flat[-1] + 1) if np.ptp(flat) < len(flat) else flat
+            for i, own_rows in rows:
+                strip = pixels[own_rows, run].reshape(-1, *places.shape).astype(real, copy=False)
+                peaks[i, numbers] = _peaks_of(strip)
+                if len(used := np.flatnonzero(peaks[i, numbers])):
+                    own = slice(used[0], used[-1] + 1)
+                    some = strip[:, own].swapaxes(0, 1)
+                    sums = (some @ fringes[own]).astype(float).view(complex)
+                    blocks[i, numbers[own]] = np.einsum("byp,yp->bp", sums, up[own_rows])
+                    power += float(np.vecdot(some, some).sum(dtype=float))
         return ModelSums(blocks, peaks[None], np.full(count, math.sqrt(power)))
 
     def kernel_for(self, sums: ModelSums, accuracy: float, is_imaged: bool = False) -> KernelChoice:
@@ -320,23 +324,25 @@ def _blocks_of(edges: NDArray[np.int64], length: int) -> list[tuple[int, slice]]
     return [(block, slice(start, stop)) for block, (start, stop) in ends if start < stop]
 
 
-def _by_length(blocks: list[tuple[int, slice]]) -> list[list[tuple[int, slice]]]:
-    """Put together the blocks that have the same number of pixels."""
-    alike = defaultdict(list)
-    for block, own in blocks:
-        alike[own.stop - own.start].append((block, own))
-    return list(alike.values())
+def _by_length(blocks: list[tuple[int, slice]]) -> list[tuple[list[int], NDArray[np.intp]]]:
+    """Put together the blocks of each length, as their numbers and their [block, pixel] places."""
+    alike = defaultdict[int, dict[int, range]](dict)
+    for number, own in blocks:
+        alike[own.stop - own.start][number] = range(own.start, own.stop)
+    return [(list(each), np.array([*each.values()])) for each in alike.values()]
 
 
-def _peaks_of(blocks: NDArray[np.floating[Any]]) -> NDArray[np.float64]:
-    """Return about the highest amplitude in the spectrum of each of some [block, y, x] pixels."""
-    positive, negative = (np.array([*map(np.count_nonzero, e)]) for e in (blocks > 0, blocks < 0))
-    can_cancel = (np.minimum(positive, negative) > 0) & (positive + negative > _FEW_PIXELS)
-    peaks = np.empty(len(blocks))
-    peaks[~can_cancel] = np.abs(blocks[~can_cancel]).sum(axis=(1, 2))
+def _peaks_of(strip: NDArray[np.floating[Any]]) -> NDArray[np.float64]:
+    """Return about the highest amplitude in the spectrum of each block of [y, block, x] pixels."""
+    lows, highs = strip.min(axis=0).clip(max=0), strip.max(axis=0).clip(min=0)
+    can_cancel, peaks = lows.any(axis=1) & highs.any(axis=1), np.zeros(len(lows))
+    columns = np.count_nonzero(highs - lows, axis=1)
+    for block in np.flatnonzero((columns > 0) & ~(can_cancel & (columns > _FEW_PIXELS))):
+        can_cancel[block] &= np.count_nonzero(strip[:, block]) > _FEW_PIXELS
+        peaks[block] = np.abs(strip[:, block]).sum()
     if can_cancel.any():  # SciPy's FFT of many lines is five times as fast as NumPy's
-        spectra = scipy.fft.rfft2(blocks if can_cancel.all() else blocks[can_cancel])
-        peaks[can_cancel] = np.abs(spectra).max(axis=(1, 2))
+        spectra = scipy.fft.rfft2(strip if can_cancel.all() else strip[:, can_cancel], axes=(0, 2))
+        peaks[can_cancel] = np.abs(spectra).max(axis=(0, 2))
     return peaks
 
 
