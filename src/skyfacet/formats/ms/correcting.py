@@ -9,8 +9,11 @@ at the ingest, it is applied again first.
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
+from itertools import chain
+from operator import call
 from pathlib import Path
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 import xxhash
@@ -21,13 +24,16 @@ from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import CorrelationPair, SpectralSetup, empty_samples
+from skyfacet.formats.ms.background import map_ahead, thread_count
+from skyfacet.formats.ms.later_cells import LaterCells, LaterReader
 from skyfacet.formats.ms.model import (
     UNKNOWN_ORIGIN,
     Origin,
     Predicted,
+    RowBatch,
     TargetMeasurementSet,
 )
-from skyfacet.formats.ms.row_sorter import slab_spans
+from skyfacet.formats.ms.row_sorter import Slab, slab_spans
 from skyfacet.formats.ms.stokes import CellReader, read_labels
 from skyfacet.formats.ms.swap import is_temporary, open_to_read
 from skyfacet.formats.ms.tables import (
@@ -37,8 +43,10 @@ from skyfacet.formats.ms.tables import (
     filled,
     read_array,
     read_cells,
+    read_rows,
     select,
 )
+from skyfacet.formats.ms.tiles import find_tiled_columns
 
 if TYPE_CHECKING:
     from skyfacet.formats.ms.applied import AppliedGains
@@ -118,6 +126,21 @@ class _Field(NamedTuple):
     applied: "AppliedGains | None"
 
 
+class _Uncorrected(NamedTuple):
+    """What the correction of some rows of one field takes from casacore and from the gains."""
+
+    field: _Field
+    rows: Rows
+    setup: SpectralSetup
+    data: LaterCells
+    flags: LaterCells
+    excluded: NDArray[np.bool_]  # [row]
+    gains: NDArray[np.complex64]  # [row, channel]
+    applied: NDArray[np.complex128] | None  # the ingest's factors, for each correlation too
+    peeled: NDArray[np.complex64] | None
+    model: NDArray[np.complex64] | None
+
+
 class Corrector:
     """The corrected visibilities of some fields of a set, a batch of rows at a time.
 
@@ -147,6 +170,7 @@ class Corrector:
         self.sources = {each.target.field: each.source for each in self._fields}
         self.target, _, self.source, _ = self._fields[0]
         self.report = CorrectionReport(" and ".join(dict.fromkeys(f.source for f in self._fields)))
+        self._reader = LaterReader(main, [*self.sources.values(), "FLAG"])
         origins = (each.correction.origin for each in self._fields)
         self.report.ingest_scaled_weights = any(each.scaled_weights for each in origins)
 
@@ -154,55 +178,86 @@ class Corrector:
         self, predicted: Iterable[Predicted] | None, scratch: Path
     ) -> Iterator[CorrectedBatch]:
         """Yield all of the set's rows, nearly in order. A NaN in `predicted` marks an outlier."""
+        batches = self._uncorrected(predicted, scratch)
+        for batch, counts in map_ahead(_corrected_batch, batches, thread_count()):
+            self.report.usable += sum(usable for usable, _ in counts)
+            self.report.blanked += sum(blanked for _, blanked in counts)
+            yield batch
+
+    def _uncorrected(
+        self, predicted: Iterable[Predicted] | None, scratch: Path
+    ) -> Iterator[tuple[RowBatch, list[_Uncorrected]]]:
         spans = slab_spans(self._main, self.target.most_channels)
         slabs = spans if predicted is None else self.target.sorted(predicted, scratch)
         others = [each.target for each in self._fields[1:]]
         for slab in slabs:
-            for rows, setup, _, model in self.target.batches(slab, *others):
-                numbers, parts = select(self._main, rows).getcol("FIELD_ID"), []
+            for batch in self.target.batches(slab, *others):
+                numbers, parts = read_rows(self._main, "FIELD_ID", batch.rows), []
                 for field in self._fields:
                     if (ours := numbers == field.target.field).any():
-                        own = None if model is None else model[ours]
-                        parts.append(self._corrected(field, rows[ours], setup, own))
-                yield CorrectedBatch(rows, (len(rows), *setup.cell_shape), parts)
+                        own = _of_rows(batch.model, ours)
+                        parts.append(self._read(field, batch.rows[ours], batch.setup, own))
+                yield batch, parts
 
-    def _corrected(
+    def _read(
         self, field: _Field, rows: Rows, setup: SpectralSetup, model: NDArray[np.complex64] | None
-    ) -> CorrectedRows:
-        view, correction = select(self._main, rows), field.correction
-        data = read_array(view, field.source).astype(np.complex64, copy=False)
+    ) -> _Uncorrected:
+        correction, is_used = field.correction, not field.target.leaves_out(setup)
+        data, flags = (
+            self._reader.cells(name, rows, setup.cell_shape, partial(read_array, column=name))
+            for name in (field.source, "FLAG")
+        )
         labels = read_labels(self._main, rows, correction.origin.clock_offset)
         frequencies = np.array(setup.window.frequencies)
-        uvw = np.nan_to_num(field.target.frame.uvw(view.getcol("UVW")))
+        uvw = np.nan_to_num(field.target.frame.uvw(read_rows(self._main, "UVW", rows)))
         where = 0, setup.window.number, labels["time"], labels["antennas"]
         sampling = Sampling(uvw, frequencies, rows, *where)
-        factors = correction.gains(sampling) if correction.gains else np.ones(sampling.shape, "c8")
-        is_left_out = field.target.leaves_out(setup)
-        factors = factors[..., None]
-        weighted = np.ones_like(factors)
-        if field.applied and not is_left_out:
-            applied = field.applied.factors(rows, setup)
-            factors = factors * applied
-            weighted = applied if correction.origin.scaled_weights else weighted
-        blanked = (factors == 0).any(axis=-1) | is_left_out
-        factors, weighted = (np.where(blanked[..., None], 1, each) for each in (factors, weighted))
-        if correction.gains or field.applied:
-            with np.errstate(invalid="ignore", over="ignore"):  # flagged samples may be anything
-                data *= factors
-        if correction.peeling and not is_left_out:
-            _add(data, correction.peeling(sampling), setup.hands(correction.stokes))
-        if model is not None and not is_left_out:
-            blanked |= np.isnan(model)
-            if correction.subtract:
-                _add(data, -np.nan_to_num(model), setup.hands("I"))
-        data[blanked] = BLANK
-        usable = ~read_array(view, "FLAG") & ~labels["excluded"][:, None, None]
-        self.report.usable += int(np.count_nonzero(usable))
-        self.report.blanked += int(np.count_nonzero(usable[blanked]))
-        scales, ingest_scales = (1 / (e.real**2 + e.imag**2) for e in (factors, weighted))
-        return CorrectedRows(
-            rows, data, blanked, scales, ingest_scales, correction.origin.from_sigma
+        return _Uncorrected(
+            *(field, rows, setup, data, flags, labels["excluded"]),
+            gains=correction.gains(sampling) if correction.gains else np.ones(sampling.shape, "c8"),
+            applied=field.applied.factors(rows, setup) if field.applied and is_used else None,
+            peeled=correction.peeling(sampling) if correction.peeling and is_used else None,
+            model=model if is_used else None,
         )
+
+
+def _of_rows(values: NDArray | None, chosen: NDArray[np.bool_]) -> NDArray | None:
+    return values if values is None or chosen.all() else values[chosen]
+
+
+def _corrected_batch(
+    given: tuple[RowBatch, list[_Uncorrected]],
+) -> tuple[CorrectedBatch, list[tuple[int, int]]]:
+    """Correct a batch, and count each part's usable samples and those of them that are blanked."""
+    batch, counts, parts = given[0], [], list(map(_corrected, given[1]))
+    for own, part in zip(given[1], parts, strict=True):
+        usable = ~own.flags() & ~own.excluded[:, None, None]
+        counts.append((int(np.count_nonzero(usable)), int(np.count_nonzero(usable[part.blanked]))))
+    return CorrectedBatch(batch.rows, (len(batch.rows), *batch.setup.cell_shape), parts), counts
+
+
+def _corrected(given: _Uncorrected) -> CorrectedRows:
+    field, setup, correction = given.field, given.setup, given.field.correction
+    data, factors = given.data().astype(np.complex64, copy=False), given.gains[..., None]
+    weighted: NDArray = np.ones_like(factors)
+    if given.applied is not None:
+        factors = factors * given.applied
+        weighted = given.applied if correction.origin.scaled_weights else weighted
+    blanked = (factors == 0).any(axis=-1) | field.target.leaves_out(setup)
+    factors, weighted = (np.where(blanked[..., None], 1, each) for each in (factors, weighted))
+    if correction.gains or field.applied:
+        with np.errstate(invalid="ignore", over="ignore"):  # flagged samples may be anything
+            data *= factors
+    if given.peeled is not None:
+        _add(data, given.peeled, setup.hands(correction.stokes))
+    if given.model is not None:
+        blanked |= np.isnan(given.model)
+        if correction.subtract:
+            _add(data, -np.nan_to_num(given.model), setup.hands("I"))
+    data[blanked] = BLANK
+    scales, ingest_scales = (1 / (e.real**2 + e.imag**2) for e in (factors, weighted))
+    from_sigma = correction.origin.from_sigma
+    return CorrectedRows(given.rows, data, blanked, scales, ingest_scales, from_sigma)
 
 
 def _applied(
@@ -215,13 +270,6 @@ def _applied(
     return AppliedGains(main, target, correction.origin)
 
 
-def _check_labels(target: TargetMeasurementSet, correction: Correction, sampling: Sampling) -> None:
-    """Raise unless these rows of the set are the ingested ones, in all that selects their gains."""
-    target.check(sampling)
-    if correction.antennas:
-        target.check_antennas(correction.antennas, sampling)
-
-
 def check_source(path: str | Path, correction: Correction) -> None:
     """Raise unless a set holds the samples that were ingested, to judge by one chunk."""
     with open_to_read(Path(path)) as main:
@@ -232,7 +280,9 @@ def possible_sources(
     main: Table, target: TargetMeasurementSet, correction: Correction
 ) -> list[str]:
     """List the columns that may have been ingested, to judge by one chunk, likeliest first."""
-    _check_labels(target, correction, correction.ingested.sampling)
+    target.check(correction.ingested.sampling)
+    if correction.antennas:
+        target.check_antennas(correction.antennas, correction.ingested.sampling)
     columns = [each for each in data_columns(main) if not is_temporary(each)]
     if correction.origin.column in columns:
         columns = [correction.origin.column]
@@ -250,23 +300,35 @@ def _source_column(
     if correction.chunks is None:
         return next(iter(digests))
 
-    def checked(chunk: Chunk) -> Predicted:
-        _check_labels(target, correction, chunk.sampling)
+    def weighted(chunk: Chunk) -> Predicted:
         return chunk.sampling, np.where(chunk.weights > 0, chunk.visibilities, np.complex64(0))
 
-    stored = map(checked, correction.chunks())
-    slabs, applied = target.sorted(stored, scratch), _applied(main, target, correction)
-    batches = (each for slab in slabs for each in target.batches(slab))
-    for rows, setup, ours, ingested in (each for each in batches if each.ours.any()):
-        assert ingested is not None
-        view, ingested = select(main, rows[ours]), ingested[ours]
-        factors = applied.factors(rows[ours], setup) if applied else None
-        for column in list(digests):
-            shape = view.nrows(), *setup.cell_shape
-            data = read_cells(view, [column], np.zeros(shape, np.complex64))
+    slabs = target.sorted(map(weighted, correction.chunks()), scratch)
+    applied, reader = _applied(main, target, correction), LaterReader(main, digests)
+
+    def comparisons(slab: Slab) -> Iterator[Callable[[], tuple[str, NDArray, bool]]]:
+        batches = [each for each in target.batches(slab) if each.ours.any()]
+        target.check_labels(slab, with_antennas=bool(correction.antennas))
+        for rows, setup, ours, ingested in batches:
+            factors = applied.factors(rows[ours], setup) if applied else None
+            for column in list(digests):
+                blank = np.zeros((np.count_nonzero(ours), *setup.cell_shape), np.complex64)
+                read = partial(read_cells, columns=[column], out=blank)
+                cells = reader.cells(column, rows[ours], setup.cell_shape, read)
+                yield partial(compare, column, cells, factors, setup, _of_rows(ingested, ours))
+
+    def compare(
+        column: str, cells: LaterCells, factors: Any, setup: SpectralSetup, ingested: Any
+    ) -> tuple[str, NDArray, bool]:
+        agrees = _gives(data := cells(), factors, setup, correction.stokes, ingested)
+        return column, data, bool((agrees | (ingested == 0)).all())
+
+    every = chain.from_iterable(map(comparisons, slabs))
+    for column, data, agrees in map_ahead(call, every, thread_count()):
+        if not agrees:
+            digests.pop(column, None)
+        elif column in digests and len(digests) > 1:
             digests[column].update(data.data)
-            if not _gives(data, factors, setup, correction.stokes, ingested)[ingested != 0].all():
-                del digests[column]
         if not digests:
             raise _changed_error(main, correction)
     if len({each.digest() for each in digests.values()}) > 1:
@@ -296,7 +358,9 @@ def _holds(main: Table, target: TargetMeasurementSet, column: str, correction: C
         return False
     setup = target.setup_of(int(rows[0]))
     channels = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
-    cells = CellReader(main, rows, setup, channels, {})
+    tiles = find_tiled_columns(main, [column]).items()
+    alike = {name: own for name, own in tiles if own.cell_shape == setup.cell_shape}
+    cells = CellReader(main, rows, setup, channels, alike)
     data = cells.read(column, slice(0, len(rows)), np.complex64)
     applied = _applied(main, target, correction)
     factors = applied.factors(rows, setup, channels) if applied else None

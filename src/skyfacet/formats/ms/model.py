@@ -214,9 +214,7 @@ class TargetMeasurementSet:
             self._check_band(band, key)
         # The snapshots of a drift scan agree in all of the above.
         if sampling.times is not None:
-            times = select(self._main, sampling.rows).getcol("TIME") - self._origin.clock_offset
-            if (np.abs(times - sampling.times) > SAME_TIME).any():
-                raise self._mismatch_error("has other times than")
+            self._check_times(select(self._main, sampling.rows).getcol("TIME"), sampling.times)
         if centre := self._origin.centre:
             offsets = np.subtract(centre, self.frame.direction)
             if any(abs(math.remainder(each, math.tau)) > _SAME_DIRECTION for each in offsets):
@@ -245,6 +243,18 @@ class TargetMeasurementSet:
             )
         ):
             raise self._mismatch_error("numbers its antennas otherwise than")
+
+    def check_labels(self, slab: Slab, with_antennas: bool) -> None:
+        """Raise unless a slab's rows have the times, and perhaps the antennas, that were given."""
+        labels = read_labels(self._main, np.arange(slab.span.start, slab.span.stop))
+        own = labels[slab.stretches["row"] - slab.span.start]
+        self._check_times(own["time"], slab.stretches["time"])
+        if with_antennas and not np.array_equal(own["antennas"], slab.stretches["antennas"]):
+            raise self._mismatch_error("numbers its antennas otherwise than")
+
+    def _check_times(self, stored: NDArray[np.float64], given: NDArray[np.float64]) -> None:
+        if (np.abs(stored - self._origin.clock_offset - given) > SAME_TIME).any():
+            raise self._mismatch_error("has other times than")
 
     def protect(self, ingested: str | None) -> None:
         """Raise if the column that was ingested is the one that is to be replaced."""

@@ -26,8 +26,11 @@ from skyfacet.formats.ms.tables import Table, segments
 SLAB_SAMPLES = 2**22
 """The most samples in a slab, at 9 bytes each, and about as many as are sorted at once, at 16."""
 
-STRETCH = np.dtype([("row", np.int64), ("uvw", np.float64, 3), ("band", np.int64)])
-"""The record of one row of one chunk. Its band is a place in a list of `Band`."""
+STRETCH = np.dtype(
+    [("row", "i8"), ("uvw", "f8", 3), ("time", "f8"), ("antennas", "u2", 2), ("band", "i4")]
+)
+"""The record of one row of one chunk. Its band is a place in a list of `Band`, and its time is NaN
+if the chunk has no times or antennas."""
 
 _STRETCH_SAMPLES = STRETCH.itemsize // 8  # which take as many bytes
 _SLAB_ROWS = 2**20
@@ -109,6 +112,8 @@ class RowSorter:
             self._bands.append(Band(sampling.first_channel, sampling.frequencies.copy()))
         stretches = np.empty(len(sampling.rows), STRETCH)
         stretches["row"], stretches["uvw"], stretches["band"] = sampling.rows, sampling.uvw, band
+        stretches["time"] = np.nan if sampling.times is None else sampling.times
+        stretches["antennas"] = 0 if sampling.antennas is None else sampling.antennas
         values = np.ascontiguousarray(visibilities, np.complex64).reshape(sampling.shape)
         self._waiting.append((stretches, values))
         self._samples += values.size + _STRETCH_SAMPLES * len(stretches)
