@@ -32,7 +32,14 @@ from skyfacet.api.schemas import (
 from skyfacet.client.address import Locator
 from skyfacet.client.api import Api
 from skyfacet.client.connection import Connection
-from skyfacet.client.parallel import Progress, in_pool, in_threads, prefetched, process_pool
+from skyfacet.client.parallel import (
+    Progress,
+    in_pool,
+    in_threads,
+    may_fork,
+    prefetched,
+    process_pool,
+)
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.merging import FileSetDescription
 from skyfacet.data.selection import EVERYTHING, Selection
@@ -55,8 +62,8 @@ if TYPE_CHECKING:  # each sending process would pay for importing both
 UPLOADS_PER_PROCESS = 2
 MAX_PROCESSES = 32
 PROCESS_BYTES = 2**29
-VISIBILITIES_PER_PROCESS = 10**7
-"""The fewest visibilities that are worth starting another sending process for."""
+VISIBILITIES_PER_PROCESS, VISIBILITIES_PER_FORK = 10**7, 4 * 10**6
+"""The fewest visibilities that are worth another sending process, if it is spawned or forked."""
 
 REQUEST_SAMPLES = 2**21
 """The most samples in one upload, which is 17 to 25 MB, and is stored as one object."""
@@ -251,7 +258,7 @@ def suitable_processes(visibilities: int) -> int:
     """
     by_cores = len(os.sched_getaffinity(0)) * 3 // 2
     by_memory = psutil.virtual_memory().available // 2 // PROCESS_BYTES
-    by_work = visibilities // VISIBILITIES_PER_PROCESS
+    by_work = visibilities // (VISIBILITIES_PER_FORK if may_fork() else VISIBILITIES_PER_PROCESS)
     return max(1, min(MAX_PROCESSES, by_cores, by_memory, by_work))
 
 

@@ -132,7 +132,7 @@ class _SafeSpawnContext(SpawnContext):
 @contextmanager
 def process_pool(width: int) -> Iterator[Executor]:
     """Yield a pool of processes that end at once if the block fails, or if this process dies."""
-    context = multiprocessing.get_context("fork") if _may_fork() else _SafeSpawnContext()
+    context = multiprocessing.get_context("fork") if may_fork() else _SafeSpawnContext()
     far_end, lifeline = context.Pipe(duplex=False)
     ends = far_end, lifeline
     with far_end, lifeline, ProcessPoolExecutor(width, context, _start_pool_process, ends) as pool:
@@ -157,7 +157,7 @@ def allow_forking() -> None:
     _forking_allowed.set()
 
 
-def _may_fork() -> bool:
+def may_fork() -> bool:
     """Return whether forking is allowed and safe: with other threads, a fork would
     inherit locks.
     """
