@@ -8,6 +8,7 @@ import pytest
 from skyfacet import imaging, reference
 from skyfacet.data.amplitudes import Amplitudes
 from skyfacet.data.chunks import Chunk, Sampling, footprints
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.operations.base import Precision
 from skyfacet.planning import PlanOptions
 from skyfacet.planning.cancelling import Probes
@@ -183,3 +184,25 @@ def test_a_source_that_noise_hides_does_not_alias_into_the_image():
 
 def test_nor_does_it_if_the_first_pass_has_only_the_coarse_kernel():
     assert error_beside_a_source_in_noise(options=PlanOptions(supports=(10, 9))) <= 1e-6
+
+
+@pytest.mark.parametrize("size", [256, 270])
+def test_a_models_sums_are_those_of_each_block_by_itself(size):
+    dice = np.random.default_rng(size)
+    pixels = dice.standard_normal((size, size), np.float32)
+    pixels[:60], pixels[:, :50] = np.abs(pixels[:60]), 0
+    pixels[180:] *= dice.random((size - 180, size)) < 0.1
+    points = np.c_[dice.normal(size=(5, 2)) * 1e4, np.zeros(5)]
+    probes = Probes(ImageGeometry(size, 1e-5), points, *np.ones((3, 5)), False)
+    sums, edges = probes.sums(pixels, 0, 0), np.arange(33) * size // 32
+    offsets = (np.arange(size) - size / 2)[:, None] * 1e-5
+    up, across = (np.exp(2j * np.pi * offsets * each) for each in (points[:, 1], -points[:, 0]))
+    for i, j in np.ndindex(32, 32):
+        y, x = slice(*edges[i : i + 2]), slice(*edges[j : j + 2])
+        block = pixels[y, x].astype(float)
+        cancels = block.min() < 0 < block.max() and np.count_nonzero(block) > 8
+        peak = np.abs(np.fft.fft2(block)).max() if cancels else np.abs(block).sum()
+        assert sums.peaks[0, i, j] == pytest.approx(peak, rel=1e-5)
+        expected = np.einsum("yx,yp,xp->p", block, up[y], across[x])
+        np.testing.assert_allclose(sums.blocks[i, j], expected, atol=1e-4)
+    np.testing.assert_allclose(sums.rms, np.linalg.norm(pixels), rtol=1e-5)

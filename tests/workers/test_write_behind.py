@@ -106,3 +106,15 @@ def test_a_unit_that_cannot_be_written_whole_leaves_nothing_in_the_store(tmp_pat
             behind.all_or_none(failing.objects)
         assert len(behind.all_or_none(whole.objects)) == 1
     assert list(store.keys("chunks/")) == ["chunks/3"]
+
+
+@pytest.mark.parametrize(
+    ("cores", "samples", "packs"), [(32, 2**27, True), (8, 2**33, False), (32, 2**26, False)]
+)
+def test_only_a_large_pass_on_many_cores_packs_for_an_idle_disk(
+    tmp_path, monkeypatch, cores, samples, packs
+):
+    monkeypatch.setattr(write_behind, "usable_cores", lambda: cores)
+    with ThreadPoolExecutor(1) as writers:
+        behind = BackgroundWriter(DirectoryStore(tmp_path), writers, 2**20)
+        assert behind.should_pack(samples) == packs
