@@ -2,6 +2,7 @@
 
 import resource
 import socket
+import threading
 from functools import partial
 from pathlib import Path
 
@@ -13,6 +14,12 @@ from skyfacet.formats.ms import swap, write_model_column
 from tests.formats.test_ms_model import assert_model, predictions
 from tests.formats.test_ms_swap import files
 from tests.support.measurement_sets import PLAIN, build
+
+
+@pytest.fixture(autouse=True)
+def as_a_library(monkeypatch):
+    """A command that an earlier test ran in this process has allowed it to end, for good."""
+    monkeypatch.setattr("skyfacet.client.apart._MAY_END", threading.Event())
 
 
 @pytest.fixture
