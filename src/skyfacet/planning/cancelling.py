@@ -196,7 +196,8 @@ class Probes:
             return ModelSums(blocks, peaks[None], np.zeros(count))
         if scale > _BRIGHTEST:
             raise BadInputError(MODEL_OVERFLOWS)
-        real = np.float32 if pixels.dtype == np.float32 and 1e-12 < scale < 1e12 else np.float64
+        is_single = pixels.dtype == np.float32 and 1e-12 < scale < 1e12
+        real: Any = np.float32 if is_single else np.float64
         up = self._fringes(1, y + np.arange(pixels.shape[0]) - size / 2)
         across = self._fringes(0, size / 2 - x - np.arange(pixels.shape[1]))
         across = across.view(np.float64).astype(real)

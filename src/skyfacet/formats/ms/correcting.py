@@ -238,7 +238,8 @@ def _corrected_batch(
 
 def _corrected(given: _Uncorrected) -> CorrectedRows:
     field, setup, correction = given.field, given.setup, given.field.correction
-    data, factors = given.data().astype(np.complex64, copy=False), given.gains[..., None]
+    data = given.data().astype(np.complex64, copy=False)
+    factors: NDArray = given.gains[..., None]
     weighted: NDArray = np.ones_like(factors)
     if given.applied is not None:
         factors = factors * given.applied
