@@ -152,7 +152,11 @@ def test_many_threads_each_get_their_own_arrays_whole(node):
     caller, rng = node.caller(), np.random.default_rng(1)
     sizes = [0, 1, 1023, 1024, 4099, 70_001, 600_000] * 3
     values = [[rng.random(3).astype("f4"), rng.random(2 * n).view(complex)[::-1]] for n in sizes]
-    values += [rng.random((700, 900)).T, [np.full(3000, each) for each in range(600)]]
+    values += [
+        [np.empty((0, 3))],
+        rng.random((700, 900)).T,
+        [np.full(3000, each) for each in range(600)],
+    ]
     replies = {}
 
     def call(index: int) -> None:
