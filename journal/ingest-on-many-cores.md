@@ -120,3 +120,25 @@ Whether those two are what stops a Measurement Set on 32 cores was not measured.
 
 There, `main_job`'s ingest of `standin`, generating included, took 38.7, 28.7 and 26.4 s at `30c1d17`,
 and in turn 12.9, 18.3 and 20.4 s at `fc8722b`. Other changes also lie between those two.
+
+## A leaner sender
+
+`cored` with 3 dumps has 4.8e7 visibilities, 2.2 GB in the set and 0.57 GB in chunks. These are CPU seconds to make and hash all its chunks from the page cache, on a busy Xeon. The chunks' bytes are the same in every row.
+
+| | seconds |
+|---|---|
+| before | 1.63, 1.69 |
+| a tile's offsets and its flags' bits in the native read, and Stokes I for four channels at a time | 1.36 |
+| and pieces of 2^15 samples, which stay in the cache | 1.25 |
+| pieces of 2^14, and of 2^13 | 1.34, 1.53 |
+| the floor: the kernel's copy of 2.2 GB | about 0.7 |
+
+Stokes I fell only from 0.47 s to 0.35, under a profiler. Cutting rows into chunks takes 0.24, and could go if the read wrote straight into each chunk.
+
+A command now forks a sender for every 4e6 visibilities, where it took one for 1e7, which suits spawning. On 32 cores a set of 6.4e7 had six senders, and kept under four cores busy. The gain was not timed there.
+A sender with one process now prefers its own machine's API, as its subprocesses did.
+
+| tried or considered | verdict |
+|---|---|
+| a lone sender that reads its next batch while it uploads | Built, and dropped. After a bad chunk or Ctrl-C, what had been accepted depended on a race, which two tests forbid. It serves only small sets |
+| letting `invert OBS.ms` follow its own ingest | Not built. On four cores the ingest leaves no core idle while it sends, and on 32 the pass is the shorter part |
