@@ -24,6 +24,9 @@ The design allowed kernels five to six times as coarse, with such a check.
 **Where it applies.** Deltas give the same residual as reads if no outliers are rejected, so any clean uses them whose passes cost more for their samples than for their pixels.
 Judging the outliers once, and using the sample's gains, change the answer. Thinning by k adds about 2 k / antennas of the noise's variance for each term of a gain, so that schedule needs 256 antennas.
 
+**Suspected lines** cost a whole read whenever a solve found some channels loud, which it did on most skies with interference. A run that reads once tests them on the sample that showed them.
+In any other, that pass takes only the weights of the chunks that have none of those channels.
+
 ## When to read again
 
 A prototype repaired if the read's rms was over 5 times the thinned data's noise. That is a sign that the model was shallow, but not that it did harm, and it missed a sky with a dynamic range of 6e5.

@@ -65,6 +65,22 @@ def test_a_checkpoint_from_before_tallies_held_the_noise_gives_no_partial_figure
     assert statistics(restarts=True).keys() == {"gridded_weight"}
 
 
+@pytest.mark.parametrize("units", [1, 4])
+def test_an_image_of_a_few_channels_needs_only_their_chunks_and_counts_all(units) -> None:
+    cluster = InlineCluster(replace(RECIPE, options=RECIPE.options | {"channels": 1024}), 4, units)
+    model, band = cluster.model(cluster.simulation.model(*WHOLE)), cluster.simulation.frequencies
+    whole = Residual(model=model, outliers=3.6, lines=((0.0, band[500]), (band[504], 1e12)))
+    few, expected = replace(whole, may_be_empty=True), cluster.run(whole)
+    needed = [few.needs_visibilities(each.sampling) for each in cluster.chunks]
+    assert 0 < sum(needed) <= len(needed) / 2
+    for place in np.flatnonzero(np.logical_not(needed)):
+        cluster.chunks[place].visibilities[:] = np.nan
+    found = cluster.run(few)
+    pixels = cluster.pixels(expected)
+    np.testing.assert_allclose(cluster.pixels(found), pixels, atol=1e-5 * abs(pixels).max())
+    assert found.read(cluster.store).counted == expected.read(cluster.store).counted
+
+
 def test_one_band_restores_a_spectrum_by_the_imaging_weights() -> None:
     cluster = InlineCluster(replace(RECIPE, options=RECIPE.options | {"bandwidth": 0.6}), units=4)
     top = float(np.quantile(cluster.simulation.frequencies, 0.6))

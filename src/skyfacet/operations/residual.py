@@ -3,8 +3,11 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from itertools import compress
 
-from skyfacet.data.chunks import Chunk
+import numpy as np
+
+from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.contents import Contents
 from skyfacet.data.noise import NoiseBounds, widest
 from skyfacet.data.rejection import Rejection
@@ -14,6 +17,7 @@ from skyfacet.operations.invert import Invert
 from skyfacet.operations.surveyed import with_whole_model
 from skyfacet.operations.unit import Unit
 from skyfacet.science.calibration.residuals.subtraction import SolverSums, Subtraction
+from skyfacet.science.calibration.solving.antenna_sums import weights_beside
 from skyfacet.science.thermal_noise import image_noise, noise_sums
 from skyfacet.state.records import decode
 from skyfacet.store import read
@@ -34,8 +38,31 @@ class Residual(Invert):
     def effort(self, data: Dataset) -> float:
         return 2 * data.seconds
 
+    def needs_visibilities(self, sampling: Sampling) -> bool:
+        """An image of a few channels, which `may_be_empty`, only counts the chunks without any."""
+        ones = np.ones(1, np.float32)
+        is_left_out = self.may_be_empty and not weights_beside(self.lines, ones, sampling).any()
+        return self.READS_VISIBILITIES and not is_left_out
+
     def grid(self, unit: Unit) -> Gridding:
-        return self.grid_residuals(unit, unit.cached(self.subtraction), SolverSums())
+        wanted, subtraction = list(map(self.needs_visibilities, unit.samplings)), self.subtraction
+        if all(wanted):
+            return self.grid_residuals(unit, unit.cached(subtraction), SolverSums())
+        others = list[Tally]()
+
+        def wanted_chunks() -> Iterator[Chunk]:
+            for chunk, is_wanted in zip(unit.chunks, wanted, strict=True):
+                if is_wanted:
+                    yield chunk
+                else:
+                    others.append(chunk.tally)
+
+        gridding, chunks = Gridding(unit.job.layout, Tally()), wanted_chunks()
+        if samplings := list(compress(unit.samplings, wanted)):
+            some = replace(unit, chunks=chunks, samplings=samplings, bundles=())
+            gridding = self.grid_residuals(some, unit.cached(subtraction), SolverSums())
+        next(chunks, None)  # which counts the rest
+        return replace(gridding, tally=sum(others, gridding.tally))
 
     def grid_residuals(self, unit: Unit, subtraction: Subtraction, solver: SolverSums) -> Gridding:
         """Grid the residuals of a unit's chunks, and add each to a solver's sums on the way."""

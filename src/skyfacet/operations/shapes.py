@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from skyfacet.catalog import Catalog
 from skyfacet.data.amplitudes import PredictedSums
-from skyfacet.data.chunks import Tally
+from skyfacet.data.chunks import Sampling, Tally
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.operations.base import CachedAs, Dataset, Input, Job, Operation, Pixels, Visibilities
 from skyfacet.operations.contributions import FacetShare, Gridding
@@ -118,6 +118,10 @@ class Reduce(_Predicting):
     tolerance: float = 0.0
     """The error that it may have, as a share of the brightest of its data and its model, for the
     sake of a coarser kernel: see `transform.coarse`. With 0 it has the kernel of its plan."""
+
+    def needs_visibilities(self, sampling: Sampling) -> bool:
+        """Return whether one chunk's visibilities are to be read, as well as its weights."""
+        return self.READS_VISIBILITIES
 
     def layout(self, planned: Layout) -> Layout:
         return planned.coarsened(self.tolerance)
