@@ -28,7 +28,7 @@ from skyfacet.state.artifacts import Manifest, StoredDensity, StoredGains, Store
 from skyfacet.state.gains import TILE_BYTES
 from skyfacet.state.records import Step
 from skyfacet.store import Ref, Store, checksum, write
-from skyfacet.workflows.selfcal.settings import DELTAS_BEFORE_CHECK
+from skyfacet.workflows.selfcal.settings import LEAST_DELTAS
 
 RECORDING = Path(__file__).with_name("recording.json")
 _SUSPECT_WIDTH = 1.003  # the ratio of the highest frequency to the lowest
@@ -49,7 +49,7 @@ def recorded_like(
     solve finds a few channels too loud, as it did in a real run of 600 antennas that had no line.
 
     A run that reads once goes on by three deltas, and its check finds what the last thinned solve
-    did. With `repairs`, its first check finds that the gains have changed.
+    did. With `repairs`, that check finds that the gains have changed.
     """
     if step.kind == Contrast.KIND:
         return {"highest": 1.0, "spread": 1.0}
@@ -68,7 +68,7 @@ def recorded_like(
     if step.kind == "solve" and (is_check or (repairs and not step.thin)):
         solves = (each for each in recording()["steps"][::-1] if each["thin"] == step.thin)
         found = next(each["statistics"] for each in solves if "change" in each["statistics"])
-        if repairs and step.name == f"gains-{step.series}-{1 + DELTAS_BEFORE_CHECK}-check":
+        if repairs and step.name == f"gains-{step.series}-{2 + LEAST_DELTAS}-check":
             found = found | {"change_significance": STILL_CHANGING}
     if step.kind == "model":  # the restored image is about as large as the dirty one
         found = {"restored_rms": alike[0]["statistics"]["rms"]} | found

@@ -101,8 +101,14 @@ def test_gains_that_change_with_the_model_or_leave_it_noisy_are_solved_on_all_th
     while not state.name.endswith("check"):
         state = state.end(**CALM | sign)
     kinds = kinds_of(ended(state.end(**CALM | sign)).history.outcomes)
-    assert kinds[:6] == [ResidualWithShares, Delta, Delta, Delta, Solve, ResidualWithShares]
-    assert set(kinds[6:]) <= {Delta}
+    assert kinds[:5] == [ResidualWithShares, Delta, Delta, Solve, ResidualWithShares]
+    assert set(kinds[5:]) <= {Delta}
+
+
+def test_a_residual_that_is_still_falling_gets_another_delta_and_no_repair():
+    state = begun().until("model-2-4", **CALM | {"rms": 2})
+    state = state.until("model-2-5", **CALM | {"rms": 1.2})
+    assert kinds_of(ended(state).history.outcomes) == [ResidualWithShares, Delta, Delta, Delta]
 
 
 def test_a_residual_that_no_repair_lowers_gets_only_one():

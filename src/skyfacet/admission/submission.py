@@ -65,7 +65,7 @@ from skyfacet.upgrades.stored_requests import require_same_request
 from skyfacet.workflows import SelfCalibrate, new_submission
 from skyfacet.workflows.base import Workflow
 from skyfacet.workflows.following import Follow
-from skyfacet.workflows.selfcal.settings import DELTAS_BEFORE_CHECK
+from skyfacet.workflows.selfcal.settings import LIKELY_DELTAS
 from skyfacet.workflows.selfcal.storage import needed_room
 
 QUEUE_RETRY_SECONDS = 5.0
@@ -417,7 +417,7 @@ def forecast_selfcal(context: AdmissionContext, request: SelfcalPlanRequest) -> 
         longer,
         workflow.likely_reads,
         weights,
-        DELTAS_BEFORE_CHECK * workflow.reads_once,
+        LIKELY_DELTAS * workflow.reads_once,
         *cluster,
     )
     steps = workflow.replay(()).forecast

@@ -163,6 +163,8 @@ class Cleaner(Generic[C]):
         """Clean with fixed gains, until the residual converges or diverges.
 
         By default it has the final clean's settings, and makes all the series' major cycles.
+        Given the `places` of some rounds, it ends with one of those, which has measured the last
+        residual. The caller must then image what that round has changed.
         """
         cleaning, allowed = cleaning or self.settings.cleaning, 0.0
         for place in places or range(cleaning.nmiter):
@@ -180,11 +182,14 @@ class Cleaner(Generic[C]):
                 changed = found["iterations"] or found.get("converted")
                 if not changed and gains_of(candidate.residual) == candidate.gains:
                     break
+            if places and place == places[-1]:
+                break
             candidate = self.make_residual(candidate, f"residual-{label}", data, series)
             has_converged = found["converged"] and self.is_conclusive(round)
-            if has_converged and not _claims_threshold(round):
+            if has_converged and not (_claims_threshold(round) or places):
                 break
-            allowed = _allowed_peak(round, found["noise"]) if has_converged else 0.0
+            is_claimed = has_converged and _claims_threshold(round)
+            allowed = _allowed_peak(round, found["noise"]) if is_claimed else 0.0
         return candidate
 
     def restore(self, candidate: C, name: str = "image", **rival: Any) -> C:

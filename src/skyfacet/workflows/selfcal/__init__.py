@@ -121,6 +121,8 @@ def _is_time_to_judge_sample(imager: Imager, attempt: Attempt) -> bool:
 def _final_clean(imager: Imager, attempt: Attempt) -> Attempt:
     attempt = comparison.without_doubtful_model(imager, attempt)
     attempt = imager.reweighed(attempt, reads=2)  # or else the final clean's one pass does it
+    if deepening.has_left_nothing(imager, attempt):
+        return attempt
     return imager.major_cycles(attempt, FINAL, imager.settings.data)
 
 

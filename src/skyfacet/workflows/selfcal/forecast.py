@@ -9,7 +9,7 @@ from skyfacet.science.deconvolution import Cleaning
 from skyfacet.workflows.forecast import Forecaster
 from skyfacet.workflows.selfcal.attempt import Attempt, Verdict
 from skyfacet.workflows.selfcal.settings import (
-    DELTAS_BEFORE_CHECK,
+    LIKELY_DELTAS,
     SelfcalSettings,
     SelfcalStage,
 )
@@ -79,7 +79,7 @@ def _deep_cycle(
     series, cleaning, data = stage.series, stage.cycle.cleaning, settings.data
     read = ResidualWithShares(**vars(ahead.residual)) if settings.outliers else ahead.residual
     _major_cycles(settings, ahead, series, replace(cleaning, nmiter=1), data, {"residual": read})
-    ahead.major_cycles(series, replace(cleaning, nmiter=1 + DELTAS_BEFORE_CHECK), data)
+    ahead.major_cycles(series, replace(cleaning, nmiter=1 + LIKELY_DELTAS), data)
     if not any(each.name.endswith("-check") for each in ahead.history.outcomes):
         ahead.expect(f"gains-{series}-check", Solve(solver=stage.solver), sample, series)
 

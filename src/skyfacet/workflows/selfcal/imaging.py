@@ -36,7 +36,9 @@ CORRECTED_DIRTY = f"residual-{FINAL}-0"
 
 SHALLOW_GAIN, DEEP_GAIN = 0.8, 0.95  # of the rms: a major cycle that leaves more has stalled
 
-_ERROR_OF_NOISE, _ERROR_OF_THRESHOLD = 0.5, 0.02  # at the worst pixel, for a source in a corner
+_ERROR_OF_NOISE, _ERROR_OF_THRESHOLD = 2.5, 0.05
+"""What a thinned pass may err by, at its worst pixel, if the brightest source is in a corner. It
+usually errs by a fifth of that, and later rounds on all the data take that out of the model."""
 
 _SAME_WEIGHT = 1e-9  # relative: the same weights may be summed in another order
 _NEARLY_SAME_WEIGHT = 0.01  # a major cycle corrects what a PSF as near as this gets wrong

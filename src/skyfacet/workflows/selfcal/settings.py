@@ -20,8 +20,8 @@ SURVEYED_TRANSIENTS = "survey-transients"
 FULL_READS = 3
 """The reads of all the data that thinned cycles leave room for: two solve, and one applies."""
 
-LEAST_DELTAS, DELTAS_BEFORE_CHECK = 2, 3
-"""That follow a run's one read: at the least, and at the most before its gains are checked."""
+LEAST_DELTAS, LIKELY_DELTAS = 2, 3
+"""That follow a run's one read. Its gains are checked after the least."""
 
 
 @dataclass(frozen=True)
