@@ -1,15 +1,20 @@
 """A large array's one read and its deltas on a real cluster, with faults, and then its exports."""
 
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
+
 import numpy as np
+import pytest
 from casacore.tables import table
 
 from skyfacet import reference
-from skyfacet.client import Client, RunOptions
+from skyfacet.client import Client, Parent, RunOptions
 from skyfacet.data.shares import LostShares
 from skyfacet.formats.ms.simulated import write_simulation
-from skyfacet.science.calibration.selfcal import Strategy
+from skyfacet.reporting.description import last_pass_of
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy, default_cycles
 from skyfacet.simulate import Simulation
-from skyfacet.state.backends import open_store
 from skyfacet.state.runs import Runs
 from tests.support.clusters import (
     LocalCluster,
@@ -21,6 +26,8 @@ from tests.support.clusters import (
 OPTIONS = {"antennas": 260, "channels": 128, "dumps": 1, "size": 128, "bandwidth": 0.1}
 OPTIONS |= {"sources": 12, "extended": 0, "diffuse": 0, "dynamic_range": 3000, "interference": 0.03}
 SKY = Simulation("dishes", 7410, **OPTIONS)
+OFTEN_SAVED = RunOptions(facets=4, subgrids=16, checkpoint_seconds=0.05)
+ON_A_SAMPLE = Strategy(max_reads=30)  # so its gains are judged as those of vast data are
 
 
 def kept_shares(client: Client, run: str, shape: tuple[int, int]) -> np.ndarray:
@@ -50,51 +57,75 @@ def come_to(cluster: LocalCluster, runs: Runs, id: str, step: str, is_saved: boo
     wait_for(is_there, step, 600)
 
 
-def test_the_final_residual_is_that_of_the_exported_data_whatever_is_killed(tmp_path) -> None:
-    path, home = tmp_path / "sky.ms", tmp_path / "home"
-    write_simulation(SKY, path, cross_hands=False)
-    home.mkdir()
-    with local_cluster(home) as cluster, Client(home=home) as client:
-        runs = Runs(cluster.catalog, open_store(str(home / "store")))
-        cluster.await_engine(cluster.nodes())
-        client.ingest(path, "sky")
-        options = RunOptions(facets=4, subgrids=16, checkpoint_seconds=0.05)
-        id = client.selfcal("sky", SKY.image, options=options, strategy=Strategy(max_reads=30)).id
-        with cluster.holds.gated(id):
-            for step in "residual-4-1", "residual-4-2":  # the read, and a delta
-                come_to(cluster, runs, id, step)
-                cluster.holds.hold(id)
-                come_to(cluster, runs, id, step, is_saved=True)
-                cluster.process(cluster.leader().node, "gridder").kill()
-                kill_coordinator_and_facet_workers(cluster)
-                cluster.holds.release(id)
-            come_to(cluster, runs, id, "residual-4-3")
-            kill_coordinator_and_facet_workers(cluster)
-        client.wait(id, timeout=600)
-        wait_for(lambda: id not in runs.unswept(), "the sweep")
-        assert client.verify(id) == []
+@pytest.fixture(scope="module")
+def path(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    write_simulation(SKY, path := tmp_path_factory.mktemp("set") / "sky.ms", cross_hands=False)
+    return path
 
-        whole = [e for e in runs.get(id).accepted_steps if e.kind == "image" and e.series == "4"]
-        kinds = [each.operation["type"] for each in whole]
-        assert kinds[:3] == ["ResidualWithShares", "Delta", "Delta"]
-        read = [each for each in whole if each.reads_visibilities][-1]
-        judge = client.image(id, "outliers-model")
-        np.testing.assert_array_equal(judge, client.image(id, read.inputs["model"]))
-        form, residual = client.manifest(id, "model").image.terms, client.image(id, "residual")
-        terms = np.array([client.image(id, f"model:{1 + k}") for k in range(form.count)])
-        client.export_corrected(id, path, flag_outliers=False)
-        client.export_corrected(id, path, "LEFT", residual=True)
-        with table(str(path), ack=False) as main:
-            uvw, flags = main.getcol("UVW"), main.getcol("FLAG").any(axis=2)
-            data, left = (main.getcol(e).mean(axis=2) for e in ("CORRECTED_DATA", "LEFT"))
-            weights = main.getcol("WEIGHT_SPECTRUM").min(axis=2) * ~flags * np.isfinite(data)
-        kept = kept_shares(client, id, data.shape)
 
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory, path: Path) -> Iterator[LocalCluster]:
+    with local_cluster(tmp_path_factory.mktemp("deltas")) as up:
+        up.await_engine(up.nodes())
+        with Client(home=up.home) as client:
+            client.ingest(path, "sky")
+        yield up
+
+
+def require_exact_residual(client: Client, id: str, path: Path) -> None:
+    """Hold it against the corrected data, the model and the shares, and against `--residual`."""
+    form, residual = client.manifest(id, "model").image.terms, client.image(id, "residual")
+    terms = np.array([client.image(id, f"model:{1 + k}") for k in range(form.count)])
+    client.export_corrected(id, path, flag_outliers=False)
+    client.export_corrected(id, path, "LEFT", residual=True)
+    with table(str(path), ack=False) as main:
+        uvw, flags = main.getcol("UVW"), main.getcol("FLAG").any(axis=2)
+        data, left = (main.getcol(each).mean(axis=2) for each in ("CORRECTED_DATA", "LEFT"))
+        weights = main.getcol("WEIGHT_SPECTRUM").min(axis=2) * ~flags * np.isfinite(data)
+    kept = kept_shares(client, id, data.shape)
     assert 0.01 < 1 - kept.mean() < 0.1
     size, pixel, band = SKY.image.size, SKY.image.pixel, SKY.frequencies
     [sky] = reference.predict_spectral_blocks([(uvw, band)], terms, form.reference, pixel)
-    dirty = reference.invert(uvw, band, sky, weights, size, pixel)
+    dirty = reference.invert(uvw, band, sky, weights, size, pixel)  # which is the larger
     for values in kept * (data - sky), left:
-        misses = residual - reference.invert(uvw, band, np.nan_to_num(values), weights, size, pixel)
-        assert np.linalg.norm(misses) <= 1e-6 * np.linalg.norm(dirty)
-        assert np.abs(misses).max() <= 1e-6 * np.abs(dirty).max()
+        exact = reference.invert(uvw, band, np.nan_to_num(values), weights, size, pixel)
+        assert reference.error(dirty + residual - exact, dirty) <= 1e-6
+
+
+def kinds_of_residuals(runs: Runs, id: str) -> list[str]:
+    whole = (each for each in runs.get(id).accepted_steps if each.series and not each.thin)
+    return [each.operation["type"] for each in whole if each.kind == "image"]
+
+
+def test_a_run_that_is_killed_and_its_branch_end_with_exact_residuals(cluster, client, runs, path):
+    id = client.selfcal("sky", SKY.image, options=OFTEN_SAVED, strategy=ON_A_SAMPLE).id
+    with cluster.holds.gated(id):
+        for step in "residual-4-1", "residual-4-2":  # the read, and a delta
+            come_to(cluster, runs, id, step)
+            cluster.holds.hold(id)
+            come_to(cluster, runs, id, step, is_saved=True)
+            cluster.process(cluster.leader().node, "gridder").kill()
+            kill_coordinator_and_facet_workers(cluster)
+            cluster.holds.release(id)
+        come_to(cluster, runs, id, "residual-4-3")
+        kill_coordinator_and_facet_workers(cluster)
+    client.wait(id, timeout=600)
+    wait_for(lambda: id not in runs.unswept(), "the sweep")
+    assert client.verify(id) == []
+    assert kinds_of_residuals(runs, id)[:3] == ["ResidualWithShares", "Delta", "Delta"]
+    read = last_pass_of(runs.get(id))
+    judge = client.image(id, "outliers-model")
+    np.testing.assert_array_equal(judge, client.image(id, read.inputs["model"]))
+    assert client.manifest(id, "residual").image.tolerance is None
+    assert any(each.statistics.get("tolerance") for each in runs.get(id).steps if each.thin)
+    require_exact_residual(client, id, path)
+
+    deep = default_cycles()[-1]
+    brief = replace(deep, cleaning=replace(deep.cleaning, nmiter=4))
+    settings = {"cycles": [brief], "cleaning": replace(FINAL_CLEANING, nmiter=1)}
+    parent = Parent(run=id, cycle=2)
+    branch = client.selfcal("sky", SKY.image, parent=parent, strategy=ON_A_SAMPLE, **settings).id
+    steps = {each.name: each for each in client.wait(branch, timeout=600).steps}
+    assert "tolerance" not in steps["residual-2"].statistics
+    assert "Delta" in kinds_of_residuals(runs, branch) and client.verify(branch) == []
+    require_exact_residual(client, branch, path)

@@ -38,17 +38,20 @@ def test_a_deep_clean_goes_on_by_deltas_and_ends_with_the_exact_residual(monkeyp
     assert last.operation.error_so_far > 0  # so some had a coarse kernel
     assert last.statistics["thermal_noise"] == pytest.approx(1e-3, rel=0.05)
 
-    model, whole = last.operation.model.image(CASE.service.store), CASE.observe()[2]
-    terms = [
-        read_region(CASE.service.store, model.plane(e), *EVERYWHERE) for e in model.term_planes
-    ]
-    places, image = (whole.sampling.uvw, whole.sampling.frequencies), CASE.request["image"]
-    [sky] = reference.predict_spectral_blocks([places], terms, model.terms.reference, image.pixel)
-    dirty, left = (
-        reference.invert(*places, each, np.ones(sky.shape), image.size, image.pixel)
-        for each in (sky, whole.visibilities - sky)
-    )
-    assert reference.error(dirty + CASE.service.pixels(last.result) - left, dirty) <= 1e-6
+    whole, store, image = CASE.observe()[2], CASE.service.store, CASE.request["image"]
+    places = whole.sampling.uvw, whole.sampling.frequencies
+    for step in (each for each in steps if isinstance(each.operation, Delta)):  # any may be last
+        model = step.operation.model.image(store)
+        terms = [read_region(store, model.plane(each), *EVERYWHERE) for each in model.term_planes]
+        [sky] = reference.predict_spectral_blocks(
+            [places], terms, model.terms.reference, image.pixel
+        )
+        dirty, left = (
+            reference.invert(*places, each, np.ones(sky.shape), image.size, image.pixel)
+            for each in (sky, whole.visibilities - sky)
+        )
+        found = CASE.service.pixels(step.result)
+        assert reference.error(dirty + found - left, dirty) <= 1e-6
 
 
 def test_one_setting_makes_every_cycle_exact(monkeypatch):
