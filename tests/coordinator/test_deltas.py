@@ -9,24 +9,32 @@ import pytest
 from casacore.tables import table
 
 from skyfacet import reference
-from skyfacet.client import Client, Parent, RunOptions
+from skyfacet.admission.workflows import build_workflow
+from skyfacet.admission.workflows.builder import WorkflowBuilder
+from skyfacet.api.schemas import NewSelfcal
+from skyfacet.client import Client, Parent
 from skyfacet.data.shares import LostShares
 from skyfacet.formats.ms.simulated import write_simulation
+from skyfacet.planning import PlanOptions, WorkerResources, make_plan
 from skyfacet.reporting.description import last_pass_of
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy, default_cycles
+from skyfacet.service.context import Context
+from skyfacet.service.limits import Limits
 from skyfacet.simulate import Simulation
+from skyfacet.state.records import Provenance
 from skyfacet.state.runs import Runs
+from skyfacet.workflows import new_submission
 from tests.support.clusters import (
     LocalCluster,
     kill_coordinator_and_facet_workers,
     local_cluster,
     wait_for,
 )
+from tests.support.plans import GIB
 
 OPTIONS = {"antennas": 260, "channels": 128, "dumps": 1, "size": 128, "bandwidth": 0.1}
 OPTIONS |= {"sources": 12, "extended": 0, "diffuse": 0, "dynamic_range": 3000, "interference": 0.03}
 SKY = Simulation("dishes", 7410, **OPTIONS)
-OFTEN_SAVED = RunOptions(facets=4, subgrids=16, checkpoint_seconds=0.05)
 ON_A_SAMPLE = Strategy(max_reads=30)  # so its gains are judged as those of vast data are
 
 
@@ -92,14 +100,39 @@ def require_exact_residual(client: Client, id: str, path: Path) -> None:
         assert reference.error(dirty + residual - exact, dirty) <= 1e-6
 
 
+def submit_in_many_units(runs: Runs, id: str) -> None:
+    """Submit a run whose passes have a unit for each chunk, and so can be held for long."""
+
+    def planner(source, image, duties, facets):
+        options, resources = (
+            PlanOptions(facets=4, duties=duties),
+            WorkerResources(2, 2, GIB, 2 * GIB),
+        )
+        plan = make_plan(image, source.footprints(), resources, options)
+        counts = np.diff(plan.edges)
+        by_unit = {
+            name: values.repeat(counts, axis=0)
+            for name in ("costs", "sizes", "sub_bands", "more_sample_bytes")
+            if len(values := getattr(plan, name))
+        }
+        return replace(plan, edges=np.arange(len(plan.chunks) + 1), **by_unit), resources
+
+    new = NewSelfcal(owner="me", observation="sky", image=SKY.image, strategy=ON_A_SAMPLE)
+    builder = WorkflowBuilder(Context(runs.catalog, runs.store, Limits()), id, planner)
+    workflow, settings = build_workflow(builder, new), new.model_dump(mode="json")
+    fields = {"owner": "me", "kind": "selfcal", "observation": builder.observation}
+    fields |= {"checkpoint_seconds": 0.05, "provenance": Provenance(settings=settings)}
+    runs.submit(new_submission(workflow, builder.documents, **fields))
+
+
 def kinds_of_residuals(runs: Runs, id: str) -> list[str]:
     whole = (each for each in runs.get(id).accepted_steps if each.series and not each.thin)
     return [each.operation["type"] for each in whole if each.kind == "image"]
 
 
 def test_a_run_that_is_killed_and_its_branch_end_with_exact_residuals(cluster, client, runs, path):
-    id = client.selfcal("sky", SKY.image, options=OFTEN_SAVED, strategy=ON_A_SAMPLE).id
-    with cluster.holds.gated(id):
+    with cluster.holds.gated(id := "killed"):
+        submit_in_many_units(runs, id)
         for step in "residual-4-1", "residual-4-2":  # the read, and a delta
             come_to(cluster, runs, id, step)
             cluster.holds.hold(id)

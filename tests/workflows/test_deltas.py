@@ -63,7 +63,7 @@ def test_one_setting_makes_every_cycle_exact(monkeypatch):
     assert not CASE.service.workflow(**CASE.request, cleaning=cleaning).may_steer
 
 
-def begun(max_reads: float | None = None) -> Stepped:
+def begun(max_reads: float | None = None, peak: float = 1) -> Stepped:
     """A thinned cycle, one on all the data and the final clean, as a large array has them."""
     solver = Solver(REF, 0, refinement=Refinement())
     stages = stage("1", FINAL_CLEANING), stage("2", FINAL_CLEANING, thin=False)
@@ -78,7 +78,7 @@ def begun(max_reads: float | None = None) -> Stepped:
         reads_once=True,
         max_reads=max_reads,
     )
-    return Stepped(workflow).until("model-2-1", **CALM)
+    return Stepped(workflow).until("model-2-1", **CALM | {"peak": peak})
 
 
 def ended(state: Stepped, **found: float) -> Stepped:
@@ -112,6 +112,12 @@ def test_a_residual_that_is_still_falling_gets_another_delta_and_no_repair():
     state = begun().until("model-2-4", **CALM | {"rms": 2})
     state = state.until("model-2-5", **CALM | {"rms": 1.2})
     assert kinds_of(ended(state).history.outcomes) == [ResidualWithShares, Delta, Delta, Delta]
+
+
+def test_what_a_repair_lays_bare_is_cleaned_and_is_no_divergence():
+    state = begun(peak=100).until("model-2-5", **CALM | {"rms": 1.5})
+    state = ended(state.end(**CALM | {"peak": 8, "noise": 2, "rms": 2}))
+    assert not state.run.warnings and not state.run.agenda.discarded
 
 
 def test_a_residual_that_no_repair_lowers_gets_only_one():

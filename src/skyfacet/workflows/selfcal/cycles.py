@@ -14,12 +14,8 @@ from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of, is_empty
 from skyfacet.workflows.selfcal import screening, solving
 from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, MajorCycle, Verdict
-from skyfacet.workflows.selfcal.imaging import DEEP_GAIN, SHALLOW_GAIN, Imager
+from skyfacet.workflows.selfcal.imaging import DEEP_GAIN, NOISIER, SHALLOW_GAIN, Imager
 from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalStage
-
-NOISIER = 3.0
-"""New gains may rightly raise the peak, so a cycle is judged by the noise instead: it has diverged
-at this many times its lowest. Fused cycles that recovered have swung by up to 2."""
 
 STALLED = 1.1
 """A cycle ends once three residuals in a row have the same noise to within this factor."""

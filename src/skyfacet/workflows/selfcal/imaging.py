@@ -36,6 +36,10 @@ CORRECTED_DIRTY = f"residual-{FINAL}-0"
 
 SHALLOW_GAIN, DEEP_GAIN = 0.8, 0.95  # of the rms: a major cycle that leaves more has stalled
 
+NOISIER = 3.0
+"""New gains may rightly raise the peak, so a cycle is judged by the noise instead: it has diverged
+at this many times its lowest. Fused cycles that recovered have swung by up to 2."""
+
 _ERROR_OF_NOISE, _ERROR_OF_THRESHOLD = 2.5, 0.05
 """What a thinned pass may err by, at its worst pixel, if the brightest source is in a corner. It
 usually errs by a fifth of that, and later rounds on all the data take that out of the model."""
@@ -194,7 +198,9 @@ class Imager(Cleaner[Attempt]):
         names = {each.operation.inputs["residual"] for each in (round, candidate.last)}
         gains = {gains_of(each) for each in self.history.outcomes if each.name in names}
         found, first = candidate.last.statistics, candidate.rounds[0].statistics
-        is_quieter = len(gains) > 1 and found["noise"] < round.statistics["noise"]
+        # A repair takes its whole step at once, against a model that has had no part in it.
+        most = round.statistics["noise"] * (NOISIER if self.reads_once(candidate) else 1)
+        is_quieter = len(gains) > 1 and found["noise"] < most
         is_bared = is_quieter and found["peak"] <= DIVERGED * first["peak"]
         return super().has_diverged(candidate, round) and not is_bared
 
