@@ -63,7 +63,7 @@ def test_one_setting_makes_every_cycle_exact(monkeypatch):
     assert not CASE.service.workflow(**CASE.request, cleaning=cleaning).may_steer
 
 
-def begun(max_reads: float | None = None, peak: float = 1) -> Stepped:
+def begun(max_reads: float | None = None, peak: float = 1, is_vast: bool = True) -> Stepped:
     """A thinned cycle, one on all the data and the final clean, as a large array has them."""
     solver = Solver(REF, 0, refinement=Refinement())
     stages = stage("1", FINAL_CLEANING), stage("2", FINAL_CLEANING, thin=False)
@@ -76,6 +76,7 @@ def begun(max_reads: float | None = None, peak: float = 1) -> Stepped:
         outliers=3.6,
         may_steer=True,
         reads_once=True,
+        judges_sample=is_vast,
         max_reads=max_reads,
     )
     return Stepped(workflow).until("model-2-1", **CALM | {"peak": peak})
@@ -103,9 +104,18 @@ def test_gains_that_change_with_the_model_or_leave_it_noisy_are_solved_on_all_th
     state = begun()
     while not state.name.endswith("check"):
         state = state.end(**CALM | sign)
-    kinds = kinds_of(ended(state.end(**CALM | sign)).history.outcomes)
+    solved = state.end(**CALM | sign).end(**CALM | sign)
+    kinds = kinds_of(ended(solved).history.outcomes)
     assert kinds[:5] == [ResidualWithShares, Delta, Delta, Solve, ResidualWithShares]
     assert set(kinds[5:]) <= {Delta}
+
+
+@pytest.mark.parametrize(("change", "reads"), [(0.1, 1), (30, 2)])
+def test_a_run_whose_reads_are_cheap_takes_the_noise_of_the_sample_out_of_its_gains(change, reads):
+    state = begun(is_vast=False).until("gains-2-4", **CALM)
+    assert not state.history.forecast[0].data.thin
+    kinds = kinds_of(ended(state.end(**CALM | {"change_significance": change})).history.outcomes)
+    assert (kinds.count(Solve), kinds.count(ResidualWithShares)) == (1, reads)
 
 
 def test_a_residual_that_is_still_falling_gets_another_delta_and_no_repair():
@@ -145,7 +155,7 @@ FINDINGS = st.fixed_dictionaries(
 @settings(max_examples=40, deadline=None)
 @given(st.data(), st.sampled_from([None, 4, 4.5, 7]))
 def test_whatever_is_found_a_delta_has_its_inputs_and_a_limit_is_kept(data, max_reads):
-    state = begun(max_reads)
+    state = begun(max_reads, is_vast=bool(max_reads))
     while not state.over:
         assert not any(map(state.run.has_expired, state.operation.inputs.values()))
         state = state.end(**CALM | data.draw(FINDINGS))

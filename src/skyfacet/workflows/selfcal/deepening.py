@@ -14,13 +14,14 @@ from skyfacet.workflows.selfcal import solving
 from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle
 from skyfacet.workflows.selfcal.imaging import DEEP_GAIN, SHALLOW_GAIN, Imager
 from skyfacet.workflows.selfcal.settings import LEAST_DELTAS, SelfcalStage
+from skyfacet.workflows.selfcal.solving import has_found_outside_source
 
 _MOST_REPAIRS = 3
 _READS_TO_REPAIR = 2  # one solves, and one applies those gains
 _ABOVE_NOISE = 1.04  # times the thermal noise: with good gains, a deep clean leaves up to 1.02
 _BEYOND_NOISE = 1.0
-"""The significance of a change of the gains that is as large as the sample's noise has made their
-errors. Such a solve has the same noise as the last, so all its change is due to the model."""
+"""The significance of a change of the gains that is as large as a solve's own noise. The check has
+the same noise as the last thinned solve, so all its change is due to the model."""
 
 
 def is_due(imager: Imager, attempt: Attempt) -> bool:
@@ -61,20 +62,28 @@ def _repaired(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
 
     Gains and shares that a shallow model has spoilt can hold each other in place, and then only the
     residual shows it. That asks again only if the last repair has lowered it.
+
+    Neither shows the noise that the sample has given the gains, which can add 8% to a deep image's.
+    So a run whose reads are not dear solves on all the data once in any case.
     """
     follows_model = attempt.last.statistics["change_significance"] > _BEYOND_NOISE
-    is_unsettled, before = follows_model or solving.has_found_outside_source(attempt), math.inf
+    is_unsettled, before = follows_model or has_found_outside_source(attempt), math.inf
     for repairs in range(_MOST_REPAIRS):
         if not is_unsettled:
             attempt = _while_deltas_gain(imager, attempt, stage)
         is_noisy = _ABOVE_NOISE < (noise := _noise_left(imager, attempt)) < SHALLOW_GAIN * before
+        is_sure = repairs or imager.settings.judges_sample
         may_repair = attempt.is_steady and imager.may_read(_READS_TO_REPAIR)
-        if not ((is_unsettled or is_noisy) and may_repair):
+        if not (may_repair and (is_unsettled or is_noisy or not is_sure)):
             break
         attempt, before = _solved(imager, attempt, _latest(imager, stage)), noise
-        is_unsettled &= attempt.last.statistics["change_significance"] > STILL_CHANGING
-        if repairs and not (is_unsettled or is_noisy):
+        change = attempt.last.statistics["change_significance"]
+        is_worth_a_read = change > (STILL_CHANGING if repairs else _BEYOND_NOISE)
+        if not (
+            attempt.is_steady and (is_worth_a_read or is_noisy or has_found_outside_source(attempt))
+        ):
             break
+        is_unsettled &= change > STILL_CHANGING
         attempt = solving.accept(imager, attempt, _latest(imager, stage))
         if not attempt.in_cycle:
             break
