@@ -30,10 +30,10 @@ In any other, that pass takes only the weights of the chunks that have none of t
 ## When to read again
 
 A prototype repaired if the read's rms was over 5 times the thinned data's noise. That is a sign that the model was shallow, but not that it did harm, and it missed a sky with a dynamic range of 6e5.
-The run now asks the data after three deltas, in two ways.
+The run now asks the data after two deltas, in two ways.
 
 1. It solves on the sample again. That has the same noise as the last thinned solve, so all its change is due to the model. A significance over 1 is a change larger than the sample's noise has made.
-2. It compares the residual with the thermal noise.
+2. It compares the residual with the thermal noise. One that is over 1.04 times that gets up to two more deltas while it falls, and then a repair.
 
 The first alone was our guess, and it was wrong: on two of four skies the gains stood still although a repair helped. Figures are the image's error over the thermal noise, by `tests/support/true_sky.py`, with the reads in brackets.
 
@@ -44,5 +44,17 @@ The first alone was our guess, and it was wrong: on two of four skies the gains 
 | `galaxy` 7403, 520 | 2.7 | 8.4 | 1.21 | 1.07 (3.5) | 1.22 (10.5) |
 | `dishes` 7404, 400, dynamic range 1e5 | 0.07 | 1.24 | 1.29 | 1.06 (3.9) | 1.05 (8.8) |
 
-Both tests were chosen on these four. The repair is a solve that makes no image and takes its whole step, a read, and three more deltas. It is repeated, up to three times, if the check had asked for it and the solve's significance is still over 10, or if the last repair lowered a high rms by a fifth.
+Both tests were chosen on these four. The repair is a solve that makes no image and takes its whole step, a read, and two more deltas. It is repeated, up to three times, if the check had asked for it and the solve's significance is still over 10, or if the last repair lowered a high rms by a fifth.
 Checking on the sample after each repair was a mistake. Gains from all the data differ from the sample's by its noise, so `stations` 7412 was repaired three times for nothing.
+
+Three more mistakes showed on new skies.
+
+| mistake | what happened | now |
+|---|---|---|
+| deciding by the last round's figures, which were of the residual before the last delta | `dishes` 7503 seemed to be at 1.44 times the noise, and was at 1.09 | each run of deltas ends with a round |
+| taking a doubled peak after a repair for divergence | `galaxy` 7401 and 7403 dropped a repair, with a false warning. The first had an error of 1.32, and now 1.09 | new gains are judged by the noise, as in any cycle |
+| trusting the two tests to show the sample's noise in the gains | at a dynamic range of 3e4, three skies had errors of 1.07, 1.11 and 1.12, for 0.99, 1.03 and 1.03 | see below |
+
+**What one read costs.** Those three had thinned by 0.04 to 0.05 times their antennas, and the true run thins by 0.032 times. At a dynamic range of 3e3 there was no loss.
+The check cannot see that noise, since it has the same, and the estimate of the thermal noise is a few percent uncertain. So only vast data, and runs with a limit on reads, accept it.
+Any other run solves once on all the data, and reads them again if the change is significant. Seed 7503 then has 1.03 again, in as many reads as before deltas.
