@@ -48,8 +48,9 @@ def recorded_like(
     stops at the peak that it found, and so leaves sources for the next. With `suspects`, each
     solve finds a few channels too loud, as it did in a real run of 600 antennas that had no line.
 
-    A run that reads once goes on by three deltas, and its check finds what the last thinned solve
-    did. With `repairs`, that check finds that the gains have changed.
+    A run that reads once is at the noise after two deltas, as in journal/deltas.md, and its check
+    finds what the last thinned solve did. With `repairs` it finds that the gains have changed, and
+    one more delta follows the second read.
     """
     if step.kind == Contrast.KIND:
         return {"highest": 1.0, "spread": 1.0}
@@ -68,8 +69,11 @@ def recorded_like(
     if step.kind == "solve" and (is_check or (repairs and not step.thin)):
         solves = (each for each in recording()["steps"][::-1] if each["thin"] == step.thin)
         found = next(each["statistics"] for each in solves if "change" in each["statistics"])
-        if repairs and step.name == f"gains-{step.series}-{2 + LEAST_DELTAS}-check":
+        if repairs:
             found = found | {"change_significance": STILL_CHANGING}
+    at_the_noise = (f"model-{step.series}-{place + LEAST_DELTAS}" for place in (2, 4))
+    if not step.thin and step.name in at_the_noise:
+        found = alike[-1]["statistics"]
     if step.kind == "model":  # the restored image is about as large as the dirty one
         found = {"restored_rms": alike[0]["statistics"]["rms"]} | found
     if suspects and "change" in found:
