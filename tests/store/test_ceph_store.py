@@ -17,8 +17,8 @@ import pytest
 from skyfacet.errors import BadInputError, NotFoundError, UnavailableError
 from skyfacet.site import ceph_keys
 from skyfacet.state.backends import open_store
+from skyfacet.store import Checksummed, ceph_placement, checksum
 from skyfacet.store import ceph as backend
-from skyfacet.store import ceph_placement, checksum
 from skyfacet.store.ceph import STRIPE_BYTES
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Osd, Table
 from skyfacet.store.rados import Pool
@@ -283,3 +283,14 @@ def test_the_nodes_key_cannot_administer_the_cluster(ceph):
     for command, arguments in (("auth ls", {}), ("osd down", {"ids": ["0"]})):
         with pytest.raises(PermissionError):
             node.monitor_command(command, **arguments)
+
+
+@pytest.mark.parametrize(("is_quick", "count"), [(True, 2), (False, 5)])
+def test_an_upload_has_longer_stripes_only_on_a_quick_link(ceph, monkeypatch, is_quick, count):
+    monkeypatch.setattr(backend.TypicalRequestTime, "link_is_quick", is_quick)
+    store, data = plain_store(ceph, name := uuid.uuid4().hex), os.urandom(4 * STRIPE_BYTES + 9)
+    upload = Checksummed(data)
+    upload.checksum = checksum(data)
+    store.put("upload", upload)
+    assert len(stripes(ceph, f"{name}/upload")) == count and store.get("upload") == data
+    assert store.get("upload", 8, len(data) - 12) == data[-12:-4]

@@ -46,6 +46,7 @@ from skyfacet.errors import (
 )
 from skyfacet.store import (
     Bytes,
+    Checksummed,
     Health,
     Ref,
     as_checksummed,
@@ -68,6 +69,10 @@ _NOT_SERVING = {"stale", "laggy", "wait"}  # states of a placement group that is
 log = logging.getLogger(__name__)
 
 STRIPE_BYTES = 8 * 2**20
+UPLOAD_STRIPES = 4
+"""On a quick link, an upload's stripes are so many times as long, so that it usually needs one.
+Each costs two transactions on every OSD that has a part of it."""
+
 MAX_INLINE_BYTES = 2048
 SHARDS = 256
 TIMEOUT_SECONDS = 20.0
@@ -420,9 +425,11 @@ class CephStore:
         replaces: Callable[[], bool],
     ) -> _IndexEntry:
         """Upload an object, and again under other names if a group loses a copy meanwhile."""
-        deadline = None
+        deadline, is_upload = None, isinstance(views[0].obj, Checksummed)
         while True:
-            entry = self._name_stripes(session, known, key, sum(map(len, views)))
+            is_long = is_upload and self._stripe_writes.link_is_quick
+            step = STRIPE_BYTES * (UPLOAD_STRIPES if is_long else 1)
+            entry = self._name_stripes(session, known, key, sum(map(len, views)), step)
             if entry:
                 uploads = {entry.record(key): entry}
                 session.index.update(_shard(key), {entry.record(key): _encode(entry)})
@@ -439,19 +446,19 @@ class CephStore:
             known = session.maps.after(known, deadline)
 
     def _name_stripes(
-        self, session: _Session, known: ClusterMap, key: str, size: int
+        self, session: _Session, known: ClusterMap, key: str, size: int, stripe_bytes: int
     ) -> _IndexEntry | None:
         """Return the entry of a new upload whose groups are all whole, if there are such groups."""
         placement, upload = self._current_placement(session), secrets.token_hex(8)
         held_up = list(self._writing.values()) if self._is_alternative else []
         avoid = {osd for other, osds in held_up if other == key for osd in osds}
         numbers, drawn, is_whole = [], itertools.count(), partial(known.is_whole, self._pool)
-        for _ in range(0, size, STRIPE_BYTES):
+        for _ in range(0, size, stripe_bytes):
             number = placement.choose(_stem(key, upload), drawn, avoid, is_whole)
             if number is None:
                 return None
             numbers.append(number)
-        return _IndexEntry(size, b"", upload, STRIPE_BYTES, numbers)
+        return _IndexEntry(size, b"", upload, stripe_bytes, numbers)
 
     def _write_stripes(
         self,
@@ -468,7 +475,7 @@ class CephStore:
             name = names[place]
             self._writing[name] = key, self._placement.osds_of(name)
             try:
-                stripe = _slice_buffers(views, place * STRIPE_BYTES, STRIPE_BYTES)
+                stripe = _slice_buffers(views, place * entry.stripe_bytes, entry.stripe_bytes)
                 with self._stripe_writes.timing(len(stripe), backlog):
                     session.data.write(name, stripe)
                 if known.is_coded(self._pool):

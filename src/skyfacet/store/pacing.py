@@ -10,6 +10,7 @@ from math import inf
 UNIT_BYTES = 4 * 2**20
 LARGE_BYTES = 2**19
 _UNMEASURED_SECONDS = {False: 0.1, True: 0.25}  # for each unit of a small or a large request
+_QUICK_SECONDS = 0.1  # for each unit of a large one
 
 
 class TypicalRequestTime:
@@ -29,6 +30,12 @@ class TypicalRequestTime:
         """Whether nearly every large request has been slow, so that no one server is to blame."""
         with self._changed:
             return self._usual(large=True) > _UNMEASURED_SECONDS[True]
+
+    @property
+    def link_is_quick(self) -> bool:
+        """Whether large requests have been timed, and have moved 40 MB a second or more."""
+        with self._changed:
+            return self._usual(large=True) < _QUICK_SECONDS
 
     @contextmanager
     def timing(self, size: int, backlog: float = inf) -> Iterator[float]:
