@@ -250,5 +250,6 @@ if __name__ == "__main__":
     add("--at-once", type=int, default=6, help="the observations that are under way")
     add("--rounds", type=int, default=2, help="how many times each set is sent")
     add("--small-jobs-per-second", type=float, default=0.5, help="of all the users together")
+    parser.add_argument("--no-cache", action="store_true", help="turn off the nodes' caches")
     parser.set_defaults(gridder_memory="1500MiB", facet_memory="6GiB")
     main(parser.parse_args())

@@ -84,5 +84,6 @@ def main(arguments: argparse.Namespace) -> None:
 if __name__ == "__main__":
     parser = setting.standing_parser(__doc__, nodes=7)
     parser.add_argument("--redundancy", default="3", help="Ceph's: 3 copies, or the code 4+2")
+    parser.add_argument("--no-cache", action="store_true", help="turn off the nodes' caches")
     parser.set_defaults(cores_per_node=1, gridder_memory="1500MiB", facet_memory="1500MiB")
     main(parser.parse_args())

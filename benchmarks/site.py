@@ -120,6 +120,7 @@ class Site:
             f"--tls-cert={self.keys.certificate}",
             f"--tls-key={self.keys.key}",
             "--no-lead",
+            *["--cache-size=0"] * getattr(arguments, "no_cache", False),
         ]
 
     def _run_node(self, host: Host, *flags: str) -> None:
