@@ -77,6 +77,12 @@ def ingest(
             help="Files that overlap in time, baseline and band were measured separately.",
         ),
     ] = False,
+    # With 10 bits it stores a third of the bytes. It is off because the data are then no longer
+    # the archive's own. Turn it on where the store's disks are the limit, and the site accepts
+    # rounding. See journal/rounded-chunks.md.
+    bits: Annotated[
+        int, typer.Option(help="Round visibilities to 8 to 16 bits, to store fewer bytes.")
+    ] = 0,
     processes: Processes = None,
 ) -> None:
     """Send Measurement Sets to the service. If this is interrupted, run it again to resume."""
@@ -102,6 +108,7 @@ def ingest(
             sender=own,
             shard=share,
             independent=independent,
+            bits=bits,
             processes=processes,
             progress=update,
         )
@@ -187,8 +194,13 @@ def observations(json: Json = False) -> None:
         return
     display.print_table(
         ["name", "owner", "state", "visibilities"],
-        ([each.name, each.owner, each.state, f"{each.accepted.visibilities:,}"] for each in found),
+        ([each.name, each.owner, each.state, _count_with_bits(each)] for each in found),
     )
+
+
+def _count_with_bits(observation: ObservationInfo) -> str:
+    bits = observation.pointing.bits
+    return f"{observation.accepted.visibilities:,}" + f" of {bits} bits" * bool(bits)
 
 
 def abandon(name: Annotated[str, typer.Argument(metavar="NAME")]) -> None:
@@ -213,6 +225,7 @@ def _print_ingest_summary(observation: ObservationInfo, seconds: float) -> None:
     text = (
         f"{observation.name}: {accepted.visibilities:,} visibilities in {accepted.chunks:,} chunks"
     )
+    text += f", rounded to {bits} bits" if (bits := observation.pointing.bits) else ""
     if observation.state == "open":
         print(f"This share of {observation.name} is in; the last sender to finish will seal it.")
     elif observation.streamed:

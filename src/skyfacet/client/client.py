@@ -114,6 +114,7 @@ class Client(Jobs):
         sender: tuple[int, int] = (0, 1),
         shard: tuple[int, int] = (0, 1),
         independent: bool = False,
+        bits: int = 0,
         processes: int | None = None,
         progress: Progress | None = None,
     ) -> ObservationInfo:
@@ -128,6 +129,7 @@ class Client(Jobs):
                 the files of machine i, counted from 0.
             shard: (i, n) to send only share i of these files, where n machines all see them.
             independent: files that overlap in time, baseline and band were measured separately.
+            bits: from 8 to 16, to round the visibilities to so many, and store fewer bytes.
             processes: that read and send. By default, as many as suit the data and the machine.
             progress: is told how much of the whole observation has arrived, from all senders.
 
@@ -147,7 +149,7 @@ class Client(Jobs):
             template=own.of > 1,
         )
         source, parameters = (
-            ingest.Source.from_recordings(recordings, own, share, independent),
+            ingest.Source.from_recordings(recordings, own, share, independent).rounded(bits),
             recordings[0].stokes,
         )
         wanted = ingest.observations_of(source, parameters, name, self.owner)

@@ -96,6 +96,11 @@ def destinations(
 
 
 def _destination(api: Api, name: str, chunks: range, column: str, with_gains: bool) -> Destination:
+    if api.observation(name).pointing.bits:
+        raise BadInputError(
+            f"{name} was rounded by --bits, so no set can be shown to hold its samples: export "
+            "the gains as an H5parm and apply that, or ingest the set again without --bits."
+        )
     correction = Correction(
         column,
         _weighted_chunk(api, name, chunks),

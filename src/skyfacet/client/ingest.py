@@ -211,6 +211,15 @@ class Source:
             lambda _: ([Batch(p, partial(_generate_chunks, recipe, p))] for p in parts),
         )
 
+    def rounded(self, bits: int) -> Source:
+        """Describe these files as rounded to so many bits, unless that is 0."""
+        if not (bits and self.files):
+            return self
+        whole = self.files.description
+        whole = replace(whole, pointing=replace(whole.pointing, bits=bits))
+        changes = {"description": whole, "fingerprint": _with_bits(self.files.fingerprint, bits)}
+        return replace(self, files=self.files.model_copy(update=changes))
+
     @property
     def machines(self) -> int:
         """The approximate number of machines that send to this observation, senders and shards
@@ -226,6 +235,11 @@ class Source:
 
 def fingerprint_of(recordings: Sequence[ChunkedFile]) -> str:
     return f"files-{checksum(*(each.fingerprint.encode() for each in recordings))}"
+
+
+def _with_bits(fingerprint: str, bits: int) -> str:
+    """Mark a fingerprint, so that rounded data are never resumed or reused as any others."""
+    return f"{fingerprint}-rounded-to-{bits}-bits" if bits else fingerprint
 
 
 def version_of(recordings: Sequence[ChunkedFile]) -> str | None:
@@ -348,11 +362,12 @@ def observations_of(
     """Make one observation of a source's files for each Stokes parameter, by name."""
     assert source.files
     senders = source.sender.of
+    of_several = _with_bits(SEVERAL_SENDERS, source.files.description.pointing.bits)
     return {
         stokes_name(name, stokes): NewObservation(
             owner=owner,
             pointing=replace(source.files.description.pointing, stokes=stokes),
-            fingerprint=source.files.fingerprint if senders == 1 else SEVERAL_SENDERS,
+            fingerprint=source.files.fingerprint if senders == 1 else of_several,
             senders=senders,
         )
         for stokes in parameters
@@ -678,7 +693,7 @@ def _send_batch(api: Api, job: SendTask) -> _BatchOutcome:
             found = api.chunk_checksum(observation, index, stored=True)
         except NotFoundError:
             return True  # the service refuses it, unless it is the chunk that was accepted
-        if found != checksum(*encode_chunk(chunk)):
+        if found != checksum(*encode_chunk(chunk, observation.pointing.bits)):
             remedy = f"run `skyfacet abandon {observation.name}` and start again"
             raise ConflictError(
                 f"The data have changed since the ingest of {observation.name} began: "

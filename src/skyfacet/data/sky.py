@@ -18,6 +18,9 @@ SMALLEST_IMAGE = 32
 LARGEST_IMAGE = 2**31  # far beyond any cluster's memory, and safe in any arithmetic
 SMALLEST_PIXEL = 1e-15  # radians: far below any telescope's beam, and safe to square
 SAFE_FIELD_DEGREES = 63  # size times scale, for any size; most sizes can be somewhat wider
+ROUNDED_BITS = range(8, 17)
+"""The choices of `ingest --bits`."""
+
 _MOST_H5PARMS = 9
 _LATEST_START = 5e10  # seconds, either side of MJD 0: further dates cannot be written in FITS
 _SAME_SCALE = 1e-12  # more than a header's degrees lose of a pixel's radians
@@ -165,6 +168,9 @@ class Pointing:
     h5parms: tuple[str, ...] = dataclasses.field(default=(), repr=False, compare=False)
     """The first few that corrected its files at the ingest, each with the tables and the direction
     that were taken. No fingerprint has them."""
+    bits: int = dataclasses.field(default=0, repr=False, compare=False)
+    """To which the ingest rounded the visibilities' real and imaginary parts, or 0 if it did not.
+    Of data that are put together, it is the fewest."""
 
     def __post_init__(self) -> None:
         figures = (
@@ -183,6 +189,8 @@ class Pointing:
         check_direction(self.beam_centre)
         if len(self.h5parms) > _MOST_H5PARMS:
             raise BadInputError(f"Name at most {_MOST_H5PARMS} H5parms in a pointing.")
+        if self.bits and self.bits not in ROUNDED_BITS:
+            raise BadInputError(f"Round to between 8 and 16 bits, not {self.bits}.")
 
     @property
     def aim(self) -> Direction:
@@ -217,6 +225,11 @@ def joined_h5parms(pointings: Iterable[Pointing]) -> tuple[str, ...]:
     """List the H5parms of data that are put together, as far as a header has room for them."""
     labels = dict.fromkeys(label for each in pointings for label in each.h5parms)
     return tuple(labels)[:_MOST_H5PARMS]
+
+
+def fewest_bits(pointings: Iterable[Pointing]) -> int:
+    """Return the `bits` of data that are put together."""
+    return min((each.bits for each in pointings if each.bits), default=0)
 
 
 def shared_spectral_frame(frames: Iterable[str]) -> str:

@@ -98,6 +98,7 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
         **({"EQUINOX": 2000.0} if pointing.frame == "FK5" else {}),
         "LONPOLE": 180.0,
         **({"SPECSYS": spectral_frame} if spectral_frame else {}),
+        **({"VISBITS": pointing.bits} if pointing.bits else {}),
         **{f"H5PARM{n}": _printable(each) for n, each in enumerate(pointing.h5parms, 1)},
     }
     for number, axis in enumerate(axes, start=1):

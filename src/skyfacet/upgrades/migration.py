@@ -96,6 +96,7 @@ def encodings(described: object) -> list[bytes]:
     forms = [encode(described)]
     text = rb'(null|"(\\.|[^"\\])*")'
     since_format_5 = rb',"h5parms":\[(%b,?)*]|,"scaled_weights":false,"path":%b' % (text, text)
+    since_format_5 += rb'|,"bits":0(?=})'
     since_format_4 = rb',"clock_offset":0\.0|,"gains(_digest)?":%b' % text
     for later in (since_format_5, since_format_4):
         forms.append(re.sub(later, b"", forms[-1]))

@@ -24,6 +24,7 @@ from skyfacet.data.sky import (
     Direction,
     ImageGeometry,
     direction_text,
+    fewest_bits,
     separation,
 )
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
@@ -128,6 +129,7 @@ def mosaic_workflow(
         )
     runs = documents.add("runs", encode(JoinedRuns(joined)))
     pointing = replace(first.image.pointing.at(grid.centre), field="", beam_centre=None, h5parms=())
+    pointing = replace(pointing, bits=fewest_bits(each.image.pointing for each in found))
     name = f"{len(found)} pointing{'s' * (len(found) > 1)}"
     observation = Observation(
         name, derived_id(runs.key.encode()), new.owner, pointing, "", "sealed"

@@ -8,8 +8,9 @@ padded with zeros to a multiple of 64 bytes. Everything is little-endian.
         rows            uint32
         channels        uint32
         weight columns  uint32      1 or `channels`
-        labelled        uint16      1 if the rows have times and antennas, or else 0
-        version         uint16      of all that follows: 0
+        labelled        uint8       1 if the rows have times and antennas, or else 0
+        bits            uint8       0, or in version 1 those to which the samples were rounded
+        version         uint16      of all that follows: 0 or 1
         first channel   int32
         window          int32
         frequencies     float64 [channel]
@@ -21,10 +22,12 @@ padded with zeros to a multiple of 64 bytes. Everything is little-endian.
     weights             float32 [row, weight column]
     visibilities        complex64 [row, channel]
 
+In version 1 the weights and visibilities are as `rounding` describes.
 Another layout needs another version, and chunks of every earlier one must still be read. Releases
 that had no version took its bytes for the top of `labelled`. So they wrote 0, and refuse any other.
 
-Decoding checks the layout and copies no samples. `Chunk.check` judges the values.
+Decoding checks the layout and copies no samples, unless they were rounded.
+`Chunk.check` judges the values.
 """
 
 import math
@@ -36,15 +39,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import LARGEST_CHUNK, Chunk, Sampling
+from skyfacet.data.sky import ROUNDED_BITS
 from skyfacet.errors import BadInputError
+from skyfacet.state.chunks import rounding
 from skyfacet.store import Bytes
 
 ALIGNMENT = 64
 """Every section of an encoded chunk starts at a multiple of this many bytes."""
 
 _MAGIC = b"SKYCHUNK"
-_VERSION = 0
-_HEADER = struct.Struct("<8sIIIHHii")
+_PLAIN, _ROUNDED = 0, 1  # the versions
+_HEADER = struct.Struct("<8sIIIBBHii")
 
 
 class _Header(NamedTuple):
@@ -52,7 +57,8 @@ class _Header(NamedTuple):
     channels: int
     weight_columns: int
     labelled: int
-    version: int = _VERSION
+    bits: int = 0
+    version: int = _PLAIN
     first_channel: int = 0
     window: int = 0
 
@@ -61,34 +67,41 @@ class _Header(NamedTuple):
         """The sizes in bytes of a chunk's coordinates, weights and visibilities, with padding."""
         per_row = 32 + 12 * self.labelled
         coordinates = _HEADER.size + 8 * self.channels + per_row * self.rows + (self.rows + 7) // 8
-        return (
-            _padded(coordinates),
-            _padded(4 * self.rows * self.weight_columns),
-            _padded(8 * self.rows * self.channels),
-        )
+        weights, values = 4 * self.rows * self.weight_columns, 8 * self.rows * self.channels
+        if self.bits:
+            shape = self.rows, self.channels
+            weights, values = rounding.section_sizes(shape, self.weight_columns, self.bits)
+        return _padded(coordinates), _padded(weights), _padded(values)
 
 
 def _padded(size: int) -> int:
     return size + -size % ALIGNMENT
 
 
-LARGEST_ENCODED = sum(_Header(LARGEST_CHUNK, 1, 1, 1).section_sizes)
+LARGEST_ENCODED = max(sum(_Header(LARGEST_CHUNK, 1, 1, 1, n).section_sizes) for n in (0, 16))
 """The most bytes that one encoded chunk may have."""
 
 
-def encode_chunk(chunk: Chunk) -> list[Bytes]:
-    """Encode a chunk as parts to be written in turn. They share its memory where they can."""
+def encode_chunk(chunk: Chunk, bits: int = 0) -> list[Bytes]:
+    """Encode a chunk as parts to be written in turn. They share its memory where they can.
+
+    With `bits`, the real and imaginary parts of its visibilities are rounded to so many.
+    """
     chunk.sampling.check_labels()
     sampling = replace(chunk.sampling, weighted_rows=chunk.weighted_rows)
-    parts: list[Bytes] = [encode_coordinates(sampling, chunk.weights.shape[1])]
-    for section in _bytes_of(chunk.weights, "<f4"), _bytes_of(chunk.visibilities, "<c8"):
+    parts: list[Bytes] = [encode_coordinates(sampling, chunk.weights.shape[1], bits)]
+    if bits:
+        sections = rounding.round_samples(chunk, bits)
+    else:
+        sections = _bytes_of(chunk.weights, "<f4"), _bytes_of(chunk.visibilities, "<c8")
+    for section in sections:
         parts.append(section)
         if padding := -len(section) % ALIGNMENT:
             parts.append(bytes(padding))
     return parts
 
 
-def encode_coordinates(sampling: Sampling, weight_columns: int) -> bytes:
+def encode_coordinates(sampling: Sampling, weight_columns: int, bits: int = 0) -> bytes:
     """Encode a chunk's first section, with its padding. The `weighted_rows` must be known."""
     assert sampling.weighted_rows is not None
     labels = list[Bytes]()
@@ -97,7 +110,7 @@ def encode_coordinates(sampling: Sampling, weight_columns: int) -> bytes:
     shape = *sampling.shape, weight_columns
     place = sampling.first_channel, sampling.window
     parts: list[Bytes] = [
-        _HEADER.pack(_MAGIC, *shape, bool(labels), _VERSION, *place),
+        _HEADER.pack(_MAGIC, *shape, bool(labels), bits, _ROUNDED if bits else _PLAIN, *place),
         _bytes_of(sampling.frequencies, "<f8"),
         _bytes_of(sampling.uvw, "<f8"),
         _bytes_of(sampling.rows, "<i8"),
@@ -131,14 +144,30 @@ def split_sections(data: Bytes) -> tuple[memoryview, memoryview, memoryview]:
 
 
 def decode_chunk(data: Bytes) -> Chunk:
-    """Decode a whole chunk. Its weights and visibilities are views of `data`."""
+    """Decode a whole chunk. Its weights and visibilities are views of `data`, unless rounded."""
     coordinates, weights, visibilities = split_sections(data)
     sampling, weight_columns = decode_coordinates(coordinates)
-    return Chunk(
-        sampling,
-        decode_visibilities(visibilities, sampling.shape),
-        decode_weights(weights, (sampling.shape[0], weight_columns)),
-    )
+    return decode_samples(sampling, weight_columns, bits_of(data), weights, visibilities)
+
+
+def bits_of(data: Bytes) -> int:
+    """Return the bits to which an encoded chunk was rounded, or 0. Its first section is enough."""
+    return _read_header(data).bits
+
+
+def decode_samples(
+    sampling: Sampling, weight_columns: int, bits: int, weights: Bytes, values: Bytes | None = None
+) -> Chunk:
+    """Decode a chunk's last two sections. Without `values`, it has zeros that cannot be changed."""
+    shape = sampling.shape
+    weights_of = rounding.widen_weights if bits else decode_weights
+    if values is None:
+        visibilities = np.broadcast_to(np.complex64(0), shape)
+    elif bits:
+        visibilities = rounding.widen_visibilities(weights, values, shape, weight_columns, bits)
+    else:
+        visibilities = decode_visibilities(values, shape)
+    return Chunk(sampling, visibilities, weights_of(weights, (shape[0], weight_columns)))
 
 
 def decode_coordinates(section: Bytes) -> tuple[Sampling, int]:
@@ -172,10 +201,10 @@ def _read_header(data: Bytes) -> _Header:
     if len(data) < _HEADER.size or bytes(data[:8]) != _MAGIC:
         raise BadInputError("These bytes are not a Skyfacet chunk: make them with encode_chunk.")
     header = _Header(*_HEADER.unpack_from(data)[1:])
-    if header.version != _VERSION:
+    if header.version not in (_PLAIN, _ROUNDED):
         raise BadInputError(
             f"This chunk's layout has version {header.version}, and this Skyfacet reads only "
-            f"{_VERSION}: write it in that one, or upgrade Skyfacet."
+            f"{_PLAIN} and {_ROUNDED}: write it in one of those, or upgrade Skyfacet."
         )
     if not 0 < header.rows * header.channels <= LARGEST_CHUNK:
         raise BadInputError(f"Put from 1 to {LARGEST_CHUNK} visibilities in each chunk.")
@@ -183,6 +212,8 @@ def _read_header(data: Bytes) -> _Header:
         raise BadInputError("Give one weight for each row, or one for each visibility.")
     if min(header.first_channel, header.window) < 0:
         raise BadInputError("Give a first channel and a window of 0 or more.")
+    if header.bits not in (ROUNDED_BITS if header.version == _ROUNDED else [0]):
+        raise BadInputError("Give 0 bits in a layout of version 0, or from 8 to 16 in version 1.")
     if header.labelled > 1:
         raise BadInputError("Say with 0 or 1 whether the rows have times and antennas.")
     return header

@@ -26,7 +26,13 @@ from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parallactic import FeedRotation
 from skyfacet.data.parts import HeldBytes
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import DIRECTION_ROUNDING, Pointing, joined_h5parms, shared_spectral_frame
+from skyfacet.data.sky import (
+    DIRECTION_ROUNDING,
+    Pointing,
+    fewest_bits,
+    joined_h5parms,
+    shared_spectral_frame,
+)
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.thinning import choose_thinned_chunks
 from skyfacet.state.chunks.sources import ChunkSource, OpenChunk, WholeSource, whole_source
@@ -462,7 +468,7 @@ def _combined_pointing(pointings: list[Pointing]) -> Pointing:
     )
     start = min(each.start for each in pointings)
     frame = shared_spectral_frame(each.spectral_frame for each in pointings)
-    first = replace(pointings[0], h5parms=joined_h5parms(pointings))
+    first = replace(pointings[0], h5parms=joined_h5parms(pointings), bits=fewest_bits(pointings))
     return replace(
         first, frequency=frequency, bandwidth=bandwidth, start=start, spectral_frame=frame
     )

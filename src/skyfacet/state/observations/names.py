@@ -33,7 +33,8 @@ from skyfacet.upgrades.migration import encodings
 
 def copy_bytes(source: Observation) -> int:
     """Estimate the room that regrouping an observation takes, for the copy and for scratch."""
-    return 2 * (source.chunk_bytes or 12 * source.accepted.visibilities)
+    plain = 12 * source.accepted.visibilities  # to which a copy widens rounded samples
+    return 2 * (source.chunk_bytes + plain if source.pointing.bits else source.chunk_bytes or plain)
 
 
 def copy_id(run: str, name: str, source: Observation) -> str:
