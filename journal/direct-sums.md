@@ -28,4 +28,5 @@ These are single runs on a crowded Xeon with AVX-512. Four operations on eight l
 
 A list is summed if its fringes number under 2,000 for each pixel that a drawing would have, where a Gaussian counts as 40. That ratio is rough: it comes from the one profile above.
 The limit rose from 256 sources to 4,096, which take 1.2 MB of the model's record in the catalog. If a user's quota refuses that, the list is drawn.
+That fallback hid a mistake. The API's limit of 256 KiB refused any list of over about 900, and only the benchmark showed that 2,000 were still being drawn. A model's description may now take 2 MiB.
 A list of over 256 is summed only for its cost, and not for its accuracy, since the list goes with each call to a gridder.

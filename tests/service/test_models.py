@@ -12,6 +12,7 @@ from skyfacet.client.models import Model, SourceList
 from skyfacet.client.notebook.runs import Run
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.directions import direction_at
+from skyfacet.data.listed import MAX_SUMMED
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.formats.source_lists import ListedSource
@@ -51,6 +52,18 @@ def test_a_list_is_predicted_on_pixels_that_suit_flagged_baselines_unless_they_a
     push(service, "obs", (300.0, 30_000.0, 1e9), (1, 0, 0))
     turns = uploaded_for_a_list(service).geometry.pixel * 30_000 * HERTZ[-1] / SPEED_OF_LIGHT
     assert turns == pytest.approx(0.4, rel=0.02)
+
+
+def test_the_longest_list_that_may_be_summed_is_taken(service):
+    push(service, "obs")
+    places = POINTING.direction + np.random.default_rng(0).normal(0, 0.01, (MAX_SUMMED, 2))
+    sources = [
+        ListedSource(f"s0c{n}", (ra, dec), (1 / 3, 0, 0, 0), 1e9 / 3, (-2 / 3, 1 / 7, 1 / 9))
+        for n, (ra, dec) in enumerate(places.tolist())
+    ]
+    service.client.predict("obs", SourceList(sources))
+    [(_, model)] = Models(service.catalog, service.store).all().values()
+    assert model.listed == tuple(sources)
 
 
 def test_spectra_are_fitted_over_the_channels_whatever_band_is_declared(service):

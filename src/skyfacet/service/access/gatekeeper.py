@@ -25,12 +25,14 @@ from skyfacet.state.cluster.users import CLUSTER
 
 LARGEST_JSON = MIB // 4
 LARGEST_OPENING = 8 * MIB  # it lists an observation's channels and times
+LARGEST_MODEL = 2 * MIB  # it may list thousands of sources
 MAX_JSON_MEMBERS = 2**17  # objects, arrays and fields: enough for 20,000 windows or files
 
 REQUEST_SHARES = 8
 """All users together may have this many times one user's requests under way."""
 
 _SPARE_THREADS = 40  # for the cluster's own token, which takes no share
+_MODEL_PATH = re.compile(r"/models/[^/]+")
 _OPENING_PATH = re.compile(r"/observations/[^/]+(/senders/[^/]+)?")
 
 
@@ -175,4 +177,6 @@ def _is_upload(scope: Scope) -> bool:
 def _largest_body(scope: Scope) -> int:
     if _is_upload(scope):
         return LARGEST_ENCODED
+    if _MODEL_PATH.fullmatch(scope["path"]):
+        return LARGEST_MODEL
     return LARGEST_OPENING if _OPENING_PATH.fullmatch(scope["path"]) else LARGEST_JSON
