@@ -60,7 +60,7 @@ def test_many_points_and_the_adjoint_are_right_to_double_precision(channels, spa
     dice, hertz = np.random.default_rng(channels), spacing(1.4e9, 1e9, channels)
     directions, indices = POINTING.direction + dice.normal(0, 0.02, (11, 2)), dice.normal(size=11)
     sources = [
-        ListedSource("s", (*place,), (2, 0, 0, 0), 1e9, (index,), bool(index < 0))
+        ListedSource("s", place, [2, 0, 0, 0], 1e9, [index], bool(index < 0))
         for place, index in zip(directions, indices, strict=True)
     ]
     where = Sampling(uvw := dice.normal(0, 500, (301, 3)), hertz, np.arange(301))

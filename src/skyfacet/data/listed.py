@@ -39,6 +39,8 @@ class ListedSource:
     terms_of: Stokes = "I"  # the other parameters are the same at every frequency
 
     def __post_init__(self) -> None:
+        for name in "direction", "fluxes", "terms":  # a script may give lists, which have no hash
+            object.__setattr__(self, name, tuple(getattr(self, name)))
         shape = self.major, self.minor, self.angle
         figures = *self.direction, *self.fluxes, self.reference, *self.terms, *shape
         is_sound = all(map(math.isfinite, figures)) and abs(self.direction[1]) <= math.pi / 2

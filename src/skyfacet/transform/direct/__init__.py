@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.directions import direction_cosines, rotation_between
 from skyfacet.data.listed import ListedSource, fluxes_of
-from skyfacet.data.sky import HALF_POWER, SPEED_OF_LIGHT, Direction, Pointing
+from skyfacet.data.sky import HALF_POWER, SPEED_OF_LIGHT, Direction, Pointing, Stokes
 from skyfacet.transform.direct import _native
 
 _SAMPLES_IN_CACHE = 2**14
@@ -38,16 +38,13 @@ def add_sources(
     """
     if not sources:
         return
-    centre, waves = pointing.direction, sampling.frequencies / SPEED_OF_LIGHT
-    sources = sorted(sources, key=lambda each: each.is_point)
-    places = _places_of(sources, centre)
-    fluxes = fluxes_of(sources, pointing.stokes, sampling.frequencies)
-    shapes = np.array([_shape_of(each, centre) for each in sources if not each.is_point])
+    waves, hertz = sampling.frequencies / SPEED_OF_LIGHT, tuple(sampling.frequencies.tolist())
+    sky = _as_arrays(tuple(sources), pointing.direction, pointing.stokes, hertz)
     step = max(1, _SAMPLES_IN_CACHE // len(waves))
     for rows in (slice(first, first + step) for first in range(0, len(visibilities), step)):
         check()
         uvw, total = sampling.uvw[rows], visibilities[rows].astype(np.complex128, "C")
-        _native.add_sources(total, uvw, waves, places, fluxes, shapes)
+        _native.add_sources(total, uvw, waves, *sky)
         on_grid = np.outer(np.abs(uvw[:, :2]).max(axis=1), waves) * pixel < 0.5
         np.copyto(visibilities[rows], total, where=on_grid)
 
@@ -92,6 +89,16 @@ def neglected_phase(source: ListedSource, centre: Direction, longest: float) -> 
     l, m, drop = direction_cosines(*source.direction, centre)
     radius, n = (0.0, 1.0) if source.own_north or drop <= -1 else (math.hypot(l, m), 1 + drop)
     return math.pi * longest * sigma**3 * (radius + sigma) / n**5
+
+
+@lru_cache(maxsize=2)  # for small chunks of one band, this takes as long as their sums
+def _as_arrays(
+    sources: tuple[ListedSource, ...], centre: Direction, stokes: Stokes, hertz: tuple[float, ...]
+) -> tuple[NDArray[np.float64], NDArray[np.float64], NDArray[np.float64]]:
+    """Return the places, the fluxes and the Gaussians' shapes, with the Gaussians first."""
+    ordered = sorted(sources, key=lambda each: each.is_point)
+    shapes = np.array([_shape_of(each, centre) for each in ordered if not each.is_point])
+    return _places_of(ordered, centre), fluxes_of(ordered, stokes, np.array(hertz)), shapes
 
 
 def _places_of(sources: Sequence[ListedSource], centre: Direction) -> NDArray[np.float64]:
