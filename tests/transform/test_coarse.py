@@ -108,10 +108,11 @@ def test_steering_leaves_out_the_last_term_in_a_narrow_band(
 
 @pytest.mark.parametrize("preset", ["standin", "cored", "wide"])
 @pytest.mark.parametrize("size", [256, 1024])
-def test_a_coarse_pass_fits_in_the_plan_for_an_exact_one(preset, size) -> None:
+@pytest.mark.parametrize("tolerance", [min(COARSE_KERNELS), STEERING])
+def test_a_coarse_pass_fits_in_the_plan_for_an_exact_one(preset, size, tolerance) -> None:
     simulation = Simulation(preset, 3, antennas=30, channels=128, dumps=8, size=size)
     plan = make_plan(simulation.image, simulation.footprints(), WorkerResources(8, 2, GIB, GIB))
-    layout = plan.layout.coarsened(STEERING)
+    layout = plan.layout.coarsened(tolerance)
     assert layout.plane_count <= plan.layout.plane_count
     for index in range(plan.unit_count):
         unit = Unit(layout, map(simulation.sampling, plan.unit(index)), "invert")

@@ -40,7 +40,7 @@ def is_single(faceting: Faceting) -> bool:
 def lattice_kernel(faceting: Faceting) -> _native.LatticeKernel:
     """Return all the taps between rays and the cells and layers of a grid."""
     coarse = COARSE_KERNELS.get(faceting.tolerance)
-    merging = Kernel(GROUP, coarse.lattices) if coarse else KERNEL
+    merging = Kernel(GROUP, coarse.lattice_oversampling) if coarse else KERNEL
     axes = _resampling(faceting.kernel, merging), _resampling(faceting.w_kernel, merging)
     return _native.LatticeKernel(_merging_terms(merging), axes, is_single(faceting), STEP_SAVING)
 

@@ -264,13 +264,13 @@ class Layout(Faceting):
         if not within or self.fine or self.tolerance:
             return self
         kernel = COARSE_KERNELS[within]
-        period = max(kernel.grid * FACET_QUANTA * self.facets_per_axis, self.covered_quanta)
+        period = max(kernel.oversampling * FACET_QUANTA * self.facets_per_axis, self.covered_quanta)
         coarse = replace(
             self,
             period=int(fast_size(period)),
-            support=GROUP,
+            support=kernel.support,
             w_support=GROUP,
-            w_oversampling=kernel.grid,
+            w_oversampling=kernel.w_oversampling,
             window_bins=kernel.window_bins,
             tolerance=within,
         )

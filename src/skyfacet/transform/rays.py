@@ -119,7 +119,7 @@ def row_resampler(layout: Layout) -> _native.RowResampler:
 
 
 def _oversampling(layout: Layout) -> float:
-    return COARSE_KERNELS[layout.tolerance].rays if layout.tolerance else OVERSAMPLING
+    return COARSE_KERNELS[layout.tolerance].ray_oversampling if layout.tolerance else OVERSAMPLING
 
 
 @cache
