@@ -20,7 +20,7 @@ from skyfacet.science.calibration.sources.scattering import losses_of_directions
 from skyfacet.science.transients.faint_flares import CLEAR, FEWEST_BINS, LIT, LOUD
 
 _LEAST_VARIANCE = 1e-10  # of a brightness: an exact model leaves rounding
-_MOST_KEPT = 0.9  # of a row's usual samples: an interval with fewer has lost them to interference
+_MOST_KEPT = 0.95  # of a row's usual samples: an interval with fewer has had interference
 MOST_FILLED = 0.25
 """A flare's mean over its peak. A longer rise is left to its direction's light curve, since the
 model holds so much of it that subtracting it too would spoil the next solve."""
