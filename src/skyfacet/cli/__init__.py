@@ -43,14 +43,12 @@ def _run(arguments: list[str]) -> int | None:
     with ending_own_service():
         if listed and listed.needs and "--help" not in arguments:
             start_own_service_early(will_work=listed.needs == "workers")
-        gc.disable()  # imports make many objects, and no garbage
         imports.skip_unused_imports()
         imports.defers_schemas = True
-        from skyfacet.cli.application import application, run
+        with imports.uncollected():
+            from skyfacet.cli.application import application, run
 
-        app = application(listed.name if listed else None)
-        gc.freeze()
-        gc.enable()
+            app = application(listed.name if listed else None)
         return run(app, arguments)
 
 

@@ -1,13 +1,12 @@
 """The keeper's process, as `EmbeddedService` starts it."""
 
-import gc
 import os
 import signal
 import socket
 import sys
 
 from skyfacet.system.forking import name_process
-from skyfacet.system.imports import skip_unused_imports
+from skyfacet.system.imports import skip_unused_imports, uncollected
 from skyfacet.system.tether import signal_when_parent_dies
 
 
@@ -18,13 +17,10 @@ def main() -> None:
         return
     name_process("keeper")
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    gc.disable()  # collections would take a fifth of the time of the imports
     skip_unused_imports()
-    from skyfacet.embedded.keeper import Keeper
-    from skyfacet.embedded.messages import Line
-
-    gc.freeze()
-    gc.enable()
+    with uncollected():
+        from skyfacet.embedded.keeper import Keeper
+        from skyfacet.embedded.messages import Line
     Keeper(Line.of(line), socket.socket(fileno=listener), bool(will_work)).run()
     os._exit(0)  # unloading the modules would only keep the command waiting
 

@@ -93,7 +93,6 @@ def _become_child(
         if os.getppid() == parent:
             name_process(name)
             _let_go_of_descriptors({0, 1, 2, *keep})
-            gc.enable()
             run()
             status = 0
     except BaseException:
