@@ -45,6 +45,27 @@ The coordinator's process runs each node's `Membership`, and the keeper reuses `
 
 SQLite is opened by each process, and not served on a socket. One that is paused in a commit holds the others up until the keeper kills it, after 15 or 20 s.
 
+## What was measured
+
+`python -m benchmarks.whole_commands` ran on 8 cores of a machine of 32, in turn with the code of 513317c5, on new data each time. Every error was under 2e-7.
+The host was busy with other work during one turn of each, which gave the largest figures. The later code is b6ffa276, which also has a faster ingest, predict and transform.
+
+| seconds, in three turns | before | after |
+|---|---|---|
+| no service, 60 MB: invert to FITS | 11.7, 12.9, 21.0 | 2.9, 3.3, 4.3 |
+| predict to MODEL_DATA | 11.0, 11.7, 26.2 | 3.0, 3.9, 5.8 |
+| `status` | 2.0, 2.0, 3.8 | 1.4, 2.1, 2.6 |
+| no service, 5e7 visibilities: invert | 14.1, 15.2, 23.2 | 5.3, 7.1, 10.5 |
+| predict | 24.8, 26.6, 32.9 | 6.4, 7.3, 12.9 |
+| a running cluster, 60 MB: invert | 2.7, 2.9, 5.4 | 2.1, 2.6, 4.1 |
+| the same again, already ingested | 1.7, 2.0, 3.8 | 1.6, 2.2, 2.7 |
+| predict | 2.8, 3.4, 7.2 | 2.6, 3.1, 4.1 |
+| `status` | 0.78, 0.87, 1.18 | 0.51, 0.60, 0.78 |
+
+With no service, a small job is three to four times as fast, and takes about the 3 s that we aimed at, though the medians are over it. On all 32 cores the invert took 2.3, 3.2 and 7.5 s.
+**On a running cluster, we aimed at half of the time, and a job's gain is within the scatter.** Its command spends 1.0 s of CPU, nearly all on imports:
+Typer, pydantic and httpx take 0.4, astropy 0.3, and NumPy and the reader of results 0.2.
+
 ## The fixed seconds
 
 These are the milliseconds that each removed piece took on a busy machine, by `-X importtime` or a timeline of requests.
@@ -61,6 +82,7 @@ These are the milliseconds that each removed piece took on a busy machine, by `-
 | looking for an input's sub-bands, and the cluster's user name, load no transform and no records | 95 | a job |
 
 **Wrong guesses.** We expected a wait between steps. It is 10 ms, or 0.4 s of a self-calibration of 24 s, so it was left alone. Small passes are slow within: 60 tiny chunks take 0.3 s.
+Turning pydantic's plugins off gained nothing measurable. A rarer collection of garbage for the whole command gained about 0.1 s, but might let freed uploads pile up, so it was not kept.
 Building the server's schemas lazily made it slower, and FastAPI warned. In the command it silently dropped `--priority` and its group, since a model has no signature until it is built.
 
 **The floor.** Python and NumPy start in 0.1 s. The keeper's imports take about 0.8 s, of which FastAPI and the schemas are 0.4, and 330 modules of dataclasses most of the rest.
