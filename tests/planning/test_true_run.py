@@ -82,6 +82,8 @@ def test_no_dense_unit_of_a_pass_with_gains_outlasts_the_pass(karoo, monkeypatch
     plan = plan_for(*karoo, monkeypatch)
     seconds = 2 * plan.transform_costs + costs.CHAIN_VISIBILITY * plan.sizes
     assert seconds.max() < 1.3 * seconds.sum() / CLUSTER.gridders
+    gains = plan.likely_pass_seconds - 2 * plan.transform_costs.sum() - plan.fold_seconds
+    assert 3e-8 < gains / plan.visibilities < costs.CHAIN_VISIBILITY / 2  # as its chunks are large
 
 
 def test_chunks_that_ingest_has_cut_are_refused_without_advice_to_regroup(karoo, monkeypatch):

@@ -413,7 +413,7 @@ def forecast_selfcal(context: AdmissionContext, request: SelfcalPlanRequest) -> 
     estimate = capacity.estimate_selfcal(
         figures,
         plan.fold_seconds,
-        plan.pass_seconds,
+        plan.likely_pass_seconds,
         longer,
         workflow.likely_reads,
         weights,

@@ -69,7 +69,7 @@ UNIT = 10e-3  # for handing it out, and for the calls that fetch its contributio
 PULL = 2.5e-3  # for each of those calls, if they are many
 FOLD_POINT = 6e-9  # of a facet along one axis
 SCREEN_POINT = 8e-9
-CHAIN_VISIBILITY = 1.4e-7  # to apply and refine a chain of gains: see journal/recipe.md
+CHAIN_VISIBILITY = 1.4e-7  # to apply and refine a chain of gains in small chunks
 LINK_BYTE = 6.4e-9  # of the 8 cores that share a link of 10 Gbit/s
 FRESH_BYTE = 1.5e-9  # of scratch and samples, which each gridder faults in once in a pass
 
@@ -161,6 +161,14 @@ class CostModel:
             exchanged_bins=contributions * layout.padded_quanta**2 * orders.prod(axis=0),
             contributions=contributions,
         )
+
+
+def chain_seconds(chunk_visibilities: float) -> float:
+    """Estimate what a chain of gains adds to each visibility, in chunks that have so many.
+
+    Units are cut as if it were the most, which keeps dense ones short. See journal/carrier.md.
+    """
+    return min(3.5e-8 + 5e-3 / chunk_visibilities, CHAIN_VISIBILITY)
 
 
 def least_seconds(chunks: UvBoundingBoxes) -> float:

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from skyfacet.data.parts import PART, ChunkOrPart, ChunkPart
 from skyfacet.planning.arrays import load_array, load_arrays
 from skyfacet.planning.bundles import NO_BUNDLES, bundles_of
+from skyfacet.planning.costs import CHAIN_VISIBILITY, chain_seconds
 from skyfacet.transform import Layout
 
 SAMPLED_CHUNKS = 4096
@@ -86,6 +87,12 @@ class Plan:
     def transform_costs(self) -> NDArray[np.float64]:
         """The `costs` of a pass that has no gains."""
         return self.costs - self.gain_seconds * self.sizes
+
+    @property
+    def likely_pass_seconds(self) -> float:
+        """Its `pass_seconds`, with gains at what they cost in chunks of its size."""
+        saving = CHAIN_VISIBILITY - chain_seconds(max(self.visibilities / len(self.chunks), 1))
+        return self.pass_seconds - bool(self.gain_seconds) * saving * self.visibilities
 
     def unit(self, index: int) -> NDArray[np.uint32]:
         """Return the indices of one work unit's chunks.
