@@ -22,7 +22,7 @@ Limits on outliers need every row's median, so a pass first swept every 16th cha
 
 ## Each row's work in Python
 
-Chunks of 38 channels, as in a run of middle size, spend half their time in NumPy. A chunk's solutions were looked up twice and its neighbourhoods found twice, and bursts of four dumps were sought on tracks of three. Each is now done once, or not at all.
+Chunks of 38 channels, as in a run of middle size, spend half their time outside our native code. A chunk's solutions were looked up twice and its neighbourhoods found twice, and bursts of four dumps were sought on tracks of three. Each is now done once, or not at all.
 We did not write `_close_rows` in native code, as had been planned: it was 3% of those passes.
 
 ## What each gains
@@ -34,7 +34,7 @@ We did not write `_close_rows` in native code, as had been planned: it was 3% of
 | the sweep of eight true units, with both | 26.4 | 12.1 |
 | their noise, with the neighbourhoods once | 2.1 | 1.4 |
 | their gains in NumPy, with the solutions once | 7.6 | 7.5 |
-| a whole pass over chunks of 38 channels, under a profiler, with the last three | 515 | 487 |
+| a whole pass over chunks of 38 channels, under a profiler, with the changes in Python | 515 | 487 |
 
 Each is one run on a crowded machine, and the first two lines were not side by side. The benchmark's directions have one point each, and the gain is greater for more.
 With [one store](one-store.md), the whole exact pass fell from 141 ns to 98, which is 1.43 times where the aim was 1.6. Two thirds of what is left of the sweep is the common gain's exponential, the bandpass and copying.

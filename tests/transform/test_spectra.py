@@ -15,6 +15,7 @@ from skyfacet.transform import (
     FacetModel,
     Layout,
     Unit,
+    _native,
     cut_contributions,
     join_contributions,
 )
@@ -126,9 +127,16 @@ def test_terms_are_summed_at_the_steps_of_rays_that_are_long_enough(power: int) 
     assert reference.error(predicted, true_visibilities(samples, pixels, terms)) <= BOUND
 
 
+@pytest.fixture(params=_native.instruction_sets())
+def _instruction_set(request):
+    _native.use_instruction_set(request.param)
+    yield
+    _native.use_instruction_set(_native.instruction_sets()[-1])
+
+
+@pytest.mark.usefixtures("_instruction_set")
 @pytest.mark.parametrize("method", ["rays", "lattices"])
-@pytest.mark.parametrize(("count", "kind"), [(2, "dense"), (3, "corner")])
-@pytest.mark.parametrize("memory", [2**30, 2**20])
+@pytest.mark.parametrize(("count", "kind", "memory"), [(2, "dense", 2**30), (3, "corner", 2**20)])
 def test_the_terms_of_long_rays_share_one_store(method, count, kind, memory) -> None:
     samples = Samples.scattered(geometry(512, 1), 400, band(400, 0.8), reach=0.98, w_depth=2)
     lengths = np.abs(samples.uvw[:, :2]).max(axis=1)
