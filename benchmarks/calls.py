@@ -23,7 +23,7 @@ import numpy as np
 import psutil
 
 from skyfacet.network.certificates import Authority
-from skyfacet.runtime.streams.addresses import listen
+from skyfacet.runtime.streams.addresses import WorkerDirectory
 from skyfacet.runtime.streams.calls import Streams
 from skyfacet.runtime.streams.router import Router
 from skyfacet.scheduler.messages import FacetIncarnation, Worker
@@ -103,8 +103,9 @@ def measure(sends: list[Send], seconds: float) -> dict[str, object]:
 
 
 def serve(name: str, keys: Path) -> None:
-    Router("0.0.0.0", PORT)
-    Streams(SECRET, keys=keys).serve(listen(SECRET, name), name, Host())
+    directory = WorkerDirectory(SECRET, str(keys))
+    Router("0.0.0.0", PORT, keys)
+    Streams(directory, keys=keys).serve(directory.listen(name), name, Host())
     print("ready", flush=True)
     threading.Event().wait()
 
@@ -132,7 +133,8 @@ def main(arguments: argparse.Namespace) -> None:
         keys = Authority.from_secret(os.urandom(32)).issue(Path(folder), [far.address]).folder
         command = [*prefix, sys.executable, "-m", "benchmarks.calls", "--serve", name, folder]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as host:
-            streams = Streams(SECRET, keys=keys)
+            sockets = folder if arguments.one_node else f"{folder}/elsewhere"
+            streams = Streams(WorkerDirectory(SECRET, sockets), keys=keys)
             try:
                 host.stdout.readline()
                 sends = connections_to(streams, name, arguments.connections)

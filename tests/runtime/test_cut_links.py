@@ -16,7 +16,7 @@ from skyfacet import runtime
 from skyfacet.network.certificates import Authority
 from skyfacet.runtime import TransportError
 from skyfacet.runtime.streams import channels
-from skyfacet.runtime.streams.addresses import listen
+from skyfacet.runtime.streams.addresses import WorkerDirectory
 from skyfacet.runtime.streams.calls import Streams
 from skyfacet.runtime.streams.router import Router
 from skyfacet.scheduler.messages import Worker
@@ -50,9 +50,9 @@ class Toy:
 
 def serve(name: str, folder: Path) -> None:
     channels._IDLE_SECONDS = 2  # so that it soon finds the links that earlier cuts have left
-    Router("0.0.0.0", PORT)
-    streams = Streams(SECRET, keys=folder)
-    streams.serve(listen(SECRET, name), name, Toy(streams, folder))
+    Router("0.0.0.0", PORT, folder)
+    streams = Streams(WorkerDirectory(SECRET, str(folder)), keys=folder)
+    streams.serve(streams.directory.listen(name), name, Toy(streams, folder))
     print(flush=True)
     time.sleep(10 * SECONDS)
 
@@ -73,7 +73,7 @@ def suffer_cuts(folder: Path) -> None:
     far = network.add("far")
     Authority.from_secret(os.urandom(32)).issue(folder, [far.address])
     name, heir = (f"{each}@{far.address}:{PORT}" for each in ("first", "heir"))
-    runtime.use(streams := Streams(SECRET, keys=folder))
+    runtime.use(streams := Streams(WorkerDirectory(SECRET, f"{folder}/elsewhere"), keys=folder))
 
     def is_lost(reply) -> bool:
         return isinstance(reply.exception(SECONDS), TransportError)

@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import ClassVar
 
@@ -18,8 +18,8 @@ import pytest
 from skyfacet import runtime
 from skyfacet.network.certificates import Authority, Keys
 from skyfacet.runtime import FencedError, TransportError, served_by_thread_pool
-from skyfacet.runtime.streams import addresses, calls, lobby, pools
-from skyfacet.runtime.streams.addresses import DIRECT, Tokens, connect_locally, listen
+from skyfacet.runtime.streams import calls, lobby, pools
+from skyfacet.runtime.streams.addresses import DIRECT, WorkerDirectory, connect_locally
 from skyfacet.runtime.streams.calls import Streams
 from skyfacet.runtime.streams.framing import Message, MessageReader
 from skyfacet.runtime.streams.router import Router
@@ -65,10 +65,11 @@ class Node:
     """A router and its workers in this process, and callers that reach them in one of the ways."""
 
     def __init__(self, way: str, folder: Path, stack: ExitStack) -> None:
-        self.secret, self._stack, self.way = os.urandom(32), stack, way
+        self.directory = WorkerDirectory(os.urandom(32), str(folder))
+        self.folder, self._stack, self.way = folder, stack, way
         authority = Authority.from_secret(os.urandom(32))
         self.keys = authority.issue(folder, [LOOPBACK]).folder if way == "tls" else None
-        self.router = Router(LOOPBACK, 0)
+        self.router = Router(LOOPBACK, 0, folder)
         stack.callback(self.router.close)
         self.name, self.toy = f"toy@{LOOPBACK}:{self.router.port}", Toy()
         stack.callback(self.toy.released.set)
@@ -76,18 +77,18 @@ class Node:
 
     def serve(self, name: str, toy: Toy) -> Streams:
         streams = self.caller()
-        streams.serve(listen(self.secret, name), name, toy)
+        streams.serve(self.directory.listen(name), name, toy)
         return streams
 
     def caller(self, **changes: object) -> Streams:
-        streams = Streams(**{"secret": self.secret, "keys": self.keys} | changes)
+        streams = Streams(**{"directory": self.directory, "keys": self.keys} | changes)
         self._stack.callback(streams.close)
         return streams
 
     def connect(self, route: bytes | None = None) -> socket.socket:
         """Open a plain connection that has reached the worker, and has yet to greet it."""
-        route = route or Tokens.of(self.secret, self.name).route
-        if self.way == "local" and (connection := connect_locally(route)):
+        route = route or self.directory.tokens(self.name).route
+        if self.way == "local" and (connection := connect_locally(self.folder, route)):
             connection.send(DIRECT)
         else:
             connection = socket.create_connection((LOOPBACK, self.router.port))
@@ -97,7 +98,7 @@ class Node:
 
     def greet(self) -> socket.socket:
         """Connect as a true caller, with the standard library's TLS."""
-        connection, tokens = self.connect(), Tokens.of(self.secret, self.name)
+        connection, tokens = self.connect(), self.directory.tokens(self.name)
         if self.keys:
             context = Keys(self.keys).client_context()
             connection = context.wrap_socket(connection, server_hostname=LOOPBACK)
@@ -110,7 +111,7 @@ class Node:
 @pytest.fixture(params=["local", "tcp", "tls"])
 def node(request, tmp_path, monkeypatch) -> Iterator[Node]:
     if request.param != "local":
-        monkeypatch.setattr(calls, "connect_locally", lambda _: None)
+        monkeypatch.setattr(calls, "connect_locally", lambda *_: None)
     with ExitStack() as stack:
         yield Node(request.param, tmp_path, stack)
 
@@ -213,7 +214,7 @@ def test_calls_fail_when_their_worker_ends_and_reach_no_successor(node):
 def test_a_worker_that_gets_anothers_connection_refuses_it(node):
     """It has taken the very socket of the one that is wanted, as no real worker could."""
     wanted, other, impostor = f"wanted-{node.name}", Toy(), node.caller()
-    impostor.serve(listen(node.secret, wanted), "other", other)
+    impostor.serve(node.directory.listen(wanted), "other", other)
     assert is_lost(node.caller().send(wanted, Toy.echo, 1)) and not other.heard
 
 
@@ -293,7 +294,8 @@ def test_a_stranger_gets_nothing(node):
         with suppress(ConnectionError):
             connection.sendall(os.urandom(32) + call)
         assert len(all_that_comes(connection)) <= 7  # an alert of TLS
-    assert is_lost(node.caller(secret=b"another").send(node.name, Toy.echo, "stranger"))
+    guessing = WorkerDirectory(b"another", node.directory.folder)
+    assert is_lost(node.caller(directory=guessing).send(node.name, Toy.echo, "stranger"))
     assert not node.toy.heard
 
 
@@ -306,7 +308,7 @@ def test_the_secret_is_of_no_use_without_the_certificate(node, tmp_path, certifi
         context.load_cert_chain(other.certificate, other.key)
     with context.wrap_socket(node.connect(), server_hostname=LOOPBACK) as connection:
         with suppress(OSError):
-            connection.sendall(Tokens.of(node.secret, node.name).caller + request(Toy.echo, 1))
+            connection.sendall(node.directory.tokens(node.name).caller + request(Toy.echo, 1))
         assert all_that_comes(connection) == b"" and not node.toy.heard
 
 
@@ -315,21 +317,21 @@ def test_a_caller_sends_nothing_to_a_worker_of_another_authority(node, tmp_path)
     other = Authority.from_secret(os.urandom(32)).issue(tmp_path / "other", [LOOPBACK])
     other.ca.write_bytes(Keys(node.keys).ca.read_bytes())  # so it would accept the caller
     name, toy = f"other-{node.name}", Toy()
-    node.caller(keys=other.folder).serve(listen(node.secret, name), name, toy)
+    node.caller(keys=other.folder).serve(node.directory.listen(name), name, toy)
     reply = node.caller().send(name, Toy.echo, 1)
     assert is_lost(reply) and "certificate verify failed" in str(reply.exception())
     assert not toy.heard
 
 
-@pytest.mark.parametrize("node", ["local"], indirect=True)
-def test_another_users_socket_is_neither_called_nor_served(node, monkeypatch):
-    connection = connect_locally(Tokens.of(node.secret, node.name).route)
-    monkeypatch.setattr(addresses.os, "geteuid", lambda: os.getuid() + 1)
-    with connection, suppress(ConnectionError):
-        connection.settimeout(SECONDS)
-        connection.sendall(DIRECT + Tokens.of(node.secret, node.name).caller)
-        assert all_that_comes(connection) == b""
-    assert is_lost(node.caller().send(node.name, Toy.echo, 1)) and not node.toy.heard
+def test_the_nodes_of_one_machine_find_each_others_sockets_however_long_the_path(tmp_path):
+    home = tmp_path / ("a home too long for a socket " * 5)
+    (home / "b" / "run").mkdir(parents=True)
+    directory = WorkerDirectory(b"secret", f"{home}/{{node}}/run")
+    with closing(Streams(directory)) as worker, closing(Streams(directory)) as caller:
+        worker.serve(directory.listen("b/toy"), "b/toy", Toy())
+        assert caller.send("b/toy", Toy.ping).result(SECONDS) == 1
+        assert is_lost(caller.send("a/toy", Toy.ping))
+    assert [each.is_socket() for each in (home / "b" / "run").iterdir()] == [True]
 
 
 @pytest.fixture

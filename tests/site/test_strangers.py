@@ -17,6 +17,8 @@ import pytest
 
 from skyfacet.network.certificates import Authority, Keys
 from skyfacet.node.health_checks import GRPC_GREETING
+from skyfacet.runtime import name_of_process
+from skyfacet.runtime.streams.addresses import Tokens, WorkerDirectory, router_of
 from skyfacet.state.backends import open_store
 from tests.support.ceph_stranger import AUTH_REFUSED, answers_without_a_key
 from tests.support.clusters import ROLES, listening, local_cluster, tree
@@ -35,8 +37,13 @@ TLS_ALERT = re.compile(rb"\x15\x03.\x00\x02..", re.DOTALL)
 METHODS = "GET", "HEAD", "PUT", "POST", "DELETE"
 
 
-def answers(port: Port, tls: bool, keys: Keys | None = None) -> list[bytes]:
-    """What a port says to HTTP and to gRPC, other than that it wants TLS."""
+def answers(
+    port: Port, tls: bool, keys: Keys | None = None, worker: Tokens | None = None
+) -> list[bytes]:
+    """What a port says to HTTP and to gRPC, other than that it wants TLS.
+
+    A router is instead asked for a `worker`, with all that a true caller would send.
+    """
     found = []
     for protocol, greeting in GREETINGS.items():
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
@@ -45,19 +52,36 @@ def answers(port: Port, tls: bool, keys: Keys | None = None) -> list[bytes]:
         if keys:
             context.load_cert_chain(keys.certificate, keys.key)
         # A port that cannot be reached at all fails the test, rather than passing it.
-        with (
-            socket.create_connection(port, timeout=5) as plain,
-            suppress(OSError),
-            context.wrap_socket(plain) if tls else plain as connection,
-        ):
-            connection.sendall(greeting)
-            found.append(connection.recv(4096))
+        with socket.create_connection(port, timeout=5) as plain, suppress(OSError):
+            plain.sendall(worker.route if worker else b"")
+            with context.wrap_socket(plain) if tls else plain as connection:
+                connection.sendall(worker.caller if worker else greeting)
+                found.append(connection.recv(4096))
     return [each for each in found if each and not (USE_TLS.match(each) or TLS_ALERT.match(each))]
 
 
 def assert_demands_certificate(port: Port, ours: Iterable[Keys], forged: Keys) -> None:
     assert any(answers(port, True, keys) for keys in ours), f"{port} answers nobody"
     assert answers(port, False) == answers(port, True) == answers(port, True, forged) == [], port
+
+
+def assert_router_demands_certificate_and_secret(
+    port: Port, worker: Tokens, ours: Keys, forged: Keys
+) -> None:
+    assert answers(port, True, ours, worker) == [worker.callee] * len(GREETINGS)
+    for asked in (None, worker):
+        for tls, keys in ((False, None), (True, None), (True, forged)):
+            assert answers(port, tls, keys, asked) == [], port
+    assert answers(port, True, ours, worker._replace(caller=worker.route)) == []
+
+
+def workers_by_router(processes: list[psutil.Process]) -> dict[Port | None, Tokens]:
+    """One worker behind each router, with the tokens that its own environment gives."""
+    named = ((each, name) for each in processes if (name := name_of_process(each.pid)))
+    return {
+        router_of(name): WorkerDirectory(each.environ()["RAY_AUTH_TOKEN"].encode(), "").tokens(name)
+        for each, name in named
+    }
 
 
 def assert_api_demands_token(url: str, token: str) -> None:
@@ -123,11 +147,17 @@ def test_a_site_that_is_started_as_documented(tmp_path, forged):
         processes = site.processes()
         ports = ports_of(processes)
         of_ceph = ports_of([each for each in processes if each.name().startswith("ceph-")])
+        routed = workers_by_router(processes)
+        assert len(routed.keys() & ports) == len(site.nodes)
         of_store = 3 * (1 + 4) + 1
         assert len(ports) >= 3 * 3 + of_store + 2 * 5 + 2  # storage machines, nodes and the leader
         for host, number in ports:
             if (url := f"https://{host}:{number}") in site.urls:
                 assert_api_demands_token(url, site.secrets["SKYFACET_TOKEN"])
+            elif worker := routed.get((host, number)):
+                assert_router_demands_certificate_and_secret(
+                    (host, number), worker, ours[1], forged
+                )
             elif (host, number) in of_ceph:
                 assert answers_without_a_key((host, number)) == {AUTH_REFUSED}, (host, number)
             else:

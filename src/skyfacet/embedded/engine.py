@@ -4,7 +4,9 @@ import os
 import secrets
 import shutil
 import socket
+import tempfile
 from contextlib import ExitStack, suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -14,9 +16,12 @@ from skyfacet.embedded.workers import NodeWorkers
 from skyfacet.node.health_checks import FileModifiedCheck
 from skyfacet.node.home import catalog_url, store_url
 from skyfacet.node.processes import LaunchSpec, ManagedProcess, lock_folder
+from skyfacet.runtime.streams.addresses import WorkerDirectory
 from skyfacet.state.backends import NODE_CATALOG, NODE_STORE
 from skyfacet.system.forking import Fork
 from skyfacet.system.machine import UNIT_LOG
+
+_MEMORY = "/dev/shm"  # for the workers' sockets, which then need no room on any disk
 
 
 class Engine:
@@ -32,7 +37,11 @@ class Engine:
         """
         self._home, self._command, self._scratch = home, command, home / TEMPORARY / "run"
         self._heartbeat = home / TEMPORARY / "lock"  # touching it needs no room on the disk
-        self._order, self._secret = order, b""
+        sockets = tempfile.mkdtemp(
+            prefix="skyfacet-", dir=_MEMORY if os.access(_MEMORY, os.W_OK) else None
+        )
+        locks.callback(shutil.rmtree, sockets, ignore_errors=True)
+        self._order, self._directory = order, WorkerDirectory(b"", sockets)
         self._nodes: dict[str, NodeWorkers] = {}
         self.line, self._far_end = Line.pair()
         check = partial(FileModifiedCheck, self._heartbeat)
@@ -59,7 +68,7 @@ class Engine:
                 if node.name not in self._nodes:
                     self._nodes[node.name] = NodeWorkers(node.gridder_memory, node.facet_memory)
                 with socket.socket(fileno=descriptor) as listener:
-                    self._nodes[node.name].start(request, self._secret, listener)
+                    self._nodes[node.name].start(request, self._directory, listener)
             case KillWorkers(names), _:
                 for workers in self._nodes.values():
                     for name in names:
@@ -80,10 +89,10 @@ class Engine:
             end.close()
         self.line, self._far_end = Line.pair()
         self.line.setblocking(False)
-        self._secret, self._nodes = secrets.token_bytes(32), {}
+        self._directory, self._nodes = replace(self._directory, secret=secrets.token_bytes(32)), {}
         shutil.rmtree(self._scratch, ignore_errors=True)
         with suppress(OSError):  # the gridders can do without their logs
             self._scratch.mkdir()
         lines = self._far_end, self._command
-        work = partial(lead, self._order, self._home, self._secret, self._heartbeat, *lines)
+        work = partial(lead, self._order, self._home, self._directory, self._heartbeat, *lines)
         return Fork("coordinator", work, [each.fileno() for each in lines])

@@ -22,6 +22,7 @@ from skyfacet.node.home import (
 from skyfacet.node.membership import LeaderTerm, Membership, NodeProcessStatus
 from skyfacet.node.settings import NodeSettings, Ports
 from skyfacet.runtime.embedded import EmbeddedRuntime, WorkerToStart
+from skyfacet.runtime.streams.addresses import WorkerDirectory
 from skyfacet.state.cluster.drains import all_drains, end_drain
 from skyfacet.state.cluster.identity import IdentifiedStore, establish_store
 from skyfacet.state.runs import Runs
@@ -49,14 +50,19 @@ class KillWorkers:
 
 
 def lead(
-    order: Work, home: Path, secret: bytes, heartbeat: Path, keeper: Line, command: Line
+    order: Work,
+    home: Path,
+    directory: WorkerDirectory,
+    heartbeat: Path,
+    keeper: Line,
+    command: Line,
 ) -> None:
     """Coordinate a home's runs until this process is killed or fails. Its lock must be held.
 
     Args:
         order: Which says how large it is to be.
         home: Whose catalog and store it uses.
-        secret: By which the workers know each other.
+        directory: By which the workers find each other.
         heartbeat: A file to touch while all is well.
         keeper: Takes `StartWorker` and `KillWorkers`, and gives each node's `NodeProcessStatus`.
         command: Is answered once the nodes are in the catalog, so that runs can be planned.
@@ -71,7 +77,7 @@ def lead(
         members, term = _join(nodes, catalog, store)
     command.tell(Answer(Work))
     runtime = EmbeddedRuntime(
-        secret,
+        directory,
         term.fence,
         nodes,
         lambda new, at: keeper.tell(StartWorker(new, nodes[new.node], identity), [at.fileno()]),

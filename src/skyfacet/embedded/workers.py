@@ -11,6 +11,7 @@ from skyfacet.embedded.leader import StartWorker
 from skyfacet.node.membership import NodeProcessStatus
 from skyfacet.node.memory_caps import MemoryLimitEnforcer
 from skyfacet.node.outside_kills import OutsideKills
+from skyfacet.runtime.streams.addresses import WorkerDirectory
 from skyfacet.runtime.streams.calls import Streams
 from skyfacet.runtime.streams.worker import become_worker
 from skyfacet.system.forking import Fork
@@ -40,9 +41,11 @@ class NodeWorkers:
     def processes(self) -> list[Fork]:
         return [worker.process for worker in self._workers.values()]
 
-    def start(self, request: StartWorker, secret: bytes, listener: socket.socket) -> None:
+    def start(
+        self, request: StartWorker, directory: WorkerDirectory, listener: socket.socket
+    ) -> None:
         """Fork a worker. If that fails, so does the first call on its socket."""
-        role, work = request.worker.role, partial(_work, request, secret, listener)
+        role, work = request.worker.role, partial(_work, request, directory, listener)
         try:
             process = Fork(role.ROLE, work, [listener.fileno()])
         except OSError as error:
@@ -76,11 +79,11 @@ class NodeWorkers:
         )
 
 
-def _work(request: StartWorker, secret: bytes, listener: socket.socket) -> None:
+def _work(request: StartWorker, directory: WorkerDirectory, listener: socket.socket) -> None:
     os.nice(_NICENESS)
     new, store = request.worker, request.node.store
     identify(node=new.node)
     become_worker(
-        Streams(secret), listener, new.role, new.name, store, request.identity, new.memory
+        Streams(directory), listener, new.role, new.name, store, request.identity, new.memory
     )
     threading.Event().wait()

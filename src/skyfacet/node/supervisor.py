@@ -48,6 +48,7 @@ from skyfacet.node.settings import (
     reserve_private_port,
 )
 from skyfacet.node.tls import client_hello
+from skyfacet.runtime.streams.addresses import EACH_NODE, SOCKETS_VARIABLE
 from skyfacet.runtime.streams.router import Router
 from skyfacet.state.backends import NODE_CATALOG, NODE_STORE, open_catalog
 from skyfacet.state.cluster.identity import open_cluster_store
@@ -100,7 +101,10 @@ class Supervisor:
         for_api = {k: v for k, v in os.environ.items() if k != ENGINE_SECRET} | ONE_BLAS_THREAD
         authority = ray_certificate_authority()
         keys = authority.issue(folders.run / "keys", [host, LOOPBACK]) if authority else None
-        for_ray = engine.ray_environment(host, keys)
+        # Nodes with no router are a local cluster's, whose folders lie side by side.
+        siblings = folders.run.parent.parent / EACH_NODE / folders.run.name
+        sockets = {SOCKETS_VARIABLE: str(folders.run if settings.router else siblings)}
+        for_ray = engine.ray_environment(host, keys) | sockets
         program = redis_server() if settings.may_lead else None
         self._state = RedisServer(program, settings, folders.run, keys) if program else None
         self._state_set_for: tuple[int | None, int] | None = None  # a Redis's process and epoch
@@ -111,7 +115,7 @@ class Supervisor:
             for on_redis in (False, True)
         }
         self._relay, self._dismissals = RayHeadRelay(ports.relay), DismissedWorkerKiller()
-        self._router = Router(host, ports.router) if settings.router else None
+        self._router = Router(host, ports.router, folders.run) if settings.router else None
         self._keys, self._subscribed = keys, 0
         self._wall_offset = time.time() - time.monotonic()
         ray_greeting = client_hello("h2") if keys else GRPC_GREETING

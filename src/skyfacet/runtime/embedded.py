@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from skyfacet.runtime import TransportError, WorkerRole
-from skyfacet.runtime.streams.addresses import listen
+from skyfacet.runtime.streams.addresses import WorkerDirectory
 from skyfacet.runtime.streams.calls import Streams
 
 
@@ -25,7 +25,7 @@ class EmbeddedRuntime(Streams):
     """A `Runtime` whose nodes are shares of this machine, and last as long as it does.
 
     Args:
-        secret: By which its workers know each other.
+        directory: By which its workers find each other.
         fence: The coordinator's.
         nodes: Their names.
         fork: Has a worker started, to serve on the given socket. It need not wait for that.
@@ -36,13 +36,13 @@ class EmbeddedRuntime(Streams):
 
     def __init__(
         self,
-        secret: bytes,
+        directory: WorkerDirectory,
         fence: int,
         nodes: Iterable[str],
         fork: Callable[[WorkerToStart, socket.socket], None],
         kill: Callable[[list[str]], None],
     ) -> None:
-        super().__init__(secret, fence)
+        super().__init__(directory, fence)
         self._nodes = {secrets.token_hex(): name for name in nodes}
         self._fork, self._kill = fork, kill
 
@@ -51,7 +51,7 @@ class EmbeddedRuntime(Streams):
 
     def start(self, role: type[WorkerRole], name: str, node_id: str, memory: int) -> None:
         try:
-            with listen(self._secret, name) as listener:  # calls wait there for the fork
+            with self.directory.listen(name) as listener:  # calls wait there for the fork
                 self._fork(WorkerToStart(role, name, self._nodes[node_id], memory), listener)
         except OSError as error:
             raise TransportError(str(error)) from error

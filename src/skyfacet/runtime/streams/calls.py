@@ -11,7 +11,13 @@ from pathlib import Path
 from typing import Any
 
 from skyfacet.runtime import Method, P, PendingCalls, T, TransportError, WorkerRole
-from skyfacet.runtime.streams.addresses import DIRECT, Tokens, connect_locally, router_of
+from skyfacet.runtime.streams.addresses import (
+    DIRECT,
+    Tokens,
+    WorkerDirectory,
+    connect_locally,
+    router_of,
+)
 from skyfacet.runtime.streams.channels import Channel
 from skyfacet.runtime.streams.framing import Message
 from skyfacet.runtime.streams.links import Link
@@ -25,14 +31,16 @@ class Streams:
     It has threads, so make it after any fork. Safe to share between threads.
 
     Args:
-        secret: The same for all that call each other. Whoever has it can run any code in them.
+        directory: By which workers are found.
         fence: A coordinator's, which goes with each of its calls; None in a worker.
-        keys: The folder of this machine's `Keys`. Without it, other machines are called in the
-            clear. Calls within a machine never need TLS.
+        keys: The folder of this machine's `Keys`. Without it, routers are called in the
+            clear. Calls by a Unix socket never need TLS.
     """
 
-    def __init__(self, secret: bytes, fence: int | None = None, keys: Path | None = None) -> None:
-        self._secret, self._fence, self._keys = secret, fence, keys
+    def __init__(
+        self, directory: WorkerDirectory, fence: int | None = None, keys: Path | None = None
+    ) -> None:
+        self.directory, self._fence, self._keys = directory, fence, keys
         self._pollers, self._pending, self._numbers = Pollers(), PendingCalls(), count()
         self._links: dict[str, _ToWorker] = {}
         self._starting: dict[str, Future[Any]] = {}
@@ -43,7 +51,7 @@ class Streams:
         """Serve a worker's methods from now on, each in its pool of threads, and return at once.
 
         Args:
-            listener: From `addresses.listen`, with the same secret and name.
+            listener: From `WorkerDirectory.listen`, with the same name.
             name: The worker's.
             worker: It obeys only the latest coordinator. It must not change an array that it has
                 returned, since that is sent from where it lies.
@@ -51,7 +59,7 @@ class Streams:
         if self._keys and router_of(name):
             self._tls  # noqa: B018  so that the poller's thread need not import it
         secure = partial(self._secure, is_caller=False)
-        tokens = Tokens.of(self._secret, name)
+        tokens = self.directory.tokens(name)
         self.server = Server(self._pollers, listener, tokens, worker, secure)
 
     def expect(self, name: str, started: Future[Any]) -> None:
@@ -103,8 +111,8 @@ class Streams:
                 return link
             if self._pollers.first.is_closed:
                 raise ConnectionError("this process has stopped calling")
-            tokens = Tokens.of(self._secret, name)
-            if local := connect_locally(tokens.route):
+            tokens = self.directory.tokens(name)
+            if local := connect_locally(self.directory.folder_of(name), tokens.route):
                 channel, preamble = Channel(local), DIRECT
             elif router := router_of(name):
                 channel, preamble = self._secure(socket.socket(), is_caller=True), tokens.route

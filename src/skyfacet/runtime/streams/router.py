@@ -7,6 +7,8 @@ made outlast any trouble of the router's.
 
 import socket
 from contextlib import suppress
+from functools import partial
+from pathlib import Path
 
 from skyfacet.runtime.streams.addresses import BACKLOG, ROUTE_BYTES, ROUTED, connect_locally
 from skyfacet.runtime.streams.lobby import Lobby
@@ -16,11 +18,12 @@ from skyfacet.runtime.streams.poller import Poller
 class Router:
     """A listener that hands each connection to its worker, in a thread, until it is closed."""
 
-    def __init__(self, host: str, port: int) -> None:
+    def __init__(self, host: str, port: int, folder: Path) -> None:
+        """Listen at `host:port`, for the workers whose sockets are in `folder`."""
         listener = socket.create_server((host, port), backlog=BACKLOG)
         self.port: int = listener.getsockname()[1]
         self._poller = Poller()
-        self._lobby = Lobby(self._poller, listener, _pass_on)
+        self._lobby = Lobby(self._poller, listener, partial(_pass_on, folder))
         self._lobby.open()
 
     def close(self) -> None:
@@ -28,10 +31,10 @@ class Router:
         self._lobby.close()
 
 
-def _pass_on(connection: socket.socket) -> bool:
+def _pass_on(folder: Path, connection: socket.socket) -> bool:
     route = connection.recv(ROUTE_BYTES)  # a caller sends it in one packet
     with suppress(OSError):  # the caller finds its connection closed
-        if len(route) == ROUTE_BYTES and (worker := connect_locally(route)):
+        if len(route) == ROUTE_BYTES and (worker := connect_locally(folder, route)):
             with worker:
                 socket.send_fds(worker, [ROUTED], [connection.fileno()])
     return False

@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 from skyfacet.runtime import FencedWorker, WorkerRole, thread_pool_of
-from skyfacet.runtime.streams.addresses import DIRECT, Tokens, is_own_user
+from skyfacet.runtime.streams.addresses import DIRECT, Tokens
 from skyfacet.runtime.streams.channels import Channel
 from skyfacet.runtime.streams.framing import Message
 from skyfacet.runtime.streams.links import Link
@@ -51,8 +51,6 @@ class Server:
         pool.submit(link, partial(self._answer, method, request))
 
     def _hear(self, connection: socket.socket) -> bool:
-        if not is_own_user(connection):
-            return False
         size = socket.CMSG_LEN(4)  # `socket.recv_fds` would drop the flag
         kind, rights, *_ = connection.recvmsg(1, size, socket.MSG_CMSG_CLOEXEC)
         if rights and len(file := memoryview(rights[0][2]).cast("i")):

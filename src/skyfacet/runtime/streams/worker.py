@@ -28,7 +28,7 @@ def become_worker(
 
     Args:
         streams: Through which it is called, and calls its peers.
-        listener: Its socket, from `addresses.listen`.
+        listener: Its socket, from `WorkerDirectory.listen`.
         role: Its class.
         name: By which it is called, and by which its supervisor knows it.
         store_url: Of the store that it opens.
