@@ -52,3 +52,40 @@ Listing them again between a round and its pass should halve the passes. It was 
 
 With no screen, but an early model, the halves agreed on 0.1 degrees at 18 times the noise. So a screen must also be over 0.5 degrees, and is sought only if the directions' phases differ by 2 degrees.
 A run without those does just what it did before.
+
+## Measured
+
+`python -m benchmarks.screens SEED SEED+1 --set ...` makes each row. Every field has a dynamic range of 100,000, flags, uneven weights, extended sources and errors of pointing.
+These are single runs, on seeds that guided the design unless they are marked as new. The aims were 1.2 times the noise, bright peaks within 3%, and at most three false sources.
+
+| antennas | degrees | sources | other | noise over thermal | worst bright peak | false sources |
+|---|---|---|---|---|---|---|
+| 300 | 3 | 1,000 | new | 1.00 | 2.8% | 2 |
+| 300 | 10 | 150 | thinned, 128 channels | 1.01 | 0.5% | 3 |
+| 300 | 10 | 5,000 | new | 0.95 | 3.8% | 1 |
+| 300 | 20 | 1,000 | new; it warns | 1.40 | 3.9% | 3 |
+| 150 | 10 | 150 | | 1.10 | 2.3% | 3 |
+| 150 | 10 | 1,000 | | 1.02 | 3.6% | 5 |
+| 150 | 20 | 150 | eight dumps | 1.07 | 1.7% | 6 |
+| 150 | 20 | 1,000 | | 1.26 | 3.3% | 6 |
+| 150 | 20 | 150 | seed 13, whose directions do not converge either | 5.9 | | |
+
+Nine more rounds made the row of 300 antennas at 20 degrees worse, at 1.53, so it is not a lack of rounds that limits it. Its cause was not found.
+
+A rough screen, whose shortest wave is 3% of the field, ended at 1.45 against 2.67 with no screens. Its own estimate was 1.29, just under the limit for a warning, so that limit is now 1.2 where there are screens.
+
+On the simulator's own ionosphere (`tests/test_screens.py`) the first two trials found nothing, since the model was still shallow. Only the third and last did. So trials now go on while the peaks lost would earn a warning.
+That run gave the same image, to the bit, when a gridder, a facet worker and the leader were killed in three of its solves.
+
+## Cost
+
+The aim was 40 ns a visibility, and it was missed. These are partial units of the true run, with cold caches, on a busy machine.
+
+| | ns a visibility |
+|---|---|
+| the taps alone | 100 to 220 |
+| with the making of their cells, on all the data | mostly 116 to 370, and up to 2,700 |
+| the same, on thinned data | 400 to 17,000 |
+
+A square of cells takes 6 ms to make, and a thinned unit uses little of each. The next steps are to make only the cells that are used, and to sort a unit's segments by v.
+No rehearsal has had a screen.

@@ -2,7 +2,7 @@
 
 import math
 
-from skyfacet.science.calibration.safeguards import AT_THE_NOISE, STILL_CHANGING
+from skyfacet.science.calibration.safeguards import AT_THE_NOISE, MAX_PEAKS_LOST, STILL_CHANGING
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
 from skyfacet.workflows.selfcal.attempt import Attempt
 from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
@@ -18,11 +18,14 @@ _FALLING = 0.85  # of the residual's rms, in three rounds
 
 
 def should_look(attempt: Attempt) -> bool:
-    """Return whether the directions' phases hint at screens, which few trials have refuted."""
+    """Return whether the directions' phases hint at screens, which few trials have refuted.
+
+    Phases that would earn a warning keep the trials going, since a shallow model can hide a screen.
+    """
     solves = [each.statistics for each in attempt.solves]
     lost = next((each["peaks_lost"] for each in solves[::-1] if "peaks_lost" in each), 0)
     refuted = sum("screen_signal" in each and not each["screens"] for each in solves)
-    return lost > _WORTH_A_LOOK and refuted < _MOST_TRIALS
+    return lost > (_WORTH_A_LOOK if refuted < _MOST_TRIALS else MAX_PEAKS_LOST)
 
 
 def are_unsettled(settings: SelfcalSettings, attempt: Attempt) -> bool:
