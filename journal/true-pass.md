@@ -22,3 +22,21 @@ A prototype built each kind of pass by hand, and added them up by a fixed schedu
 Its first figure was half of what we expected, and we suspected its stand-in model. The cause was in the product: [the true run had lost its spectrum](bugs/overlaps-cost-the-true-run-its-spectrum.md).
 
 Its roofline counts only the transform's multiply-adds. The count for rows and rays is too high, since that stage runs up to twice as fast as it allows, so read the towers' line by itself.
+
+## The whole run
+
+These are nanoseconds for each visibility, from `--units 8` on three cores of a crowded Emerald Rapids. Each is one run, and they were an hour apart, with more load on the later one. The unchanged PSF took 30.3 and 29.8.
+
+| pass | ed3e8ad10: its reads | ns | with the new kernels and [deltas](deltas.md): its reads | ns |
+|---|---|---|---|---|
+| density | 2 | 3.7 | 2 | 4.5 |
+| thinned, of the PSF and the survey | 0.03 | 151 | 0.03 | 185 |
+| thinned, with a model | 0.13 | 647 | 0.14 | 430 |
+| PSF | 1 | 30 | 1 | 30 |
+| full, that also solves | 2 | 159 | | |
+| full, that only images | 1 | 122 | 1 | 102 |
+| delta, at a tolerance of 1e-5 | | | 2 | 55 |
+| the whole run | | 563 | | 316 |
+
+That is 1.8 times as fast, where the aim was twice. The benchmark printed 371, for the three deltas that its schedule then had.
+The recorded statistics give its last thinned passes a tolerance of 2e-4 or 1e-5, so they gain less than [the coarsest kernel does](coarse-kernels.md). Side by side, the exact pass took 141 and 98 ns.
