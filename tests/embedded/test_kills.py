@@ -124,6 +124,8 @@ def test_a_killed_command_leaves_not_even_a_paused_process_and_its_run_resumes(l
         laptop.assert_nothing_is_left()
     laptop.shell.run(f"wait {run}")
     assert laptop.runs.get(run).steps[0] == done
+    home = laptop.home.stat()
+    assert not list(Path("/dev/shm").glob(f"skyfacet-{home.st_dev}-{home.st_ino}-*"))
     laptop.shell.run(f"export {run} -o dirty.fits --product dirty")
     laptop.assert_image("dirty.fits")
 

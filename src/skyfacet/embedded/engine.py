@@ -37,11 +37,7 @@ class Engine:
         """
         self._home, self._command, self._scratch = home, command, home / TEMPORARY / "run"
         self._heartbeat = home / TEMPORARY / "lock"  # touching it needs no room on the disk
-        sockets = tempfile.mkdtemp(
-            prefix="skyfacet-", dir=_MEMORY if os.access(_MEMORY, os.W_OK) else None
-        )
-        locks.callback(shutil.rmtree, sockets, ignore_errors=True)
-        self._order, self._directory = order, WorkerDirectory(b"", sockets)
+        self._order = order
         self._nodes: dict[str, NodeWorkers] = {}
         self.line, self._far_end = Line.pair()
         check = partial(FileModifiedCheck, self._heartbeat)
@@ -53,6 +49,7 @@ class Engine:
             for folder in home / TEMPORARY, home:
                 taken.enter_context(lock_folder(folder, "Another command came first."))
             taken.callback(shutil.rmtree, self._scratch, ignore_errors=True)
+            self._directory = WorkerDirectory(b"", taken.enter_context(_socket_folder(home)))
             self.coordinator.match_launch_spec(self._launch)
             locks.push(taken.pop_all())
 
@@ -96,3 +93,12 @@ class Engine:
         lines = self._far_end, self._command
         work = partial(lead, self._order, self._home, self._directory, self._heartbeat, *lines)
         return Fork("coordinator", work, [each.fileno() for each in lines])
+
+
+def _socket_folder(home: Path) -> tempfile.TemporaryDirectory[str]:
+    """Make a private folder for a locked home's sockets, and remove any that a killed one left."""
+    parent, found = _MEMORY if os.access(_MEMORY, os.W_OK) else tempfile.gettempdir(), home.stat()
+    prefix = f"skyfacet-{found.st_dev}-{found.st_ino}-"
+    for earlier in Path(parent).glob(f"{prefix}*"):
+        shutil.rmtree(earlier, ignore_errors=True)
+    return tempfile.TemporaryDirectory(prefix=prefix, dir=parent, ignore_cleanup_errors=True)
