@@ -56,3 +56,15 @@ The trial that kills an export at each write follows only the main thread. `test
 
 Fetching and writing still take turns, since any chunk may hold the first row. Chunks of a long observation come block by block, so the first block's rows could be written while the next is fetched.
 Stored chunks are fetched one request each. An export takes about 0.75 GB of memory.
+
+## Whole commands
+
+513317c5 and this code took turns three times on that set, on four cores of a machine that was crowded with other work. The commands and their checks by direct sums were those of `benchmarks.whole_commands`, and no error passed 1.6e-7.
+This code also has the other changes of the same days, to imports, uploads and the transform. WSClean had four threads and an accuracy of 1e-6, and its answers were not checked.
+
+| seconds | 513317c5, with a cluster up | now | now, with no service | WSClean |
+|---|---|---|---|---|
+| ingest | 4.6, 4.5, 4.6 | 3.2, 3.6, 3.0 | | |
+| invert to FITS, with its ingest | 8.0, 8.2, 8.5 | 7.0, 6.5, 7.3 | 8.5, 8.6, 8.3 | 34, 33, 28 |
+| the same, once ingested | 6.0, 6.3, 5.9 | 4.6, 4.5, 5.2 | 6.6, 6.7, 6.5 | |
+| predict to MODEL_DATA, once ingested | 13.0, 13.7, 14.1 | 7.5, 8.1, 8.7 | 9.3, 10.8, 10.8 | 30, 43, 26 |
