@@ -58,3 +58,34 @@ Three more mistakes showed on new skies.
 **What one read costs.** Those three had thinned by 0.04 to 0.05 times their antennas, and the true run thins by 0.032 times. At a dynamic range of 3e3 there was no loss.
 The check cannot see that noise, since it has the same, and the estimate of the thermal noise is a few percent uncertain. So only vast data, and runs with a limit on reads, accept it.
 Any other run solves once on all the data, and reads them again if the change is significant. Seed 7503 then has 1.03 again, in as many reads as before deltas.
+
+Forcing a round and a delta after every repair lowered the residuals of seeds 7503 and 7506, but not their errors, and was dropped.
+
+## Thirty new skies
+
+Seeds 7501 to 7530 are `dishes`, `stations` and `galaxy` on 256 pixels, with 300 to 700 antennas, one or two dumps, about 1e7 visibilities, and up to 10% interference. Each ran once, in one process, beside ed3e8ad1.
+Twenty had a limit of 30 reads, and so took the path of vast data. The first fourteen were run while the rules above were still being chosen, so only the last sixteen are a fair trial.
+
+| | twenty with a limit: ed3e8ad1 | now | ten without: ed3e8ad1 | now |
+|---|---|---|---|---|
+| meet every aim of `true_sky.py` | 12 | the same 12 | 7 | the same 7 |
+| mean reads, the sample's included | 4.3 | 1.8 | 8.1 | 6.8 |
+| CPU seconds of passes over all the data | 821 | 300 | 587 | 467 |
+| of all the steps | 1,473 | 851 | 914 | 735 |
+| error over ed3e8ad1's | | 17 within 2%; 1.07, 1.08, 1.09 | | 9 within 1%; 1.04 |
+
+The seconds are from a crowded machine, and include the faster kernels and minor cycles of the same days. A delta took 0.35 to 0.6 of a read that only images, and a third of one that solves.
+On the true plan's units, `benchmarks.true_pass` gave 102 ns for the read and 55 for a delta, which is about 0.4 of a pass that solves.
+One of the twenty needed a repair. Those that needed none nearly all ended after two deltas. Of the four hard skies above, three now have errors of 1.09, 1.02 and 1.07, in 7.4, 5.5 and 3.9 reads.
+
+**Exactness.** Against ducc, each delta of a plain clean at a dynamic range of 3e4 erred by 9e-9, where the bound that chose its kernel allowed up to 3.5e-7. So kernels could be coarser, given a check afterwards.
+
+**Why eleven miss under both schedules.** Seven are `stations`, whose ionosphere moves each source by its own amount. One or two dumps cannot tell that from where the source lies, so the residual is at the noise and nothing warns.
+Without the ionosphere, seeds 7508, 7517 and 7524 go from errors of 2.07, 6.59 and 1.68 to 1.02, 1.01 and 1.07.
+In seeds 7506 and 7507 the worst pixels lie on the brightest sources, and are a few percent of them, under beams only 2.4 pixels wide. That may be the restoring of such narrow beams, but was not proved. Seed 7521 has its faint points 150% too bright, and was not traced.
+
+## Not done
+
+- The PSF and the second density are still passes of their own, and the image is restored again after suspected lines are tested.
+- A larger sample for the last thinned solves would lower the noise that one read leaves. It needs a third plan.
+- The rehearsal does not charge for writing and reading the shares, and its recording is from before deltas.

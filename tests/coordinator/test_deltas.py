@@ -130,6 +130,7 @@ def kinds_of_residuals(runs: Runs, id: str) -> list[str]:
     return [each.operation["type"] for each in whole if each.kind == "image"]
 
 
+@pytest.mark.timeout(1800)
 def test_a_run_that_is_killed_and_its_branch_end_with_exact_residuals(cluster, client, runs, path):
     with cluster.holds.gated(id := "killed"):
         submit_in_many_units(runs, id)
