@@ -66,6 +66,9 @@ With no service, a small job is three to four times as fast, and takes about the
 **On a running cluster, we aimed at half of the time, and a job's gain is within the scatter.** Its command spends 1.0 s of CPU, nearly all on imports:
 Typer, pydantic and httpx take 0.4, astropy 0.3, and NumPy and the reader of results 0.2.
 
+On four cores of a crowded machine, with no service, a set of 2.3 GB was inverted in 5.6 and 6.0 s, ingest included, where WSClean took 21.1 and 20.4.
+One predict to MODEL_DATA, of the set as ingested, took 7.9 s against 19.6. The two images differed by 1.2e-4 of the peak, which was not traced; direct sums check ours to 2e-7 on this preset.
+
 ## The fixed seconds
 
 These are the milliseconds that each removed piece took on a busy machine, by `-X importtime` or a timeline of requests.

@@ -1,9 +1,9 @@
 """The runtime: how worker processes are started and called.
 
-`ray` starts the workers of a cluster, and calls them over `streams`. The tests run a whole cluster
-in one process, in virtual time. The product takes its clock, random numbers, threads and locks
-from the standard library, and the simulated runtime replaces those while it is in use. So code
-needs to do nothing special to be simulated.
+`ray` starts the workers of a cluster, and `embedded` those of a command that has none. Both call
+them over `streams`. The tests run a whole cluster in one process, in virtual time. The product
+takes its clock, random numbers, threads and locks from the standard library, and the simulated
+runtime replaces those while it is in use. So code needs to do nothing special to be simulated.
 """
 
 import os
