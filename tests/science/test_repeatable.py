@@ -5,6 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from skyfacet.errors import SkyfacetError
+from skyfacet.operations import minor_cycle
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.workers.facet import WorkerFacet
@@ -62,3 +64,12 @@ def test_the_default_iterations_suffice_for_a_crowded_field_of_any_size(size):
     needed = 11_000 * size**2 / 1e6
     assert FINAL_CLEANING.iteration_limit(size**2) >= max(10 * needed, 10**6)
     assert replace(FINAL_CLEANING, niter=7).iteration_limit(size**2) == 7
+
+
+@pytest.mark.parametrize("terms", [1, 2], ids=["Hogbom", "Clark"])
+def test_minor_cycles_in_a_thread_give_up_at_their_deadline(terms, monkeypatch):
+    monkeypatch.setattr(minor_cycle, "MAX_BOX_SECONDS", 0.05)
+    case = Case(3, BRIGHT, antennas=12, dumps=8)
+    endless = Cleaning(niter=10**15, gain=1e-12, spectral_terms=terms)
+    with pytest.raises(SkyfacetError, match="lower --niter"):
+        case.service.clean(**case.request, cleaning=endless)

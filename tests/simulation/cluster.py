@@ -22,6 +22,7 @@ from skyfacet.errors import SkyfacetError, UnavailableError
 from skyfacet.node import dismissals, engine, membership, processes, supervisor
 from skyfacet.node.processes import LaunchSpec
 from skyfacet.node.settings import API_TOKEN, ENGINE_TLS, NodeSettings, Ports
+from skyfacet.operations.minor_cycle import _BoxCleaner
 from skyfacet.scheduler import links
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
@@ -108,6 +109,8 @@ class Cluster:
             ),
             patch.object(supervisor.MemoryLimitEnforcer, "enforce", _nothing),
             patch.multiple(ForkServer, start=_nothing, fork=lambda *_: nullcontext(_Child())),
+            # Hogbom's boxes take radler's path, which has more faults and takes virtual time.
+            patch.object(_BoxCleaner, "_in_thread", _BoxCleaner._in_child),
             patch.object(planning, "_context_of_node", self._open_context),
             patch.object(
                 FacetWorker,
