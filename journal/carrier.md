@@ -39,6 +39,9 @@ We did not write `_close_rows` in native code, as had been planned: it was 3% of
 Each is one run on a crowded machine, and the first two lines were not side by side. The benchmark's directions have one point each, and the gain is greater for more.
 With [one store](one-store.md), the whole exact pass fell from 141 ns to 98, which is 1.43 times where the aim was 1.6. Two thirds of what is left of the sweep is the common gain's exponential, the bandpass and copying.
 
+**Through the service the gain was smaller.** We ran `calibrated_pass` once on 2,048 pixels, 2,000 channels and one dump, on two cores beside ed3e8ad10 on two others. Its last pass took 12.2 s for 15.3, with an error of 5e-8. The one before, which also solves, took 18.6 for 19.3.
+We did not find out why. Its channels are eight times as wide as the true run's, so its envelopes may be too rough, and its rays too short to share a store.
+
 ## The planner's costs
 
 A chain of gains now takes about 35 ns for each visibility and 5 ms for each chunk, where the planner charged 140 ns. `plan --selfcal` uses the new figures.
