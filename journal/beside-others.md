@@ -1,0 +1,38 @@
+# Whole commands beside WSClean and DP3
+
+## The problem
+
+Only a plain invert and three cubes were timed beside another program, on fixed sizes. Most of what astronomers wait for was not, and much of that was slower.
+`python -m benchmarks.beside_others` now draws each row's sizes from a seed, runs both programs from a Measurement Set to their files, and compares the answers.
+
+## The figures
+
+Each is the other program's time over ours, with our ingest, in one run. The four cores were those of a Xeon whose load was two or three times its cores, so differences under 1.5 times mean little. Both of those columns used seed 11.
+The 32 cores were those of a quiet EPYC, with new seeds, one node, and `--scale 4` for the planes. All our answers passed their checks.
+
+| row | 4 cores, before | 4 cores, 69c913d6 | 32 cores, 69c913d6 | aim |
+|---|---|---|---|---|
+| dirty | 2.4 | | | |
+| wide-field | 1.2 | | | |
+| points | 0.81 | 1.9, and 1.6 in an earlier run | 0.81 | 1.5 |
+| joined | 2.0 | 3.5 | | 2 |
+| sparse | 0.15 | 0.24 | 0.18 | 0.5 |
+| cube | 1.7 | 0.64 | 1.2 | 2 |
+| cleaned-cube | 1.3 | 2.0 | | 2 |
+| snapshots | 0.82 | 0.95 | 0.32 | 1 |
+| predict-20 | 0.08 | 0.18 | | 0.5 |
+| predict-250 | 0.21 | 0.66 | | 0.5 |
+| predict-2000 | 0.88 | 1.4 | 0.39 | 1 |
+| solve | 0.18 | 0.64 | 0.71 | 1 |
+
+The later figures include other changes than [cleaning's](fast-minor-cycles.md), [the direct sums'](direct-sums.md) and [the planes'](steered-planes.md).
+The blanks were not measured, and nor were `points-4096` and `multiscale`. Those that were begun on 32 cores had not ended when their three minutes did.
+We changed nothing in dirty planes. During the cube's 0.64 even the ingest took 9.5 s in place of 3.6, so we suspect the machine's load, but did not repeat it.
+
+## What the table shows
+
+- **Cleaning does not use 32 cores.** The row `points` took 22 s there, and 20 on four cores. An image of 2,048 pixels needs only four boxes. We have no timeline from 32 cores.
+  On four, a run of 13 s spent 3.8 in minor cycles, 3.0 in restoring, and 6.1 in passes.
+- **Small jobs are their fixed costs.** `sparse` has 14 steps of 0.06 to 0.9 s, and its two commands take about 2.5 s more to start and to ingest. WSClean's whole run takes 2.
+- **A long list is still slow on many cores:** 10.4 s for about 8 core seconds of sums. The list goes with every call to a gridder, which is the first suspect.
+- **Dirty planes** still have the kernel, the planning and the bound on errors of a large image.
