@@ -34,5 +34,6 @@ We changed nothing in dirty planes. During the cube's 0.64 even the ingest took 
 - **Cleaning does not use 32 cores.** The row `points` took 22 s there, and 20 on four cores. An image of 2,048 pixels needs only four boxes. We have no timeline from 32 cores.
   On four, a run of 13 s spent 3.8 in minor cycles, 3.0 in restoring, and 6.1 in passes.
 - **Small jobs are their fixed costs.** `sparse` has 14 steps of 0.06 to 0.9 s, and its two commands take about 2.5 s more to start and to ingest. WSClean's whole run takes 2.
-- **A long list is still slow on many cores:** 10.4 s for about 8 core seconds of sums. The list goes with every call to a gridder, which is the first suspect.
+- **A long list is still slow on many cores:** 10.4 s for about 8 core seconds of sums. We first suspected the list's going with every call to a gridder, but a profile shows only the sums.
+  The planner costs just the transform of the blank pixels, so it probably makes too few units. Its costs should include the sums.
 - **Dirty planes** still have the kernel, the planning and the bound on errors of a large image.
