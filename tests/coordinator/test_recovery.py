@@ -5,6 +5,7 @@ No checkpoint is taken, so whatever is not done again must have been adopted or 
 
 import signal
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
@@ -23,6 +24,19 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
 
 @pytest.fixture
 def service(cluster: LocalCluster) -> Service:
+    return when_ready(cluster)
+
+
+@pytest.fixture
+def untroubled(tmp_path: Path) -> Iterator[Service]:
+    """A cluster of its own. A leader that has lost several heads or coordinators in quick
+    succession, as in the other tests, rightly gives up the next head's state.
+    """
+    with local_cluster(tmp_path, nodes=3) as cluster:
+        yield when_ready(cluster)
+
+
+def when_ready(cluster: LocalCluster) -> Service:
     cluster.await_engine(["node0", "node1", "node2"])
     cluster.await_standby()
     return Service(cluster)
@@ -70,7 +84,8 @@ def test_the_other_nodes_facets_outlive_a_frozen_leader_and_its_waking(service, 
     assert figures["facets_adopted"] == 4 - len(placement.get(leader, ()))
 
 
-def test_a_pass_goes_on_before_the_new_head_answers(service):
+def test_a_pass_goes_on_before_the_new_head_answers(untroubled):
+    service = untroubled
     cluster, (id, _) = service.cluster, begin(service, "invert")
     fence, old = cluster.fence(), cluster.process(node := cluster.leader().node, "head")
     old.kill()
