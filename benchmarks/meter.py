@@ -3,6 +3,7 @@
 import os
 import re
 import statistics
+import subprocess
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -14,18 +15,43 @@ import psutil
 
 from benchmarks.site import Site, command_of
 from skyfacet.state.records import VISIBILITY_BYTES
+from tests.faults import sandbox
 
 _VOTERS = "etcd", "ceph-mon"
-"""Their idle CPU time drowns the rest, so their work is given as a count of calls."""
+"""Their idle CPU time, writing and traffic drown the rest, so their work is counted in calls."""
+# What a machine sends to others, but for the ports of the voters and their witnesses.
+_COUNTING = """
+table ip traffic {
+    set voters { type inet_service; elements = { 2379, 2380, 2381, 3300, 3320 } }
+    chain sent {
+        type filter hook output priority 0
+        oif lo accept
+        tcp sport @voters accept
+        tcp dport @voters accept
+        counter
+    }
+}
+"""
+_SENT = re.compile(r"counter packets \d+ bytes (\d+)")
 _CALLS = re.compile(r'^grpc_server_started_total\{grpc_method="(?:Txn|Range)".*\} (\S+)', re.M)
 _LOOKS = 5  # of a second each, at an idle site
 
 
 class Meter:
-    """It leaves out what the site uses when idle, so make it while that is so."""
+    """It leaves out what the site uses when idle, so make it while that is so.
+
+    It pauses Ceph's watchers for good. Their probes send 1.5 MB a second from each machine, and
+    less while it is busy, so no idle rate could stand for them.
+    """
 
     def __init__(self, site: Site) -> None:
         self._site, self.legs = site, dict[str, dict[str, float]]()
+        self._namespaces = [(), *(host.prefix for host in site.hosts)]  # with the client's own
+        for prefix in self._namespaces:
+            sandbox.run(*prefix, "nft", "-f", "-", script=_COUNTING)
+        for process in site.processes():
+            if "skyfacet.site.ceph watch" in command_of(process):
+                process.suspend()
         looks = [self._counters()]
         for _ in range(_LOOKS):
             time.sleep(1)
@@ -61,11 +87,10 @@ class Meter:
             with suppress(psutil.Error):
                 if Path(command_of(process).partition(" ")[0]).name not in _VOTERS:
                     found["cpu"] += sum(process.cpu_times()[:2])
-                io = process.io_counters()
-                found["disk"] += io.read_bytes + io.write_bytes
-        # This process is on the switch. Its ports receive what the machines send.
-        for name, link in psutil.net_io_counters(pernic=True).items():
-            if name != "lo":
-                found["wire"] += link.bytes_sent if name == "hub" else link.bytes_recv
+                    io = process.io_counters()
+                    found["disk"] += io.read_bytes + io.write_bytes
+        for prefix in self._namespaces:
+            listed = subprocess.check_output([*prefix, "nft", "list table ip traffic"], text=True)
+            found["wire"] += sum(map(int, _SENT.findall(listed)))
         found["calls"] = sum(map(float, _CALLS.findall("".join(self._site.catalog_metrics))))
         return found

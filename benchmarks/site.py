@@ -38,6 +38,7 @@ class Site:
 
     Attributes:
         machines: Those that have workers. One more only leads.
+        hosts: All of them.
         client: The administrator's, whose address is also in this process's environment.
     """
 
@@ -47,6 +48,7 @@ class Site:
         network = Network()
         self.machines = [network.add(f"machine{number}") for number in range(arguments.nodes)]
         self._leader, self._servers = network.add("leader"), list[Server]()
+        self.hosts = [self._leader, *self.machines]
         names = [each.address for each in self.machines]
         members = _voters([self._leader, *self.machines])
         self._tables = {"members": [each.address for each in members], "apis": names}
