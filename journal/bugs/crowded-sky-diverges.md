@@ -156,3 +156,10 @@ The final clean begins again, so the swing does not reach the image. But it ends
 | the true gains | 1.17 | 1.26 to 1.40 |
 
 No one change comes near the true gains' error, so this is the limit that seeds 5007 and 5010 met, and it stays. The run warns that its noise is 1.4 times the thermal noise.
+
+## New seeds
+
+Seeds 77053100 to 77053123 were run with `--crowded` at 52bc8463e. None came to harm, 20 ended within 1.3 times the noise, and only 10 within 1.5 times the true gains' error.
+The first 19 were also run at the session's start, and their errors agree within about 3%.
+
+Seed 77053102 diverges at both, gives up good gains, and ends at 7.9 times the noise, with a warning. Its rms rose in `model-3-3`. Seed 77053121 ends at 288 times the noise after three reads, and is as bad with the true gains. Neither was traced.
