@@ -82,6 +82,9 @@ def _deep_cycle(
     ahead.major_cycles(series, replace(cleaning, nmiter=1 + LIKELY_DELTAS), data)
     if not any(each.name.endswith("-check") for each in ahead.history.outcomes):
         ahead.expect(f"gains-{series}-check", Solve(solver=stage.solver), sample, series)
+    has_solved = any(e.kind == "solve" and not e.data.thin for e in ahead.history.outcomes)
+    if not (settings.judges_sample or has_solved):
+        ahead.expect(f"gains-{series}-whole", Solve(solver=stage.solver), data, series)
 
 
 def _major_cycles(

@@ -98,7 +98,8 @@ class SelfcalSettings(Clean):
         """Of all the visibilities, or None if every pass reads them all."""
         if not self.thinned:
             return None
-        whole = 1 if self.reads_once else FULL_READS
+        # Where reads are cheap, a solve follows that one, and often another read.
+        whole = 1 if self.reads_once and self.judges_sample else FULL_READS
         usual = self.whole_dirty + least_reads(self.share(self.thinned)) + whole
         return min(usual, self.max_reads or usual)
 
