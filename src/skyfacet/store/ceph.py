@@ -44,19 +44,7 @@ from skyfacet.errors import (
     SuspectObjectError,
     UnavailableError,
 )
-from skyfacet.store import (
-    Bytes,
-    Checksummed,
-    Health,
-    Ref,
-    as_checksummed,
-    check_key,
-    checksum,
-    holds,
-    needs_putting,
-    ref_to,
-)
-from skyfacet.store.ceph_digests import DigestCheck
+from skyfacet.store import Bytes, Checksummed, Health, check_key, holds, needs_putting, ref_to
 from skyfacet.store.ceph_maps import ClusterMap, ClusterMaps
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Table
 from skyfacet.store.pacing import LARGE_BYTES, TypicalRequestTime
@@ -233,7 +221,6 @@ class CephStore:
         self._lost: set[str] = set()  # stripes that have been found under `LOST_OBJECT`
         self._is_alternative = False
         self._stripe_writes = TypicalRequestTime()
-        self._digests = DigestCheck()
 
     def alternative(self) -> Self:
         """Return a client of the same store that uses other machines, for retrying a slow request.
@@ -244,8 +231,8 @@ class CephStore:
         other._is_alternative = True
         return other
 
-    def put(self, key: str, *parts: Bytes) -> str | None:
-        ref, striped = ref_to(key, *parts), None
+    def put(self, key: str, *parts: Bytes) -> None:
+        ref = ref_to(key, *parts)
         replaces = partial(needs_putting, self, ref, *parts)
         key = self._prefix + check_key(key)
         self._entries.pop(key, None)
@@ -260,14 +247,9 @@ class CephStore:
             elif size > STRIPE_BYTES and session.index.entry(_shard(key), key) and holds(self, ref):
                 session.index.touch(_shard(key))  # the put that set it may not have been confirmed
             else:
-                striped = self._put_stripes(session, known, key, views, replaces)
+                self._put_stripes(session, known, key, views, replaces)
             self._confirm_entry(session, known, key)
         self._entries.pop(key, None)
-        if striped and (upload := as_checksummed(parts)):
-            with suppress(OSError, UnavailableError, msgspec.DecodeError):  # it will be read back
-                if self._has_received(session, ref, striped, upload):
-                    return ref.checksum
-        return None
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         name = self._prefix + check_key(key)
@@ -339,30 +321,6 @@ class CephStore:
             servers_down=osds["num_osds"] - osds["num_up_osds"],
         )
 
-    def _has_received(self, session: _Session, ref: Ref, entry: _IndexEntry, data: Bytes) -> bool:
-        """Tell whether a key names this upload, and Ceph's checksums show that it came intact."""
-        key, view = self._prefix + ref.key, memoryview(data)
-        if not self._digests.is_proved(partial(self._describe_trial, session)):
-            return False
-        if _decode(session.index.entry(_shard(key), key) or b"") != entry:
-            return False
-        for place, name in enumerate(entry.stripes(key)):
-            stripe = view[place * entry.stripe_bytes :][: entry.stripe_bytes]
-            if not self._digests.agrees(session.data.description(name), stripe):
-                return False
-        # Only now, so that bytes which changed in memory before they were compared are noticed.
-        is_unchanged = checksum(data) == ref.checksum
-        return is_unchanged and self._digests.passes_audit(partial(holds, self, ref))
-
-    def _describe_trial(self, session: _Session, data: bytes) -> bytes:
-        self.put(trial := f"probes/digest-{secrets.token_hex(8)}", data)
-        try:
-            key = self._prefix + trial
-            [stripe] = _decode(session.index.entry(_shard(key), key) or b"").stripes(key)
-            return session.data.description(stripe)
-        finally:
-            self.delete(trial)
-
     def _read_unless_lost(
         self, session: _Session, key: str, entry: _IndexEntry, length: int | None, start: int
     ) -> memoryview:
@@ -423,7 +381,7 @@ class CephStore:
         key: str,
         views: list[memoryview],
         replaces: Callable[[], bool],
-    ) -> _IndexEntry:
+    ) -> None:
         """Upload an object, and again under other names if a group loses a copy meanwhile."""
         deadline, is_upload = None, isinstance(views[0].obj, Checksummed)
         while True:
@@ -435,8 +393,7 @@ class CephStore:
                 session.index.update(_shard(key), {entry.record(key): _encode(entry)})
                 try:
                     if self._write_stripes(session, known, key, entry, views):
-                        _set_entry(session, key, entry, replaces)
-                        return entry
+                        return _set_entry(session, key, entry, replaces)
                 except OSError as error:
                     if error.errno in _KEY_WAS_NOT_SET:
                         _delete_superseded_uploads(session, key, uploads)

@@ -29,7 +29,6 @@ _FULL_TRY = 64  # lets a change through to a full pool, and also past the OSD's 
 _DO_NOT_CACHE = 0x20
 _EQUAL = 1
 _PAGE = 1000  # entries of an object's map in one reply
-_MAX_DESCRIPTION = 4096  # bytes, of which some hundreds are used
 _RETIRED_SETTINGS = {"auth_supported"}  # which only the older releases of Ceph have
 _NAME_HASH = "_Z22ceph_str_hash_rjenkinsPKcj"
 
@@ -48,7 +47,6 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "buffer_free": (None, [_HANDLE]),
     "ioctx_create": (c_int, [_HANDLE, _TEXT, _OUT]),
     "ioctx_destroy": (None, [_HANDLE]),
-    "getxattr": (c_int, [_HANDLE, _TEXT, _TEXT, _OUT, _SIZE]),
     "create_read_op": (_HANDLE, []),
     "release_read_op": (None, [_HANDLE]),
     "read_op_operate": (c_int, [_HANDLE, _HANDLE, _TEXT, c_int]),
@@ -205,16 +203,6 @@ class Pool:
             _library().rados_read_op_read(operation, *arguments)
         _check(code.value)
         return size.value
-
-    def description(self, name: str) -> bytes:
-        """Return the primary's own record of an object, in a form that Ceph does not document.
-
-        It is the attribute that has no name, and reading it takes no bytes from a disk.
-        """
-        record = ctypes.create_string_buffer(_MAX_DESCRIPTION)
-        size = _library().rados_getxattr(self._handle, name.encode(), b"", record, len(record))
-        _check(size)
-        return record.raw[:size]
 
     def update(
         self,
