@@ -37,6 +37,9 @@ A wrapper that changes the bytes therefore falls back to the read-back without k
 
 ## Replacing the read-back
 
+**This was undone, and every upload is read back again.** An [independent review](review-of-streams-and-writes.md) flipped one bit in a primary's memory, and a coded pool lost a chunk that had been acknowledged.
+So the figures above that follow 8bc27c2c7 are too good by its gain, and a push moves the bytes that it did before. The rest of this section describes the design that lost.
+
 The primary of a stripe takes the CRC32C of what it receives, and keeps it in its record of the object. Ceph's documented checksum reads the disk, and so saves little. The record costs no read, but is not documented. So:
 
 - It is used only for uploaded chunks. Every other object is read back.
