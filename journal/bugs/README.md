@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 599 bugs, 544 are fixed, 11 went with their feature, 3 were none, 32 leave a stated limit, 4 are only partly fixed, and 5 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 604 bugs, 548 are fixed, 11 went with their feature, 2 were none, 32 leave a stated limit, 7 are only partly fixed, and 4 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -630,7 +630,7 @@ Of 599 bugs, 544 are fixed, 11 went with their feature, 3 were none, 32 leave a 
 
 | bug | state |
 |---|---|
-| [Something killed a new head during the full suite](a-stray-kill-fails-a-test.md) | open |
+| [Something killed a new head during the full suite](a-stray-kill-fails-a-test.md) | partly fixed |
 | [Averaged files were said to overlap, and their gains were refused with advice that failed](averaged-data-are-refused.md) | a stated limit remains |
 | [etcd answered a commit of comparisons alone from stale state](comparisons-alone-may-be-stale.md) | fixed |
 | [An automatic mask and threshold never ended in a crowded field](crowded-clean-never-ends.md) | fixed |
@@ -649,3 +649,8 @@ Of 599 bugs, 544 are fixed, 11 went with their feature, 3 were none, 32 leave a 
 | [Sisco columns could not be replaced, and were decompressed again and again](sisco-columns.md) | a stated limit remains |
 | [Spectral indices are too flat](spectral-indices-too-flat.md) | a stated limit remains |
 | [Unlike processors lost rows of a shifted run, and served uninitialised memory](unlike-processors-lose-rows-of-a-shifted-run.md) | fixed |
+| [The journey's meter subtracted traffic that a busy site had not sent](meter-subtracts-probes-that-were-not-sent.md) | fixed |
+| [A paused fork server outlived its worker](paused-fork-server-outlives-its-worker.md) | fixed |
+| [Small arrays ended with more error than the release gave them](small-arrays-take-short-steps.md) | partly fixed |
+| [A test asked Ceph's monitors once, while they might be electing a leader](test-asks-monitors-during-an-election.md) | fixed |
+| [A test gave the API half a second to notice 64 closed connections](test-races-the-return-of-upload-room.md) | fixed |
