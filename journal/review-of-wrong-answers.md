@@ -107,7 +107,7 @@ Lines of 30 sigmas near the band's end kept 1.00 to 1.12 of their flux, where th
 On the brightest source it was missed in both skies, and lost 8.5 and 12% of its flux in silence. On fainter sources it was found.
 The rule now counts the samples that each row has kept, which neither flagged rows nor lower weights change. Those two skies are within 0.3 and 3.3%, as with no rule, and the line among interference still passes.
 That at first gave another sky's line a false flare. Interference in one channel of eight leaves 0.88 to 0.93 of the samples, so the limit of 0.9 had held there only by chance. It is now 0.95, which we chose after seeing that sky. Its quiet intervals keep 0.98 or more, and six new draws of it have no flare.
-An interval in which a twentieth more of the channels are flagged therefore counts as loud. `test_flagged_antennas_are_not_taken_for_interference_that_hides_a_flare` is the test.
+That lost flares during which a twentieth more of the samples were flagged, so between 0.9 and 0.95 the interval's level must now be raised too. `test_flagged_antennas_are_not_taken_for_interference_that_hides_a_flare` is the test.
 
 **Ten directions.** Thirty points on 96 antennas, with 18 and 12 directions, ended at 0.98 and 1.03 times the noise. A third such sky, on a cored array with 14 directions, ended at 3.3 with the cap and without it, and at 2.9 with eight directions.
 It warns of its noise, but also says falsely that some outliers are sky. The cap is not its cause, which is not known.

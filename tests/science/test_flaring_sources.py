@@ -1,5 +1,6 @@
 """Faint flares, which gains would otherwise take, and most of all on a steady source."""
 
+from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
@@ -106,6 +107,28 @@ def test_flagged_antennas_are_not_taken_for_interference_that_hides_a_flare(crow
     sky = PartlyFlagged(8104, flare=True, channels=8, host=0)
 
     assert error_of_flux(sky) < LIMITS["flare"]  # and 0.12 if the flare is missed
+
+
+class ThinlyFlagged(PartlyFlagged):
+    """During the flare, 7% of the other samples are flagged too."""
+
+    @cached_property
+    def _observation(self):
+        new, chunks = super()._observation
+        lit, dice = self.times[self.targets["flare"].flux[:, 0] > 0], np.random.default_rng(0)
+
+        def flagged(chunk):
+            is_lit = np.isin(chunk.sampling.times, lit)[:, None]
+            is_flagged = is_lit & (dice.random(chunk.sampling.shape) < 0.07)
+            return replace(chunk, weights=chunk.weights * ~is_flagged)
+
+        return new, list(map(flagged, chunks))
+
+
+def test_nor_are_a_few_more_flagged_samples(crowded):
+    sky = ThinlyFlagged(9201, flare=True, channels=8, host=0)
+
+    assert error_of_flux(sky) < LIMITS["flare"]
 
 
 def test_a_flare_is_measured_again_as_few_gains_give_it_back(crowded):

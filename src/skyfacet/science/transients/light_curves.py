@@ -20,7 +20,10 @@ from skyfacet.science.calibration.sources.scattering import losses_of_directions
 from skyfacet.science.transients.faint_flares import CLEAR, FEWEST_BINS, LIT, LOUD
 
 _LEAST_VARIANCE = 1e-10  # of a brightness: an exact model leaves rounding
-_MOST_KEPT = 0.95  # of a row's usual samples: an interval with fewer has had interference
+_MOST_KEPT = 0.9  # of a row's usual samples: an interval with fewer has had interference
+_NEARLY_ALL, _RAISED = 0.95, 1.04
+"""So has one that keeps under this share, if its level is this many times the usual. Interference
+in a twentieth of the samples raises their median by so much, and flags do not raise it."""
 MOST_FILLED = 0.25
 """A flare's mean over its peak. A longer rise is left to its direction's light curve, since the
 model holds so much of it that subtracting it too would spoil the next solve."""
@@ -94,7 +97,8 @@ def _are_drowned(sums: Floats, rises: Floats) -> Mask:
     # Samples for each row, since flagged antennas and lower weights are no sign of interference.
     kept = totals[:, columns.WEIGHT] / totals[:, columns.ROWS]
     kept *= (janskys / weighted.clip(1e-100)) ** 2
-    is_loud = (janskys > LOUD * np.median(janskys)) | (kept < _MOST_KEPT * np.median(kept))
+    least = np.where(janskys > _RAISED * np.median(janskys), _NEARLY_ALL, _MOST_KEPT)
+    is_loud = (janskys > LOUD * np.median(janskys)) | (kept < least * np.median(kept))
     return np.asarray(is_loud & (janskys > 2**0.5 * rises))
 
 
