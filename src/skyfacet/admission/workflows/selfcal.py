@@ -20,6 +20,7 @@ from skyfacet.api.schemas import (
     NewSelfcal,
 )
 from skyfacet.data.contents import MAX_DUMPS
+from skyfacet.data.neighbourhoods import VAST_IMAGE
 from skyfacet.errors import BadInputError
 from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.operations.refine.memory import ChainSize, RefiningMemory, SearchingMemory
@@ -211,7 +212,10 @@ def _stages(
     """
     wanted = Refinement(True, new.strategy.directions, tuple(new.regions), new.strategy.outside)
     is_large = bool(solvings) and len(solvings[0].intervals.antennas) >= MIN_SCREEN_ANTENNAS
-    wanted = replace(wanted, screens=new.strategy.screens and is_large)
+    # On a vast image, screens would leave gridders no room for a whole chunk, and take many times
+    # as long as the rest of the run. See journal/screens.md#vast-images.
+    is_affordable = new.image.size < VAST_IMAGE
+    wanted = replace(wanted, screens=new.strategy.screens and is_large and is_affordable)
     one_band = not inherited or len(inherited.solving.intervals.bands) == 1
     stages, plain = list[SelfcalStage](), list[GainSolveSetup]()
     known = chain = builder.chain_size(inherited)
