@@ -2,6 +2,7 @@
 
 import json
 import random
+import shutil
 import signal
 import subprocess
 import time
@@ -54,6 +55,10 @@ class Laptop:
 
     def assert_image(self, name: str) -> None:
         assert reference.error(pixels(self.folder / name), expected_image()) <= 1e-6
+
+    def socket_folders(self) -> list[Path]:
+        home = self.home.stat()
+        return list(Path("/dev/shm").glob(f"skyfacet-{home.st_dev}-{home.st_ino}-*"))
 
     def assert_nothing_is_left(self) -> None:
         assert survivors(self.home, 60) == []
@@ -124,10 +129,25 @@ def test_a_killed_command_leaves_not_even_a_paused_process_and_its_run_resumes(l
         laptop.assert_nothing_is_left()
     laptop.shell.run(f"wait {run}")
     assert laptop.runs.get(run).steps[0] == done
-    home = laptop.home.stat()
-    assert not list(Path("/dev/shm").glob(f"skyfacet-{home.st_dev}-{home.st_ino}-*"))
+    assert not laptop.socket_folders()
     laptop.shell.run(f"export {run} -o dirty.fits --product dirty")
     laptop.assert_image("dirty.fits")
+
+
+def test_a_command_outlives_the_loss_of_its_sockets(laptop):
+    """Systemd clears /dev/shm when a user logs out, and batch systems do after each job."""
+    run = laptop.queue(f"invert obs {IMAGE}")
+    with laptop.holds.gated(run):
+        command = laptop.start(f"wait {run}")
+        wait_for(lambda: laptop.holds.at_gate(run), "the pass")
+        [lost] = laptop.socket_folders()
+        shutil.rmtree(lost, ignore_errors=True)
+        wait_for(lambda: set(laptop.socket_folders()) - {lost}, "another folder")
+    finish(command)
+    laptop.assert_nothing_is_left()
+    assert not laptop.socket_folders()
+    laptop.shell.run(f"export {run} -o image.fits")
+    laptop.assert_image("image.fits")
 
 
 def test_kills_at_any_moment_harm_nothing(laptop):

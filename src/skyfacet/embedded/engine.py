@@ -6,7 +6,6 @@ import shutil
 import socket
 import tempfile
 from contextlib import ExitStack, suppress
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -22,6 +21,7 @@ from skyfacet.system.forking import Fork
 from skyfacet.system.machine import UNIT_LOG
 
 _MEMORY = "/dev/shm"  # for the workers' sockets, which then need no room on any disk
+_WITNESS = "witness"  # a file beside them, whose loss shows that they have been cleared away
 
 
 class Engine:
@@ -49,7 +49,8 @@ class Engine:
             for folder in home / TEMPORARY, home:
                 taken.enter_context(lock_folder(folder, "Another command came first."))
             taken.callback(shutil.rmtree, self._scratch, ignore_errors=True)
-            self._directory = WorkerDirectory(b"", taken.enter_context(_socket_folder(home)))
+            self._sockets = _SocketFolder(home)
+            taken.callback(self._sockets.remove)
             self.coordinator.match_launch_spec(self._launch)
             locks.push(taken.pop_all())
 
@@ -73,6 +74,8 @@ class Engine:
 
     def tend(self) -> None:
         """Replace a coordinator that has died or hangs, and tell it how its workers are."""
+        if not self._sockets.is_intact():  # as after a logout, or the end of another batch job
+            self.coordinator.stop()
         self.coordinator.match_launch_spec(self._launch)
         if self.coordinator.pid is None:
             self._nodes = {}  # so they are strays, which the keeper kills
@@ -81,12 +84,13 @@ class Engine:
             self.line.tell(conditions)
 
     def _fork_coordinator(self) -> Fork:
-        """Start one with a new line and secret, so that nothing of the last can reach it."""
+        """Start one with a new line, secret and folder, which nothing of the last can reach."""
         for end in self.line, self._far_end:
             end.close()
         self.line, self._far_end = Line.pair()
         self.line.setblocking(False)
-        self._directory, self._nodes = replace(self._directory, secret=secrets.token_bytes(32)), {}
+        self._nodes = {}
+        self._directory = WorkerDirectory(secrets.token_bytes(32), self._sockets.renew())
         shutil.rmtree(self._scratch, ignore_errors=True)
         with suppress(OSError):  # the gridders can do without their logs
             self._scratch.mkdir()
@@ -95,10 +99,27 @@ class Engine:
         return Fork("coordinator", work, [each.fileno() for each in lines])
 
 
-def _socket_folder(home: Path) -> tempfile.TemporaryDirectory[str]:
-    """Make a private folder for a locked home's sockets, and remove any that a killed one left."""
-    parent, found = _MEMORY if os.access(_MEMORY, os.W_OK) else tempfile.gettempdir(), home.stat()
-    prefix = f"skyfacet-{found.st_dev}-{found.st_ino}-"
-    for earlier in Path(parent).glob(f"{prefix}*"):
-        shutil.rmtree(earlier, ignore_errors=True)
-    return tempfile.TemporaryDirectory(prefix=prefix, dir=parent, ignore_cleanup_errors=True)
+class _SocketFolder:
+    """The private folder for a locked home's sockets, which other programs may clear away."""
+
+    def __init__(self, home: Path) -> None:
+        self._parent = Path(_MEMORY if os.access(_MEMORY, os.W_OK) else tempfile.gettempdir())
+        found = home.stat()
+        self._prefix, self._path = f"skyfacet-{found.st_dev}-{found.st_ino}-", ""
+
+    def renew(self) -> str:
+        """Make an empty one, whose name nobody can foresee, and return its path."""
+        self.remove()
+        self._path = tempfile.mkdtemp(prefix=self._prefix, dir=self._parent)
+        Path(self._path, _WITNESS).touch()
+        return self._path
+
+    def is_intact(self) -> bool:
+        with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+            return Path(self._path, _WITNESS).lstat().st_uid == os.geteuid()
+        return False
+
+    def remove(self) -> None:
+        """Remove it, and any that a killed command left."""
+        for each in self._parent.glob(f"{self._prefix}*"):
+            shutil.rmtree(each, ignore_errors=True)
