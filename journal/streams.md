@@ -124,12 +124,24 @@ With two deltas, 1,000 nodes add up to about 1.9 hours, against an aim of 1.25. 
 
 ## Real passes
 
-**No real pass has been shown to be faster.** `benchmarks.exchange` gave right answers on four cores, where its gridders never wait for their hosts, and the machine was too crowded to compare. It was not run on 32.
+**Real passes gained about 1.2 times, where the aim was 2.** This is one run of each of `benchmarks.exchange --seed 7301`, on 32 cores of an AMD EPYC, with only the transport changed.
+The processors waited for the host's for 311 s in the first and 188 s in the second, which is enough to explain much of the difference. The first run's check of its predict was stopped for lack of time.
+
+| | residual: streaming, s | gridders waiting for hosts | predict: streaming, s | waiting | the coordinator's CPU, s |
+|---|---|---|---|---|---|
+| through Ray | 43.1 | 22% | 24.9 | 40% | 17.1, 10.4 |
+| streams | 36.2 | 24% | 20.1 | 35% | 9.5, 6.5 |
+
+**On that machine a host paid 3.3 to 3.7 ns a byte**, and a caller 1.0, by `benchmarks.calls`. A host served 1.33 GB/s over 64 connections, and 0.66 over 4,000. A call took 0.30 to 0.55 ms, and a first contact about 2 ms of wall time.
+So the rehearsal's 1 ns and its 0.8 ms for a handshake hold only for the three cores on which they were measured, and **its estimates may be too hopeful**.
+We have not found the cause. Eight threads truly ran at once there, and `SSL_MODE_RELEASE_BUFFERS` calls `malloc` and `free` for each record in a process with one arena, so that is the first suspect.
+
 On one quiet node of 32 cores, two inverts of a quarter of `standin` took 3.75 and 4.04 s with streams, against 3.73 and 3.61 without. Two predicts took 4.96 and 4.55 s, against 4.22 and 4.54.
 That is one alternation, in which the streams' run waited five times as long for the host's processors, so a loss of up to 8% is neither shown nor ruled out.
 
 ## What is left
 
+- **The host's cost for a byte on many cores**, as above.
 - **The model's bytes.** A thinned residual sends 19 TB of model, which is most of a host's link. Neighbouring units need much the same subgrids, so a node should fetch them once. That was not built.
 - The 26 TB of sums for gains were left alone, since the usual schedule no longer solves on all the data.
 - A standby that kept connections to the workers would spare a new leader its handshakes.
