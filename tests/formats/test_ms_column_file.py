@@ -15,7 +15,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import column_file, row_sorter, write_model_column
 from tests.formats.test_ms_model import assert_model, predictions
 from tests.formats.test_ms_swap import files
-from tests.support.measurement_sets import Setup, build
+from tests.support.measurement_sets import Setup, build, store_cells
 
 SETUPS = [Setup(np.linspace(1e9, 2e9, 101) + 1e9 * each) for each in range(2)]
 
@@ -101,3 +101,21 @@ def test_a_column_that_casacore_would_misread_is_not_committed(path, monkeypatch
     with pytest.raises(BadInputError, match="not read as it was written"):
         write_model_column(path, predictions(path, gain=2))
     assert files(path) == before
+
+
+def export(path):
+    write_model_column(path, predictions(path))
+
+
+@pytest.mark.parametrize("option", ["mmap", "buffer"])
+def test_a_users_casarc_may_choose_how_tiles_are_written(tmp_path, monkeypatch, option):
+    """A column with no fixed shape, as CASA makes it, grows as it is written."""
+    path = build(tmp_path / "a.ms", SETUPS, rows=1100)
+    store_cells(path, "MODEL_DATA", "TiledShapeStMan")
+    (tmp_path / "casarc").write_text(f"table.tsm.option: {option}\n")
+    monkeypatch.setenv("CASARCFILES", str(tmp_path / "casarc"))
+    child = multiprocessing.get_context("spawn").Process(target=export, args=[path])
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    assert_model(path, SETUPS, [1])
