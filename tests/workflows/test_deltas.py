@@ -130,6 +130,13 @@ def test_what_a_repair_lays_bare_is_cleaned_and_is_no_divergence():
     assert not state.run.warnings and not state.run.agenda.discarded
 
 
+@pytest.mark.parametrize(("rms", "goes_on"), [(5, True), (1.2, False)])
+def test_diffuse_flux_that_a_repair_lays_bare_gets_a_second_round(rms, goes_on):
+    state = begun().until("model-2-5", **CALM | {"rms": 1.5})
+    state = state.end(**CALM | {"rms": rms}).until("model-2-6", **CALM)
+    assert (state.operation.floor is None) == goes_on
+
+
 def test_a_residual_that_no_repair_lowers_gets_only_one():
     assert kinds_of(ended(begun(), rms=1.5).history.outcomes).count(Solve) == 1
 

@@ -219,6 +219,8 @@ class Imager(Cleaner[Attempt]):
         deltas = sum(isinstance(each.operation, Delta) for each in candidate.steps)
         if not solves and self.reads_once(candidate) and deltas < LEAST_DELTAS:
             return None  # faint and diffuse sources have had only one round, or none
+        if not solves and self.reads_once(candidate) and self._has_swung_up(candidate):
+            return None  # a repair has bared diffuse flux, of which one round takes only a part
         has_rival = candidate.alone and candidate.verdict is Verdict.PENDING
         if has_rival and any(each.name == CORRECTED_DIRTY for each in candidate.steps):
             return None  # a clean that has begun again must go as deep as cleaning alone did
