@@ -63,6 +63,8 @@ def legacy_of(builder: WorkflowBuilder, parent: Run, series: str, new: NewSelfca
         figures = solve.statistics if solve.reads_data else workflow.inherited_figures
         if figures and any(each.get("moved_sky") for each in earlier):
             figures = figures | {"moved_sky": 1.0}
+        if figures.get("screens") and not new.strategy.screens:  # which the branch's copy lacks
+            figures = figures | {"screens": 0.0}
         own = (each.statistics for each in solves if "gains" in each.makes and each.reads_data)
         last = (*workflow.inherited_solves, *own)[-2:]
     doubted = workflow.inherits_doubt or has_doubted(each.name for each in parent.steps)
