@@ -8,7 +8,7 @@ import pytest
 
 from skyfacet import reference
 from skyfacet.coordinator import loop
-from skyfacet.operations.minor_cycle import MinorCycle
+from skyfacet.operations.minor_cycle import MinorCycle, _BoxCleaner
 from skyfacet.planning import memory
 from skyfacet.scheduler import attention
 from skyfacet.scheduler.messages import PeerUnreachableError
@@ -36,7 +36,7 @@ def a_copy_of_the_model_dies_as_it_is_read(desk: Desk) -> None:
     before(FacetWorker, "extract", die_at_the_ninth)
     before(Gridder, "predict", lambda *arguments: tries.update(arguments[-1:]))
     desk._run("spectral-predict", "spectral-run")  # which checks every chunk
-    assert len(reads) > 9 and set(tries.values()) == {1}
+    assert len(reads) > 9 and set(tries.values()) == {1}, (len(reads), tries)
 
 
 def test_a_lost_copy_of_the_model_costs_no_unit() -> None:
@@ -58,13 +58,14 @@ def workers_die_in_two_rounds(desk: Desk, has_bug: bool) -> None:
             die(facet, 0)
         return write(facet, *rest)
 
-    def clean_box(facet: WorkerFacet, *_: object) -> None:
+    def clean_box(cleaner: _BoxCleaner, scene: object, clean=_BoxCleaner.__call__) -> object:
+        facet = cleaner._facet
         cleaned[facet.job.id, facet.index] += 1
         if deaths and facet.index == deaths[0][1]:
             die(facet, 1)
+        return clean(cleaner, scene)
 
-    WorkerFacet.write_tile = write_tile
-    before(MinorCycle, "_clean_box", clean_box)
+    WorkerFacet.write_tile, _BoxCleaner.__call__ = write_tile, clean_box
     if has_bug:
         reuse_boxes_of_any_round()
     model, _ = desk._read_model(desk.completed(desk.submit("clean", "run", facets=1)).id)

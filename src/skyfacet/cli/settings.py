@@ -159,8 +159,11 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 pass
             case "afresh" | "cautious" | "holds_sky" | "sky_has_moved" | "first_model" if not value:
                 pass  # only cycles set them
+            case "screens" if "bandpass" in group:  # of a refinement, and not of a strategy
+                pass
             case "refinements" if value:
-                if any(each != value[0] for each in value) or not value[0]["bandpass"]:
+                is_special = not value[0]["bandpass"] or value[0].get("screens")
+                if is_special or any(each != value[0] for each in value):
                     raise BadInputError("Only the Python client can ask for this run's passes.")
                 yield "refine", len(value)
                 yield from _request_options(value[0])
