@@ -137,6 +137,12 @@ def test_diffuse_flux_that_a_repair_lays_bare_gets_a_second_round(rms, goes_on):
     assert (state.operation.floor is None) == goes_on
 
 
+def test_a_repair_does_not_move_the_sky():
+    steps = ended(begun(), rms=1.5).history.outcomes
+    [repair] = (e.operation for e in steps if type(e.operation) is Solve and not e.data.thin)
+    assert repair.solver.refinement.step == 1 and repair.solver.refinement.is_late
+
+
 def test_a_residual_that_no_repair_lowers_gets_only_one():
     assert kinds_of(ended(begun(), rms=1.5).history.outcomes).count(Solve) == 1
 

@@ -142,11 +142,13 @@ def _checked(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
 def _solved(imager: Imager, attempt: Attempt, major_cycle: MajorCycle, ending: str = "") -> Attempt:
     """No round cleans the residual that such a solve sees, so it takes its whole step.
 
-    It also searches, since that residual is lower than any search has seen.
+    It also searches, since that residual is lower than any search has seen. It leaves the sky where
+    it is: a whole step towards the place that the delays show overshoots, and swings to and fro.
     """
     solver = solving.solver_for(imager, attempt, major_cycle)
     usual = major_cycle.stage.solver.refinement
     assert solver.refinement and usual
-    solver = replace(solver, refinement=replace(solver.refinement, step=1, search=usual.search))
+    refinement = replace(solver.refinement, step=1, search=usual.search, is_late=True)
+    solver = replace(solver, refinement=refinement)
     name = imager.history.unused(f"gains-{major_cycle.label}{ending}")
     return solving.solve(imager, attempt, major_cycle, solver, name)
