@@ -296,7 +296,8 @@ class Faults:
     def _request_fails(self, sender: Process, verb: str, keys: Collection[str]) -> bool:
         if self._by_kind != "requests":
             return False
-        kind = re.sub(r"\d", "", sender.name), verb, *sorted(set(map(self._kind_of_key, keys)))
+        role = re.sub(r"\d", "", "/".join(sender.name.split("/")[:2]))  # without a raylet's id
+        kind = role, verb, *sorted(set(map(self._kind_of_key, keys)))
         self._requests[kind] += 1
         # A second failure soon after would hide what the sender makes of the first.
         is_calm = self._world.now > self._last_failures.get(kind[0], 0.0) + CALM_SECONDS

@@ -10,7 +10,8 @@ from skyfacet import reference
 from skyfacet.coordinator import loop
 from skyfacet.operations.minor_cycle import MinorCycle, _BoxCleaner
 from skyfacet.planning import memory
-from skyfacet.scheduler import attention
+from skyfacet.planning.shards import Shards
+from skyfacet.scheduler import attention, schedule
 from skyfacet.scheduler.messages import PeerUnreachableError
 from skyfacet.state.cluster.nodes import all_rosters
 from skyfacet.state.runs import saved_parts
@@ -33,6 +34,13 @@ def a_copy_of_the_model_dies_as_it_is_read(desk: Desk) -> None:
         if len(reads) == 9:
             this_thread().process.kill()
 
+    def once_all_have_loaded(
+        shards: Shards, first_copy: int, away: frozenset[int], choose=schedule.shards_to_read
+    ) -> frozenset[int]:
+        """A pass may begin with one copy of each term, and such a unit has none to spare."""
+        return choose(shards, first_copy, away) if reads or not away else frozenset()
+
+    schedule.shards_to_read = once_all_have_loaded
     before(FacetWorker, "extract", die_at_the_ninth)
     before(Gridder, "predict", lambda *arguments: tries.update(arguments[-1:]))
     desk._run("spectral-predict", "spectral-run")  # which checks every chunk
