@@ -1,0 +1,69 @@
+# Speed since 513317c5
+
+**The question.** The new kernels, deltas, streams and cleaning were timed in parts, on a few cores of a crowded machine. What do whole runs gain on 32 quiet cores?
+
+**The answer.** Predicts are 1.5 to 1.8 times as fast, and a mid-size self-calibration 1.2 times. An invert of `standin` gains a tenth, and one of `wedge` nothing beyond the scatter.
+The self-calibration uses as much CPU time as before, and reads its data once more.
+
+Each comparison had a fresh VM with 32 AMD EPYC processors and AVX2. The two commits took turns for three rounds, the older first, with no warm-up, and both used each round's new seed.
+Every run is here, and every answer passed its check. "Waiting" is how long the VM's processors waited for the host's, summed over a round. [The guide](../docs/performance.md) has the commands.
+
+## A plain invert and predict, at ea7638f7
+
+The seeds were 643645277 to 643645279. Waiting was 41, 2 and 6 s for 513317c5, and 2, 2 and 1 s for ea7638f7, so the first round favours the later commit. Errors are in units of 1e-7.
+
+| seconds | 513317c5 | ea7638f7 | ratio of the medians | errors at 513317c5 | at ea7638f7 |
+|---|---|---|---|---|---|
+| `wedge`, generating and ingesting | 16.79, 11.45, 11.13 | 10.28, 9.58, 11.01 | 1.11 | | |
+| `wedge`, invert | 1.43, 1.21, 1.25 | 1.27, 1.19, 1.16 | 1.05 | 0.4, 0.4, 0.6 | 0.4, 0.4, 0.6 |
+| `wedge`, predict | 5.42, 3.11, 3.67 | 2.07, 1.97, 2.02 | 1.82 | 1.6, 1.5, 2.0 | 1.6, 1.6, 2.0 |
+| `standin`, generating and ingesting | 9.10, 7.96, 8.88 | 7.64, 7.86, 7.57 | 1.16 | | |
+| `standin`, invert | 3.23, 2.97, 3.33 | 2.80, 2.90, 2.92 | 1.11 | 0.3, 0.4, 0.4 | 0.3, 0.4, 0.4 |
+| `standin`, predict | 4.33, 3.93, 4.21 | 2.82, 2.75, 2.48 | 1.53 | 1.4, 1.4, 1.5 | 1.4, 1.6, 1.5 |
+
+The predicts gained in two ways. The fixed time of `standin`'s fell from 1.4 to 1.7 s to 0.7 to 0.9, and the gridders of `wedge`'s were 48 to 50% busy, where they had been 15 to 26%.
+The gains of the inverts and ingests are no larger than the width of the release's range. In the second round, which was quiet for both, the inverts differ by only 2%.
+
+## A mid-size self-calibration, at ea7638f7
+
+These runs were in the same rounds, with Briggs weights. The judge used every chunk, since `--every` is right only for natural weights.
+CPU time is that of the whole VM from submit to complete, so it includes the judge's preparation of the true sky, on one core.
+
+| seed ends in | commit | seconds | CPU, s | reads | streaming, s | finishing, s | model, s | the rest, s | error over noise | worst artefact, sigmas | bright, faint and diffuse flux, % |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 277 | 513317c5 | 74 | 790 | 4.36 | 29.3 | 28.2 | 11.4 | 5.0 | 1.01 | 11 | -0.2, -0.4, -1.8 |
+| | ea7638f7 | 62 | 778 | 5.40 | 29.7 | 21.1 | 6.1 | 4.8 | 1.00 | 11 | -0.2, -1.5, -1.6 |
+| 278 | 513317c5 | 74 | 807 | 4.40 | 32.6 | 26.1 | 10.8 | 4.4 | 1.02 | 19 | +0.8, +0.8, -1.1 |
+| | ea7638f7 | 65 | 844 | 5.44 | 31.9 | 21.4 | 6.6 | 5.5 | 1.02 | 18 | +0.8, -0.1, -1.1 |
+| 279 | 513317c5 | 72 | 796 | 4.37 | 30.7 | 26.0 | 10.8 | 4.5 | 1.01 | 14 | -0.3, 0.0, -1.1 |
+| | ea7638f7 | 59 | 766 | 5.41 | 28.7 | 19.3 | 6.0 | 5.1 | 1.01 | 13 | -0.3, -1.5, -0.9 |
+
+All six met every aim of `true_sky.py`. The whole gain is in [finishing](finishing-steps.md) and in [the minor cycles](fast-minor-cycles.md), and on average only 13 of the 32 cores are busy.
+
+**Streaming gained nothing.** The fourth cycle had nine passes and read the data 3.1 times, where it had five and read them 2.0 times. That is in keeping with [the schedule for data that are not vast](deltas.md),
+which solves once on all the data and then reads them again, but we did not trace the steps. The extra passes used up whatever the kernels gained, and the images are no better for them.
+
+**Faint sources were 0.9 to 1.5% fainter than the release's on all three skies.** That is far inside the aim of 10%, and three skies cannot tell it from chance. The cause was not traced.
+
+## Not timed
+
+`benchmarks.exchange` did not fit in the time. Its only comparison is [one pair of runs](streams.md#real-passes) on a crowded host, with just the transport changed.
+No push was timed after [the read-back was restored](checking-uploads.md), so the figures of 13.5 CPU s/GB, and of 14.8 and 19.1 bytes a visibility, describe no present code.
+
+## Figures that left the guide
+
+These were measured on 513317c5 or earlier code, and were not repeated.
+
+| benchmark | figure | its runs |
+|---|---|---|
+| `beside_ducc`, dense data on 8 cores | Inverts were 5.5 to 10.5 times as fast as ducc0's, and predicts 3.6 to 6.0 times. With 32 channels the lead was 2 to 4 times. | [dense](beside-the-releases.md), [32 channels](figures-at-111f88ec.md) |
+| a dirty image beside WSClean, on 32 cores | It was 3.0 to 3.7 times as fast, with the ingest. On 8 cores with a busy disk it was 1.7 to 2.1 times. | [here](beside-the-releases.md) |
+| `tiny_run` | An invert took 1.19 s, and a predict 1.37. | [here](beside-the-releases.md) |
+| `day` | A site sustained 0.50 MB/s for each core. The slowest 1% of uploads took 1.9 s, and of small runs 4.6. | [here](standing-benchmarks.md) |
+| `true_pass` | A full pass that solves took 116 ns of a core a visibility, and its transform's roofline was 20. | [here](standing-benchmarks.md) |
+| `exchange` | A residual pass took 31 s and exchanged 10 GB, and a predict took 19 s and exchanged 33 GB. That was another machine than the later pair's. | [one run](standing-benchmarks.md) |
+| `real_skies`, with natural weights | It took 78 s on a quiet host, and 155 and 181 on a crowded one. | [here](against-111f88ec.md) |
+| `ingest cored` | For each visibility, 48.7 bytes were read from the set, and 12.3 were sent and stored. | [here](figures-at-111f88ec.md) |
+| `sharing` | A status's median and slowest 1% took 9 and 40 ms on SQLite, and 16 and 57 on etcd. | [here](status-latency.md) |
+| `true_plan --check 6` | The plan had 41,000 units and exchanged 2.0% of the input. Eight real units took at most 0.75 of their planned memory. | [here](figures-at-111f88ec.md) |
+| cleaning a crowded field | It kept 2.3 of 4 cores busy, where the aim was 75%. | [one run](crowded-fields.md) |
