@@ -146,3 +146,10 @@ That is one alternation, in which the streams' run waited five times as long for
 - The 26 TB of sums for gains were left alone, since the usual schedule no longer solves on all the data.
 - A standby that kept connections to the workers would spare a new leader its handshakes.
 - The coordinator's ticks still walk all workers and shards, four times a second.
+
+## Two simulated stories that the streams changed
+
+The full suite failed two stories, and neither was the product's fault.
+
+- A worker's name now has its raylet's id. The simulation fails the first requests of each kind of sender, and took each worker for a new kind. Over eight seeds, following runs then made 45 batches for 180, and the test's seed checked no interim mean. The kind again has only the node and the role.
+- A pass begins once every term has one copy. With quicker calls, the first units of one story began before the spare copies had loaded, so the host that died cost them a repeat. That story now waits for all the copies, with the same assertions.

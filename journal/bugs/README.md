@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 604 bugs, 548 are fixed, 11 went with their feature, 2 were none, 32 leave a stated limit, 7 are only partly fixed, and 4 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 605 bugs, 548 are fixed, 11 went with their feature, 2 were none, 32 leave a stated limit, 8 are only partly fixed, and 4 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -654,3 +654,4 @@ Of 604 bugs, 548 are fixed, 11 went with their feature, 2 were none, 32 leave a 
 | [Small arrays ended with more error than the release gave them](small-arrays-take-short-steps.md) | partly fixed |
 | [A test asked Ceph's monitors once, while they might be electing a leader](test-asks-monitors-during-an-election.md) | fixed |
 | [A test gave the API half a second to notice 64 closed connections](test-races-the-return-of-upload-room.md) | fixed |
+| [A repair swung the sky to and fro](a-repair-swings-the-sky.md) | partly fixed |
