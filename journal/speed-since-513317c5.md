@@ -2,11 +2,11 @@
 
 **The question.** The new kernels, deltas, streams and cleaning were timed in parts, on a few cores of a crowded machine. What do whole runs gain on 32 quiet cores?
 
-**The answer.** Predicts are 1.5 to 1.8 times as fast, and a mid-size self-calibration 1.2 times. An invert of `standin` gains a tenth, and one of `wedge` nothing beyond the scatter.
+**The answer.** Predicts are 1.5 to 1.8 times as fast, and a mid-size self-calibration 1.2 times. The calibrated pass gained 1.15 times in the one quiet pair of runs. An invert of `standin` gains a tenth, and one of `wedge` nothing beyond the scatter.
 The self-calibration uses as much CPU time as before, and reads its data once more.
 
 Each comparison had a fresh VM with 32 AMD EPYC processors and AVX2. The two commits took turns for three rounds, the older first, with no warm-up, and both used each round's new seed.
-Every run is here, and every answer passed its check. "Waiting" is how long the VM's processors waited for the host's, summed over a round. [The guide](../docs/performance.md) has the commands.
+Every run is here, and every run that ended passed its check. "Waiting" is how long the VM's processors waited for the host's, summed over a round. [The guide](../docs/performance.md) has the commands.
 
 ## A plain invert and predict, at ea7638f7
 
@@ -45,6 +45,25 @@ which solves once on all the data and then reads them again, but we did not trac
 
 **Faint sources were 0.9 to 1.5% fainter than the release's on all three skies.** That is far inside the aim of 10%, and three skies cannot tell it from chance. The cause was not traced.
 
+## The calibrated pass, at ea7638f7
+
+The release lacks this benchmark, so ed3e8ad1, which has its kernels and protocols, stood in for it.
+
+| seed | commit | waiting, s | the pass, s | of which fixed | visibilities/s | gridders busy | error | the pass before, which also solves, s | all steps, s | the check, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 285987726 | ed3e8ad1 | 286 | 8.92 | 1.53 | 0.91e8 | 70% | 1.7e-8 | 11.55 | 109.8 | 93 |
+| | ea7638f7 | 117 | 6.50 | 1.26 | 1.26e8 | 70% | 1.7e-8 | 9.69 | 79.3 | 86 |
+| 285987727 | ed3e8ad1 | 58 | stopped | | | | | | | |
+| | ea7638f7 | 2 | stopped | | | | | | | |
+| 285987728 | ed3e8ad1 | 1 | 6.81 | 1.27 | 1.20e8 | 71% | 1.1e-8 | 9.14 | 85.7 | 74 |
+| | ea7638f7 | 6 | 5.90 | 1.24 | 1.38e8 | 68% | 1.1e-8 | 8.50 | 69.5 | 74 |
+
+**Only the third round is a fair comparison.** There the pass is 1.15 times as fast, and all the steps together 1.23 times. The first round's 1.37 times is flattered by the host.
+Of the 16 s that the third round saved, 9 are in the five steps that clean, and 3 in the test of the outliers. The passes that also solve changed by under 8%.
+
+**The second seed has no figure.** Both commits passed the limit of 260 s that we had set for a run, and their output was lost. They kept 26 or 27 cores busy on average, so they were not idle.
+The other runs took 169 to 244 s. We do not know whether the self-calibration or its check was the slow part, and there was no time to repeat it.
+
 ## Not timed
 
 `benchmarks.exchange` did not fit in the time. Its only comparison is [one pair of runs](streams.md#real-passes) on a crowded host, with just the transport changed.
@@ -58,6 +77,7 @@ These were measured on 513317c5 or earlier code, and were not repeated.
 |---|---|---|
 | `beside_ducc`, dense data on 8 cores | Inverts were 5.5 to 10.5 times as fast as ducc0's, and predicts 3.6 to 6.0 times. With 32 channels the lead was 2 to 4 times. | [dense](beside-the-releases.md), [32 channels](figures-at-111f88ec.md) |
 | a dirty image beside WSClean, on 32 cores | It was 3.0 to 3.7 times as fast, with the ingest. On 8 cores with a busy disk it was 1.7 to 2.1 times. | [here](beside-the-releases.md) |
+| `calibrated_pass` | It made 1.02e8 to 1.19e8 visibilities/s. | [here](standing-benchmarks.md) |
 | `tiny_run` | An invert took 1.19 s, and a predict 1.37. | [here](beside-the-releases.md) |
 | `day` | A site sustained 0.50 MB/s for each core. The slowest 1% of uploads took 1.9 s, and of small runs 4.6. | [here](standing-benchmarks.md) |
 | `true_pass` | A full pass that solves took 116 ns of a core a visibility, and its transform's roofline was 20. | [here](standing-benchmarks.md) |
@@ -65,5 +85,5 @@ These were measured on 513317c5 or earlier code, and were not repeated.
 | `real_skies`, with natural weights | It took 78 s on a quiet host, and 155 and 181 on a crowded one. | [here](against-111f88ec.md) |
 | `ingest cored` | For each visibility, 48.7 bytes were read from the set, and 12.3 were sent and stored. | [here](figures-at-111f88ec.md) |
 | `sharing` | A status's median and slowest 1% took 9 and 40 ms on SQLite, and 16 and 57 on etcd. | [here](status-latency.md) |
-| `true_plan --check 6` | The plan had 41,000 units and exchanged 2.0% of the input. Eight real units took at most 0.75 of their planned memory. | [here](figures-at-111f88ec.md) |
+| `true_plan --check 6` | The plan had 41,000 units and exchanged 2.0% of the input. Eight real units took at most 0.75 of their planned memory. | |
 | cleaning a crowded field | It kept 2.3 of 4 cores busy, where the aim was 75%. | [one run](crowded-fields.md) |
