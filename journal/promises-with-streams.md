@@ -70,3 +70,8 @@ One plane of a trial run erred by 8.8e-7. Its clean had cancelled a subtracted m
 - The restored image of a large self-calibration, its residuals from before the last read, its branches and its exports of corrected data.
 - The format of packed predictions, which the client's own code unpacked. Only the values were judged.
 - How many tiles a repeated export fetched, and an export of a real GiB.
+
+## A short repeat after the last mends
+
+One more record on a folder, with 15 faults, had no breach. It was not independent, since it was made by an author of the code.
+The judge first stopped, as it expected a regrouped copy's chunks to be cut like the original's. It then took each chunk's rows from the one that was served alone, with the same limits.
