@@ -28,10 +28,14 @@ def service(cluster: LocalCluster) -> Service:
 
 
 @pytest.fixture
-def untroubled(tmp_path: Path) -> Iterator[Service]:
+def untroubled(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Service]:
     """A cluster of its own. A leader that has lost several heads or coordinators in quick
     succession, as in the other tests, rightly gives up the next head's state.
+
+    Its leader stays, so that only the coordinator that met a silent head can go on with the pass.
+    It would otherwise give way after 20 s, in which a busy machine may not start a coordinator.
     """
+    monkeypatch.setenv("SKYFACET_TEST_LEADER_STAYS", "1")
     with local_cluster(tmp_path, nodes=3) as cluster:
         yield when_ready(cluster)
 
