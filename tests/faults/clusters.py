@@ -18,6 +18,7 @@ import psutil
 
 import skyfacet
 from skyfacet.client.address import Address, LocalCluster, Locator
+from skyfacet.node.settings import Ports
 from skyfacet.site import secrets_file
 from skyfacet.site.ceph_site import CephSite
 from skyfacet.site.etcd import Member
@@ -43,6 +44,7 @@ Kind = Literal["plain", "up", "directory", "ceph", "s3"]
 
 PORT = 7400
 WORKER_PORTS = f"{PORT + 4}-{PORT + 99}"
+ROUTER_PORT = Ports.above(PORT, 1).router
 STORE_SIZE = "32g"
 _GATEWAY_PORTS = 8333, 8334
 _SOURCES = Path(skyfacet.__file__).parents[1]

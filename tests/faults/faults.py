@@ -3,6 +3,8 @@
 import random
 import shutil
 import signal
+import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -15,7 +17,14 @@ import psutil
 
 from skyfacet.errors import NotFoundError, UnavailableError
 from tests.faults import sandbox
-from tests.faults.clusters import STORE_SIZE, WORKER_PORTS, Kind, NetworkCluster, has_command
+from tests.faults.clusters import (
+    ROUTER_PORT,
+    STORE_SIZE,
+    WORKER_PORTS,
+    Kind,
+    NetworkCluster,
+    has_command,
+)
 from tests.faults.history import Damage
 from tests.faults.inside.hooks import STEPS
 from tests.faults.load import Load
@@ -32,6 +41,20 @@ HOLDS = (1, 3, 6, 12, 18, 25)
 
 TARGET_SECONDS = 45.0
 """How long a fault waits for something to strike."""
+
+_ECHO = """
+import asyncio, sys
+
+async def echo(reader, writer):
+    while data := await reader.read(4096):
+        writer.write(data)
+
+async def serve():
+    await (await asyncio.start_server(echo, *sys.argv[1:])).serve_forever()
+
+asyncio.run(serve())
+"""
+"""A server that sends each caller its own bytes, and so its own greeting."""
 
 
 class MissedError(Exception):
@@ -289,6 +312,51 @@ def cut_workers(scene: Scene) -> str:
     return f"{one.name}, {other.name}"
 
 
+def cut_workers_one_way(scene: Scene) -> str:
+    """One node's workers cannot call another's, which still call them."""
+    one, other = (node.host for node in scene.random.sample(scene.cluster.launchers, 2))
+    with scene.cluster.network.dropping([one], [other], str(ROUTER_PORT)):
+        scene.hold()
+    return f"{one.name} -> {other.name}"
+
+
+def stop_reading(scene: Scene) -> str:
+    """A node goes on calling others' workers, but has no room for their replies."""
+    host = scene.cluster.nodes[scene.node()].host
+    rule = f"tcp dport {ROUTER_PORT} tcp window set 0"
+    with scene.cluster.network.filtering([host], "output", rule):
+        scene.hold()
+    return host.name
+
+
+def leave_links_half_open(scene: Scene) -> str:
+    """The connections to a node's workers end there, and no caller hears. New ones work."""
+    host, network = scene.cluster.nodes[scene.node()].host, scene.cluster.network
+    scene.find(lambda: host.callers_of(ROUTER_PORT))
+    callers = ", ".join(" . ".join(each) for each in host.callers_of(ROUTER_PORT))
+    if not callers:
+        raise MissedError
+    rule = f"tcp sport {ROUTER_PORT} ip daddr . tcp dport {{ {callers} }} reject with tcp reset"
+    with network.filtering([host], "output", rule):
+        scene.hold()
+    return host.name
+
+
+def reuse_port(scene: Scene) -> str:
+    """A node dies unheard. Another program takes its router's port, and then the node does."""
+    node, network = scene.cluster.nodes[scene.node()], scene.cluster.network
+    command = *node.host.prefix, sys.executable, "-c", _ECHO, node.host.address, str(ROUTER_PORT)
+    with node.lock:
+        with network.filtering([node.host], "output", f"tcp sport {ROUTER_PORT} drop"):
+            node.kill()
+            stranger = subprocess.Popen(command)
+        with stranger:
+            scene.hold(6)
+            stranger.kill()
+        node.start()
+    return node.name
+
+
 def cut_from(servers: str, scene: Scene) -> str:
     host = scene.cluster.nodes[scene.node()].host
     others = [server.host for server in getattr(scene.cluster, servers)]
@@ -493,6 +561,10 @@ def _catalogue() -> dict[str, FaultKind]:
         "split-nodes": networked(split_nodes),
         "cut-one-way": networked(cut_one_way),
         "cut-workers": networked(cut_workers),
+        "cut-workers-one-way": networked(cut_workers_one_way),
+        "stop-reading": networked(stop_reading),
+        "half-open-links": networked(leave_links_half_open),
+        "reuse-port": networked(reuse_port),
         "cut-from-etcd": networked(partial(cut_from, "etcd")),
         "cut-from-store": FaultKind(partial(cut_from, "store_servers"), ("ceph", "s3")),
         "jump-clock": networked(jump_clock),

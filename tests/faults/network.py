@@ -2,8 +2,9 @@
 
 import itertools
 from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass
+from subprocess import check_output
 
 from tests.faults.sandbox import run
 
@@ -17,6 +18,12 @@ class Host:
     def prefix(self) -> list[str]:
         """Put before a command, to run it on this host."""
         return [] if self == CLIENTS else ["nsenter", f"--net=/run/netns/{self.name}"]
+
+    def callers_of(self, port: int) -> list[tuple[str, str]]:
+        """The address and port of each peer that has a connection to this port."""
+        command = *self.prefix, "ss", "-Htn", "state", "established", f"sport = :{port}"
+        peers = (line.split()[3] for line in check_output(command, text=True).splitlines())
+        return [each.rpartition(":")[::2] for each in peers]
 
 
 CLIENTS = Host("clients", "10.0.0.1")
@@ -43,23 +50,28 @@ class Network:
         return host
 
     @contextmanager
-    def dropping(
-        self, senders: Iterable[Host], receivers: Iterable[Host], ports: str = "1-65535"
-    ) -> Iterator[None]:
-        """Silently lose what these hosts send to those. Each cut has its own table of rules."""
+    def filtering(self, hosts: Iterable[Host], hook: str, rule: str) -> Iterator[None]:
+        """Apply an nftables rule to these hosts' `input` or `output`, in a table of its own."""
         table = f"cut{next(self._tables)}"
-        addresses = ", ".join(host.address for host in senders)
         rules = f"""table ip {table} {{
-            chain input {{
-                type filter hook input priority 0
-                ip saddr {{ {addresses} }} tcp dport {ports} drop
+            chain {hook} {{
+                type filter hook {hook} priority 0
+                {rule}
             }}
         }}"""
         with ExitStack() as healing:
-            for host in receivers:
+            for host in hosts:
                 run(*host.prefix, "nft", "-f", "-", script=rules)
                 healing.callback(run, *host.prefix, "nft", "delete", "table", table)
             yield
+
+    def dropping(
+        self, senders: Iterable[Host], receivers: Iterable[Host], ports: str = "1-65535"
+    ) -> AbstractContextManager[None]:
+        """Silently lose what these hosts send to those."""
+        addresses = ", ".join(host.address for host in senders)
+        rule = f"ip saddr {{ {addresses} }} tcp dport {ports} drop"
+        return self.filtering(receivers, "input", rule)
 
     @contextmanager
     def parted(self, one: list[Host], other: list[Host], ports: str = "1-65535") -> Iterator[None]:

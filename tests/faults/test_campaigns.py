@@ -57,6 +57,13 @@ def test_a_cluster_of_separate_hosts_keeps_the_promises(tmp_path: Path) -> None:
     assert_promises_kept(campaign(tmp_path, "directory", 2, kinds), kinds)
 
 
+def test_the_links_between_workers_may_fail_in_any_way(tmp_path: Path) -> None:
+    if reason := sandbox.obstacle():
+        pytest.skip(reason)
+    kinds = ["stop-reading", "half-open-links", "cut-workers-one-way", "reuse-port"]
+    assert_promises_kept(campaign(tmp_path, "directory", 7, kinds), kinds)
+
+
 def test_a_cluster_on_ceph_keeps_the_promises(tmp_path: Path) -> None:
     if reason := sandbox.obstacle():
         pytest.skip(reason)
