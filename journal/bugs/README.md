@@ -605,7 +605,7 @@ Of 605 bugs, 548 are fixed, 11 went with their feature, 2 were none, 32 leave a 
 | [Aligning uneven channels smeared a line](spectral-frame-smears-uneven-channels.md) | fixed |
 | [A steady jet on a line of antennas was taken to vary, and good gains were given up](steady-jet-is-taken-to-vary.md) | fixed |
 | [Thinning dropped whole dumps of a large array](thinning-drops-whole-dumps.md) | fixed |
-| [Finds that came too late to trace](three-late-finds.md) | open |
+| [A flood of fences could fill a nearly full etcd](flood-of-fences.md) | fixed |
 | [A column in TiledCellStMan is called damaged](tiled-cells-are-called-damaged.md) | fixed |
 | [Times in TAI were labelled UTC](times-in-tai-are-labelled-utc.md) | fixed |
 | [With an erasure code, one unfinished write kept a site from healing](torn-coded-write-leaves-site-unhealthy.md) | fixed |

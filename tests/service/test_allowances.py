@@ -116,6 +116,24 @@ def test_a_user_who_may_write_nothing_else_can_revoke_a_token(service, clock, mo
     assert not user.holds(text) and users.find_versioned("ann")[1] == version
 
 
+def test_a_flood_of_fences_cannot_use_up_a_nearly_full_catalog(tmp_path, clock, monkeypatch):
+    monkeypatch.setattr(fencing, "FENCES_WHEN_FULL", 32)
+    with running_service(tmp_path, Limits()) as service:
+        ann, bob = (impatient(service.url, service.user(name)) for name in ("ann", "bob"))
+
+        def take(client, count):
+            for number in range(count):
+                client.connection.request("POST", f"/fences?path=/runs/{number}")
+
+        take(ann, 60)
+        monkeypatch.setattr(fencing, "is_nearly_full", lambda _: True)
+        with pytest.raises(BusyError, match="written too much"):
+            take(ann, 60)
+        take(bob, 30), take(impatient(service.url, service.client), 60)
+        clock.now += 60
+        take(ann, 1)
+
+
 @contextmanager
 def service_on_a_small_etcd(folder):
     port = reserve_port()

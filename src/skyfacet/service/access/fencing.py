@@ -53,12 +53,17 @@ from skyfacet.state.records import decode
 FULL_SECONDS = 10.0
 """The wait that is advised while the catalog is nearly full."""
 
+FENCES_WHEN_FULL = 4000
+"""How many fences a user may take in ten minutes while the catalog is nearly full. Deleting needs
+one, so they cannot be refused. Forty users can so take a sixth of an 8 GiB etcd's reserve."""
+
 YIELD_SECONDS = 0.1
 """A request waits this long for a command that another has held up, so that none is starved."""
 
 _COMMITTING, _HELD_UP = b"committing", b"held up"  # what the user's key says
 _SUBJECT_DIGITS = 3  # subjects share 4,096 keys for each user, so that these need never be deleted
 _KEYS_PER_SUBJECT = 4
+_FENCE_BYTES = 1000  # of the catalog's history
 
 
 class SenderLeftError(UnavailableError):
@@ -153,6 +158,7 @@ class FencedCatalog(CommitGuard):
     def __init__(self, catalog: Catalog, allowances: Allowances) -> None:
         super().__init__(catalog)
         self._allowances = allowances
+        self._last_fences = Allowances(catalog, FENCES_WHEN_FULL * _FENCE_BYTES)
 
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
@@ -204,6 +210,8 @@ class FencedCatalog(CommitGuard):
         sender.require_waiting()
         self.begin_read()
         put = dict.fromkeys(_subject_fence_keys(sender.credential.user, path), b"")
+        if not (user := sender.credential.user).admin and is_nearly_full(self._catalog):
+            self._last_fences.spend(f"{user.name}/fences", _FENCE_BYTES)
         version = self._commit_fenced(sender, {}, put, [])
         assert version is not None
         return version
