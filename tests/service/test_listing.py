@@ -44,3 +44,46 @@ def test_a_queue_longer_than_one_read_is_listed_whole(service):
         record = encode(replace(runs.get(first.id), id=id))
         service.catalog.commit({}, {f"runs/{id}": record, f"queue/{id}": b""})
     assert {run.id for run in service.client.runs(recent=True)} == {first.id, *ids}
+
+
+def every_page(read, field, **filters):
+    found, after = [], None
+    while True:
+        page = read(limit=2, after=after, **filters)
+        found += getattr(page, field)
+        if (after := page.next) is None:
+            return found
+
+
+def test_pages_hold_the_queue_and_then_the_latest_to_end_and_can_be_filtered(service):
+    service.add_node()
+    service.simulate()
+    client = service.client
+    for id in "abcdefg":
+        client.submit(id, INVERT.model_copy(update={"owner": "ann" if id in "ace" else "an/n"}))
+    for id in "cfa":
+        client.cancel(id)
+    client.pause("d")
+
+    def ids(**filters):
+        return "".join(run.id for run in every_page(client.page_of_runs, "runs", **filters))
+
+    assert (ids(), ids(state="active"), ids(state="ended")) == ("bdegafc", "bdeg", "afc")
+    assert (ids(state="queued"), ids(state="paused"), ids(state="failed")) == ("beg", "d", "")
+    assert (ids(owner="ann"), ids(owner="an/n", state="cancelled"), ids(owner="an")) == (
+        "eac",
+        "f",
+        "",
+    )
+    page = client.page_of_runs("paused", "an/n")
+    assert page.runs == [client.status("d")] and page.runs[0].waiting.code == "paused"
+    totals = {"running": 0, "queued": 2, "paused": 1, "complete": 0, "failed": 0, "cancelled": 1}
+    assert page.totals == totals
+
+
+def test_pages_of_observations_begin_with_the_newest(service):
+    for name in "bca":
+        service.simulate(name, streamed=True)
+    read = service.client.page_of_observations
+    assert [each.name for each in every_page(read, "observations")] == ["a", "c", "b"]
+    assert (read(limit=1).total, read("nobody").total, read("nobody").observations) == (3, 0, [])

@@ -64,7 +64,10 @@ def runs(
         display.print_json(found)
         return
     display.print_table(
-        ["run", "owner", "kind", "observation", "state", "priority", "place", "saved", "submitted"],
+        [
+            *("run", "owner", "kind", "observation", "state"),
+            *("priority", "place", "saved", "submitted", "waiting"),
+        ],
         (
             [
                 run.id,
@@ -76,6 +79,7 @@ def runs(
                 run.place or "",
                 display.saved(run),
                 display.time_text(run.submitted),
+                run.waiting.code if run.waiting else "",
             ]
             for run in found
         ),
@@ -99,7 +103,7 @@ def status(run: RunId, json: Json = False) -> None:
         "steps": _steps_text(found) if len(found.steps) > 1 and not found.cycles else None,
         "step": _current_step_name(found) if found.cycles and not found.ended else None,
         "being_redone": f"{found.lost_progress:.1%}" if found.lost_progress else None,
-        "now": display.activity(found) if found.live else None,
+        "now": display.activity(found) if found.live or found.waiting else None,
         "chunks": found.chunks,
         "visibilities": found.visibilities,
         "off_the_grid": found.off_grid,

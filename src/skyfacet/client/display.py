@@ -8,7 +8,7 @@ import re
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from datetime import datetime
+from datetime import datetime, timedelta
 
 from pydantic import BaseModel
 
@@ -39,7 +39,7 @@ def aside(sentence: str) -> None:
 
 
 @contextmanager
-def progress_bar(title: str) -> Iterator[Callable[..., None]]:
+def progress_bar(title: str, shows_time_left: bool = True) -> Iterator[Callable[..., None]]:
     """Show a progress bar, and yield its function `update(done, total, note="")`.
 
     The bar, and its thread, start at the first update.
@@ -50,7 +50,8 @@ def progress_bar(title: str) -> Iterator[Callable[..., None]]:
     from rich.console import Console
     from rich.progress import Progress, TextColumn
 
-    columns = (*Progress.get_default_columns(), TextColumn("{task.fields[note]}", markup=False))
+    columns = Progress.get_default_columns()[: None if shows_time_left else -1]
+    columns = (*columns, TextColumn("{task.fields[note]}", markup=False))
     bar = Progress(*columns, console=Console(stderr=True), transient=True)
     task = bar.add_task(title, total=None, note="")
 
@@ -67,7 +68,7 @@ def progress_bar(title: str) -> Iterator[Callable[..., None]]:
 @contextmanager
 def watching(run: str) -> Iterator[Callable[[RunStatus | None], None]]:
     """Yield a callback for `Client.wait` that shows the run's progress in a bar."""
-    with progress_bar(f"Run {run}: saved") as update:
+    with progress_bar(f"Run {run}: saved", shows_time_left=False) as update:
 
         def watch(seen: RunStatus | None) -> None:
             if seen is None:
@@ -162,12 +163,19 @@ def saved(run: RunStatus | StepInfo) -> str:
 def activity(status: RunStatus) -> str:
     """Describe in a few words what an unfinished run is doing."""
     live = status.live
+    if status.waiting:
+        return status.waiting.reason
     if live is None:
         return state(status)
     pace = f"{live.streamed:.0%} streamed, {live.rate:.3g} visibilities/s, "
     if status.kind == "mosaic":
         pace = f"{live.streamed:.0%} done, "
-    return f"{pace if live.placement else ''}waiting for {live.waiting_for}"
+    left = (
+        f", about {timedelta(seconds=round(status.seconds_left))} left"
+        if status.seconds_left
+        else ""
+    )
+    return f"{pace if live.placement else ''}waiting for {live.waiting_for}{left}"
 
 
 def outcome(status: RunStatus) -> str:

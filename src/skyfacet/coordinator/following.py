@@ -56,7 +56,7 @@ async def await_ingest(runs: Runs, room: Room, fenced: FencedRun, now: Callable[
             if await retry_until_available(is_due, each):
                 continue
             wanted = f"more of {each.name}, or its seal" if awaited else f"the seal of {each.name}"
-            await say_waiting(fenced, wanted)
+            await say_waiting(fenced, "ingest", wanted)
             while not await retry_until_available(is_due, each):
                 await asyncio.sleep(min(max(DELAY * (now() - began), SHORTEST_POLL), LONGEST_POLL))
         except (NotFoundError, ConflictError):

@@ -40,7 +40,8 @@ async def await_room(
             kept = " What the run had finished can still be read." * bool(fenced.run.products)
             await retry_until_available(fenced.fail, refusal + kept)
             raise RunEndedError
-        await say_waiting(fenced, f"room, without which it will fail. {refusal}".removesuffix("."))
+        wanted = f"room, without which it will fail. {refusal}".removesuffix(".")
+        await say_waiting(fenced, "room", wanted)
         await asyncio.sleep(POLL_SECONDS)
 
 

@@ -60,6 +60,8 @@ class FacetHousing:
         ]
         workers = self._drainer.staying(self._fleet.facet_workers)
         admission = self._sharing.admit(demands, self._queue.admitted(), workers, overdue, now)
+        for id in demands:
+            self._queue.entries[id].held_back_by = admission.causes.get(id, "turn")
         for id, homes in admission.homes.items():
             entry = self._queue.entries[id]
             if entry.active:

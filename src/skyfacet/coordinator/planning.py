@@ -58,7 +58,7 @@ class RunPlanner:
         cause = "its ingest needs the room of its batches" if run.drops_batches else cause
         wanted = f"its new plan, since {cause}" if run.must_begin_again else "its plan"
         wanted = "a plan with a finer kernel" if run.held else wanted
-        await say_waiting(fenced, wanted)
+        await say_waiting(fenced, "plan", wanted)
         await self._await_turn(fenced)
         began = self._now()
         try:
@@ -78,7 +78,7 @@ class RunPlanner:
             case Ref():
                 await retry_until_available(fenced.name_spare, made)
             case Refusal(sentence, may_pass=True):
-                await say_waiting(fenced, f"{wanted}. {sentence}".removesuffix("."))
+                await say_waiting(fenced, "plan", f"{wanted}. {sentence}".removesuffix("."))
                 await asyncio.sleep(rest)
             case Refusal(sentence):
                 await retry_until_available(fenced.fail, _refusal_of(run) + sentence)
@@ -96,7 +96,7 @@ class RunPlanner:
 
     async def _end_held_step(self, fenced: FencedRun) -> None:
         if not await retry_until_available(fenced.start):
-            await say_waiting(fenced, "its owner to resume it")
+            await say_waiting(fenced, "turn", "its turn")
             await asyncio.sleep(POLL_SECONDS)
             await self._await_turn(fenced)
         elif held := fenced.run.held:

@@ -14,6 +14,7 @@ from skyfacet.scheduler.placement import (
     FacetMemoryDemand,
     Homes,
 )
+from skyfacet.state.records import WaitCause
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +33,7 @@ class QueuedRun:
     since: float  # when it last had all the memory that it wants, or none
     wants: FacetMemoryDemand | None = None  # until it is admitted, and once its plan has been read
     admitted: asyncio.Future[Homes] = field(default_factory=asyncio.Future)
+    held_back_by: WaitCause = "turn"  # if it wants memory, and has not been admitted
     active: Pass[Any, Any] | None = None
     active_since: float = 0.0
     streamed: float = 0.0  # when its pass was last seen at work

@@ -61,6 +61,17 @@ MISSING_RETRY_SECONDS = 600.0
 
 REST_POLL_SECONDS = 0.25
 
+BRIEF_WAIT_SECONDS = 1.0
+"""Users are not told of a wait that is shorter than this."""
+
+_AWAITED = {
+    "turn": "its turn",
+    "owner_limit": "one of its owner's other runs to end, since they hold their share of places",
+    "memory": "memory on the facet workers, which other runs hold",
+    "nodes": "more nodes, since the facet workers have too little memory for it",
+    "quarantine": "the other runs to end, since it may have crashed workers and must run alone",
+}
+
 
 class StepRunner:
     """The part of the coordinator that takes each run through its steps."""
@@ -233,12 +244,13 @@ class StepRunner:
 
     async def _await_gridder(self, fenced: FencedRun, size: int) -> None:
         """Wait until the cluster has a gridder with `size` bytes, holding no memory meanwhile."""
-        told = False
+        told, quiet_until = "", self._clock.now() + BRIEF_WAIT_SECONDS
         while not self._dispatcher.has_gridder(size):
-            if self._fleet.gridders and not (told or self._staffing.adopting):
-                wanted = f"a node with --gridder-memory {math.ceil(size / SLACK / MIB)}MiB"
-                await say_waiting(fenced, wanted)
-                told = True
+            wanted = f"a node with --gridder-memory {math.ceil(size / SLACK / MIB)}MiB"
+            if not self._dispatcher.has_gridder(0):
+                wanted = "a node that can work" if self._clock.now() > quiet_until else told
+            if wanted != told and not self._staffing.adopting:
+                await say_waiting(fenced, "nodes", told := wanted)
             await asyncio.sleep(0.2)
 
     async def _await_missing_input(self, fenced: FencedRun, lost: MissingObjectError) -> None:
@@ -252,7 +264,7 @@ class StepRunner:
         with suppress(RunEndedError, StepEndedError):
             await retry_until_available(fenced.warn, warning)
         retry_at = self._clock.now() + MISSING_RETRY_SECONDS
-        await say_waiting(fenced, f"the lost object {key} to be restored")
+        await say_waiting(fenced, "lost_object", f"the lost object {key} to be restored")
         while self._clock.now() < retry_at:
             await asyncio.sleep(MISSING_POLL_SECONDS)
             if await is_back(self._runs.store, lost):
@@ -261,15 +273,17 @@ class StepRunner:
     async def _rest(self, fenced: FencedRun) -> None:
         if seconds := math.ceil(self._watch.rest_left(fenced.run.id)):
             reason = f"a retry alone, after {seconds} s in quarantine for repeated worker crashes"
-            await say_waiting(fenced, reason)
+            await say_waiting(fenced, "quarantine", reason)
         while self._watch.rest_left(fenced.run.id):
             await asyncio.sleep(REST_POLL_SECONDS)
 
     async def _await_admission(self, fenced: FencedRun, entry: QueuedRun) -> Homes:
         self._housing.admit()
-        if not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
-            await say_waiting(fenced, "memory on the facet workers, or its turn")
-        while fenced.run.has_batches and not entry.admitted.done():
-            await retry_until_available(fenced.require_batches_kept)
-            await asyncio.wait([entry.admitted], timeout=1.0)
-        return await asyncio.shield(entry.admitted)
+        told = None
+        while not (await asyncio.wait([entry.admitted], timeout=BRIEF_WAIT_SECONDS))[0]:
+            if entry.held_back_by != told:
+                told = entry.held_back_by
+                await say_waiting(fenced, told, _AWAITED[told])
+            if fenced.run.has_batches:
+                await retry_until_available(fenced.require_batches_kept)
+        return entry.admitted.result()

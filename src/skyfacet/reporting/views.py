@@ -7,6 +7,7 @@ from skyfacet.api.schemas import (
     ObservationInfo,
     RunStatus,
     StepInfo,
+    WaitInfo,
 )
 from skyfacet.data.chunks import Tally
 from skyfacet.reporting.cycles import cycle_infos
@@ -60,15 +61,30 @@ def step_infos(run: Run) -> list[StepInfo]:
     return list(map(StepInfo.model_validate, begun + later))
 
 
-def queue_position(run: Run, standing: QueueState) -> int | None:
-    waits = run.state in ACTIVE and not run.paused and run.id in standing.waiting
+def wait_info(run: Run, live: LivePassProgress | None) -> WaitInfo | None:
+    """Say why a run is not at work, or return None if it is, or has ended."""
+    is_at_work = run.is_at_work(live)
+    if run.state not in ACTIVE or (is_at_work and not run.paused):
+        return None
+    if run.paused and is_at_work:
+        return WaitInfo(code="pausing", reason="It is saving its work, and will then be paused.")
+    if run.paused:
+        return WaitInfo(code="paused", reason="It waits for its owner to resume it.")
+    cause, wanted = (live.cause, live.waiting_for) if live else ("turn", "its turn")
+    return WaitInfo(code=cause, reason=f"It waits for {wanted}.")
+
+
+def queue_position(run: Run, live: LivePassProgress | None, standing: QueueState) -> int | None:
+    has_workers = live and live.placement
+    waits = run.state in ACTIVE and not (run.paused or has_workers) and run.id in standing.waiting
     return standing.waiting.index(run.id) + 1 if waits else None
 
 
 def run_status(
     run: Run, live: LivePassProgress | None = None, place: int | None = None
 ) -> RunStatus:
-    accepted = run.observation.accepted
+    accepted, waiting = run.observation.accepted, wait_info(run, live)
+    is_at_work = run.state in ACTIVE and not waiting
     fields = vars(run) | {
         "observation": run.observation.name,
         "observations": [
@@ -80,6 +96,8 @@ def run_status(
         "progress": run.reported_progress,
         "lost_progress": run.progress_to_regain,
         "place": place,
+        "waiting": waiting,
+        "seconds_left": live.seconds_left if live and is_at_work else None,
         "steps": step_infos(run),
         "cycles": cycle_infos(run),
         "description": describe(run),
@@ -87,7 +105,7 @@ def run_status(
         "planes": run.agenda.planes,
         "gain_tables": [step.name for step in run.finished_with("gains")],
         "chief_gains": run.agenda.aliases.get("gains"),
-        "state": "queued" if run.paused else run.state,
+        "state": "queued" if waiting and (run.paused or run.resumed) else run.state,
     }
     # The two times come from two nodes' clocks, which may disagree.
     if run.state == "complete" and run.finished is not None and run.finished > run.submitted:

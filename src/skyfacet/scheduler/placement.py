@@ -3,12 +3,13 @@
 import heapq
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from statistics import median_low
 
 from skyfacet.planning.memory import PROCESS_BYTES, can_spare_leader
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.racks import places_across_racks
+from skyfacet.state.records import WaitCause
 
 MAX_RUNS = 8
 """The most large runs, and small ones, active at once. More would only share the gridders
@@ -206,6 +207,7 @@ class Admission:
     homes: dict[str, Homes]  # by run
     suspend: str | None = None  # a run that must give up its memory, and queue again
     blocked: Sequence[str] = ()  # runs that are next, and wait for others to end
+    causes: Mapping[str, WaitCause] = field(default_factory=dict)  # other than a run's turn
 
 
 def admit_runs(
@@ -222,6 +224,7 @@ def admit_runs(
     """
     demands, homes = dict(queue), {}
     blocked: list[str] = []
+    causes: dict[str, WaitCause] = {}
     barred: set[bool] = set()  # values of `small`
     for run in sorted(queue, key=lambda name: not queue[name].held):
         demand = queue[run]
@@ -234,17 +237,22 @@ def admit_runs(
             if _places_free(demand, others) <= 0:
                 blocked.append(run)
                 barred.add(demand.small)
+            else:
+                causes[run] = "owner_limit"
         elif (found := _homes_beside(demand, others, workers)) is not None:
             homes[run] = found
             demands[run] = demand.housed(found)
         elif assign_facets_to_workers(demand, (), workers):
             blocked.append(run)
+            causes[run] = "quarantine" if demand.alone else "memory"
             large = [other for other in others if not other.small]
             waits_for_large = not (
                 demand.held or demand.small or _homes_beside(demand, large, workers)
             )
             barred |= {False} if waits_for_large else {False, True}
-    return Admission(homes, _choose_run_to_suspend(demands, workers, overdue), blocked)
+        else:
+            causes[run] = "nodes"
+    return Admission(homes, _choose_run_to_suspend(demands, workers, overdue), blocked, causes)
 
 
 def _choose_run_to_suspend(

@@ -21,6 +21,7 @@ from skyfacet.service.routes import (
     metrics,
     models,
     observations,
+    pages,
     predictions,
     results,
     runs,
@@ -97,7 +98,7 @@ def create_app(
         app.include_router(router)
     for router in (page.router, maps.router, viewer.router, extents.router, fences.router):
         app.include_router(router)
-    for router in (predictions.router, spectrum.router, results.opinions_router):
+    for router in (predictions.router, spectrum.router, pages.router, results.opinions_router):
         app.include_router(router)
     app.state.opinions = SecondOpinions(catalog, token, node)
     answer_errors_with_problems(app)

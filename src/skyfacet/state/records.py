@@ -64,8 +64,12 @@ _ROUNDING = 1e-12  # of a sum of shares
 
 T = TypeVar("T")
 RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
+ShownState = Literal["paused", RunState]
 RunKind = Literal["invert", "predict", "solve", "selfcal", "regroup", "dynspec", "mosaic"]
 Priority = Literal["low", "normal", "high", "urgent"]
+WaitCause = Literal[
+    "turn", "owner_limit", "memory", "nodes", "room", "ingest", "plan", "lost_object", "quarantine"
+]
 
 THIN_DIRTY = "thin-dirty"
 """The name of the dirty image of thinned data."""
@@ -381,6 +385,7 @@ class Run:
     state: RunState = "queued"
     priority: Priority = "normal"
     paused: bool = False
+    resumed: bool = False  # it was at rest then, and has not started again
     stored_bytes: int = 0  # what its results count for against a quota, from submission on
     receipts: int = 0  # that it may put in the catalog, or has left there; likewise
     progress: float = 0.0  # committed work only; 1 only when complete
@@ -411,6 +416,17 @@ class Run:
     ingested_at_refusal: tuple[int, float] | None = None
     """If another ingest has lacked its room: the bytes that its own had then, and the time."""
     in_step_with: tuple[str, ...] = ()  # owners whose other ingests have been seen to hold it up
+
+    @property
+    def shown_state(self) -> ShownState:
+        """The state that users see. A resumed run is queued until it starts again."""
+        if self.paused:
+            return "paused"
+        return "queued" if self.resumed and self.state == "running" else self.state
+
+    def is_at_work(self, live: "LivePassProgress | None") -> bool:
+        """Return whether a pass is under way. One that has just begun has said nothing yet."""
+        return live.is_under_way if live else self.state == "running" and not self.resumed
 
     @property
     def steps(self) -> tuple[Step, ...]:
@@ -594,6 +610,8 @@ class LivePassProgress:
     cache_read_bytes: int = 0  # of chunks that this pass has found in the nodes' caches
     store_read_bytes: int = 0  # and of those that it has read from the store
     is_under_way: bool = False  # whether a pass said this, and so may have work to save
+    cause: WaitCause = "turn"  # of the wait, if no pass is under way
+    seconds_left: float | None = None  # of the whole run, at the pass's recent pace
 
     def of(self, run: Run) -> "LivePassProgress":
         """Return this progress as users see it, saying so if the run is paused and at rest.

@@ -33,6 +33,13 @@ from skyfacet.api.schemas.observations import (
     Seal,
     SimulationRecipe,
 )
+from skyfacet.api.schemas.pages import (
+    LONGEST_PAGE,
+    PAGE_LENGTH,
+    ObservationPage,
+    RunPage,
+    StateFilter,
+)
 from skyfacet.api.schemas.problems import (
     ERRORS,
     AbsentError,
@@ -76,6 +83,7 @@ from skyfacet.api.schemas.status import (
     RunObservation,
     RunStatus,
     StepInfo,
+    WaitInfo,
 )
 
 __all__ = [
@@ -83,11 +91,13 @@ __all__ = [
     "CHECKSUM_HEADER",
     "ERRORS",
     "LARGEST_TILE",
+    "LONGEST_PAGE",
     "MAX_CHUNKS_AT_ONCE",
     "MAX_PLACES",
     "MAX_PORTIONS",
     "MAX_PREDICTED_AT_ONCE",
     "MAX_SENDERS",
+    "PAGE_LENGTH",
     "SPECTRUM_PLANES",
     "AbsentError",
     "BusyError",
@@ -121,6 +131,7 @@ __all__ = [
     "NodeInfo",
     "NodeState",
     "ObservationInfo",
+    "ObservationPage",
     "Owner",
     "Parent",
     "PixelSpectrum",
@@ -135,14 +146,17 @@ __all__ = [
     "RunDescription",
     "RunObservation",
     "RunOptions",
+    "RunPage",
     "RunStatus",
     "Seal",
     "SelfcalPlanRequest",
     "SimulationRecipe",
+    "StateFilter",
     "StepInfo",
     "TileSide",
     "UnfencedError",
     "VerificationResult",
+    "WaitInfo",
     "WholeModel",
     "explain",
 ]

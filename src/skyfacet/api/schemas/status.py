@@ -25,6 +25,16 @@ class LiveInfo(ResponseBody):
     placement: dict[str, list[int]]
 
 
+class WaitInfo(ResponseBody):
+    """Why an unfinished run is not at work."""
+
+    code: str = Field(
+        description="One of paused, pausing, turn, owner_limit, memory, nodes, room, ingest, plan, "
+        "lost_object and quarantine. A later version may add others."
+    )
+    reason: str = Field(description="The same, as a sentence.")
+
+
 class StepInfo(ResponseBody):
     """One step of a run, such as making the PSF or one residual. They are done in order."""
 
@@ -100,6 +110,10 @@ class RunStatus(ResponseBody):
     priority: Priority = "normal"
     paused: bool = Field(default=False, description="If so, the state is queued.")
     place: int | None = Field(default=None, description="Among the runs that wait, from 1.")
+    waiting: WaitInfo | None = Field(default=None, description="Null if at work, or ended.")
+    seconds_left: float | None = Field(
+        default=None, description="An estimate, while it is at work and its pace is known."
+    )
     beginnings: int = Field(
         default=0, description="How often it has begun again, and so made its results afresh."
     )

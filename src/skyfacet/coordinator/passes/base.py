@@ -18,7 +18,7 @@ from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.errands import Errands
 from skyfacet.coordinator.fleet import WorkerFleet, WorkerLostError
 from skyfacet.coordinator.inheritance import InheritedJob
-from skyfacet.coordinator.passes.report import PassProgressReport
+from skyfacet.coordinator.passes.report import Pace, PassProgressReport
 from skyfacet.coordinator.passes.room import Endings, PassRoom
 from skyfacet.coordinator.store_watch import STORE_WATCH, StoreWatch
 from skyfacet.data.parts import ChunkOrPart
@@ -55,7 +55,7 @@ from skyfacet.scheduler.schedule import (
     UnitAttempt,
 )
 from skyfacet.state.cluster.identity import IdentifiedStore
-from skyfacet.state.records import LivePassProgress
+from skyfacet.state.records import LivePassProgress, WaitCause
 from skyfacet.state.runs.commits import DeposedError, FencedRun, StepEndedError
 from skyfacet.state.space.room import Room
 from skyfacet.store import Ref, Store, exists
@@ -123,9 +123,9 @@ async def _wait_to_repeat(step: object, error: UnavailableError) -> None:
     await asyncio.sleep(error.retry_after)
 
 
-async def say_waiting(fenced: FencedRun, reason: str) -> None:
+async def say_waiting(fenced: FencedRun, cause: WaitCause, reason: str) -> None:
     """Tell users what a run that has no pass under way is waiting for."""
-    live = LivePassProgress(fenced.run.saved_progress, 0.0, 0, reason, time.time())
+    live = LivePassProgress(fenced.run.saved_progress, 0.0, 0, reason, time.time(), cause=cause)
     await retry_until_available(fenced.publish, live)
 
 
@@ -540,13 +540,14 @@ class Pass(ABC, Generic[S, O]):
         return {worker: end.result() or 0 for worker, end in ends.items() if end.done()}
 
     async def _publish(self) -> None:
+        pace = Pace()
         while True:
             await asyncio.sleep(1.0)
             with suppress(UnavailableError):
                 live = self._report.live(self._fleet.gridders, self._now())
-                live = replace(
-                    live, streamed=min(self._fenced.run.overall_progress(live.streamed), 1.0)
-                )
+                streamed = min(self._fenced.run.overall_progress(live.streamed), 1.0)
+                left = pace.seconds_left(streamed, self._now())
+                live = replace(live, streamed=streamed, seconds_left=left)
                 await asyncio.to_thread(self._fenced.publish, live)
 
     def _spawn_task(self, work: Coroutine[Any, Any, None]) -> None:

@@ -16,6 +16,8 @@ from skyfacet.state.records import LivePassProgress
 from skyfacet.system import allocator
 
 RATE_SAMPLES = 5
+FEWEST_PACE_SAMPLES, PACE_SAMPLES = 3, 60  # which are a second apart
+LONGEST_ESTIMATE = 30 * 86400.0  # seconds
 COUNTS = (
     "units_replayed",
     "units_from_logs",
@@ -32,6 +34,27 @@ COUNTS = (
     "cache_read_bytes",
     "store_read_bytes",
 )
+
+
+class Pace:
+    """How fast a run has lately advanced in one pass."""
+
+    def __init__(self) -> None:
+        self._history = deque[tuple[float, float]](maxlen=PACE_SAMPLES)
+
+    def seconds_left(self, share: float, now: float) -> float | None:
+        """Note the share of the run that is done, and estimate the seconds that the rest takes.
+
+        There is no estimate for a run that has just begun, has been set back, or hardly moves.
+        """
+        if self._history and share < self._history[-1][1]:
+            self._history.clear()
+        self._history.append((now, share))
+        began, before = self._history[0]
+        if len(self._history) < FEWEST_PACE_SAMPLES or share <= before:
+            return None
+        left = (1 - share) * (now - began) / (share - before)
+        return left if left <= LONGEST_ESTIMATE else None
 
 
 class PassProgressReport:

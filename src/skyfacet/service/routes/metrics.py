@@ -120,10 +120,10 @@ def _node_metrics(catalog: Catalog) -> Iterator[Metric]:
 
 def _run_metrics(runs: Runs) -> Iterator[Metric]:
     recent = runs.recent()
-    counts = Counter(map(_state, recent))
+    counts = Counter[str](run.shown_state for run in recent)
     by_state = {(state,): counts[state] for state in (*ACTIVE, "paused")}
     yield _gauge("runs", "That have not ended.", by_state, "state")
-    queued = [run.submitted for run in recent if _state(run) == "queued"]
+    queued = [run.submitted for run in recent if run.shown_state == "queued"]
     oldest = {(): min(queued)} if queued else {}
     yield _gauge("oldest_queued_timestamp_seconds", "When it was submitted.", oldest)
     failed = {(): max((run.finished or 0 for run in recent if run.state == "failed"), default=0)}
@@ -132,13 +132,14 @@ def _run_metrics(runs: Runs) -> Iterator[Metric]:
 
 
 def _active_run_metrics(runs: Runs, active: list[Run]) -> Iterator[Metric]:
-    info = {(run.id, run.owner, run.kind, _state(run)): 1 for run in active}
+    info = {(run.id, run.owner, run.kind, run.shown_state): 1 for run in active}
     yield _gauge("run_info", "Each run that has not ended.", info, "run", "owner", "kind", "state")
     progress = {(run.id,): run.progress for run in active if run.reported_progress is not None}
     yield _gauge("run_progress", "0 to 1, durable work only.", progress, "run")
     warnings = {(run.id,): len(run.warnings) for run in active}
     yield _gauge("run_warnings", "Such as of a damaged checkpoint.", warnings, "run")
-    lives = {run.id: live.of(run) for run in active if (live := runs.live(run.id))}
+    found = runs.lives(run.id for run in active)
+    lives = {run.id: found[run.id].of(run) for run in active if run.id in found}
     streamed = {(id,): live.streamed for id, live in lives.items()}
     yield _gauge("run_streamed", "Of the present pass, saved or not.", streamed, "run")
     rates = {(id,): live.rate for id, live in lives.items()}
@@ -149,10 +150,6 @@ def _active_run_metrics(runs: Runs, active: list[Run]) -> Iterator[Metric]:
     yield _gauge("run_read_bytes", meaning, read, "run", "origin")
     waits = {(id, live.waiting_for): 1 for id, live in lives.items()}
     yield _gauge("run_waiting", "What holds it back.", waits, "run", "reason")
-
-
-def _state(run: Run) -> str:
-    return "paused" if run.paused else run.state
 
 
 def _gauge(name: str, meaning: str, values: Mapping[Any, float], *labels: str) -> Metric:

@@ -81,8 +81,7 @@ async def get_run(context: Shared, id: Identifier) -> RunStatus:
     It is read from the catalog alone, so it works while the store is down.
     """
     run, live, standing = await run_in_threadpool(context.runs.read_run_progress_and_queue, id)
-    has_workers = live and live.placement
-    return run_status(run, live, None if has_workers else queue_position(run, standing))
+    return run_status(run, live, queue_position(run, live, standing))
 
 
 @router.post("/runs/{id}/cancel")
@@ -95,13 +94,13 @@ def cancel_run(context: Shared, caller: Caller, id: Identifier) -> RunStatus:
 def pause_run(context: Shared, caller: Caller, id: Identifier) -> RunStatus:
     """Pause a run: it ends the units that it has begun, saves its work, and frees its workers."""
     _require_owner(context, caller, id)
-    return run_status(context.runs.amend(id, paused=True))
+    return run_status(context.runs.amend(id, paused=True), context.runs.live(id))
 
 
 @router.post("/runs/{id}/resume")
 def resume_run(context: Shared, caller: Caller, id: Identifier) -> RunStatus:
     _require_owner(context, caller, id)
-    return run_status(context.runs.amend(id, paused=False))
+    return run_status(context.runs.amend(id, paused=False), context.runs.live(id))
 
 
 @router.post("/runs/{id}/prioritise")
@@ -110,7 +109,7 @@ def prioritise_run(
 ) -> RunStatus:
     _require_owner(context, caller, id)
     admission.require_priority_allowed(caller, priority)
-    return run_status(context.runs.amend(id, priority=priority))
+    return run_status(context.runs.amend(id, priority=priority), context.runs.live(id))
 
 
 def _require_owner(context: Context, caller: User, id: str) -> None:

@@ -309,6 +309,8 @@ class Runs(RunResults):
             if run.state not in ACTIVE:
                 raise ConflictError(f"Run {id} can no longer be changed: it is {run.state}.")
             if entry := self.catalog.get(f"queue/{id}"):
+                if run.paused and wishes.get("paused") is False:
+                    run = replace(run, resumed=not run.is_at_work(self.live(id)))
                 run, ticket = replace(run, **wishes), replace(_decode_ticket(entry), **wishes)
                 put = catalog_changes_for(run)[0] | {f"queue/{id}": encode(ticket)}
                 if self.catalog.commit({f"runs/{id}": version}, put) is not None:
@@ -484,3 +486,9 @@ class Runs(RunResults):
 
     def live(self, id: str) -> LivePassProgress | None:
         return _decode_live_progress(self.catalog.get(f"live/{id}"))
+
+    def lives(self, ids: Iterable[str]) -> dict[str, LivePassProgress]:
+        """Return the live progress of those of these runs that have any, by id."""
+        entries = get_all(self.catalog, [f"live/{id}" for id in ids]).items()
+        found = {key.removeprefix("live/"): _decode_live_progress(each) for key, each in entries}
+        return {id: live for id, live in found.items() if live}
