@@ -25,6 +25,7 @@ from benchmarks.beside_others.images import Crowded, Dirty, Sparse, WideField
 from benchmarks.beside_others.lists import Predict, Solve
 from benchmarks.beside_others.planes import Planes
 from benchmarks.beside_others.row import Bench, Row, WrongAnswerError
+from benchmarks.beside_others.timeline import busy_cores, timeline
 from benchmarks.commands import await_idle_cluster, run, timed
 from skyfacet.cli.parsing import settings
 
@@ -82,10 +83,14 @@ def take_turn(name: str, row: Row, arguments: argparse.Namespace) -> float:
 def time_ours(row: Row, arguments: argparse.Namespace) -> tuple[float, float]:
     """Return the seconds of the ingest and of the job, in a new cluster."""
     (folder := row.bench.folder / "ours").mkdir()
-    with setting.local_service(arguments, folder / "home"):
+    with setting.local_service(arguments, folder / "home") as client:
         await_idle_cluster()
         ingest = timed("skyfacet ingest ../data.ms --name data", folder, row.bench.cores)
-        return ingest, timed(row.ours().format(data="data"), folder, row.bench.cores)
+        with busy_cores(row.bench.cores) as busy:
+            job = timed(row.ours().format(data="data"), folder, row.bench.cores)
+        if arguments.timeline:
+            print(timeline(client.status(client.runs()[-1].id), job, busy))
+        return ingest, job
 
 
 def time_theirs(row: Row) -> float:
@@ -107,6 +112,7 @@ if __name__ == "__main__":
     add("--turns", type=int, default=1, help="of each program")
     add("--scale", type=float, default=1, help="a factor on the number of dumps or planes")
     add("--seed", type=int, default=secrets.randbelow(10**9), help="(default: a new one)")
+    add("--timeline", action="store_true", help="say where our seconds go")
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change the data")
     parser.set_defaults(nodes=1)
     if not set((given := parser.parse_args()).rows) <= set(ROWS):
