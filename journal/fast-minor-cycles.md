@@ -56,7 +56,7 @@ The aim was one, if ours could be made as good on sparse PSFs. Three remain.
 | UV Ceti | 0.10 | 189.9, 186.1 | 362, 361 | 25, 0.7 |
 
 Under dense PSFs they are close, but not the same. On twelve skies of points and Gaussians with far sidelobes of 1 to 1.7%, ours had the better total flux on ten, and the peaks' errors were alike. But its image's error was 1 to 3% higher on all, and its residual 5 to 29% higher.
-radler cleans its Gaussians to one sigma and ours to two, so radler takes more noise into the model, where the restoring beam smooths it. That is our explanation, and it was not tested.
+We blamed the depth of the Gaussians, but the cause was the points' mask, and [that is mended](bugs/multiscale-left-noise-under-gaussians.md).
 The run "multiscale" took 744 s of minor cycles with radler, and takes 10. Its flux rose by 1.2%, and its residual by 4.6%. We have no comparison between 2% and 9%.
 
 With these rules, nine cleans and self-calibrations of M87, HD 142527 and UV Ceti have the fluxes and residuals that they had, to four digits.

@@ -50,6 +50,16 @@ The first column is those 20 planes on four cores of a crowded machine, with and
 The aim was 0.1 sigma, which the rms meets and the worst pixel does not. Skies that had only coarse kernels differ too, so some of it is the chance order of components. On the 16 earlier skies the rms reached 0.21, and the error rose by at most 1.2%.
 The estimate of three reads for a plane of the true cube needs a looser guard than proved safe, so it is not reached.
 
+**The worst pixel is CLEAN's own chance.** Thirteen more images of ten skies were cleaned three ways: with exact passes, steered, and with exact passes and an `--mgain` of 0.799 in place of 0.8.
+
+| beside exact passes | steered | `--mgain 0.799` |
+|---|---|---|
+| the difference's rms, in sigmas | at most 0.064 | at most 0.038 |
+| at the worst pixel | up to 1.25 | up to 1.09 |
+| the image's error from the true sky | -0.9 to +0.1% | within 0.04% |
+
+Another draw of the noise moves that error by 1.4% rms. So steering leaves the image as near the truth, and no method that changes the order of components can keep every pixel within 0.1 sigma.
+
 **What it costs.** Only a pass measures the thermal noise, so rounds before the first one do without it, as for data that give none.
 
 **Not done.** The PSF and the dirty image are still two passes. A plane still has one core, its own plan, and the towers' kernel, and the scatter still reads chunks that are off the grid.

@@ -161,7 +161,8 @@ class JoinedBoxImages(BoxImages):
             return change[:, *self.box.inner], int(change[:, *self.box.inner].any()), Ending.REACHED
         to_basis = spectra.basis.T * spectra.shares
         residual = np.tensordot(np.float32(to_basis), self.residuals, 1)
-        masks = replace(self._masks(cleaning), safe=prepared.safe_places(array) if array else {})
+        masks = self._masks(cleaning, prepared)
+        masks = replace(masks, safe=prepared.safe_places(array) if array else {})
         cleaner = ClarkCleaner(residual, prepared, masks, cleaning, orders)
         if cleaning.afresh:
             cleaner.add(self.terms, spectra.in_bands)
@@ -206,9 +207,11 @@ class JoinedBoxImages(BoxImages):
         """Whether the model is smooth anywhere over more pixels than points are by chance."""
         return not dilate(self._sharp | (self.model <= 0)).all()
 
-    def _masks(self, cleaning: Cleaning) -> BoxMasks:
+    def _masks(self, cleaning: Cleaning, psf: JoinedPsf) -> BoxMasks:
         if not cleaning.multiscale:
             return BoxMasks(self.mask, dilate(self.source_mask), None)
         smooth = np.where(self._sharp, 0, self.model)
-        compact = dilate(self.source_mask & self._sharp)
+        # As in radler, whose place it takes there: see journal/fast-minor-cycles.md.
+        has_points_anywhere = len(self.residuals) == 1 and not psf.is_one_rough_band
+        compact = dilate(self.source_mask & (self._sharp | has_points_anywhere))
         return BoxMasks(self.mask, compact, smooth if smooth.any() else None)
