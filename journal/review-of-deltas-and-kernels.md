@@ -17,7 +17,7 @@ Between 0.9 and 0.95, the interval's median residual must now be 1.04 times the 
 On ten new draws and skies with loud interference beside a line or a flare, this changed no decision.
 
 It is still wrong above a tenth. With 15% flagged, ed3e8ad10 loses 10% and 24% of those flares, and the rule there is unchanged. A count of the samples before rejection would settle it, but is another column of every solve's sums.
-The flare of seed 9202 loses a quarter without any flags, and as much in ed3e8ad10 with them. That was not traced.
+The flare of seed 9202 loses a quarter without any flags, and as much in ed3e8ad10 with them. [A slow trend hid it](bugs/a-trend-hides-a-flare.md).
 
 **A repair could end above the noise.** The sky had five points, a source outside, and a Gaussian of 1 Jy and 20 pixels, on 260 antennas with `--max-reads 12`. Its repair raised the residual from 1.2 to 5 times the thermal noise, by giving back diffuse flux.
 One round took most of that. The next was skipped, since a smooth residual has a low median deviation and no peak. A rise like that now always gets a second round, which costs a delta.

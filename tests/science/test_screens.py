@@ -83,6 +83,15 @@ def test_a_source_that_is_dimmed_less_than_the_others_is_no_flare():
     assert np.argwhere(light_curves._flaring_excess(curves, curves, *fit)).tolist() == [[0, 9]]
 
 
+def test_a_slow_trend_hides_no_brief_flare_and_is_none_itself():
+    curves = 1 + 0.001 * np.random.default_rng(2).normal(size=(5, 24))
+    curves[1] += 0.006 * np.sin(np.linspace(0, 2 * np.pi, 24))
+    fit = np.full(curves.shape, 1e6), np.zeros((4, 24), bool)
+    assert not light_curves._flaring_excess(curves, curves, *fit).any()
+    curves[1, 9] += 0.03
+    assert np.argwhere(light_curves._flaring_excess(curves, curves, *fit)).tolist() == [[0, 9]]
+
+
 @pytest.mark.parametrize(("dimmed", "flares"), [(0, 1), (1, 1), (2, 0)])
 def test_light_that_several_sources_have_lost_is_no_flare(dimmed, flares):
     case = replace(behind("screen", 0), layout="Y")

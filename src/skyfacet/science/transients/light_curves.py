@@ -20,6 +20,7 @@ from skyfacet.science.calibration.sources.scattering import losses_of_directions
 from skyfacet.science.transients.faint_flares import CLEAR, FEWEST_BINS, LIT, LOUD
 
 _LEAST_VARIANCE = 1e-10  # of a brightness: an exact model leaves rounding
+_TREND = 9  # intervals, whose median a flare of up to four leaves alone
 _MOST_KEPT = 0.9  # of a row's usual samples: an interval with fewer has had interference
 _NEARLY_ALL, _RAISED = 0.95, 1.04
 """So has one that keeps under this share, if its level is this many times the usual. Interference
@@ -138,7 +139,7 @@ def _flaring_excess(curves: Floats, steady: Floats, weights: Floats, known: Mask
     votes = np.vstack([curves, np.ones_like(common)]), np.vstack([weights, steadiness])
     oddest = np.abs(_against_others(*votes, votes[0])[1][:-1]).argmax(axis=0)
     rises = (curves - others) * (weights > 0)
-    sigmas = np.minimum(sigmas, rises / _spread(rises).clip(1e-30))[1:]
+    sigmas = np.minimum(sigmas, _over_scatter(rises))[1:]
     # Errors of phase dim some parts more than others, but raise none above its own usual level.
     sigmas *= (curves - 1 > 1 - others)[1:]
     sigmas *= oddest == np.arange(1, len(curves))[:, None]
@@ -155,6 +156,19 @@ def _against_others(curves: Floats, weights: Floats, steady: Floats) -> tuple[Fl
     theirs = but_one @ weights
     others = but_one @ (weights * steady) / theirs.clip(1e-300)
     return others, (curves - others) * np.sqrt(weights * theirs / (weights + theirs).clip(1e-300))
+
+
+def _over_scatter(rises: Floats) -> Floats:
+    """Return [part, interval] rises in units of their own scatter, about 0 or about a slow trend.
+
+    Errors of the model leave such a trend as the baselines turn, and it hides no brief flare.
+    """
+    sigmas = rises / _spread(rises).clip(1e-30)
+    if rises.shape[1] < 2 * _TREND:
+        return sigmas
+    local = rises - scipy.ndimage.median_filter(rises, (1, _TREND), mode="mirror")
+    scatter = _spread(np.diff(rises)) / 2**0.5
+    return np.maximum(sigmas, np.minimum(rises, local) / scatter.clip(1e-30))
 
 
 def _spread(values: Floats) -> Floats:
