@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
 from itertools import groupby, product
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import psutil
@@ -32,6 +32,15 @@ _RANDOM_PIXELS, _BRIGHT_PIXELS = 32, 16
 _QUICK_CHUNKS = 96
 _QUICK_SAMPLES, _FULL_SAMPLES = 2**22, 2**26
 _REFERENCE_BYTES_PER_SAMPLE = 48  # it needs 32, and room for its grid
+
+
+class Spots(NamedTuple):
+    """Some pixels of an image, and the sum of the squares of all."""
+
+    y: tuple[int, ...]
+    x: tuple[int, ...]
+    found: list[float]
+    power: float
 
 
 class SpotCheck:
@@ -66,6 +75,12 @@ class SpotCheck:
         self._model = model and cache(partial(_direct_sum, model, recipe))
 
     def error(self, pieces: Pieces) -> float:
+        if not (spots := self.spots(pieces)):
+            return math.inf
+        return self.error_at(spots, self._truth(spots.y, spots.x))
+
+    def spots(self, pieces: Pieces) -> Spots | None:
+        """Choose the pixels to check, or return None if the image is empty or not finite."""
         found, power = np.full(len(self._y), np.nan), 0.0
         bright, rng = np.zeros((3, _BRIGHT_PIXELS)), np.random.default_rng(self._seed)
         for top, left, pixels in pieces:
@@ -74,7 +89,7 @@ class SpotCheck:
             found[here] = pixels[y[here], x[here]]
             running = np.square(pixels).cumsum(dtype=np.float64)
             if not math.isfinite(power := power + running[-1]):
-                return math.inf
+                return None
             # Each draw falls in this piece, or else stays where it fell among the earlier ones.
             draws = rng.uniform(0, power, _BRIGHT_PIXELS)
             here = draws < running[-1]
@@ -82,13 +97,17 @@ class SpotCheck:
             bright[:, here] = top + y, left + x, pixels[y, x]
         y, x, found = np.hstack([(self._y, self._x, found), bright])
         if not (power and np.isfinite(found).all()):
-            return math.inf
-        spots = tuple(y.astype(int)), tuple(x.astype(int))
-        truth = self._truth(*spots)
+            return None
+        places = (tuple(each.astype(int).tolist()) for each in (y, x))
+        return Spots(*places, found.tolist(), float(power))
+
+    def error_at(self, spots: Spots, truth: np.ndarray) -> float:
+        """Return the image's error, given the direct sum at its `spots`."""
+        found, power = np.array(spots.found), spots.power
         misses, drawn = np.abs(found - truth), slice(self._seams, None)
         evenly = (len(self._y) - self._seams) / self._size**2
         chances = evenly + _BRIGHT_PIXELS * found[drawn] ** 2 / power
-        model = self._model(*spots) if self._model else np.zeros_like(truth)
+        model = self._model(spots.y, spots.x) if self._model else np.zeros_like(truth)
         power = max(power, (model[drawn] ** 2 / chances).sum())
         typical = math.sqrt((misses[drawn] ** 2 / chances).sum() / power)
         return max(typical, misses.max() / np.abs([truth, model]).max())
@@ -175,12 +194,23 @@ def require_right(what: str, error: float) -> float:
     return float(f"{error:.2g}")
 
 
-def in_shares(work: Callable[[list[int]], T], recipe: SimulationRecipe) -> Iterator[T]:
-    """Share all the chunks' indices among the cores, so that each has few blocks of channels."""
+def in_shares(
+    work: Callable[[list[int]], T], recipe: SimulationRecipe, chunks: range | None = None
+) -> Iterator[T]:
+    """Share these chunks' indices, or all, among the cores, each with few blocks of channels."""
     simulation = simulation_of(recipe)
-    order = np.argsort(np.arange(simulation.chunk_count) % simulation.band_count, kind="stable")
+    indices = np.array(range(simulation.chunk_count) if chunks is None else chunks)
+    order = indices[np.argsort(indices % simulation.band_count, kind="stable")]
     shares = np.array_split(order, min(usable_cores(), len(order)))
     return in_processes(work, [each.tolist() for each in shares], len(shares))
+
+
+def partial_sums(recipe: SimulationRecipe, spots: Spots, chunks: range) -> list[float]:
+    """Return the direct sums over some chunks at these pixels, and last the sum of the weights."""
+    if not chunks:
+        return [0.0] * (len(spots.y) + 1)
+    work = partial(_sums, _plain_blocks, recipe, np.array(spots.y), np.array(spots.x))
+    return sum(np.append(*each) for each in in_shares(work, recipe, chunks)).tolist()
 
 
 def _direct_sum(

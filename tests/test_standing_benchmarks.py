@@ -1,10 +1,12 @@
 """Each standing benchmark at a tiny size: it checks its answers, and ends with its line of JSON."""
 
 import json
+import os
 import subprocess
 import sys
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -13,14 +15,23 @@ from benchmarks.checks import PROMISED_ERROR, SpotCheck, require_right
 from benchmarks.exchange import point_in_each_facet, residual_blocks
 from skyfacet import reference
 from skyfacet.api.schemas import SimulationRecipe
+from skyfacet.client import Client
+from skyfacet.client.address import LocalCluster
 from skyfacet.client.ingest import simulation_of
+from skyfacet.node.local import temporary_cluster
 from tests.faults import sandbox
 from tests.support.servers import REPOSITORY
 
+SMALL_DAY = {"antennas": 40, "channels": 16, "dumps": 8, "size": 128, "sources": 8, "extended": 0}
+
+
+def command_of(benchmark: str, flags: str, **data: float) -> list[str]:
+    command = [sys.executable, "-m", f"benchmarks.{benchmark}", "--seed=1", *flags.split()]
+    return command + [f"--set={name}={value}" for name, value in data.items()]
+
 
 def figures_of(benchmark: str, flags: str, **data: float) -> dict:
-    command = [sys.executable, "-m", f"benchmarks.{benchmark}", "--seed=1", *flags.split()]
-    command += [f"--set={name}={value}" for name, value in data.items()]
+    command = command_of(benchmark, flags, **data)
     return json.loads(subprocess.check_output(command, cwd=REPOSITORY).splitlines()[-1])
 
 
@@ -58,11 +69,38 @@ def test_the_journey_meters_three_copies_of_a_push(namespaces: None) -> None:
 
 def test_a_day_takes_each_observation_to_its_deletion(namespaces: None) -> None:
     flags = "--nodes=4 --cores-per-node=1 --at-once=1 --rounds=2 --facet-memory=2GiB"
-    data = {"antennas": 40, "channels": 16, "dumps": 8, "size": 128, "sources": 8, "extended": 0}
-    found = figures_of("day", flags + " --small-jobs-per-second=0.1", **data)
+    found = figures_of("day", flags + " --small-jobs-per-second=0.1", **SMALL_DAY)
     assert 0 < found["error"] <= PROMISED_ERROR and found["noise_over_thermal"] <= 1.2
     assert found["mb_per_second_per_core"] > 0 and found["upload_p99_seconds"] > 0
     assert found["observations"] == 2 and found["small_runs"] and len(found["store_peaks_gb"]) == 2
+
+
+def test_two_senders_share_a_day_on_a_site_that_is_there_already(tmp_path: Path) -> None:
+    records = [tmp_path / f"{number}.json" for number in range(2)]
+    flags = "--at-once=2 --rounds=1 --small-jobs-per-second=0.1"
+    with temporary_cluster(tmp_path / "home", nodes=1, cores_per_node=2):
+        address = LocalCluster(tmp_path / "home")()
+        site = os.environ | {"SKYFACET_URL": address.urls[0], "SKYFACET_TOKEN": address.token}
+        commands = [
+            command_of("day", f"{flags} --sender={number}/2 --record={record}", **SMALL_DAY)
+            for number, record in enumerate(records)
+        ]
+        senders = [subprocess.Popen(each, cwd=REPOSITORY, env=site) for each in commands]
+        try:
+            assert [each.wait(600) for each in senders] == [0, 0]
+        finally:
+            for each in senders:
+                each.kill()
+        with Client(home=tmp_path / "home") as client:
+            assert [each.name for each in client.observations()] == ["common"]
+    judge = f"--judge {records[0]} {records[1]}"
+    found = figures_of("day", judge)
+    assert 0 < found["error"] <= PROMISED_ERROR and found["observations"] == 2
+    spoilt = json.loads(records[1].read_text())
+    spoilt["lanes"][0]["sums"][-1] *= 1.0001
+    records[1].write_text(json.dumps(spoilt))
+    refused = subprocess.run(command_of("day", judge), cwd=REPOSITORY, capture_output=True)
+    assert refused.returncode and b"WRONG" in refused.stderr
 
 
 def test_a_row_of_each_kind_beside_other_programs_is_right() -> None:
