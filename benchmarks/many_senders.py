@@ -93,11 +93,11 @@ def send(
         )
         client.open(name, new)
     time.sleep(max(0, start_at - time.time()))
-    began, busy, sent = time.time(), _busy_seconds(), _bytes_sent()
+    began, busy, sent = time.time(), busy_seconds(), _bytes_sent()
     command = [*SKYFACET, "ingest", str(path), "--name", name, "--sender", sender]
     if status := subprocess.run(command, stdout=sys.stderr, check=False).returncode:
         sys.exit(status)
-    costs = time.time() - began, _busy_seconds() - busy, _bytes_sent() - sent
+    costs = time.time() - began, busy_seconds() - busy, _bytes_sent() - sent
     record = Record(name, number, senders, stretch.visibilities, began, *costs)
     print(msgspec.json.encode(record).decode())
 
@@ -130,7 +130,7 @@ def _label(path: Path) -> Path:
     return path.with_name(f"{path.name}.json")
 
 
-def _busy_seconds() -> float:
+def busy_seconds() -> float:
     times = psutil.cpu_times()
     return times.user + times.nice + times.system + times.irq + times.softirq
 

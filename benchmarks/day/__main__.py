@@ -24,6 +24,7 @@ from benchmarks import setting, site
 from benchmarks.day.lanes import Lane, Sender, send_in_turn, write_set
 from benchmarks.day.records import Record, check, figures
 from benchmarks.day.users import Onlookers
+from benchmarks.many_senders import busy_seconds
 from skyfacet.cli.parsing import shard
 from skyfacet.client.ingest import SenderShare
 from skyfacet.client.parallel import in_pool, process_pool
@@ -52,14 +53,14 @@ def measure(folder: Path, arguments: argparse.Namespace) -> Record:
         onlookers = None if sender.number else Onlookers(admin, first.seed)
         list(in_pool(pool, write_set, lanes, len(lanes)))
         admin.meet(f"day{first.seed}-written", not sender.number, lambda: None)
-        began = time.time()
+        began, busy = time.time(), busy_seconds()
         if onlookers:
             onlookers.begin(arguments.small_jobs_per_second)
         lanes = list(in_pool(pool, partial(send_in_turn, arguments.rounds), lanes, len(lanes)))
-        ended = time.time()
+        ended, busy = time.time(), busy_seconds() - busy
         of_site = onlookers.end(arguments.rounds) if onlookers else {}
     lanes.sort(key=lambda each: each.recipe.seed)
-    return Record(tuple(sender), began, ended, list(map(check, lanes)), of_site)
+    return Record(tuple(sender), began, ended, busy, list(map(check, lanes)), of_site)
 
 
 def main(arguments: argparse.Namespace) -> None:

@@ -44,6 +44,7 @@ class Record:
     sender: tuple[int, int]
     began: float  # Unix time
     ended: float
+    cpu_seconds: float  # of its whole machine
     lanes: list[LaneRecord]
     of_site: dict[str, Any]  # the figures that only the first sender takes
 
@@ -113,9 +114,11 @@ def figures(records: list[Record]) -> dict[str, object]:
     recipe = SimulationRecipe(**lanes[0].recipe)
     size = simulation_of(recipe).visibilities * VISIBILITY_BYTES
     rate, of_site = len(stages) * size / 1e6 / seconds, records[0].of_site
+    cpu_seconds = sum(each.cpu_seconds for each in records)
     return of_site | {
         "mb_per_second_per_core": round(rate / of_site["cores"], 3),
         "mb_per_second_per_node": round(rate / of_site["nodes"], 2),
+        "senders_machines_cpu_s_per_gb": round(cpu_seconds / len(stages) / size * 1e9, 1),
         "upload_p99_seconds": round(np.percentile(uploads, 99), 2),
         "uploads": len(uploads),
         "observations": len(stages),
