@@ -117,6 +117,12 @@ def test_a_day_on_a_cluster(tmp_path):
             expect(page.locator(".about")).to_contain_text("Beam")
             page.go_back()
 
+        shape = ImageGeometry.rectangle(64, 32, SIMULATION.image.pixel)
+        narrow = client.wait(client.invert("small", shape).id)
+        page.goto(f"{cluster.urls[0]}/#/runs/{narrow.id}")
+        depth = client.image(narrow.id).itemsize
+        expect(page.get_by_text(f"{64 * 32 * depth / 1000:.3g} kB each")).to_be_visible()
+
         client.simulate("standin", "long", options=LONG, streamed=True)
         options = RunOptions(facets=4, checkpoint_seconds=2)
         long = client.invert("long", Simulation("standin", 0, **LONG).image, options)
@@ -127,7 +133,7 @@ def test_a_day_on_a_cluster(tmp_path):
         row.get_by_role("link").click()
         check_a_running_pass(page, client, long.id)
 
-        for action, state in [("pause", "paused"), ("resume", "running")]:
+        for action, state in [("pause", re.compile("^paus(ing|ed)$")), ("resume", "running")]:
             page.get_by_role("button", name=action).click()
             expect(page.locator(".heading .state")).to_have_text(state)
             assert client.status(long.id).paused == (action == "pause")
@@ -150,6 +156,10 @@ def test_a_self_calibration_shows_its_residuals_noise_and_phases(tmp_path):
         page.goto(f"{cluster.urls[0]}/#/runs/{run.id}")
         kept = [each for each in run.cycles if each.rms and each.residual in run.products]
         expect(page.locator(".thumbnails a")).to_have_count(len(kept))
+        *_, final = (each for each in kept if each.name != "uncalibrated")
+        expect(page.locator(".thumbnails a").last).to_contain_text(f"{final.name}:")
+        shown = page.locator(".figure", has_text="thermal noise")
+        expect(shown).to_contain_text(f"{final.thermal_ratio:.2f}")
         expect(page.locator(".card", has_text="Phases at")).to_contain_text("16 antennas")
         for canvas in (".thumbnails canvas", ".chart", ".phases"):
             picture = Image.open(io.BytesIO(page.locator(canvas).last.screenshot()))
@@ -168,7 +178,7 @@ def check_a_running_pass(page, client, run):
     expect(saved).to_have_text(re.compile("^[1-9]"))
     assert int(saved.inner_text().rstrip("%")) <= 100 * client.status(run).progress
     expect(page.locator(".figure", has_text="Time left")).to_contain_text(re.compile(r"\d (s|min)"))
-    expect(page.locator(".figure", has_text="Waiting for")).to_contain_text("the ")
+    expect(page.locator(".figure", has_text="Limited by")).to_contain_text("the ")
     expect(page.get_by_title(re.compile(r"on node\d: [1-9]\d*% streamed, [1-9]"))).to_have_count(4)
     for node, facets in client.status(run).live.placement.items():
         expect(page.locator(".facet", has_text=node)).to_have_count(len(facets))

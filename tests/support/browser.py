@@ -11,11 +11,12 @@ PATIENCE = 120_000  # ms; to end a hang, not to time anything
 
 @contextmanager
 def browsing(
-    url: str, width: int = 1280, height: int = 800, refusals: Sequence[int] = ()
+    url: str, width: int = 1280, height: int = 800, refusals: Sequence[int] = (), offline=False
 ) -> Iterator[Page]:
     """Fails afterwards on any error or warning in the console, or any request to another host.
 
-    Chromium logs each refused request as an error, so give the statuses that are meant to occur.
+    Chromium logs each refused request as an error, so give the statuses that are meant to occur,
+    and say whether the test goes `offline`.
     """
     chromium = shutil.which("chromium") or shutil.which("chromium-browser")
     assert chromium, "Install Chromium: scripts/system-packages.sh test-tools"
@@ -23,6 +24,7 @@ def browsing(
 
     def check_message(message):
         meant = any(f"status of {status}" in message.text for status in refusals)
+        meant |= offline and "ERR_INTERNET_DISCONNECTED" in message.text
         if message.type in ("error", "warning", "assert") and not meant:
             offences.append(message.text)
 

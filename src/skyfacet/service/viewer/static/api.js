@@ -7,9 +7,13 @@ let given = null; // what the user gave, which is never stored
 
 export const token = () => given ?? localStorage.getItem(TOKEN);
 
+/** Takes a token or the link that has one, with any quotes or spaces that copying has added. */
 export function signIn(text) {
-  given = text.trim();
+  const bare = text.replace(/^[\s\p{Quotation_Mark}`<]+|[\s\p{Quotation_Mark}`>]+$/gu, "");
+  given = tokenIn(bare.split("#")[1]) ?? bare;
 }
+
+export const tokenIn = (fragment) => new URLSearchParams(fragment).get("token");
 
 export function signOut() {
   given = null;
@@ -30,9 +34,12 @@ export class Refusal extends Error {
   }
 }
 
-const sleep = (seconds) => new Promise((resolve) => setTimeout(resolve, 1000 * seconds));
+export const mayPass = (error) => error.status === 429 || error.status === 503;
+
+export const sleep = (seconds) => new Promise((resolve) => setTimeout(resolve, 1000 * seconds));
 
 async function request(path, options, moreHeaders = {}) {
+  if (/[^ -~]/.test(token())) throw new Refusal("No token has such characters.", 401);
   const headers = { Authorization: `Bearer ${token()}`, ...moreHeaders };
   // With its cache in use, a browser makes like requests wait for one another.
   const answer = await fetch(path, { headers, cache: "no-store", ...options }).catch((error) => {
@@ -59,16 +66,23 @@ export async function getBytes(path, signal, onShare = () => {}) {
       if (answer.status !== BEING_MADE) return await answer.arrayBuffer();
       onShare((await answer.json()).share);
     } catch (error) {
-      if (error.status !== 429 && error.status !== 503) throw error;
+      if (!mayPass(error)) throw error;
       await sleep(1);
     }
   }
 }
 
+let wake = () => {};
+const alarm = () => new Promise((resolve) => (wake = resolve));
+
+/** Has the view that is polling ask again at once. */
+export const refresh = () => wake();
+
 /** Calls `step` again and again until `signal` aborts, resting while the tab is hidden. */
 export async function poll(step, seconds, signal, onOutcome) {
   while (!signal.aborted) {
+    const woken = alarm();
     if (!document.hidden) await step().then(() => onOutcome(null), onOutcome);
-    await sleep(seconds);
+    await Promise.race([sleep(seconds), woken]);
   }
 }

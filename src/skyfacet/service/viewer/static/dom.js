@@ -1,5 +1,7 @@
 // Building elements. Text is never parsed as HTML, so no name that a user chose can become markup.
 
+const REACTION = 700; // ms: a click that comes sooner was meant for what was there before
+
 /** h("a.run", { href }, "text"): the attributes are optional, and empty children are dropped. */
 export function h(selector, ...rest) {
   const [tag, ...classes] = selector.split(".");
@@ -18,16 +20,31 @@ export function update(parent, ...children) {
   wanted.forEach((child, place) => {
     const old = parent.childNodes[place];
     if (!old) parent.append(child);
+    else if (old === child) return;
     else if (old.nodeName === child.nodeName && child instanceof Element) imitate(old, child);
     else if (!old.isEqualNode(child)) old.replaceWith(child);
   });
   while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
 }
 
+const rests = new WeakMap(); // each button's latest
+
+/** Disables a button until `over` has settled, and for a moment more. */
+export async function rest(button, over = null) {
+  const own = Symbol();
+  rests.set(button, own);
+  button.disabled = true;
+  await over;
+  setTimeout(() => (button.disabled &&= rests.get(button) !== own), REACTION);
+}
+
+const meaning = ({ dataset }) => `${dataset.action} ${dataset.run}`;
+
 function imitate(old, model) {
+  if (old.dataset.action && meaning(old) !== meaning(model)) rest(old);
   for (const name of old.getAttributeNames()) {
-    const isReadersChoice = name === "open";
-    if (!model.hasAttribute(name) && !isReadersChoice) old.removeAttribute(name);
+    const isOwnState = name === "open" || name === "disabled";
+    if (!model.hasAttribute(name) && !isOwnState) old.removeAttribute(name);
   }
   for (const { name, value } of model.attributes) {
     if (name === "style")

@@ -4,15 +4,21 @@ import { get, getBytes } from "./api.js";
 import { card, h } from "./dom.js";
 import { si } from "./format.js";
 import { overlaps } from "./pyramid.js";
+import { imageWindow } from "./wcs.js";
 
 const LARGEST = 16384; // pixels along a side: the browser must hold the whole file
 const RECORD = 2880; // bytes
 const OFFERED = ["image", "dirty", "residual", "model", "psf"];
 
-/** Null unless the run is complete. `size` is that of its images. */
-export function downloads(run, size) {
+const depthOf = (image) => (image.dtype === "float64" ? 8 : 4);
+
+/** Null unless the run is complete. */
+export async function downloads(run, signal) {
   if (run.state !== "complete" || ["regroup", "dynspec"].includes(run.kind)) return null;
   const images = OFFERED.filter((name) => run.cycles.length || run.products.includes(name));
+  const manifest = `runs/${run.id}/manifest?product=${images[0]}`;
+  const { image } = images.length ? await get(manifest, signal) : {};
+  const { width, height } = image ? imageWindow(image.geometry) : {};
   const button = (name) =>
     h("button", { "data-download": name, "data-run": run.id }, `Download ${name}`);
   const options = [
@@ -24,8 +30,8 @@ export function downloads(run, size) {
     "Results",
     h(
       "p.products",
-      size <= LARGEST && images.map(button),
-      images.length && h("span.quiet", `${si(4 * size ** 2, "B")} each.`),
+      width * height <= LARGEST ** 2 && images.map(button),
+      image && h("span.quiet", `${si(depthOf(image) * width * height, "B")} each.`),
       h("span.quiet", "To write all the results:"),
       h("code", ["skyfacet export", run.id, ...options.filter(Boolean)].join(" ")),
     ),
@@ -38,8 +44,8 @@ export async function download(run, name) {
   const { product, image } = await get(`runs/${run}/manifest?product=${stored}`);
   const query = `product=${encodeURIComponent(product)}`; // "residual" might move on
   const { header, rows, columns } = await get(`runs/${run}/fits-header?${query}`);
-  const Pixels = image.dtype === "float64" ? Float64Array : Float32Array;
-  const [side, depth] = [image.tile, Pixels.BYTES_PER_ELEMENT];
+  const [side, depth] = [image.tile, depthOf(image)];
+  const Pixels = depth === 8 ? Float64Array : Float32Array;
   const tilesPerRow = Math.sqrt(image.tiles.length);
   const width = columns[1] - columns[0];
   const parts = [header];

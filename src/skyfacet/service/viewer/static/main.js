@@ -1,7 +1,8 @@
 // Signing in, and choosing the view from the address: #/, #/runs/ID or #/runs/ID/PRODUCT.
 
-import { Refusal, get, poll, post, signIn, signOut, staySignedIn, token } from "./api.js";
-import { h, template, update } from "./dom.js";
+import { Refusal, get, mayPass, poll, post, refresh, sleep } from "./api.js";
+import { signIn, signOut, staySignedIn, token, tokenIn } from "./api.js";
+import { h, rest, template, update } from "./dom.js";
 import { download } from "./downloads.js";
 import { showOverview } from "./overview.js";
 import { showRun } from "./run.js";
@@ -38,7 +39,7 @@ function reportRefusal(error) {
 
 /** A fragment never leaves the browser. It is taken out of the address and the history at once. */
 function takeTokenFromLink() {
-  const given = new URLSearchParams(location.hash.slice(1)).get("token");
+  const given = tokenIn(location.hash.slice(1));
   if (!given) return;
   signIn(given);
   history.replaceState(null, "", "#/");
@@ -58,17 +59,30 @@ function showTrail(id, product) {
 }
 
 function route() {
+  trouble.hidden = true;
+  enter();
+}
+
+function enter() {
   takeTokenFromLink();
   view.abort();
   view = new AbortController();
   const [, id, product] = location.hash.match(/^#\/runs\/([\w-]+)(?:\/([\w:-]+))?$/) ?? [];
   main.replaceChildren();
-  trouble.hidden = true;
   leave.hidden = !token();
   showTrail(id, product);
   who.textContent = "";
-  if (token()) show(view.signal, id, product).catch(report);
+  const { signal } = view;
+  if (token()) show(signal, id, product).catch((error) => tryAgain(error, signal));
   else showSignIn();
+}
+
+/** A view that could not be opened while the node was away is opened once it is back. */
+async function tryAgain(error, signal) {
+  report(error);
+  if (!mayPass(error)) return;
+  await sleep(1);
+  if (!signal.aborted) enter();
 }
 
 async function show(signal, id, product) {
@@ -82,6 +96,7 @@ async function show(signal, id, product) {
   };
   const frame = { main, signal, report, repeat, user, nowShowing };
   who.textContent = user.name;
+  report(null);
   if (product) await showViewer(frame, id, product);
   else if (id) showRun(frame, id);
   else showOverview(frame);
@@ -92,7 +107,8 @@ main.addEventListener("click", ({ target }) => {
   if (product) download(run, product).catch(reportRefusal);
   if (!action || (action === "cancel" && !confirm(`Cancel run ${run}? Its work will be lost.`)))
     return;
-  post(`runs/${run}/${action}`).catch(reportRefusal);
+  const answered = post(`runs/${run}/${action}`).then(refresh, reportRefusal);
+  rest(target, answered);
 });
 leave.addEventListener("click", () => {
   signOut();

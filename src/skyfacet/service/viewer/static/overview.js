@@ -1,56 +1,94 @@
 // The whole cluster: its queue, what has ended, its observations and its nodes.
 
-import { get } from "./api.js";
+import { get, refresh } from "./api.js";
 import { badge, bar, card, figure, h, table, update } from "./dom.js";
 import { count, digits, duration, moment, si } from "./format.js";
 import { declination, rightAscension } from "./format.js";
-import { actions, holdUp, isActive, progress, rate, saved, state, timeLeft } from "./status.js";
+import { actions, holdUp, progress, rate, saved, state, timeLeft } from "./status.js";
 
-const MAX_ENDED = 30;
-const MAX_OBSERVATIONS = 30;
-const OBSERVATIONS_EVERY = 5; // refreshes, since the list may be long
+const ROWS = 30;
 const NEARLY_FULL = 0.9;
 
 const sum = (items, part) => items.reduce((total, item) => total + part(item), 0);
 
+/** A list that the service gives a page at a time, and the reader's place in it. */
+class Pages {
+  #cursors = []; // that led to this page
+  #next = null;
+  #back = h("button", "Previous");
+  #on = h("button", "Next");
+  buttons = h("p.products", this.#back, this.#on);
+
+  constructor(path, query = {}) {
+    Object.assign(this, { path, query: { ...query, limit: ROWS } });
+    this.#back.addEventListener("click", () => this.#turn(this.#cursors.slice(0, -1)));
+    this.#on.addEventListener("click", () => this.#turn([...this.#cursors, this.#next]));
+  }
+
+  #turn(cursors) {
+    this.#cursors = cursors;
+    this.#back.disabled = this.#on.disabled = true;
+    refresh();
+  }
+
+  rewind() {
+    this.#turn([]);
+  }
+
+  async read(filter, signal) {
+    const cursors = this.#cursors;
+    const after = cursors.length ? { after: cursors.at(-1) } : {};
+    const query = new URLSearchParams({ ...this.query, ...filter, ...after });
+    const page = await get(`pages/${this.path}?${query}`, signal);
+    if (cursors !== this.#cursors) return this.read(filter, signal);
+    this.#next = page.next;
+    [this.#back.disabled, this.#on.disabled] = [!cursors.length, !page.next];
+    this.buttons.hidden = !cursors.length && !page.next;
+    return page;
+  }
+}
+
 export function showOverview({ main, signal, repeat, user }) {
-  let [observations, refreshes] = [[], 0];
+  const lists = [
+    new Pages("runs", { state: "active" }),
+    new Pages("runs", { state: "ended" }),
+    new Pages("observations"),
+  ];
+  const [top, machines, ...tables] = Array.from({ length: 5 }, () => h("div"));
+  const cards = ["Queue", "Ended", "Observations"].map((title, place) =>
+    card(title, tables[place], lists[place].buttons),
+  );
+  const mine = h("input", { type: "checkbox" });
+  mine.addEventListener("change", () => lists.forEach((list) => list.rewind()));
+  const parts = [top, h("label.quiet", mine, " Only mine"), cards, card("Nodes", machines)];
   repeat(2, async () => {
-    if (refreshes++ % OBSERVATIONS_EVERY === 0) observations = await get("observations", signal);
-    const [runs, nodes] = await Promise.all([
-      get("runs?recent=true", signal),
+    const filter = mine.checked ? { owner: user.name } : {};
+    const [nodes, atWork, active, ended, { observations }] = await Promise.all([
       get("nodes?silent=true", signal),
+      get("pages/runs?state=running&limit=200", signal),
+      ...lists.map((list) => list.read(filter, signal)),
     ]);
-    const active = await Promise.all(
-      runs
-        .filter(isActive)
-        .map((run) => (run.state === "running" ? get(`runs/${run.id}`, signal) : run)),
-    );
-    active.sort((a, b) => a.paused - b.paused || (a.place ?? 0) - (b.place ?? 0));
-    const ended = runs.filter((run) => !isActive(run)).sort((a, b) => b.finished - a.finished);
-    update(
-      main,
-      summary(active, nodes),
-      card(
-        "Queue",
-        active.length ? queue(active, user) : h("p.quiet", "Nothing is waiting or running."),
-      ),
-      ended.length && card("Ended", history(ended.slice(0, MAX_ENDED), user)),
-      observations.length && card("Observations", stored(observations)),
-      card("Nodes", h("div.nodes", nodes.map(node))),
-    );
+    const idle = h("p.quiet", "Nothing is waiting or running.");
+    update(top, summary(atWork, nodes));
+    update(tables[0], active.runs.length ? queue(active.runs, user) : idle);
+    update(tables[1], history(ended.runs, user));
+    update(tables[2], stored(observations));
+    update(machines, h("div.nodes", nodes.map(node)));
+    [cards[1].hidden, cards[2].hidden] = [!ended.runs.length, !observations.length];
+    update(main, parts);
   });
 }
 
-function summary(active, nodes) {
+function summary({ runs, totals }, nodes) {
   const alive = nodes.filter((each) => each.alive);
-  const running = active.filter((run) => run.state === "running");
+  const running = runs.filter((run) => !run.waiting);
+  const waiting = totals.running + totals.queued + totals.paused - running.length;
   const perSecond = sum(running, (run) => run.live?.rate ?? 0);
   const held = sum(alive, (each) => each.facet_resident);
   return h(
     "div.figures",
     figure("Streaming", si(perSecond, "vis/s"), si(8 * perSecond, "B/s")),
-    figure("Runs", `${running.length} running`, `${active.length - running.length} waiting`),
+    figure("Runs", `${running.length} running`, `${waiting} waiting`),
     figure(
       "Nodes",
       `${alive.length} of ${nodes.length}`,
@@ -85,8 +123,8 @@ const queue = (runs, user) =>
       state(run),
       h("div.measured", progress(run), h("span", saved(run))),
       rate(run),
-      timeLeft(run) ?? "–",
-      h("span.quiet", holdUp(run)),
+      timeLeft(run),
+      h("span.quiet.sentence", holdUp(run)),
       actions(run, user),
     ]),
   );
@@ -107,8 +145,6 @@ const history = (runs, user) =>
   );
 
 function stored(observations) {
-  const newest = observations.toSorted((a, b) => b.created - a.created).slice(0, MAX_OBSERVATIONS);
-  const others = observations.length - newest.length;
   const row = ({ name, owner, state, streamed, pointing, accepted, created }) => [
     [h("b", name), h("small", [pointing.field, pointing.telescope].filter(Boolean).join(" · "))],
     owner,
@@ -118,10 +154,8 @@ function stored(observations) {
     `${rightAscension(pointing.right_ascension)} ${declination(pointing.declination)}`,
     h("span.quiet", created && moment(created)),
   ];
-  return [
-    table(["Name", "Owner", "State", "Data", "Band", "Centre", "Added"], newest.map(row)),
-    others && h("p.quiet", `And ${count(others, "older one")}: see skyfacet observations.`),
-  ];
+  const headings = ["Name", "Owner", "State", "Data", "Band", "Centre", "Added"];
+  return table(headings, observations.map(row));
 }
 
 function node(each) {

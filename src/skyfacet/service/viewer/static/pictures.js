@@ -5,6 +5,7 @@ import { card, h } from "./dom.js";
 import { duration, si } from "./format.js";
 import { swatch } from "./maps.js";
 import { Pyramid } from "./pyramid.js";
+import { measuredCycles } from "./status.js";
 import { Stretch, colourMap } from "./stretch.js";
 
 const LARGEST = 8192; // pixels along a side: a first picture reads all of its image
@@ -38,7 +39,7 @@ export class CyclePictures {
   );
 
   async show(run, size, signal) {
-    const cycles = run.cycles.filter((cycle) => cycle.rms);
+    const cycles = measuredCycles(run);
     this.element.hidden = !cycles.length;
     this.#gains.hidden = !run.chief_gains;
     const summary = JSON.stringify(cycles);

@@ -89,6 +89,7 @@ class Axis {
 export class Planes {
   #pixel = null;
   #isMoving = false;
+  #later = null;
 
   /** `show(name)` puts a plane in the sky, and `pyramid` is that of the one which is there. */
   static async open(element, { signal, report }, run, pyramid, show) {
@@ -119,6 +120,16 @@ export class Planes {
     this.#pixel = { x, y };
     for (const axis of [this.bands, this.times]) axis.forget();
     this.#plot();
+  }
+
+  /** Asks again, in a second, for a plane that was not finished. */
+  tryLater() {
+    clearTimeout(this.#later);
+    this.#later = setTimeout(() => {
+      if (this.#isMoving || !this.element.closest(".lacking")) return;
+      this.shown = null;
+      this.#follow();
+    }, 1000);
   }
 
   #plot() {

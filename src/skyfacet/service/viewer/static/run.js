@@ -8,8 +8,8 @@ import { angle, count, digits, duration, moment, percent, si } from "./format.js
 import { drawCoverage, facetMap, uvLegend } from "./maps.js";
 import { CyclePictures } from "./pictures.js";
 import { planeLinks } from "./planes.js";
-import { actions, holdUp, isActive, progress, rate } from "./status.js";
-import { saved, state, streamed, timeLeft } from "./status.js";
+import { actions, isActive, progress, rate } from "./status.js";
+import { endRatio, saved, state, streamed, timeLeft } from "./status.js";
 
 export function showRun({ main, signal, repeat, user }, id) {
   const [top, facets, bottom] = [h("div.stack"), h("div"), h("div.stack")];
@@ -51,7 +51,7 @@ export function showRun({ main, signal, repeat, user }, id) {
     const complete = run.state === "complete";
     const done = new Set(activity.footprints_streamed);
     update(facets, facetMap(outline, activity, complete ? 1 : 0));
-    update(results, downloads(run, outline.image.size));
+    update(results, await downloads(run, signal));
     results.hidden = !results.firstChild;
     await pictures.show(run, outline.image.size, signal);
     samples ??= await get(`runs/${id}/coverage`, signal);
@@ -75,6 +75,7 @@ const heading = (run, user) =>
   );
 
 const notices = (run) => [
+  run.waiting && h("p.notice.waiting", run.waiting.reason),
   run.error && h("p.notice.error", run.error),
   run.warnings.map((warning) => h("p.notice", warning)),
   run.lost_progress &&
@@ -85,8 +86,8 @@ function figures(run) {
   const data = `${si(run.visibilities, "vis")} in ${count(run.chunks, "chunk")}`;
   const timing = isActive(run)
     ? [
-        figure("Time left", timeLeft(run) ?? "–", run.started && `started ${moment(run.started)}`),
-        figure("Waiting for", holdUp(run) ?? "–"),
+        figure("Time left", timeLeft(run), run.started && `started ${moment(run.started)}`),
+        !run.waiting && figure("Limited by", run.live?.waiting_for || "–"),
       ]
     : figure("Took", duration(run.finished - run.submitted), `ended ${moment(run.finished)}`);
   return h(
@@ -94,6 +95,7 @@ function figures(run) {
     figure("Durably saved", saved(run), `${percent(streamed(run))} streamed`),
     figure("Rate", rate(run), data),
     timing,
+    endRatio(run) && figure("Residual", `${endRatio(run).toFixed(2)} × thermal noise`),
   );
 }
 

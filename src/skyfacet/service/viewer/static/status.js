@@ -1,16 +1,13 @@
 // What both the queue and a run's own page say about a run.
 
 import { badge, bar, h } from "./dom.js";
-import { duration, percent, si } from "./format.js";
+import { count, digits, duration, percent, si } from "./format.js";
 
-const WINDOW = 60; // seconds of history from which the time left is judged
-const SHORTEST = 15; // with less, it is judged from the whole run so far
-
-const histories = new Map();
+const NOISY = 1.5; // times the thermal noise
+const WAITS = { paused: ["paused"], pausing: ["pausing", "paused"] };
 
 export const isActive = (run) => run.state === "queued" || run.state === "running";
 export const streamed = (run) => Math.max(run.live?.streamed ?? 0, run.progress ?? 0);
-export const state = (run) => badge(run.paused && isActive(run) ? "paused" : run.state);
 export const progress = (run) => bar(run.progress ?? 0, streamed(run));
 
 export const saved = (run) => (run.progress === null ? "redoing" : percent(run.progress));
@@ -20,21 +17,27 @@ export function rate(run) {
   return perSecond ? si(perSecond, "vis/s") : "–";
 }
 
-/** From how fast the streamed share has lately grown. Units differ too much to count them. */
-export function timeLeft({ id, live, started, state }) {
-  if (state !== "running" || !live?.streamed) return null;
-  const isUseful = (old) => old.updated > live.updated - WINDOW && old.streamed <= live.streamed;
-  const history = [...(histories.get(id) ?? []).filter(isUseful), live];
-  histories.set(id, history);
-  const [first] = history;
-  const since = live.updated - first.updated < SHORTEST ? { streamed: 0, updated: started } : first;
-  const pace = (live.streamed - since.streamed) / (live.updated - since.updated);
-  return pace > 0 ? duration((1 - live.streamed) / pace) : null;
+export const timeLeft = (run) => (run.seconds_left === null ? "–" : duration(run.seconds_left));
+
+/** Why a run waits, or else what limits its pass. */
+export const holdUp = (run) => run.waiting?.reason ?? run.live?.waiting_for;
+
+/** Those with a measured residual. Cleaning alone is only a yardstick if the gains were kept. */
+export function measuredCycles(run) {
+  const isYardstick = ({ name }) => Boolean(run.chief_gains) && name === "uncalibrated";
+  const place = (cycle) => (cycle.name === "dirty" ? 0 : isYardstick(cycle) ? 1 : 2);
+  return run.cycles.filter((cycle) => cycle.rms).toSorted((a, b) => place(a) - place(b));
 }
 
-export function holdUp(run) {
-  if (run.paused) return "its owner";
-  return run.live?.waiting_for || (run.place ? `its turn, number ${run.place}` : "its turn");
+/** The rms of a complete run's last residual over the thermal noise, if that is known. */
+export const endRatio = (run) =>
+  run.state === "complete" && measuredCycles(run).at(-1)?.thermal_ratio;
+
+export function state(run) {
+  if (isActive(run) && run.waiting) return badge(...(WAITS[run.waiting.code] ?? ["waiting"]));
+  if (endRatio(run) > NOISY) return badge(`complete, ${digits(endRatio(run), 2)} × noise`, "doubt");
+  if (run.state !== "complete" || !run.warnings.length) return badge(run.state);
+  return badge(`complete, ${count(run.warnings.length, "warning")}`, "doubt");
 }
 
 /** Only those that the service would allow. */

@@ -1,10 +1,12 @@
 // One image: the sky, its stretch, and what is under the cursor.
 
+import { get } from "./api.js";
 import { bar, facts, h, template, update } from "./dom.js";
 import { angle, declination, degrees, digits, rightAscension, si } from "./format.js";
 import { Planes } from "./planes.js";
 import { Pyramid } from "./pyramid.js";
 import { Sky } from "./sky.js";
+import { isActive } from "./status.js";
 import { COLOURS, CURVES, Stretch, drawHistogram, fittedLimits, sample } from "./stretch.js";
 import { imageWindow, inImage, skyPosition } from "./wcs.js";
 
@@ -21,7 +23,7 @@ export async function showViewer(frame, run, product) {
   const pyramid = await Pyramid.open(run, product, signal);
   main.replaceChildren(template("viewer"));
   const find = (selector) => main.querySelector(selector);
-  const showPlane = async (name) => {
+  const showPlane = async (name, hasEnded = false) => {
     try {
       await opened;
       const plane = await Pyramid.open(run, name, signal);
@@ -30,13 +32,16 @@ export async function showViewer(frame, run, product) {
       signal.throwIfAborted();
       find(".viewer").classList.remove("lacking");
       describe(find(".about"), plane);
-      readValueAgain();
+      cursor.readAgain();
       frame.nowShowing(name);
     } catch (error) {
       if (signal.aborted) return;
       find(".viewer").classList.add("lacking"); // or the last plane would pass for this one
       if (error.status !== UNFINISHED) throw error;
-      update(find(".preparing"), h("p", "This plane is not finished."));
+      if (!hasEnded && !isActive(await get(`runs/${run}`, signal))) return showPlane(name, true);
+      const words = hasEnded ? "The run ended without this plane." : "This plane is not finished.";
+      update(find(".preparing"), h("p", words));
+      if (!hasEnded) planes.tryLater();
     }
   };
   // Its sliders take room, so they come before the sky is fitted to what is left.
@@ -47,6 +52,7 @@ export async function showViewer(frame, run, product) {
     failed: report,
     moved: () => {
       find(".sky").ariaBusy = "true";
+      cursor.follow();
       drawScaleBar(find(".scale-bar"), pyramid.geometry.pixel / sky.magnification);
     },
     settled: (isStillAtRest) => controls.follow(isStillAtRest).catch(report),
@@ -67,7 +73,7 @@ export async function showViewer(frame, run, product) {
   };
   controls.fields.keep.addEventListener("change", ({ target }) => show(target.value).catch(report));
   describe(find(".about"), pyramid);
-  const readValueAgain = followCursor(find(".readout"), sky, pyramid.unit, report);
+  const cursor = followCursor(find(".readout"), sky, pyramid.unit, report);
   const zooms = {
     in: () => (sky.magnification *= 2),
     out: () => (sky.magnification /= 2),
@@ -119,11 +125,11 @@ class Controls {
 
 /**
  * The value is always the pixel's own, even when the screen shows the peak of many.
- * Returns a function that reads it again, for when the image has changed.
+ * Call `follow` when the sky has moved under the pointer, and `readAgain` when the image has changed.
  */
 function followCursor(readout, sky, unit, report) {
   const [ra, dec, place, value] = readout.querySelectorAll("dd");
-  let latest;
+  let latest, pointer;
   const read = (pixel) => {
     if (!pixel) return;
     latest = pixel;
@@ -138,8 +144,21 @@ function followCursor(readout, sky, unit, report) {
     };
     setTimeout(() => pixel === latest && fetchValue().catch(report), DWELL);
   };
-  sky.element.addEventListener("pointermove", (event) => read(sky.pixelAt(event)));
-  return () => read(latest && [...latest]);
+  const follow = () => {
+    const pixel = pointer && sky.pixelAt(pointer);
+    if (pointer && !pixel) {
+      latest = null;
+      for (const field of [ra, dec, place, value]) field.textContent = "–";
+    }
+    if (`${pixel}` !== `${latest}`) read(pixel);
+  };
+  const point = (event) => {
+    pointer = event;
+    follow();
+  };
+  for (const name of ["pointermove", "pointerdown"]) sky.element.addEventListener(name, point);
+  sky.element.addEventListener("pointerleave", () => (pointer = null));
+  return { follow, readAgain: () => read(latest && [...latest]) };
 }
 
 function drawScaleBar(line, radiansPerPixel) {
