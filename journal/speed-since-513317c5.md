@@ -43,7 +43,7 @@ All six met every aim of `true_sky.py`. The whole gain is in [finishing](finishi
 **Streaming gained nothing.** The fourth cycle had nine passes and read the data 3.1 times, where it had five and read them 2.0 times. That is in keeping with [the schedule for data that are not vast](deltas.md),
 which solves once on all the data and then reads them again, but we did not trace the steps. The extra passes used up whatever the kernels gained, and the images are no better for them.
 
-**Faint sources were 0.9 to 1.5% fainter than the release's on all three skies.** That is far inside the aim of 10%, and three skies cannot tell it from chance. The cause was not traced.
+**Faint sources were 0.9 to 1.5% fainter than the release's on all three skies.** That was [traced later](faint-fluxes.md) to one more round of cleaning, which brings them nearer to the truth.
 
 ## The calibrated pass, at ea7638f7
 
