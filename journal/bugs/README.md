@@ -654,4 +654,4 @@ Of 605 bugs, 548 are fixed, 11 went with their feature, 2 were none, 32 leave a 
 | [Small arrays ended with more error than the release gave them](small-arrays-take-short-steps.md) | partly fixed |
 | [A test asked Ceph's monitors once, while they might be electing a leader](test-asks-monitors-during-an-election.md) | fixed |
 | [A test gave the API half a second to notice 64 closed connections](test-races-the-return-of-upload-room.md) | fixed |
-| [A repair swung the sky to and fro](a-repair-swings-the-sky.md) | partly fixed |
+| [A repair swung the sky to and fro](a-repair-swings-the-sky.md) | fixed |

@@ -1,29 +1,31 @@
 # A repair swung the sky to and fro
 
-State: partly fixed. Found by: [an independent review](../promises-with-streams.md), in the warnings of runs that it had made to test faults. Faults have no part in it.
+State: fixed. Found by: [an independent review](../promises-with-streams.md), in the warnings of runs that it had made to test faults. Faults have no part in it.
 
-**How it showed.** The skies have 260 antennas, one dump, 128 channels, 12 points of up to 30 Jy, steady gains and 1% of interference. With `--max-reads 30` they take [one read and then deltas](../deltas.md).
-Five of seven ended far above the noise, and four of those warned that cleaning had diverged. Their residuals were exact.
+**How it showed.** The skies have 260 antennas, one dump, 128 channels, 12 points of up to 30 Jy, steady gains and 1% of interference. With `--max-reads 30` they took [one read and then deltas](../deltas.md), and were repaired by solves on all the data.
+Five of seven ended at 1.35 to 3.4 times the noise. Their residuals were exact.
 
-**Cause.** The delays of all the data can show a shift of the sky that those of the sample did not. A repair takes its whole step, so it moved the sky too far, and the next moved it back.
-On one sky the gains' `shift` went from 0.02 to 0.49, 0.00 and 0.49. Under 513317c5, whose steps are damped and are each followed by cleaning, it settled at 0.03.
-Each move raised the residual's peak to between 0.6 and 3 Jy, which passed for a diverged clean.
+**The first cause.** The band is only 10% wide, so a shift of the sky is twenty times the delay that shows it, and a model's spectra absorb such delays. A repair followed them with its whole step, and the next moved the sky back.
+On one sky the gains' `shift` went from 0.02 to 0.49, 0.00 and 0.49. The damped steps of 513317c5 swing too, and it gave up its cycle on seed 2027302001 with a warning.
 
-**Fix.** A repair's solve leaves the sky where it is. So a run that reads once keeps the position that its sample gave, whether or not it is repaired.
+A large array now keeps the place that its first sample gave the sky. Steady errors of so many antennas displace it by a hundredth of a beam, and errors that they share show in a sample as well as in all the data.
+That left one sky at 1.6 and one at 1.19.
 
-The figures are the image's noise over the thermal noise, from one run each.
+**The second cause.** The sample of those skies was two chunks of 72. Its residual was at the noise, but the first read of all the data had a peak of 4,400 sigmas, and its gains were far out.
+The run cleaned that read deeply before it asked whether the gains were good, and so put thousands of their artefacts into the model. Each repair solved against that model, and took only a part of them back.
+The residual then fell to the noise, which ended the repairs while the gains still had a significance of 348.
 
-| seed | directions | before | the fix | allowing the higher peak, which was dropped | 513317c5 |
-|---|---|---|---|---|---|
-| 2027202000 | 0 | 1.35 | 1.02 | 0.96 | 0.99 |
-| 2027301000 | 0 | 3.4 | 1.19 | 1.19 | |
-| 2027302000 | 0 | 2.2 | 1.00 | 1.6 | 0.88 |
-| 2027301001 | 2 | 1.6 | 1.00 | | |
-| 2027302001 | 2 | 2.5 | 1.6 | | 1.00, with a warning |
+**Fix.** There are no repairs. Gains and model now settle together on [a wider sample](../wider-sample.md), by the ordinary damped steps. A read that is still noisier than that sample is not cleaned deeply, but begins a cycle that solves in every read.
+Going back is that cycle's own, and restores the gains with the model. A repair's did not.
 
-**A wrong guess.** We first blamed the test for divergence, and let the peak rise by as much as the solve's shift, or its change, explains. The third sky then swung through all three repairs.
+The figures are the rms of the restored image away from the sources, over the true thermal noise, and in brackets the noise that the run reports. Each is one run.
 
-The fix was chosen on the first three. Four new skies, with two directions each, then ended at 1.00 to 1.13 with no warning. They were not run without it.
+| seed | directions | 513317c5 | now | reads |
+|---|---|---|---|---|
+| 2027301000 | 0 | 1.07 (1.03) | 1.07 (1.10) | 8.5, now 5.5 |
+| 2027302001 | 2 | 1.13 (0.99), with a warning | 1.08 (1.20) | 9.4, now 6.5 |
 
-**Still open.** The last sky ends at 1.6, and warns of that. It was not traced. After a real divergence that follows a repair, the run goes back a round but keeps the repair's gains, so the final clean repeats the same read.
-No sky was tried whose true position only all the data can show.
+The reported noise is a median over a few hundred beams, of which the sources' neighbourhoods are a large part.
+
+**Wrong guesses.** We first blamed the test for divergence, and let the peak rise by as much as the solve's shift explains. One sky then swung through all three repairs.
+We later let the wider sample move the sky, since its steps are damped. Both skies above swung again, and ended at 1.42 and 1.09 with warnings.

@@ -21,7 +21,7 @@ from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy, defau
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.simulate import Simulation
-from skyfacet.state.records import Provenance
+from skyfacet.state.records import Provenance, Step
 from skyfacet.state.runs import Runs
 from skyfacet.workflows import new_submission
 from tests.support.clusters import (
@@ -50,19 +50,27 @@ def kept_shares(client: Client, run: str, shape: tuple[int, int]) -> np.ndarray:
     return kept
 
 
-def come_to(cluster: LocalCluster, runs: Runs, id: str, step: str, is_saved: bool = False) -> None:
-    """Let a gated run go on until a step waits at its start, or until it has a checkpoint."""
+def come_to(cluster: LocalCluster, runs: Runs, id: str, place: int, is_saved: bool = False) -> None:
+    """Let a gated run go on until a residual of all the data waits at its start, or until it has a
+    checkpoint. `place` counts those residuals from 0.
+    """
 
     def is_there() -> bool:
         jobs, run = cluster.holds.at_gate(id), runs.get(id)
-        assert run.result_of(step) is None and not run.finished, "The step ended before the fault."
-        if run.step.name == step and (run.checkpoints if is_saved else jobs):
+        done = sum(map(is_whole_residual, run.steps[: run.steps_done]))
+        assert done <= place and not run.finished, "The step ended before the fault."
+        is_due = done == place and is_whole_residual(run.step)
+        if is_due and (run.checkpoints if is_saved else jobs):
             return True
-        if is_saved or run.step.name != step:
+        if is_saved or not is_due:
             cluster.holds.let_through(id, jobs)
         return False
 
-    wait_for(is_there, step, 600)
+    wait_for(is_there, f"residual {place}", 600)
+
+
+def is_whole_residual(step: Step) -> bool:
+    return bool(step.series) and step.kind == "image" and not step.thin
 
 
 @pytest.fixture(scope="module")
@@ -126,22 +134,21 @@ def submit_in_many_units(runs: Runs, id: str) -> None:
 
 
 def kinds_of_residuals(runs: Runs, id: str) -> list[str]:
-    whole = (each for each in runs.get(id).accepted_steps if each.series and not each.thin)
-    return [each.operation["type"] for each in whole if each.kind == "image"]
+    return [e.operation["type"] for e in runs.get(id).accepted_steps if is_whole_residual(e)]
 
 
 @pytest.mark.timeout(1800)
 def test_a_run_that_is_killed_and_its_branch_end_with_exact_residuals(cluster, client, runs, path):
     with cluster.holds.gated(id := "killed"):
         submit_in_many_units(runs, id)
-        for step in "residual-4-1", "residual-4-2":  # the read, and a delta
-            come_to(cluster, runs, id, step)
+        for place in 0, 1:  # the read, and a delta
+            come_to(cluster, runs, id, place)
             cluster.holds.hold(id)
-            come_to(cluster, runs, id, step, is_saved=True)
+            come_to(cluster, runs, id, place, is_saved=True)
             cluster.process(cluster.leader().node, "gridder").kill()
             kill_coordinator_and_facet_workers(cluster)
             cluster.holds.release(id)
-        come_to(cluster, runs, id, "residual-4-3")
+        come_to(cluster, runs, id, 2)
         kill_coordinator_and_facet_workers(cluster)
     client.wait(id, timeout=600)
     wait_for(lambda: id not in runs.unswept(), "the sweep")

@@ -22,6 +22,7 @@ REF = Ref("key", 0, "")
 _SKY = Observation("sky", "id", "", Pointing(0, 0, 1, 1), "", accepted=Tally(16, 16, Fraction(16)))
 WHOLE = Dataset(_SKY, Ref("whole", 0, ""), seconds=16, pixels=1)
 THIN = Dataset(replace(_SKY, id="thin", accepted=Tally(1, 1, Fraction(1))), REF, 1, 1, thin=True)
+WIDER = replace(THIN, observation=replace(_SKY, id="wider", accepted=Tally(4, 4, Fraction(4))))
 IMAGE_BYTES = PIXEL_BYTES
 
 

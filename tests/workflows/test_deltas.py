@@ -16,7 +16,7 @@ from skyfacet.state.images import read_region
 from skyfacet.workflows import SelfCalibrate, deltas
 from tests.support.inline import WHOLE as EVERYWHERE
 from tests.support.random_skies import Case, Source
-from tests.support.workflows import REF, THIN, WHOLE, Stepped, stage
+from tests.support.workflows import REF, THIN, WHOLE, WIDER, Stepped, stage
 
 SKY = Source(20.3, -30, 30), Source(-35, 12.6, 6), Source(-20, -30, 0.5), Source(52, 55, 0.05)
 CASE = Case(3, SKY, "compact", 40, 24, 16, band=(1.1e9, 1.45e9))
@@ -63,7 +63,7 @@ def test_one_setting_makes_every_cycle_exact(monkeypatch):
     assert not CASE.service.workflow(**CASE.request, cleaning=cleaning).may_steer
 
 
-def begun(max_reads: float | None = None, peak: float = 1, is_vast: bool = True) -> Stepped:
+def begun(max_reads: float | None = None, is_vast: bool = True) -> Stepped:
     """A thinned cycle, one on all the data and the final clean, as a large array has them."""
     solver = Solver(REF, 0, refinement=Refinement())
     stages = stage("1", FINAL_CLEANING), stage("2", FINAL_CLEANING, thin=False)
@@ -73,13 +73,13 @@ def begun(max_reads: float | None = None, peak: float = 1, is_vast: bool = True)
         cleaning=FINAL_CLEANING,
         stages=tuple(replace(each, solver=solver) for each in stages),
         thinned=THIN,
+        wider=WIDER,
         outliers=3.6,
         may_steer=True,
-        reads_once=True,
         judges_sample=is_vast,
         max_reads=max_reads,
     )
-    return Stepped(workflow).until("model-2-1", **CALM | {"peak": peak})
+    return Stepped(workflow).until("model-2-1", **CALM)
 
 
 def ended(state: Stepped, **found: float) -> Stepped:
@@ -90,65 +90,70 @@ def ended(state: Stepped, **found: float) -> Stepped:
     return state
 
 
-def test_data_at_the_noise_are_read_once_and_the_model_that_judged_them_is_kept():
-    state = ended(begun())
+def wider_passes(state: Stepped) -> list[ResidualAndSolve]:
+    return [e.operation for e in state.history.outcomes if e.data == WIDER and e.kind == "image"]
+
+
+@pytest.mark.parametrize("is_vast", [False, True])
+def test_data_at_the_noise_are_read_once_and_the_model_that_judged_them_is_kept(is_vast):
+    state = ended(begun(is_vast=is_vast))
     assert kinds_of(state.history.outcomes) == [ResidualWithShares, Delta, Delta]
-    assert state.run.agenda.aliases["outliers-model"] == "model-2-1"
-    assert not state.run.has_expired("model-2-1")
-    thinned = [e.operation for e in state.history.outcomes if e.data.thin and e.series == "1"]
+    assert len(wider_passes(state)) == 1
+    assert state.run.agenda.aliases["outliers-model"] == "model-2-2"
+    assert not state.run.has_expired("model-2-2")
+    thinned = [e.operation for e in state.history.outcomes if e.data.thin and e.series]
     assert all(each.tolerance for each in thinned if isinstance(each, Residual | Solve))
 
 
-@pytest.mark.parametrize("sign", [{"change_significance": 3}, {"rms": 1.5}])
-def test_gains_that_change_with_the_model_or_leave_it_noisy_are_solved_on_all_the_data(sign):
-    state = begun()
-    while not state.name.endswith("check"):
-        state = state.end(**CALM | sign)
-    solved = state.end(**CALM | sign).end(**CALM | sign)
-    kinds = kinds_of(ended(solved).history.outcomes)
-    assert kinds[:5] == [ResidualWithShares, Delta, Delta, Solve, ResidualWithShares]
-    assert set(kinds[5:]) <= {Delta}
+def test_the_wider_sample_has_a_psf_of_its_own_and_its_gains_correct_the_read():
+    steps = {each.name: each for each in ended(begun()).history.outcomes}
+    assert steps[steps["model-2-2"].operation.inputs["psf"]].data == WIDER
+    assert steps["residual-2-2"].operation.inputs["gains"] == "residual-2-1"
 
 
-@pytest.mark.parametrize(("change", "reads"), [(0.1, 1), (30, 2)])
-def test_a_run_whose_reads_are_cheap_takes_the_noise_of_the_sample_out_of_its_gains(change, reads):
-    state = begun(is_vast=False).until("gains-2-4", **CALM)
-    assert not state.history.forecast[0].data.thin
-    kinds = kinds_of(ended(state.end(**CALM | {"change_significance": change})).history.outcomes)
-    assert (kinds.count(Solve), kinds.count(ResidualWithShares)) == (1, reads)
+@pytest.mark.parametrize("sign", [{"change_significance": 30}, {"rms": 1.5}])
+def test_the_wider_sample_is_solved_on_until_it_is_at_its_noise_and_the_gains_are_still(sign):
+    state = ended(begun().until("residual-2-2", **CALM | sign))
+    assert len(wider_passes(state)) == 2
+    assert kinds_of(state.history.outcomes) == [ResidualWithShares, Delta, Delta]
 
 
-def test_a_residual_that_is_still_falling_gets_another_delta_and_no_repair():
-    state = begun().until("model-2-4", **CALM | {"rms": 2})
-    state = state.until("model-2-5", **CALM | {"rms": 1.2})
-    assert kinds_of(ended(state).history.outcomes) == [ResidualWithShares, Delta, Delta, Delta]
-
-
-def test_what_a_repair_lays_bare_is_cleaned_and_is_no_divergence():
-    state = begun(peak=100).until("model-2-5", **CALM | {"rms": 1.5})
-    state = ended(state.end(**CALM | {"peak": 8, "noise": 2, "rms": 2}))
+def test_sky_that_the_first_sample_had_missed_is_no_divergence():
+    state = begun().until("model-2-2", **CALM)
+    state = ended(state.end(**CALM | {"peak": 200, "noise": 5, "rms": 30}))
     assert not state.run.warnings and not state.run.agenda.discarded
 
 
-@pytest.mark.parametrize(("rms", "goes_on"), [(5, True), (1.2, False)])
-def test_diffuse_flux_that_a_repair_lays_bare_gets_a_second_round(rms, goes_on):
-    state = begun().until("model-2-5", **CALM | {"rms": 1.5})
-    state = state.end(**CALM | {"rms": rms}).until("model-2-6", **CALM)
+def test_data_that_are_noisier_than_their_sample_are_solved_on_before_any_deep_clean():
+    state = begun().until("model-2-3", **CALM).end(**CALM | {"rms": 1.5})
+    assert kinds_of(ended(state).history.outcomes)[:2] == [ResidualWithShares, ResidualAndSolve]
+
+
+def test_a_residual_that_stays_above_the_noise_is_solved_on_in_every_read():
+    kinds = kinds_of(ended(begun(), rms=1.5).history.outcomes)
+    assert kinds[:5] == [ResidualWithShares, Delta, Delta, ResidualAndSolve, ResidualAndSolve]
+
+
+def test_a_residual_that_is_still_falling_gets_another_delta_and_no_other_read():
+    state = begun().until("model-2-6", **CALM | {"rms": 2}).end(**CALM | {"rms": 1.08})
+    assert kinds_of(ended(state).history.outcomes) == [ResidualWithShares, Delta, Delta, Delta]
+
+
+@pytest.mark.parametrize(("rms", "goes_on"), [(5, True), (1.15, True), (1.25, False)])
+def test_diffuse_flux_that_is_laid_bare_or_is_still_falling_gets_another_round(rms, goes_on):
+    state = begun().until("model-2-3", **CALM).until("model-3-2", **CALM | {"rms": 1.25})
+    state = state.end(**CALM | {"rms": rms}).end(**CALM)
     assert (state.operation.floor is None) == goes_on
 
 
-def test_a_repair_does_not_move_the_sky():
-    steps = ended(begun(), rms=1.5).history.outcomes
-    [repair] = (e.operation for e in steps if type(e.operation) is Solve and not e.data.thin)
-    assert repair.solver.refinement.step == 1 and repair.solver.refinement.is_late
+def test_only_the_first_sample_moves_the_sky():
+    solves = [e for e in ended(begun(), rms=1.5).history.outcomes if "gains" in e.operation.makes]
+    assert {each.data for each in solves} == {THIN, WIDER, WHOLE}
+    assert all(e.operation.solver.refinement.is_late == (e.data != THIN) for e in solves)
 
 
-def test_a_residual_that_no_repair_lowers_gets_only_one():
-    assert kinds_of(ended(begun(), rms=1.5).history.outcomes).count(Solve) == 1
-
-
-def test_a_source_that_varies_ends_the_deltas():
-    kinds = kinds_of(ended(begun(), variable_sources=1).history.outcomes)[3:]
+def test_a_source_that_varies_needs_a_solve_in_every_read():
+    kinds = kinds_of(ended(begun(), variable_sources=1).history.outcomes)
     assert kinds[0] is ResidualAndSolve and set(kinds) <= {ResidualAndSolve, Residual}
 
 
@@ -158,7 +163,7 @@ FINDINGS = st.fixed_dictionaries(
         "peak": st.sampled_from([1] * 9 + [3]),
         "iterations": st.sampled_from([10] * 5 + [0]),
         "converged": st.sampled_from([0] * 9 + [1]),
-        "change_significance": st.sampled_from([0.1, 3]),
+        "change_significance": st.sampled_from([0.1, 3, 30]),
         "flagged_fraction": st.sampled_from([0] * 20 + [1]),
         "variable_sources": st.sampled_from([0] * 20 + [1]),
     }
@@ -170,7 +175,8 @@ FINDINGS = st.fixed_dictionaries(
 def test_whatever_is_found_a_delta_has_its_inputs_and_a_limit_is_kept(data, max_reads):
     state = begun(max_reads, is_vast=bool(max_reads))
     while not state.over:
-        assert not any(map(state.run.has_expired, state.operation.inputs.values()))
+        images = (step for role, step in state.operation.inputs.items() if role != "gains")
+        assert not any(map(state.run.has_expired, images))  # gains never expire
         state = state.end(**CALM | data.draw(FINDINGS))
     reads = (each.data for each in state.history.outcomes if each.reads_visibilities)
     assert sum(map(state.workflow.share, reads)) <= (max_reads or np.inf)

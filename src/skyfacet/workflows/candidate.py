@@ -58,8 +58,8 @@ class Candidate:
 
     def rounds_like(self, round: StepOutcome) -> list[StepOutcome]:
         """Return the rounds of the same cycle that saw the same data, thinned or whole."""
-        key = round.series, round.data.thin
-        return [each for each in self.rounds if (each.series, each.data.thin) == key]
+        alike = (each for each in self.rounds if are_alike(each.data, round.data))
+        return [each for each in alike if each.series == round.series]
 
     @property
     def builds_on_solve(self) -> bool:
@@ -75,7 +75,7 @@ class Candidate:
     def psf(self, data: Dataset) -> StepOutcome | None:
         """Return the latest PSF of these data, thinned or whole, that is still stored."""
         psfs = (each for each in reversed(self.steps) if each.kind == "psf" and not each.expired)
-        return next((each for each in psfs if each.data.thin == data.thin), None)
+        return next((each for each in psfs if are_alike(each.data, data)), None)
 
     @property
     def first_density(self) -> Input | None:
@@ -84,6 +84,12 @@ class Candidate:
     def density_of(self, step: StepOutcome) -> Input | None:
         """Return the density by which a residual or a PSF was weighted. A copy has the first."""
         return step.operation.density if isinstance(step.operation, Invert) else self.first_density
+
+
+def are_alike(one: Dataset, other: Dataset) -> bool:
+    """Return whether two of a run's datasets are both all its data, or both the same sample."""
+    sizes = {each.observation.accepted.visibilities for each in (one, other)}
+    return one.thin == other.thin and (len(sizes) == 1 or not one.thin)
 
 
 def gains_of(step: StepOutcome) -> Input | None:

@@ -22,6 +22,7 @@ from skyfacet.api.schemas import (
 from skyfacet.data.contents import MAX_DUMPS
 from skyfacet.data.neighbourhoods import VAST_IMAGE
 from skyfacet.errors import BadInputError
+from skyfacet.operations.base import Dataset
 from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.operations.refine.memory import ChainSize, RefiningMemory, SearchingMemory
 from skyfacet.operations.solve import SolvingMemory
@@ -45,6 +46,7 @@ from skyfacet.science.calibration.thinning import (
     MIN_THINNING,
     MIN_VISIBILITIES_PER_PIXEL,
     least_reads,
+    noiseless_thinning,
     safe_thinning,
     thinning_within,
 )
@@ -109,12 +111,11 @@ def selfcal_workflow(
             for each in stages
         ]
     thinned, comparison, max_reads, has_room = None, None, new.strategy.max_reads, True
+    wider = None
     if sample:
-        if builder.longer == 1:  # a short observation's sample says nothing of a long one's
-            vast = is_vast(sample.chunks, new.image)
-            duties = duties.with_spectrum(duties.terms, duties.band_edges, by_sub_band=vast)
-            plan = _plan_like(builder, plan, sample, duties)
-        thinned = builder.imaged(new, sample, plan, duties, thin=True)
+        thinned = _planned(builder, new, sample, plan, duties)
+        if clean.may_steer and (wide := _wider_data(inputs, solvings, sample)):
+            wider = thinned if wide is sample else _planned(builder, new, wide, plan, duties)
         channels = {c for each in builder.contents() for c in new.selection.channels_of(each)}
         has_room = not is_firm or len(channels) < CHANNELS_WITHOUT_DIRTY
         if stages[-1].cycle.thin:  # so it is repeated on all the data
@@ -135,7 +136,6 @@ def selfcal_workflow(
     whole_dirty = bool(thinned) and (has_room or "dirty" in copies)
     if parent and ("dirty" if whole_dirty or not thinned else THIN_DIRTY) in copies:
         clean = replace(clean, inherits_finer=needed_finer(builder, parent))
-    antennas = min((len(each.intervals.antennas) for each in solvings), default=0)
     workflow = SelfCalibrate(
         **vars(clean),
         stages=tuple(stages),
@@ -143,7 +143,7 @@ def selfcal_workflow(
         thinned=thinned,
         first_image=THIN_DIRTY if thinned else "dirty",
         whole_dirty=whole_dirty,
-        reads_once=clean.may_steer and bool(thinned) and antennas >= ANTENNAS_TO_READ_ONCE,
+        wider=wider,
         max_reads=max_reads,
         judges_sample=is_firm and bool(thinned),
         comparison=comparison,
@@ -181,6 +181,17 @@ def _require_enough_reads(new: NewSelfcal, inputs: InvertInputs, sample: ImageDa
             f"These data can be thinned only {every / some:.0f} times, which needs more reads: "
             f"give --max-reads {math.ceil(10 * least) / 10:g} or more, or leave it out."
         )
+
+
+def _planned(
+    builder: WorkflowBuilder, new: NewSelfcal, sample: ImageData, plan: Plan, duties: ExtraPassWork
+) -> Dataset:
+    """Register a sample, given the plan and the work of the passes over all the data."""
+    if builder.longer == 1:  # a short observation's sample says nothing of a long one's
+        vast = is_vast(sample.chunks, new.image)
+        duties = duties.with_spectrum(duties.terms, duties.band_edges, by_sub_band=vast)
+        plan = _plan_like(builder, plan, sample, duties)
+    return builder.imaged(new, sample, plan, duties, thin=True)
 
 
 def _plan_like(
@@ -282,3 +293,17 @@ def _thinned_data(
     kept = sample.observation.accepted
     worthwhile = kept.weight_sum and round(visibilities / kept.visibilities) >= MIN_THINNING
     return sample if worthwhile else None
+
+
+def _wider_data(
+    inputs: InvertInputs, solvings: list[GainSolveSetup], sample: ImageData
+) -> ImageData | None:
+    """Choose the sample for a large array's last solves. It may be that of the first cycles."""
+    antennas = min(len(each.intervals.antennas) for each in solvings)
+    if antennas < ANTENNAS_TO_READ_ONCE:
+        return None
+    factor = noiseless_thinning(antennas)
+    some, every = (each.observation.accepted.visibilities for each in (sample, inputs.whole))
+    if round(every / some) <= factor:
+        return sample
+    return inputs.thinned(solvings[-1].intervals.bands, factor)

@@ -27,6 +27,7 @@ little."""
 _WANTED_PASSES = 14  # over a sample: ten for its cycles, and the rest for cleaning it alone
 _ENOUGH_BASELINES = 32  # for each antenna in each dump
 _FEW_ANTENNAS, _FEW_DUMPS = 64, 12
+_ANTENNAS_PER_FACTOR = 128
 _GOLDEN = (1 + math.sqrt(5)) / 2
 
 
@@ -37,6 +38,14 @@ def safe_thinning(antennas: int, dumps: float) -> int:
     is too faint for a sample, and all the data give only a part of it back.
     """
     return MIN_THINNING if antennas <= _FEW_ANTENNAS and dumps <= _FEW_DUMPS else MAX_THINNING
+
+
+def noiseless_thinning(antennas: int) -> int:
+    """Return the largest factor of thinning whose gains add no noise to the image of all the data.
+
+    Thinning by k adds up to about 4 k / antennas to its variance, so this adds 1.5% to its noise.
+    """
+    return antennas // _ANTENNAS_PER_FACTOR
 
 
 def thinning_within(reads: float) -> int:

@@ -9,7 +9,7 @@ from skyfacet.operations import MinorCycle, ResidualAndSolve, Solve
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.science.calibration.selfcal import UNCALIBRATED
 from skyfacet.workflows.base import StepOutcome
-from skyfacet.workflows.candidate import Candidate, gains_of
+from skyfacet.workflows.candidate import Candidate, are_alike, gains_of
 from skyfacet.workflows.forecast import label_of
 from skyfacet.workflows.selfcal.settings import SelfcalStage
 
@@ -54,6 +54,7 @@ class Attempt(Candidate):
     first_cycle: FirstCycle
     verdict: Verdict
     in_cycle: bool = False  # a cycle is under way, and may have another major cycle
+    is_deepening: bool = False  # a large array has left its first sample for a wider one
     alone: "Attempt | None" = None  # of cleaning without gains, once that has been done
     outside: Input | None = None  # gains of 1 that subtract the survey's sources outside the image
     screened: bool = False  # the outliers have been searched for sky
@@ -101,7 +102,7 @@ class Attempt(Candidate):
         """
         recent = self.steps_since_forgetting
         rounds = [each for each in self.rounds if each in recent] or self.rounds[-1:]
-        alike = (each for each in rounds if each.data.thin == rounds[-1].data.thin)
+        alike = (each for each in rounds if are_alike(each.data, rounds[-1].data))
         own = (each for each in alike if UNCALIBRATED not in each.operation.inputs["residual"])
         return min(own, key=lambda each: each.statistics["noise"], default=rounds[-1])
 

@@ -61,12 +61,11 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     for place in range(screening.most_major_cycles(stage)):
         major_cycle = MajorCycle(stage, place)
         if attempt.in_cycle:
-            attempt = _checked(imager, _clean(imager, attempt, major_cycle), major_cycle)
+            attempt = cleaned(imager, attempt, major_cycle)
         if not attempt.in_cycle:
             break
         major_cycle = MajorCycle(stage, place, _is_last(imager, attempt, major_cycle))
-        attempt = _solve_and_subtract(imager, attempt, major_cycle)
-        attempt = _with_faint_flares(imager, attempt, major_cycle)
+        attempt = solved_and_subtracted(imager, attempt, major_cycle)
         must_follow = _has_moved_sky(attempt.solves[-1:]) or _needs_more_solves(imager, attempt)
         must_follow = must_follow and _has_rounds(imager, attempt, major_cycle)
         if major_cycle.is_last and (imager.settings.max_reads or not must_follow):
@@ -76,6 +75,17 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     if attempt.first_cycle is FirstCycle.PROMISING:
         attempt = replace(attempt, first_cycle=FirstCycle.OVER)
     return replace(attempt, in_cycle=False)
+
+
+def cleaned(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
+    """Add a major cycle's round. The attempt is no longer `in_cycle` if that ends its cycle."""
+    return _checked(imager, _clean(imager, attempt, major_cycle), major_cycle)
+
+
+def solved_and_subtracted(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
+    """Add the passes that follow a major cycle's round."""
+    attempt = _solve_and_subtract(imager, attempt, major_cycle)
+    return _with_faint_flares(imager, attempt, major_cycle)
 
 
 def _has_reads_for(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> bool:

@@ -1,27 +1,22 @@
 """The last cycle of a large array, which reads all the data once, and then cleans by deltas.
 
-Its gains are those of the thinned cycles. The read does not solve, since its model is still
-shallow. Once the model is deep, the residual and a solve on the sample show whether those gains
-have absorbed what they could not see. Only then are all the data read again: see journal/deltas.md.
+It first solves on a wider sample, which is large enough for its gains to add no noise to the image
+of all the data. If those data then show that a sample was not enough, a cycle follows that solves
+in every read, as on any other array. See journal/wider-sample.md.
 """
 
-import math
 from dataclasses import replace
 
-from skyfacet.science.calibration.safeguards import STILL_CHANGING
+from skyfacet.science.calibration.safeguards import AT_THE_NOISE, STILL_CHANGING
 from skyfacet.workflows.candidate import cleaning_of
-from skyfacet.workflows.selfcal import solving
+from skyfacet.workflows.selfcal import cycles, screening
 from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle
-from skyfacet.workflows.selfcal.imaging import DEEP_GAIN, SHALLOW_GAIN, Imager
+from skyfacet.workflows.selfcal.imaging import DEEP_GAIN, Imager
 from skyfacet.workflows.selfcal.settings import LEAST_DELTAS, SelfcalStage
 from skyfacet.workflows.selfcal.solving import has_found_outside_source
 
-_MOST_REPAIRS = 3
-_READS_TO_REPAIR = 2  # one solves, and one applies those gains
+_READS_TO_SOLVE = 2  # one solves, and one applies those gains
 _ABOVE_NOISE = 1.04  # times the thermal noise: with good gains, a deep clean leaves up to 1.02
-_BEYOND_NOISE = 1.0
-"""The significance of a change of the gains that is as large as a solve's own noise. The check has
-the same noise as the last thinned solve, so all its change is due to the model."""
 
 
 def is_due(imager: Imager, attempt: Attempt) -> bool:
@@ -34,16 +29,23 @@ def is_due(imager: Imager, attempt: Attempt) -> bool:
 
 def deep_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     """Clean all the data deeply, and solve on them only if the gains prove to need that."""
-    [stage], data = attempt.stages, imager.settings.data
-    attempt = replace(attempt, stages=(), in_cycle=True)
-    attempt = _cleaned(imager, attempt, stage, passes=1 + LEAST_DELTAS)
-    reads = _READS_TO_REPAIR + imager.settings.share(attempt.sample or data)
-    if imager.may_read(reads) and not attempt.residual.data.thin:
-        attempt = _repaired(imager, _checked(imager, attempt, stage), stage)
+    [stage] = attempt.stages
+    attempt = replace(attempt, stages=(), in_cycle=True, is_deepening=True)
+    attempt = _on_wider_sample(imager, replace(attempt, sample=imager.settings.wider), stage)
+    if not attempt.in_cycle:
+        return attempt
+    if not imager.reads_once(attempt):
+        return _solving_in_every_read(imager, attempt, stage)
+    sample_noise = attempt.rounds[-1].statistics["rms"]
+    attempt = _with_delta_or_read(imager, attempt, stage)
+    # A deep clean would put what such gains leave into the model, where no solve could see it.
+    if imager.may_read(_READS_TO_SOLVE) and attempt.rounds[-1].statistics["rms"] > sample_noise:
+        return _solving_in_every_read(imager, attempt, stage)
+    attempt = _deepened(imager, attempt, stage)
+    if imager.may_read(_READS_TO_SOLVE) and _noise_left(imager, attempt) > _ABOVE_NOISE:
+        return _solving_in_every_read(imager, attempt, stage)
     if _lags_behind_model(attempt):
         attempt = _with_residual(imager, attempt, stage)
-    if attempt.in_cycle and not attempt.is_steady:  # so every pass must solve
-        attempt = replace(attempt, stages=(replace(stage, series=str(int(stage.series) + 1)),))
     return replace(attempt, in_cycle=False)
 
 
@@ -57,49 +59,52 @@ def has_left_nothing(imager: Imager, attempt: Attempt) -> bool:
     return bool(is_alike and is_latest and round.statistics.get("nothing_to_gain"))
 
 
-def _repaired(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
-    """Solve on all the data and clean again, while the gains follow the model or leave it noisy.
-
-    Gains and shares that a shallow model has spoilt can hold each other in place, and then only the
-    residual shows it. That asks again only if the last repair has lowered it.
-
-    Neither shows the noise that the sample has given the gains, which can add 8% to a deep image's.
-    So a run whose reads are not dear solves on all the data once in any case.
-    """
-    follows_model = attempt.last.statistics["change_significance"] > _BEYOND_NOISE
-    is_unsettled, before = follows_model or has_found_outside_source(attempt), math.inf
-    for repairs in range(_MOST_REPAIRS):
-        if not is_unsettled:
-            attempt = _while_deltas_gain(imager, attempt, stage)
-        is_noisy = _ABOVE_NOISE < (noise := _noise_left(imager, attempt)) < SHALLOW_GAIN * before
-        is_sure = repairs or imager.settings.judges_sample
-        may_repair = attempt.is_steady and imager.may_read(_READS_TO_REPAIR)
-        if not (may_repair and (is_unsettled or is_noisy or not is_sure)):
+def _on_wider_sample(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
+    """Clean and solve in turn, and end with a round that has yet to be subtracted."""
+    assert attempt.sample
+    share = imager.settings.share(attempt.sample)
+    stage = replace(stage, cycle=replace(stage.cycle, thin=True))
+    for place in range(stage.cycle.cleaning.nmiter):
+        major_cycle = MajorCycle(stage, place)
+        attempt = cycles.cleaned(imager, attempt, major_cycle)
+        goes_on = attempt.in_cycle and attempt.sample and imager.may_read(share + 1)
+        is_last = place + 1 == stage.cycle.cleaning.nmiter
+        if not goes_on or attempt.survey or is_last or (place and _has_settled(imager, attempt)):
             break
-        attempt, before = _solved(imager, attempt, _latest(imager, stage)), noise
-        change = attempt.last.statistics["change_significance"]
-        is_worth_a_read = change > (STILL_CHANGING if repairs else _BEYOND_NOISE)
-        if not (
-            attempt.is_steady and (is_worth_a_read or is_noisy or has_found_outside_source(attempt))
-        ):
-            break
-        is_unsettled &= change > STILL_CHANGING
-        attempt = solving.accept(imager, attempt, _latest(imager, stage))
+        attempt = cycles.solved_and_subtracted(imager, attempt, major_cycle)
         if not attempt.in_cycle:
             break
-        attempt = _cleaned(imager, _with_residual(imager, attempt, stage), stage, LEAST_DELTAS)
     return attempt
 
 
-def _while_deltas_gain(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
-    """Give a residual that is still falling a little longer to reach the noise."""
-    for _ in range(LEAST_DELTAS):
+def _has_settled(imager: Imager, attempt: Attempt) -> bool:
+    """Return whether the last solve saw the sample at its noise, or as near as it will come."""
+    solve = attempt.solves[-1].statistics
+    if solve["change_significance"] > STILL_CHANGING or has_found_outside_source(attempt):
+        return False
+    if solve.get("moved_sky") or screening.are_unsettled(imager.settings, attempt):
+        return False
+    *before, last = (each.statistics["rms"] for each in attempt.rounds_like(attempt.rounds[-1]))
+    has_stalled = bool(before) and last > DEEP_GAIN * before[-1]
+    return has_stalled or _noise_left(imager, attempt) <= AT_THE_NOISE
+
+
+def _deepened(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
+    """Add deltas, and give a residual that is still falling a little longer to reach the noise."""
+    for done in range(min(2 * LEAST_DELTAS, stage.cycle.cleaning.nmiter)):
         before, last = (each.statistics["rms"] for each in attempt.rounds[-2:])
         is_gaining = last < DEEP_GAIN * before and _noise_left(imager, attempt) > _ABOVE_NOISE
-        if not (is_gaining and _lags_behind_model(attempt)):
+        if not (_lags_behind_model(attempt) and (is_gaining or done < LEAST_DELTAS)):
             break
-        attempt = _cleaned(imager, _with_residual(imager, attempt, stage), stage, passes=0)
+        attempt = _with_delta_or_read(imager, attempt, stage)
     return attempt
+
+
+def _solving_in_every_read(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
+    """Solve on all the data against the last round's model, and leave the rest to another cycle."""
+    attempt = replace(attempt, stages=(replace(stage, series=str(int(stage.series) + 1)),))
+    attempt = cycles.solved_and_subtracted(imager, attempt, _latest(imager, stage))
+    return replace(attempt, in_cycle=False)
 
 
 def _noise_left(imager: Imager, attempt: Attempt) -> float:
@@ -108,12 +113,11 @@ def _noise_left(imager: Imager, attempt: Attempt) -> float:
     return attempt.rounds[-1].statistics["rms"] / thermal if thermal else 2 * _ABOVE_NOISE
 
 
-def _cleaned(imager: Imager, attempt: Attempt, stage: SelfcalStage, passes: int) -> Attempt:
-    """Add up to so many major cycles with the present gains, and a round to measure the last."""
-    first = _latest(imager, stage).place + 1
-    places = range(first, first + 1 + min(passes, stage.cycle.cleaning.nmiter))
+def _with_delta_or_read(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
+    """Subtract the model from all the data, and add a round, which measures what is left."""
+    attempt, place = _with_residual(imager, attempt, stage), _latest(imager, stage).place + 1
     data, cleaning = imager.settings.data, stage.cycle.cleaning
-    return imager.major_cycles(attempt, stage.series, data, cleaning, places)
+    return imager.major_cycles(attempt, stage.series, data, cleaning, range(place, place + 1))
 
 
 def _lags_behind_model(attempt: Attempt) -> bool:
@@ -131,24 +135,3 @@ def _with_residual(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Att
 def _latest(imager: Imager, stage: SelfcalStage) -> MajorCycle:
     rounds = sum((e.kind, e.series) == ("model", stage.series) for e in imager.history.outcomes)
     return MajorCycle(stage, rounds - 1)
-
-
-def _checked(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
-    """Solve on the sample against the deep model, but do not apply those gains."""
-    on_sample = _latest(imager, replace(stage, cycle=replace(stage.cycle, thin=True)))
-    return _solved(imager, attempt, on_sample, "-check")
-
-
-def _solved(imager: Imager, attempt: Attempt, major_cycle: MajorCycle, ending: str = "") -> Attempt:
-    """No round cleans the residual that such a solve sees, so it takes its whole step.
-
-    It also searches, since that residual is lower than any search has seen. It leaves the sky where
-    it is: a whole step towards the place that the delays show overshoots, and swings to and fro.
-    """
-    solver = solving.solver_for(imager, attempt, major_cycle)
-    usual = major_cycle.stage.solver.refinement
-    assert solver.refinement and usual
-    refinement = replace(solver.refinement, step=1, search=usual.search, is_late=True)
-    solver = replace(solver, refinement=refinement)
-    name = imager.history.unused(f"gains-{major_cycle.label}{ending}")
-    return solving.solve(imager, attempt, major_cycle, solver, name)

@@ -10,6 +10,7 @@ from skyfacet.workflows.forecast import Forecaster
 from skyfacet.workflows.selfcal.attempt import Attempt, Verdict
 from skyfacet.workflows.selfcal.settings import (
     LIKELY_DELTAS,
+    LIKELY_WIDER_PASSES,
     SelfcalSettings,
     SelfcalStage,
 )
@@ -35,9 +36,9 @@ def forecast_selfcal(settings: SelfcalSettings, ahead: Forecaster, attempt: Atte
         ahead.major_cycles(series, settings.cleaning, ahead.under_way.data)
     for stage in settings.stages:
         if stage in attempt.stages or (stage.series == series and attempt.in_cycle):
-            is_deep = settings.reads_once and attempt.is_steady and not stage.cycle.thin
-            if is_deep and attempt.sample:
-                _deep_cycle(settings, ahead, attempt.sample, stage)
+            is_deep = attempt.sample and attempt.is_steady and not stage.cycle.thin
+            if is_deep and settings.wider and stage in settings.stages[-1:]:
+                _deep_cycle(settings, ahead, settings.wider, stage)
             else:
                 _cycle(settings, ahead, attempt, stage)
     is_ending = ahead.history.has("image") or ahead.history.has("first-image")
@@ -77,14 +78,20 @@ def _deep_cycle(
     settings: SelfcalSettings, ahead: Forecaster, sample: Dataset, stage: SelfcalStage
 ) -> None:
     series, cleaning, data = stage.series, stage.cycle.cleaning, settings.data
-    read = ResidualWithShares(**vars(ahead.residual)) if settings.outliers else ahead.residual
-    _major_cycles(settings, ahead, series, replace(cleaning, nmiter=1), data, {"residual": read})
-    ahead.major_cycles(series, replace(cleaning, nmiter=1 + LIKELY_DELTAS), data)
-    if not any(each.name.endswith("-check") for each in ahead.history.outcomes):
-        ahead.expect(f"gains-{series}-check", Solve(solver=stage.solver), sample, series)
-    has_solved = any(e.kind == "solve" and not e.data.thin for e in ahead.history.outcomes)
-    if not (settings.judges_sample or has_solved):
-        ahead.expect(f"gains-{series}-whole", Solve(solver=stage.solver), data, series)
+    own = [each for each in ahead.history.outcomes if each.series == series]
+    if all(each.data.thin for each in own if each.kind == "image"):
+        rounds = sum(each.kind == "model" for each in own)
+        if all(each.data.thin for each in own):
+            both = ResidualAndSolve(**vars(ahead.residual), solver=stage.solver)
+            wide = replace(cleaning, nmiter=LIKELY_WIDER_PASSES)
+            ahead.major_cycles(series, wide, sample, {"residual": both})
+            rounds = max(rounds, LIKELY_WIDER_PASSES + 1)
+        read = ResidualWithShares(**vars(ahead.residual)) if settings.outliers else ahead.residual
+        ahead.expect("psf", Psf(band_edges=ahead.band_edges), data, series)
+        ahead.major_cycles(series, replace(cleaning, nmiter=rounds), data, {"residual": read})
+    passes = (e for e in ahead.history.outcomes if (e.kind, e.series) == ("image", series))
+    most = sum(each.data.thin for each in passes) + 1 + LIKELY_DELTAS
+    ahead.major_cycles(series, replace(cleaning, nmiter=most), data)
 
 
 def _major_cycles(

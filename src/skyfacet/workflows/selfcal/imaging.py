@@ -19,7 +19,7 @@ from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, LARGE_ARRAY, UN
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.workflows.base import StepOutcome
-from skyfacet.workflows.candidate import cleaning_of, gains_of
+from skyfacet.workflows.candidate import are_alike, cleaning_of, gains_of
 from skyfacet.workflows.clean import DIVERGED, NEARLY, Cleaner
 from skyfacet.workflows.deltas import shares_of
 from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle, Verdict
@@ -175,7 +175,10 @@ class Imager(Cleaner[Attempt]):
         New gains can undo what one more round gains, so a cycle that solves then needs two stalls.
         Thinned cycles do not, since one on all the data follows and must stall too.
         """
-        if len(rounds) < 2 or attempt.sample:
+        return not attempt.sample and self._was_falling(attempt, rounds)
+
+    def _was_falling(self, attempt: Attempt, rounds: list[StepOutcome]) -> bool:
+        if len(rounds) < 2:
             return False
         before, last = (each.statistics["rms"] for each in rounds[-2:])
         return AT_THE_NOISE * (self.thermal_noise(attempt) or math.inf) < last < DEEP_GAIN * before
@@ -198,9 +201,7 @@ class Imager(Cleaner[Attempt]):
         names = {each.operation.inputs["residual"] for each in (round, candidate.last)}
         gains = {gains_of(each) for each in self.history.outcomes if each.name in names}
         found, first = candidate.last.statistics, candidate.rounds[0].statistics
-        # A repair takes its whole step at once, against a model that has had no part in it.
-        most = round.statistics["noise"] * (NOISIER if self.reads_once(candidate) else 1)
-        is_quieter = len(gains) > 1 and found["noise"] < most
+        is_quieter = len(gains) > 1 and found["noise"] < round.statistics["noise"]
         is_bared = is_quieter and found["peak"] <= DIVERGED * first["peak"]
         return super().has_diverged(candidate, round) and not is_bared
 
@@ -217,10 +218,12 @@ class Imager(Cleaner[Attempt]):
         if residual.name in (UNREJECTED, CORRECTED_DIRTY):  # it holds sources anew
             return None
         deltas = sum(isinstance(each.operation, Delta) for each in candidate.steps)
-        if not solves and self.reads_once(candidate) and deltas < LEAST_DELTAS:
+        has_read_once = self.reads_once(candidate) and all(e.data.thin for e in candidate.solves)
+        if not solves and has_read_once and deltas < LEAST_DELTAS:
             return None  # faint and diffuse sources have had only one round, or none
-        if not solves and self.reads_once(candidate) and self._has_swung_up(candidate):
-            return None  # a repair has bared diffuse flux, of which one round takes only a part
+        is_gaining = self._was_falling(candidate, rounds) or self._has_swung_up(candidate)
+        if candidate.is_deepening and is_gaining:
+            return None  # one round takes only a part of the diffuse flux that a sample has missed
         has_rival = candidate.alone and candidate.verdict is Verdict.PENDING
         if has_rival and any(each.name == CORRECTED_DIRTY for each in candidate.steps):
             return None  # a clean that has begun again must go as deep as cleaning alone did
@@ -357,7 +360,7 @@ class Imager(Cleaner[Attempt]):
         """Return the estimate for the data of the present residual, in Jy/beam."""
         residual, outcomes = attempt.residual, self.history.outcomes
         earlier = outcomes[: outcomes.index(residual) + 1]
-        alike = (e.statistics for e in earlier[::-1] if e.data.thin == residual.data.thin)
+        alike = (e.statistics for e in earlier[::-1] if are_alike(e.data, residual.data))
         return next((each["thermal_noise"] for each in alike if "thermal_noise" in each), None)
 
     @property

@@ -20,8 +20,11 @@ SURVEYED_TRANSIENTS = "survey-transients"
 FULL_READS = 3
 """The reads of all the data that thinned cycles leave room for: two solve, and one applies."""
 
-LEAST_DELTAS, LIKELY_DELTAS = 2, 3
-"""That follow a run's one read. Its gains are checked after the least."""
+LEAST_DELTAS, LIKELY_DELTAS = 2, 2
+"""That follow a run's one read."""
+
+LIKELY_WIDER_PASSES = 2
+"""Over the wider sample, before that read."""
 
 
 @dataclass(frozen=True)
@@ -47,7 +50,8 @@ class SelfcalSettings(Clean):
     thinned: Dataset | None = None  # a sample of the data, for the cycles that may use one
     first_image: str = "dirty"  # the name of the dirty image from which the cycles begin
     whole_dirty: bool = False  # that is of the sample, so all the data are imaged before it
-    reads_once: bool = False  # after the thinned cycles, unless the data ask for more
+    wider: Dataset | None = None
+    """The sample on which a large array solves last, before it reads all the data once."""
     max_reads: float | None = None  # of all the visibilities, by all the passes together
     judges_sample: bool = False
     """Whether the gains are judged on the thinned data, since all cannot be read so often."""
@@ -78,6 +82,11 @@ class SelfcalSettings(Clean):
         return self.model or self.given_model
 
     @property
+    def reads_once(self) -> bool:
+        """Whether it does so after the thinned cycles, unless the data ask for more."""
+        return bool(self.wider)
+
+    @property
     def compares(self) -> bool:
         """Whether the gains must prove themselves better than cleaning alone."""
         return bool(self.comparison) or self.unjudged
@@ -98,8 +107,7 @@ class SelfcalSettings(Clean):
         """Of all the visibilities, or None if every pass reads them all."""
         if not self.thinned:
             return None
-        # Where reads are cheap, a solve follows that one, and often another read.
-        whole = 1 if self.reads_once and self.judges_sample else FULL_READS
+        whole = 1 + LIKELY_WIDER_PASSES * self.share(self.wider) if self.wider else FULL_READS
         usual = self.whole_dirty + least_reads(self.share(self.thinned)) + whole
         return min(usual, self.max_reads or usual)
 

@@ -65,6 +65,7 @@ def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Sol
     # Each search sees deeper than the last, as the residual falls.
     searches = major_cycle.place in (0, 2) or has_found_outside_source(attempt)
     searches |= screening.have_nearly_settled(attempt)  # its sample shows what they leave
+    searches |= attempt.is_deepening and stage.cycle.thin  # any may be the run's last solve
     mature = len(rounds) > 2 or is_deep or bool(settings.branch)
     refinement = replace(
         refinement,
@@ -206,7 +207,12 @@ def _is_late(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     """Return whether the limit on reads would end the run before a model had followed a move.
 
     What is left of the bright sources would keep the last rounds above all diffuse emission.
+
+    A large array keeps the place that its first sample has given the sky. More data show only the
+    delays that the model's spectra have absorbed, and following those swings the sky to and fro.
     """
+    if attempt.is_deepening:
+        return True
     data = imager.data_for(attempt, major_cycle.stage)
     if data.thin and (not major_cycle.is_last or any(e.cycle.thin for e in attempt.stages)):
         return False

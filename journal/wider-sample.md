@@ -1,0 +1,26 @@
+# A wider sample in place of repairs
+
+**The problem.** A large array solved on a thin sample, [read all its data once](deltas.md), and asked afterwards whether the gains had been good enough. That failed in three ways.
+
+- The sample's noise stayed in the gains, and added 7 to 9% to the noise of 3 images in 20. No test could see that. So only vast data accepted it, and other runs solved on all the data and read them again, which cost them more than 513317c5's schedule.
+- A sample is a choice of chunks, and so has holes in the uv plane. The first read's peak was 4 to 200 times the sample's, and deltas on all the data did the work that a sample should have done.
+- The check came after the deep clean, when [the model had absorbed the errors](bugs/a-repair-swings-the-sky.md).
+
+**How much data the gains need.** An antenna's gain has as many baselines as there are antennas, so thinning by k adds about 4 k / antennas to the image's variance. The factor is from those three skies, which had a dynamic range of 3e4. At 3e3 the gains are shrunk, and add less.
+Thinning by antennas / 128 therefore adds 1.5% to the noise, which is the scatter between seeds. That is a quarter of the data for 600 antennas, and a fifteenth for the true run.
+
+## The schedule
+
+1. The first cycles use the thin sample, as before.
+2. The last cleans and solves on the wider one, until its residual is within a tenth of its thermal noise, or has stalled, and the gains are still.
+3. One exact read follows. If its rms is above the wider sample's, that had holes too, and a further cycle solves in every read.
+4. Otherwise deltas finish the clean. A residual that stays over 1.04 times the thermal noise also begins that further cycle.
+
+This serves every array of 256 antennas or more, whatever its size or its limit on reads.
+
+| not chosen | why |
+|---|---|
+| gathering the solver's sums in the exact read | It adds a fifth to that read. At a high dynamic range its answer is always that the thin sample's gains are too noisy, so a second read would always follow. |
+| deciding by a solve's `change_significance` | It weighs the common gains by the sky that no direction holds. With nine directions, a change of 0.5% that doubled the residual had a significance of 0.14. The residual's rms decides instead. |
+| a delta for the gains' change | The product of that change and the noise is left over, and passes 1e-6 below a dynamic range of about 1e4. |
+| leaving the wider sample at the first sign of a varying source | Its first residual is far above the noise, and two skies of 13 showed such a sign falsely. The last solve decides. |
