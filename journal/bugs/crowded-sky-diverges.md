@@ -162,4 +162,39 @@ No one change comes near the true gains' error, so this is the limit that seeds 
 Seeds 77053100 to 77053123 were run with `--crowded` at 52bc8463e. None came to harm, 20 ended within 1.3 times the noise, and only 10 within 1.5 times the true gains' error.
 The first 19 were also run at the session's start, and their errors agree within about 3%.
 
-Seed 77053102 diverges at both, gives up good gains, and ends at 7.9 times the noise, with a warning. Its rms rose in `model-3-3`. Seed 77053121 ends at 288 times the noise after three reads, and is as bad with the true gains. Neither was traced.
+Seed 77053102 diverges at both, gives up good gains, and ends at 7.9 times the noise, with a warning. Its rms rose in `model-3-3`. Seed 77053121 ends at 288 times the noise after three reads, and is as bad with the true gains. Both are traced below.
+
+### Seed 77053102: the PSF's pedestal was cut off
+
+What rose was the residual's mean, which changed its sign in each round: -8, +20, -20, +19 and -22 times the noise, while its scatter fell. It went on with the gains held still, so it was cleaning's.
+The [continued PSF](../cut-psf-and-edges.md) relies on a transform that would be negative without its far parts. Many short baselines make a transform that is well above 0 either way, so the continuation added next to nothing.
+A flat model's image was then 350 by the minor cycles and 462 in truth, and the worst of the 25 smoothest shapes was taken 1.7 times. The mean level of the rim of a PSF on a pedestal is now carried on as 1 / distance, as a density of 1 / |u| would have it, before its transform is clipped.
+
+These are the most by which a round overshoots any smooth shape, against a true PSF of twice the width.
+
+| beyond the edge | this seed | nine other crowded skies | 13 small arrays on a pedestal | this seed's noise over thermal, in each draw |
+|---|---|---|---|---|
+| zeros, as before | 1.57 | 1.25 to 1.42 | 1.18 to 1.95 | 7.9 |
+| **the rim's mean, as 1 / distance** | 1.20 | 1.09 to 1.34 | 1.13 to 1.56 | 1.12, 0.97, 1.05, 1.37, 1.01, 1.46 |
+| the same, as 1 / distance² | 1.13 | 1.10 to 1.33 | 1.12 to 1.48 | 1.06, 1.88, 1.06, 1.09, 1.01, 1.15 |
+| each pixel of the rim, along its ray | 1.29 | 1.03 to 1.07 | 1.13 to 2.38 | 1.06, 0.97 |
+
+The last was built first, but would swing for ever on one small array, and a flare on an east-west array failed its test. The seed now keeps its gains in all six draws, after 13 to 16 reads for 39.
+
+**What is left.** The two draws over 1.3 end on a swing of the mean by two or three times the noise, which does not grow. The trial counts the worse of them as diverged.
+It begins when amplitudes are first applied, whose noise on the core's antennas moves that mean. The gains then take about 0.7 of it and cleaning about 1.2, from the same residual, and together that is nearly twice.
+Clark's last sweep overshoots it even by its own PSF, since its patch lacks the pedestal. That was not mended.
+
+### Seed 77053121: too few beams
+
+Its beam is 29 pixels wide, so the image has about 20 beams for 69 points. The dirty image has no empty sky, its scatter passes for noise, and nothing is five such sigmas high. So nothing is cleaned.
+
+| with the true gains | error of the emptiest tenth, over the noise |
+|---|---|
+| ours | about 288 |
+| WSClean, `-auto-mask 5 -auto-threshold 1 -multiscale` | 132 |
+| WSClean, `-auto-threshold 3` | 280 |
+| WSClean, told the true noise by `-threshold` | 196, with its residual at 1.6 times the noise |
+
+So no threshold mends it, since such data do not hold the sky. The defect was the run's word that no source was bright enough. A clean that finds nothing, in an image with no pixel a sigma below 0, now says that sources fill it, and what to do.
+Both of its remedies work on this sky, with its errors of gain: Briggs' weights of 0 end at 0.95 times the noise, and twice the size at 1.35.

@@ -1,9 +1,13 @@
 """Directions that short baselines cannot tell apart. See journal/bugs/crowded-sky-diverges.md."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from skyfacet.science.calibration.solving.overlaps import overshoot
+from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.deconvolution.continued_psf import continued_psf
 from tests.support.random_skies import Case, Source, has_diverged
 
 
@@ -79,3 +83,28 @@ def test_the_image_keeps_nothing_that_was_fitted_to_the_holes_of_a_sample():
     run = case.service.selfcal(**case.request)
     assert run.has_gains and any(each.data.thin for each in run.history.outcomes)
     assert case.errors(run).image < 2.1  # 2.36 with no gains, and 1.72 with the true ones
+
+
+def test_cleaning_does_not_overshoot_a_pedestal_of_many_short_baselines():
+    """With the PSF's pedestal cut off, the residual's mean swung, and the run ended at 7.9."""
+    case = Case.crowded(77053102)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and not has_diverged(run) and case.noise_over_thermal(run) < 1.3
+
+
+def test_a_pedestal_is_continued_so_that_a_smooth_model_gets_its_true_image():
+    distances = np.hypot(*np.indices((256, 256)) - 128)
+    whole = np.float32(1 / np.hypot(1, distances / 2))
+    continued = np.fft.fftshift(continued_psf(whole[64:-64, 64:-64], 256))
+    overlaps = np.outer(*[128 - np.abs(np.arange(256) - 128)] * 2)
+    assert 0.9 < np.vdot(overlaps, continued) / np.vdot(overlaps, whole) < 1.1  # 0.8 if it is cut
+
+
+def test_a_run_says_if_a_crowded_sky_has_passed_for_noise():
+    places = np.random.default_rng(0).uniform(-20, 20, (20, 2))
+    case = Case(0, tuple(Source(*each, 1) for each in places), "cored", 200, 2, 4, size=48)
+    cleaned = case.service.clean(**case.request, cleaning=Cleaning(niter=1000, auto_mask=5))
+    for run in cleaned, case.service.selfcal(**case.request):
+        assert not run.model.any() and any("took them for noise" in e for e in run.history.warnings)
+    empty = replace(case, sources=(Source(0, 0, 0),))
+    assert not any("took them" in e for e in empty.service.selfcal(**case.request).history.warnings)

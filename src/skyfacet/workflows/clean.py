@@ -1,5 +1,6 @@
 """The workflow of CLEAN: major cycles of a minor cycle and a residual pass, and then restoring."""
 
+import math
 from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import Any, Generic, TypeVar
@@ -23,7 +24,7 @@ from skyfacet.science.noise_map import CleaningDepth
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.store import Ref
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow, finer_of
-from skyfacet.workflows.candidate import Candidate, cleaning_of, gains_of
+from skyfacet.workflows.candidate import Candidate, cleaning_of, gains_of, is_empty
 from skyfacet.workflows.deltas import as_delta
 from skyfacet.workflows.forecast import CLEANING, Forecaster, label_of
 from skyfacet.workflows.image import invert_or_residual
@@ -44,6 +45,10 @@ OVERSHOT = 1.25
 cycles had reached that. They only estimate the residual, by a PSF that is cut off or sheared."""
 
 _BEFORE_EXTENDING = "unextended-image"
+_CONFUSED = (
+    "Sources fill the image, so the automatic thresholds took them for noise, and nothing was "
+    "cleaned. Narrow the beam with --weight briggs:0, or use a larger --size."
+)
 
 C = TypeVar("C", bound=Candidate)
 
@@ -435,9 +440,11 @@ def _went_deep(round: StepOutcome) -> bool:
 
 
 def _with_any_shortfall(finished: C) -> C:
-    """Warn if a limit on iterations or major cycles ended the last clean above its threshold."""
+    """Warn if a limit ended the last clean above its threshold, or the sky passed for noise."""
     last = finished.rounds[-1]
     cleaning, found = cleaning_of(last), last.statistics
+    if (cleaning.auto_mask or cleaning.auto_threshold) and _took_sky_for_noise(finished):
+        return finished.warn(_CONFUSED)
     if not cleaning.has_threshold or found.get("nothing_to_gain"):
         return finished
     if found.get("out_of_iterations"):
@@ -449,6 +456,12 @@ def _with_any_shortfall(finished: C) -> C:
     if is_above and len(finished.rounds_like(last)) >= cleaning.nmiter:
         return finished.warn("The major cycles ran out above the threshold: raise --nmiter.")
     return finished
+
+
+def _took_sky_for_noise(finished: Candidate) -> bool:
+    """Return whether nothing was cleaned, though the "noise" has no pixel a sigma below 0."""
+    image, round = finished.last.statistics, finished.rounds[-1]
+    return is_empty(round) and image.get("deepest_negative", -math.inf) > -round.statistics["noise"]
 
 
 def _claims_threshold(round: StepOutcome) -> bool:

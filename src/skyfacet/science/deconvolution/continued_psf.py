@@ -3,7 +3,8 @@
 A PSF is only as wide as the box that is cleaned. If it is cut off there, components that are over
 half that width apart do not see each other. Together they take up to four times what a short
 baseline measures, so the major cycles swing for ever. But a PSF's true transform is the weights,
-which are never negative, and that fixes the strongest of its far fringes.
+which are never negative, and that fixes the strongest of its far fringes. It says little of a
+pedestal that many short baselines make together, so that is carried on from the rim.
 """
 
 import threading
@@ -15,7 +16,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from skyfacet.science.deconvolution.fourier import pixels_of, spectrum_of
-from skyfacet.science.deconvolution.minor_cycles import Pixels
+from skyfacet.science.deconvolution.minor_cycles import Pixels, has_pedestal
 
 _GRID = 256  # points across: a wider PSF is smoothed to so many, since short baselines matter most
 _SMOOTHING, _BLURRED = 1.0, 3  # points: that Gaussian's sigma, and how far in it spreads the edge
@@ -50,11 +51,20 @@ def continued_psf(psf: Pixels, size: int) -> Pixels:
 def _continuation(known: Pixels, size: int) -> Pixels:
     """Continue the odd square about a PSF's peak, on a grid of at most `_GRID` points."""
     cut, reach = _pasted(known, np.zeros((size, size), np.float32)), len(known) // 2
-    if size <= _GRID:
-        return _extrapolated(cut, reach)
-    tapered = scipy.ndimage.fourier_gaussian(spectrum_of(cut, cut.shape)[_SHORT], _SMOOTHING, _GRID)
-    smooth = pixels_of(tapered, factor=(_GRID / size) ** 2)
-    return _extrapolated(smooth, reach * _GRID // size - _BLURRED)
+    if size > _GRID:
+        short = spectrum_of(cut, cut.shape)[_SHORT]
+        tapered = scipy.ndimage.fourier_gaussian(short, _SMOOTHING, _GRID)
+        cut = pixels_of(tapered, factor=(_GRID / size) ** 2)
+        reach = reach * _GRID // size - _BLURRED
+    return _extrapolated(_with_far_pedestal(cut, reach) if has_pedestal(known) else cut, reach)
+
+
+def _with_far_pedestal(cut: Pixels, reach: int) -> Pixels:
+    """Continue the mean level of the square rim at `reach`, as 1 / distance."""
+    along = _distances(len(cut))
+    radii, rings = np.hypot.outer(along, along).clip(1), np.maximum.outer(along, along)
+    level = np.mean((cut * radii)[rings == reach])
+    return np.where(rings > reach, level / radii, cut).astype(np.float32)
 
 
 def _pasted(known: Pixels, whole: Pixels) -> Pixels:
@@ -79,5 +89,9 @@ def _extrapolated(cut: Pixels, reach: int) -> Pixels:
 
 
 def _within(reach: int, size: int) -> NDArray[np.bool_]:
-    along = np.minimum(np.arange(size), np.arange(size, 0, -1)) <= reach
+    along = _distances(size) <= reach
     return np.logical_and.outer(along, along)
+
+
+def _distances(size: int) -> NDArray[np.int64]:
+    return np.minimum(np.arange(size), np.arange(size, 0, -1))
