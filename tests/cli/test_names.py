@@ -11,7 +11,8 @@ from astropy.io import fits
 
 from skyfacet.api.schemas import RunObservation
 from skyfacet.cli import files
-from skyfacet.client import Client, apart, ingest
+from skyfacet.client import Client, apart
+from skyfacet.client.ingest import sources
 from skyfacet.client.primary_beam import beam_named
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import ImageGeometry
@@ -62,7 +63,7 @@ def test_a_file_wins_over_an_observation_of_its_name(service, tmp_path):
 def test_a_branch_takes_its_parents_observation_for_a_set_that_still_has_its_samples(
     service, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(ingest, "fingerprint_of", lambda _: "same")  # as it may be in a large set
+    monkeypatch.setattr(sources, "fingerprint_of", lambda _: "same")  # as it may be in a large set
     path = build(tmp_path / "obs.ms", blemished=False)
     first = name_of("obs.ms")
     write_corrected_column(path, correction(path, 2))
@@ -239,8 +240,8 @@ def test_two_fields_of_a_set_are_cleaned_together_and_both_corrected(tmp_path):
 
 def test_an_observation_of_sigma_is_not_taken_for_one_of_weight(service, tmp_path, monkeypatch):
     """An earlier version gave both one name, and a large file may give both one fingerprint."""
-    monkeypatch.setattr(ingest, "fingerprint_of", lambda _: "same")
-    monkeypatch.setattr(ingest, "version_of", lambda _: "same")
+    monkeypatch.setattr(sources, "fingerprint_of", lambda _: "same")
+    monkeypatch.setattr(sources, "version_of", lambda _: "same")
     write_simulation(Simulation("faint", 1, **SIZES), tmp_path / "obs.ms")
     [first] = files.observation_names(["obs.ms"], None, None, weights="SIGMA")
     assert files.observation_names(["obs.ms"], None, None, weights="SIGMA") == [first]

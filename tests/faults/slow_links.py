@@ -19,7 +19,8 @@ import numpy as np
 import typer
 
 from skyfacet.api.schemas import ObservationInfo
-from skyfacet.client import Client, ingest
+from skyfacet.client import Client
+from skyfacet.client.ingest.sending import REQUEST_SAMPLES
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.site.description import Site
 from skyfacet.state.backends import open_store
@@ -68,7 +69,7 @@ def limit(host: Host, mbit: int) -> None:
 
 def send(host: Host, urls: str, observation: ObservationInfo, indices: range, uploads: int) -> None:
     assert not ctypes.CDLL(None).setns(os.open(f"/run/netns/{host.name}", os.O_RDONLY), 0)
-    client, rows = Client(urls, TOKEN), ingest.REQUEST_SAMPLES // CHANNELS
+    client, rows = Client(urls, TOKEN), REQUEST_SAMPLES // CHANNELS
 
     def put(index: int) -> None:
         random = np.random.default_rng(index)

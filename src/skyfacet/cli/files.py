@@ -267,7 +267,7 @@ def _ingest_once(files: Sequence[ChunkedFile], preferred: Sequence[str]) -> str:
     Files whose version cannot be known are ingested every time.
     Anybody can take a name, so one that holds another owner's data, or other data, is passed over.
     """
-    from skyfacet.client.ingest import fingerprint_of, version_of
+    from skyfacet.client.ingest.sources import fingerprint_of, version_of
     from skyfacet.store import checksum
 
     stem = re.sub(r"[^\w-]+", "_", files[0].path.stem, flags=re.ASCII).lstrip("-")[:60] or "data"

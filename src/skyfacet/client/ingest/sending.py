@@ -1,0 +1,203 @@
+"""Sending the chunks that an observation still lacks, in parallel and through every node."""
+
+from __future__ import annotations
+
+import os
+import socket
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import lru_cache, partial
+from itertools import chain
+from typing import Any, NamedTuple
+
+import psutil
+from threadpoolctl import threadpool_limits
+
+from skyfacet.api.schemas import (
+    MAX_CHUNKS_AT_ONCE,
+    NodeInfo,
+    ObservationInfo,
+)
+from skyfacet.client.address import Locator
+from skyfacet.client.api import Api
+from skyfacet.client.connection import Connection
+from skyfacet.client.ingest.destinations import (
+    Destination,
+)
+from skyfacet.client.ingest.sources import (
+    Batch,
+    Source,
+)
+from skyfacet.client.parallel import (
+    in_pool,
+    in_threads,
+    may_fork,
+    prefetched,
+    process_pool,
+)
+from skyfacet.data.chunks import Chunk
+from skyfacet.errors import (
+    ConflictError,
+    NotFoundError,
+    UnavailableError,
+)
+from skyfacet.state.chunks.format import encode_chunk
+from skyfacet.store import checksum
+
+UPLOADS_PER_PROCESS = 2
+MAX_PROCESSES = 32
+PROCESS_BYTES = 2**29
+VISIBILITIES_PER_PROCESS, VISIBILITIES_PER_FORK = 10**7, 4 * 10**6
+"""The fewest visibilities that are worth another sending process, if it is spawned or forked."""
+
+REQUEST_SAMPLES = 2**21
+"""The most samples in one upload, which is 17 to 25 MB, and is stored as one object."""
+
+
+class SendTask(NamedTuple):
+    """A batch of chunks for one sending process, with the indices to send and those to compare."""
+
+    observation: ObservationInfo
+    batch: Batch
+    missing: set[int]  # the chunks to send
+    compared: set[int]  # those that were accepted before, and must be found unchanged
+
+
+class BatchOutcome(NamedTuple):
+    """How many chunks of a batch have been dealt with, and how many of those had to be sent."""
+
+    done: int
+    sent: int
+
+
+def suitable_processes(visibilities: int) -> int:
+    """Choose how many processes should send this many visibilities from this machine.
+
+    It may be more than there are cores, since each waits while the service stores its chunks.
+    """
+    by_cores = len(os.sched_getaffinity(0)) * 3 // 2
+    by_memory = psutil.virtual_memory().available // 2 // PROCESS_BYTES
+    by_work = visibilities // (VISIBILITIES_PER_FORK if may_fork() else VISIBILITIES_PER_PROCESS)
+    return max(1, min(MAX_PROCESSES, by_cores, by_memory, by_work))
+
+
+def nearby_urls(nodes: Sequence[NodeInfo], senders: int) -> tuple[str, ...]:
+    """Choose the nodes on this very machine, if there are senders enough to keep all nodes busy.
+
+    That saves each chunk one trip over the network. Fewer senders do better to use every node.
+    """
+    urls = {node.url: node.host for node in nodes if node.url}
+    # A node with no cores is there to lead, and is not expected to have a sender.
+    if senders < len({node.host for node in nodes if node.url and node.cores} or {*urls.values()}):
+        return ()
+    return tuple(url for url, host in urls.items() if is_this_machine(host))
+
+
+def is_this_machine(host: str) -> bool:
+    with suppress(OSError), socket.socket() as probe:
+        probe.bind((host, 0))
+        return True
+    return False
+
+
+def send_all(
+    api: Api,
+    destinations: list[Destination],
+    source: Source,
+    processes: int,
+    nearby: tuple[str, ...],
+) -> Generator[BatchOutcome, None, None]:
+    """Send every missing chunk, and yield the outcome of each batch."""
+    by_stokes = {each.observation.pointing.stokes: each for each in destinations}
+
+    def jobs(lots: Iterable[list[Batch]]) -> Iterator[SendTask]:
+        for batch in chain.from_iterable(lots):
+            to = by_stokes[batch.stokes]
+            ours = {to.numbering.first_chunk + i for i in batch.indices if i in source.indices}
+            missing = {index for index in ours if index not in to.received}
+            compared = ours - missing if source.files else set()
+            if missing or compared:
+                yield SendTask(to.observation, batch.renumbered(to.numbering), missing, compared)
+
+    if processes == 1:
+        with _preferring(api.connection, nearby):
+            yield from map(partial(_send_batch, api), jobs(source.batches(map)))
+        return
+    send = partial(_send_in_subprocess, api.connection.locate, api.connection.patience, nearby)
+    with process_pool(processes) as pool:
+
+        def spread(work: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
+            return in_threads(lambda item: pool.submit(work, item).result(), items, processes + 2)
+
+        yield from in_pool(pool, send, jobs(prefetched(source.batches(spread))), processes + 2)
+
+
+@contextmanager
+def _preferring(connection: Connection, urls: tuple[str, ...]) -> Iterator[None]:
+    before, connection.preferred = connection.preferred, urls
+    try:
+        yield
+    finally:
+        connection.preferred = before
+
+
+def _send_batch(api: Api, job: SendTask) -> BatchOutcome:
+    observation = job.observation
+
+    def is_needed(index: int, chunk: Chunk) -> bool:
+        if index in job.missing:
+            return True
+        try:
+            found = api.chunk_checksum(observation, index, stored=True)
+        except NotFoundError:
+            return True  # the service refuses it, unless it is the chunk that was accepted
+        if found != checksum(*encode_chunk(chunk, observation.pointing.bits)):
+            remedy = f"run `skyfacet abandon {observation.name}` and start again"
+            raise ConflictError(
+                f"The data have changed since the ingest of {observation.name} began: "
+                f"{remedy if observation.state == 'open' else 'choose a new name'}."
+            )
+        return False
+
+    def deliver(parcel: dict[int, Chunk]) -> BatchOutcome:
+        if new := {index: chunk for index, chunk in parcel.items() if is_needed(index, chunk)}:
+            api.put_chunks(observation, new)
+        return BatchOutcome(len(parcel), len(new))
+
+    wanted = job.missing | job.compared
+    chunks = (each for each in job.batch.read() if each[0] in wanted)
+    parcels = list(in_threads(deliver, _group_into_requests(chunks), UPLOADS_PER_PROCESS))
+    return BatchOutcome(sum(each.done for each in parcels), sum(each.sent for each in parcels))
+
+
+def _group_into_requests(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[int, Chunk]]:
+    """Group chunks into requests: small ones travel together, and large ones alone."""
+    parcel: dict[int, Chunk] = {}
+    samples = 0
+    for index, chunk in chunks:
+        samples += chunk.visibilities.size
+        if parcel and (samples > REQUEST_SAMPLES or len(parcel) == MAX_CHUNKS_AT_ONCE):
+            yield parcel
+            parcel, samples = {}, chunk.visibilities.size
+        parcel[index] = chunk
+    if parcel:
+        yield parcel
+
+
+def _send_in_subprocess(
+    locate: Locator, patience: float, nearby: tuple[str, ...], job: SendTask
+) -> BatchOutcome:
+    with threadpool_limits(1):
+        return _send_batch(_api_of_this_process(locate, patience, nearby), job)
+
+
+@lru_cache(maxsize=1)
+def _api_of_this_process(locate: Locator, patience: float, nearby: tuple[str, ...]) -> Api:
+    """Return this sending process's client, cached so that it keeps its connections between
+    batches.
+    """
+    api = Api(Connection(locate, patience))
+    api.connection.preferred = nearby
+    with suppress(UnavailableError):  # uploads are more patient
+        api.nodes()
+    return api
