@@ -7,7 +7,8 @@ from subprocess import PIPE, Popen
 import numpy as np
 import pytest
 
-from skyfacet.client.ingest import Batch, Source, ingest
+from skyfacet.client.ingest import ingest
+from skyfacet.client.ingest.sources import Batch, Source
 from skyfacet.data import ordering
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import survey

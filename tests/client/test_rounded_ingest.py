@@ -9,9 +9,8 @@ from astropy.io import fits
 from skyfacet import reference
 from skyfacet.cli import app
 from skyfacet.client import Client, Weighting
-from skyfacet.client.ingest import AlreadyIngestedError
 from skyfacet.client.models import Model
-from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.errors import AlreadyIngestedError, BadInputError, ConflictError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.simulate import Simulation
 from skyfacet.state.chunks.format import encode_chunk
