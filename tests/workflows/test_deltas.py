@@ -118,6 +118,11 @@ def test_the_wider_sample_is_solved_on_until_it_is_at_its_noise_and_the_gains_ar
     assert kinds_of(state.history.outcomes) == [ResidualWithShares, Delta, Delta]
 
 
+def test_a_wider_sample_that_will_not_settle_leaves_the_reads_to_solve_on_all_the_data():
+    state = ended(begun(max_reads=4), change_significance=30)
+    assert kinds_of(state.history.outcomes)[:2] == [ResidualAndSolve] * 2
+
+
 def test_sky_that_the_first_sample_had_missed_is_no_divergence():
     state = begun().until("model-2-2", **CALM)
     state = ended(state.end(**CALM | {"peak": 200, "noise": 5, "rms": 30}))

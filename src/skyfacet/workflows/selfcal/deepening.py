@@ -12,7 +12,7 @@ from skyfacet.workflows.candidate import cleaning_of
 from skyfacet.workflows.selfcal import cycles, screening
 from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle
 from skyfacet.workflows.selfcal.imaging import DEEP_GAIN, Imager
-from skyfacet.workflows.selfcal.settings import LEAST_DELTAS, SelfcalStage
+from skyfacet.workflows.selfcal.settings import FULL_READS, LEAST_DELTAS, SelfcalStage
 from skyfacet.workflows.selfcal.solving import has_found_outside_source
 
 _READS_TO_SOLVE = 2  # one solves, and one applies those gains
@@ -34,7 +34,8 @@ def deep_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     attempt = _on_wider_sample(imager, replace(attempt, sample=imager.settings.wider), stage)
     if not attempt.in_cycle:
         return attempt
-    if not imager.reads_once(attempt):
+    is_ready = imager.reads_once(attempt) and _has_settled(imager, attempt)
+    if imager.may_read(_READS_TO_SOLVE) and not is_ready:
         return _solving_in_every_read(imager, attempt, stage)
     sample_noise = attempt.rounds[-1].statistics["rms"]
     attempt = _with_delta_or_read(imager, attempt, stage)
@@ -67,9 +68,9 @@ def _on_wider_sample(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> A
     for place in range(stage.cycle.cleaning.nmiter):
         major_cycle = MajorCycle(stage, place)
         attempt = cycles.cleaned(imager, attempt, major_cycle)
-        goes_on = attempt.in_cycle and attempt.sample and imager.may_read(share + 1)
+        goes_on = attempt.in_cycle and attempt.sample and imager.may_read(share + FULL_READS)
         is_last = place + 1 == stage.cycle.cleaning.nmiter
-        if not goes_on or attempt.survey or is_last or (place and _has_settled(imager, attempt)):
+        if not goes_on or attempt.survey or is_last or _has_settled(imager, attempt):
             break
         attempt = cycles.solved_and_subtracted(imager, attempt, major_cycle)
         if not attempt.in_cycle:
@@ -78,8 +79,10 @@ def _on_wider_sample(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> A
 
 
 def _has_settled(imager: Imager, attempt: Attempt) -> bool:
-    """Return whether the last solve saw the sample at its noise, or as near as it will come."""
+    """Return whether a solve has seen the wider sample at its noise, or as near as it comes."""
     solve = attempt.solves[-1].statistics
+    if attempt.solves[-1].series != attempt.rounds[-1].series:
+        return False  # that was the first sample's
     if solve["change_significance"] > STILL_CHANGING or has_found_outside_source(attempt):
         return False
     if solve.get("moved_sky") or screening.are_unsettled(imager.settings, attempt):
