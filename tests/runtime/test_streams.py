@@ -262,6 +262,15 @@ def test_many_callers_that_stop_reading_are_cut_off_within_the_bound(node, monke
     assert 40 * MIB < most <= (40 + 2 * 16 + 1) * MIB
 
 
+@only_tls
+def test_neither_end_of_a_connection_is_ever_paced(node):
+    caller, option = node.caller(), (socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
+    assert caller.send(node.name, Toy.ping).result(SECONDS) == 1
+    ends = [each._channel.socket for each in (caller._links[node.name], *node.worker.server.links)]
+    for each in *ends, node.router._lobby._listener:  # from which the worker's end has it
+        assert not each.getsockopt(*option).startswith(b"bbr")
+
+
 def test_a_message_that_stops_halfway_delays_nobody(node):
     node.greet().sendall(request(Toy.echo, bytes(MIB))[:100_000])
     assert node.caller().send(node.name, Toy.echo, 1).result(SECONDS) == 1

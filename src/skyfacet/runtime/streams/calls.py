@@ -18,7 +18,7 @@ from skyfacet.runtime.streams.addresses import (
     connect_locally,
     router_of,
 )
-from skyfacet.runtime.streams.channels import Channel
+from skyfacet.runtime.streams.channels import Channel, avoid_pacing
 from skyfacet.runtime.streams.framing import Message
 from skyfacet.runtime.streams.links import Link
 from skyfacet.runtime.streams.poller import Poller, Pollers
@@ -116,6 +116,7 @@ class Streams:
                 channel, preamble = Channel(local), DIRECT
             elif router := router_of(name):
                 channel, preamble = self._secure(socket.socket(), is_caller=True), tokens.route
+                avoid_pacing(channel.socket)
                 channel.socket.connect_ex(router)  # any failure shows in the first write
             else:
                 raise ConnectionError("it does not listen")

@@ -46,7 +46,6 @@ class Channel:
             (socket.TCP_KEEPINTVL, UNANSWERED_SECONDS // 2),
         ):
             connection.setsockopt(socket.IPPROTO_TCP, option, value)
-        _avoid_pacing(connection)
 
     def await_bytes(self, count: int) -> None:
         """Note that at least so many bytes are on their way, so no single packet need wake us."""
@@ -75,10 +74,12 @@ class Channel:
         return count
 
 
-def _avoid_pacing(connection: socket.socket) -> None:
+def avoid_pacing(connection: socket.socket) -> None:
     """Replace BBR, which takes a connection that is mostly idle for a slow one, and paces it so.
 
     With it, replies of 128 KiB came at a third of the rate. Any other choice of a site's is kept.
+    Do this to a listener, or before connecting. A connection that has once had BBR sets a timer
+    for every packet ever after, and in a virtual machine that costs more than all its other work.
     """
     option = socket.IPPROTO_TCP, socket.TCP_CONGESTION
     for other in (b"cubic", b"reno"):  # any user may choose the last

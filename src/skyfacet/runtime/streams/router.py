@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 
 from skyfacet.runtime.streams.addresses import BACKLOG, ROUTE_BYTES, ROUTED, connect_locally
+from skyfacet.runtime.streams.channels import avoid_pacing
 from skyfacet.runtime.streams.lobby import Lobby
 from skyfacet.runtime.streams.poller import Poller
 
@@ -21,6 +22,7 @@ class Router:
     def __init__(self, host: str, port: int, folder: Path) -> None:
         """Listen at `host:port`, for the workers whose sockets are in `folder`."""
         listener = socket.create_server((host, port), backlog=BACKLOG)
+        avoid_pacing(listener)
         self.port: int = listener.getsockname()[1]
         self._poller = Poller()
         self._lobby = Lobby(self._poller, listener, partial(_pass_on, folder))
