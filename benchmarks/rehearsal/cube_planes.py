@@ -38,6 +38,7 @@ from skyfacet.store.recording import RecordingStore
 from skyfacet.system import allocator
 from skyfacet.workers.gridder import READ_THREADS
 from skyfacet.workers.reserve import HEAP_BYTES
+from skyfacet.workflows.cube.plane import PlaneRecipe
 from skyfacet.workflows.cube.samples import PlaneSamples
 
 THIN_DUMPS = 8
@@ -101,6 +102,7 @@ class PlaneSampler:
             with (
                 patch.object(InProcess, "reduce", reduce_patches_too),
                 patch.object(minor_cycle, "in_child", self._time_child),
+                patch.object(PlaneRecipe, "may_use_one_grid", False),  # as the whole plane cannot
             ):
                 rest = {"source": None, "threads": self._threads, "check": bool, "cache": {}}
                 operation.rewrite(RewriteUnit(job=self._job, index=0, store=store, **rest))

@@ -260,5 +260,10 @@ def _plan(
 def _row_groups(whole: Sampling, sorts: bool, channels: int) -> Iterator[NDArray[np.int64] | slice]:
     if sorts:
         return iter(ordering.group_rows(whole.uvw, whole.frequencies))
-    most = min(2**20 // channels, ordering.MAX_CHUNK_ROWS)
-    return (slice(first, first + most) for first in range(0, len(whole.uvw), most))
+    return row_slices(len(whole.uvw), channels)
+
+
+def row_slices(rows: int, channels: int) -> Iterator[slice]:
+    """Cut rows, in the order that they have, into slices that are small enough to be chunks."""
+    most = min(max(2**20 // channels, 1), ordering.MAX_CHUNK_ROWS)
+    return (slice(first, first + most) for first in range(0, rows, most))

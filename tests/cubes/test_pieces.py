@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from skyfacet import reference
+from skyfacet import reference, transform
 from skyfacet.data.chunks import Chunk, Sampling, Tally, footprints
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
 from skyfacet.data.sky import ImageGeometry
@@ -32,8 +32,9 @@ from skyfacet.state.runs.checkpoints import Ledger, read_checkpoint, write_finis
 from skyfacet.state.upkeep import orphans
 from skyfacet.store.memory import MemoryStore
 from skyfacet.system.machine import memory_caps
+from skyfacet.transform.one_grid.kernels import TAPER
 from skyfacet.workflows.cube.memory import FINENESSES, PlaneMemory
-from skyfacet.workflows.cube.plane import PlaneRecipe
+from skyfacet.workflows.cube.plane import PlaneRecipe, _shared_plan
 from skyfacet.workflows.cube.samples import PlaneSamples
 from skyfacet.workflows.cube.tasks import ImagePlanes
 from tests.cubes.truth import IMAGE, SKY, blocks_of, image_of, weighted
@@ -66,6 +67,11 @@ def scattered():
         Chunk(Sampling(uvw, band[order], np.arange(len(uvw))), values[:, order], weights[:, order])
         for order, (uvw, band, values, weights) in zip(orders * 2, blocks_of(), strict=True)
     )
+
+
+@pytest.fixture
+def by_towers(monkeypatch):
+    monkeypatch.setattr(PlaneRecipe, "may_use_one_grid", False)
 
 
 def objects_in(table):
@@ -121,6 +127,17 @@ def error_of_third_plane(store, table):
 def test_a_plane_is_right_in_however_many_loads_it_is_read(scattered, monkeypatch, load_bytes):
     monkeypatch.setattr(PlaneRecipe, "load_bytes", load_bytes)
     assert error_of_third_plane(*scattered) <= 1e-6
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+def test_a_plane_in_memory_is_right_on_one_grid_and_by_towers(scattered, monkeypatch, has_room):
+    monkeypatch.setattr(PlaneMemory, "holds_one_grid", lambda *_: has_room)
+    monkeypatch.setattr(transform, "Unit", towers := Mock(wraps=transform.Unit))
+    assert error_of_third_plane(*scattered) <= 1e-6 and towers.called != has_room
+
+
+def test_the_error_of_a_plane_on_one_grid_is_bounded_by_that_grids_kernel():
+    assert _shared_plan(RECIPE).layout.kernel == TAPER
 
 
 @pytest.mark.parametrize("chosen", [[0, 1, 2, 3, 4], [0, 1, 2, 3, 4, 5, 5], [0, 1, 2, 3, 4, 4]])
@@ -186,6 +203,7 @@ def test_every_name_leads_back_to_its_image_and_no_other_does(shape):
         assert names.find(wrong) is None
 
 
+@pytest.mark.usefixtures("by_towers")
 def test_a_plane_whose_chunks_need_too_much_memory_cuts_them(scattered, monkeypatch):
     plan = PlaneRecipe.plan
 
@@ -202,6 +220,7 @@ def test_a_plane_whose_chunks_need_too_much_memory_cuts_them(scattered, monkeypa
     assert error_of_third_plane(*scattered) <= 1e-6
 
 
+@pytest.mark.usefixtures("by_towers")
 def test_a_plane_is_cleaned_in_strips_with_its_images_in_the_store(scattered, monkeypatch):
     image = ImageGeometry(512, IMAGE.pixel)
     recipe = replace(RECIPE, image=image, cleaning=Cleaning(niter=100, nmiter=2))
@@ -221,6 +240,7 @@ def test_a_plane_is_cleaned_in_strips_with_its_images_in_the_store(scattered, mo
     assert set(store.keys("runs/a/planes/")) == named
 
 
+@pytest.mark.usefixtures("by_towers")
 def test_long_lists_take_their_room_from_the_transform_or_else_are_refused(scattered, monkeypatch):
     setting, plan, rooms = (
         "skyfacet.workflows.cube.samples._PLANNED_CHUNK_BYTES",

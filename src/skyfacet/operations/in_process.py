@@ -14,8 +14,17 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import CachedAs, Job, PassResults, Pixels, Result
-from skyfacet.operations.contributions import FacetShare
+from skyfacet.operations.base import (
+    CachedAs,
+    Job,
+    Operation,
+    PassResults,
+    Pixels,
+    Result,
+    Visibilities,
+)
+from skyfacet.operations.contributions import FacetShare, Gridding
+from skyfacet.operations.invert import Invert
 from skyfacet.operations.shapes import Accumulator, PerFacet, Reduce
 from skyfacet.operations.unit import Unit
 from skyfacet.planning.shards import WHOLE_FACET
@@ -31,6 +40,7 @@ from skyfacet.transform import (
     join_contributions,
 )
 from skyfacet.transform.facets import Spread
+from skyfacet.transform.one_grid import OneGrid
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -119,6 +129,25 @@ class InProcess:
         parts = [sums.pop(0).finish(tally) for _ in everyone]
         return operation.conclude(PassResults(job, self.store, parts, [], (tally,) * len(parts)))
 
+    def invert_on(self, grid: OneGrid, job: Job, chunks: Sequence[Chunk]) -> Result:
+        """Make a job's image, as one facet and one unit, by the transform on one grid."""
+        operation, [facet] = job.operation, self._facets(job)
+        assert isinstance(operation, Invert) and not operation.band_edges
+        gridding = operation.grid(
+            _UnitOnOneGrid(
+                job=job,
+                store=self.store,
+                check=self.check,
+                cache={},
+                chunks=iter(chunks),
+                samplings=[each.sampling for each in chunks],
+                workspace=self.workspace,
+                one_grid=grid,
+            )
+        )
+        part = operation.part_of(facet, gridding.sums[0], gridding.tally)
+        return operation.conclude(PassResults(job, self.store, [part], [], (gridding.tally,)))
+
     def per_facet(self, job: Job) -> Result:
         operation, facets = job.operation, self._facets(job)
         assert isinstance(operation, PerFacet)
@@ -135,8 +164,7 @@ class InProcess:
     def _model(self, job: Job, operation: Reduce) -> list[FacetModel]:
         if operation.model is None:
             return []
-        layout, image = job.layout, operation.model.image(self.store)
-        assert not (image.terms or image.listed), "only a plane's own flat model comes here"
+        layout, image = job.layout, _flat_model(operation, self.store)
         regions = enumerate(map(layout.facet_region, range(layout.facet_count)))
         return [
             FacetModel(layout, facet, read_region(self.store, image, *region), job.slots)
@@ -151,6 +179,33 @@ def images_of_model(
     for each in subgrids:
         facets = terms[each.image_plane]
         yield join_contributions(layout, each, [facet.extract([each])[0] for facet in facets])
+
+
+def _flat_model(operation: Operation, store: Store) -> StoredImage:
+    assert isinstance(operation, Reduce) and operation.model
+    image = operation.model.image(store)
+    assert not (image.terms or image.listed), "only a plane's own flat model comes here"
+    return image
+
+
+@dataclass(frozen=True, kw_only=True)
+class _UnitOnOneGrid(Unit):
+    """A unit that has all the samples. Its result's only sums are the image's own."""
+
+    one_grid: OneGrid
+
+    def with_model(self) -> Iterator[tuple[Chunk, Visibilities]]:
+        self.check()
+        model = _flat_model(self.job.operation, self.store)
+        pixels = read_region(self.store, model, slice(None), slice(None))
+        predicted = self.one_grid.predict(pixels, self.samplings, self.workspace)
+        return zip(self.chunks, predicted, strict=True)
+
+    def invert(self, chunks: Iterable[Chunk]) -> Gridding:
+        chunks = list(chunks)
+        self.check()
+        pixels, tally = self.one_grid.invert(chunks, self.workspace)
+        return Gridding(self.job.layout, tally, sums=[pixels])
 
 
 @dataclass

@@ -181,6 +181,13 @@ class Invert(Reduce):
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         return (_SumsWithPeak if self.precision else ImageSums)(facet, sums, self)
 
+    def part_of(self, facet: Facet, sums: NDArray[np.float64], tally: Tally) -> Any:
+        """Finish a facet of one band, given its [y, x] sums of W Re(V exp(-i phase))."""
+        _require_weight(self, tally)
+        pixels = _one_band(self, facet, tally, partial(_divided, sums))
+        tiles = (facet.write_tile(pixels),)
+        return ImagePart(tiles, *seen_size(facet, pixels)) if self.precision else tiles
+
     def sub_band_accumulator(
         self, facet: Facet, band: int, sums: NDArray[np.float64] | None
     ) -> Accumulator:
@@ -341,24 +348,14 @@ class ImageSums:
 
     def _write(self, tally: Tally) -> tuple[Tiles, Pixels]:
         """Write each plane's tile, and return them with the whole band's pixels."""
-        if not (tally.gridded_weight or self._invert.may_be_empty):
-            raise BadInputError(NOTHING_TO_IMAGE)
-        is_tiny = 0 < tally.gridded_weight < SMALLEST_MEAN * tally.visibilities
-        if is_tiny and self._invert.weighting.needs_grid:
-            raise BadInputError(
-                "The imaging weights are too small to be accurate: use a narrower taper or a "
-                "higher robustness, or rescale the data's weights."
-            )
+        _require_weight(self._invert, tally)
         write = self._facet.write_tile
         if not self._bands:
             mean, [first, *_] = self._mean_of_shards(tally), self._shards_parts()
             is_written = first.tile and not self._invert.band_edges
             return (first.tile if is_written else write(mean),), mean
         if not self._invert.band_edges:
-            precision = self._invert.precision
-            real = np.float64 if precision and precision.keeps_remainder else np.float32
-            pixels = self._bands[0].finish(float(tally.gridded_weight or 1), real)
-            pixels = self._invert.completed(self._facet, 0, pixels)
+            pixels = _one_band(self._invert, self._facet, tally, self._bands[0].finish)
             return (write(pixels),), pixels
         bands = imaged_bands(self._invert.band_edges, tally.band_sums)
         whole, tiles = np.zeros(self._bands[0].shape), list[Ref | None]()
@@ -390,6 +387,30 @@ class ImageSums:
                     total += share * row[: len(total)]
                 del tile, row
         return mean
+
+
+def _require_weight(invert: Invert, tally: Tally) -> None:
+    if not (tally.gridded_weight or invert.may_be_empty):
+        raise BadInputError(NOTHING_TO_IMAGE)
+    is_tiny = 0 < tally.gridded_weight < SMALLEST_MEAN * tally.visibilities
+    if is_tiny and invert.weighting.needs_grid:
+        raise BadInputError(
+            "The imaging weights are too small to be accurate: use a narrower taper or a "
+            "higher robustness, or rescale the data's weights."
+        )
+
+
+def _one_band(
+    invert: Invert, facet: Facet, tally: Tally, divided: Callable[[float, type], Pixels]
+) -> Pixels:
+    """Return a facet's pixels, given a function that divides its sums by a weight, in some type."""
+    real = np.float64 if invert.precision and invert.precision.keeps_remainder else np.float32
+    return invert.completed(facet, 0, divided(float(tally.gridded_weight or 1), real))
+
+
+def _divided(sums: NDArray[np.float64], weight: float, real: type) -> Pixels:
+    with np.errstate(over="ignore"):  # which is refused when it is written
+        return np.multiply(sums, 1 / weight, out=np.empty(sums.shape, real), casting="same_kind")
 
 
 class _SubBandSums:

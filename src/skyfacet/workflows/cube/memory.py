@@ -21,6 +21,7 @@ from skyfacet.planning.boxes import V, chunk_boxes
 from skyfacet.planning.parts import too_large
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.transform import Layout
+from skyfacet.transform.one_grid import OneGrid
 
 FINENESSES = 1.0, 0.4, 0.0
 """The shares of the usual size to which chunks are cut, in turn, until their plan fits."""
@@ -36,6 +37,8 @@ _SUM_BYTES = 8  # and as many for a model
 _PASSING_BYTES = 8  # of a model that is being read, while there are no spectra
 _SPECTRUM_BYTES = 40  # of one w-plane of the whole uv plane, with facets that overhang
 _FINEST_SPECTRA = 16 / 9  # times that, for the finest kernel, whose facets have more padding
+
+_ONE_GRID_SAMPLE_BYTES = 64  # for its model, its residual and its weight, and for measuring those
 
 _AMPLE_SLOTS, _AMPLE_FOR_UNITS = 16, 640 * memory.MIB
 _FEWEST_IMAGES = 4  # that are worth holding
@@ -99,6 +102,11 @@ class PlaneMemory:
         facets = spectra + _PLANNED_PIXEL_BYTES * self.image.size**2 + _PLANNED_MESSAGES
         units = self._for_transform - self._for_spectra
         return _resources(units + _UNSENT_BYTES, facets / memory.COMFORTABLE_SHARE + units)
+
+    def holds_one_grid(self, samples: int) -> bool:
+        """Tell whether a pass over so many samples has room for the transform on one grid."""
+        needed = _ONE_GRID_SAMPLE_BYTES * samples + _PASSING_BYTES * self.image.size**2
+        return needed + OneGrid.scratch_bytes(self.image, samples) < self._for_transform
 
     def too_large(self, chunks: NDArray[np.void], fineness: float) -> NDArray[np.bool_]:
         """Return which chunks, given their footprints, are too large for a unit or a strip."""

@@ -3,19 +3,19 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import lru_cache, partial
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Tally
+from skyfacet.data.chunks import Tally, footprints
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.operations import Invert, MinorCycle, Restore, describe
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, Operation, Precision
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.operations.density import NOTHING_TO_IMAGE, WeighingMemory
-from skyfacet.operations.in_process import InProcess
+from skyfacet.operations.in_process import InProcess, UnitInStrip
 from skyfacet.operations.shapes import Reduce
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, make_plan
 from skyfacet.planning.faceting import FINE_KERNELS
@@ -28,7 +28,9 @@ from skyfacet.state.records import Observation, Step, encode
 from skyfacet.state.runs import count_mismatches
 from skyfacet.store import Ref
 from skyfacet.system import allocator
+from skyfacet.transform import one_grid
 from skyfacet.transform.layout import FACET_QUANTA
+from skyfacet.transform.one_grid.kernels import TAPER
 from skyfacet.workflows.base import StepHistory, StepOutcome
 from skyfacet.workflows.clean import quietest_of
 from skyfacet.workflows.cube.memory import PlaneMemory
@@ -105,6 +107,10 @@ class PlaneRecipe:
         passing = 2 + 2 * _KEPT_STEPS * self.cleans  # of the last save, and since
         return PIXEL_BYTES * self.image.size**2 * (passing + self.stored_images)
 
+    @property
+    def may_use_one_grid(self) -> bool:
+        return self.precision.kernel >= one_grid.ACCURACY and not (self.facets or self.subgrids)
+
     def require_room(self) -> None:
         """Raise `TooLittleMemoryError` unless a plane can be made, whatever its samples are."""
         for kernel in self.precision.kernel, min(FINE_KERNELS):
@@ -127,9 +133,21 @@ class PlaneRecipe:
         assert self.cleaning
         multiscale, tile = bool(self.cleaning.multiscale), PIXEL_BYTES * self.image.size**2
         # One facet has the fewest boxes, each of which is padded and has margins.
-        quantum = math.ceil(self.image.size / FACET_QUANTA)
-        whole = replace(plan, layout=replace(plan.layout, facets_per_axis=1, quantum=quantum))
-        return for_cleaning(whole, self.memory.of_minor_cycle, multiscale, tile)
+        return for_cleaning(_as_one_facet(plan), self.memory.of_minor_cycle, multiscale, tile)
+
+
+def _as_one_facet(plan: Plan) -> Plan:
+    quantum = math.ceil(plan.layout.image.size / FACET_QUANTA)
+    return replace(plan, layout=replace(plan.layout, facets_per_axis=1, quantum=quantum))
+
+
+@lru_cache(maxsize=4)
+def _shared_plan(recipe: PlaneRecipe) -> Plan:
+    """Return the plan of all planes on one grid, which only describes their tiles and kernel."""
+    nothing = footprints(np.zeros((1, 3)), [np.ones(1)])
+    plan = _as_one_facet(recipe.plan(nothing, one_grid.ACCURACY))
+    period = round(TAPER.oversampling * FACET_QUANTA)
+    return replace(plan, layout=replace(plan.layout, support=TAPER.support, period=period))
 
 
 def make_plane(
@@ -262,9 +280,10 @@ class _PlaneSteps(StepHistory):
 
     def _carry_out(self, step: Step, operation: Operation) -> FinishedStep:
         samples, kernel = self._named[step.plan]
-        if step.plan not in self._plans:
-            self._plans[step.plan] = self._recipe.plan(samples.footprints, kernel)
-        plan, means = self._plans[step.plan], self._means
+        if samples.grid and kernel < one_grid.ACCURACY:
+            samples.leave_grid()
+        observation = replace(step.observation, accepted=samples.tally)
+        plan, means = self._plan(step.plan), self._means
         if not isinstance(operation, Reduce):
             plan = self._recipe.cleaning_plan(plan)
             allocator.drop_pages(means.workspace.scratch(0))  # that plan counts on their room
@@ -273,19 +292,30 @@ class _PlaneSteps(StepHistory):
         samples_baselines = isinstance(operation, MinorCycle)  # from chunks that are in the store
         job = replace(
             self._job,
-            observation=self._job.observation if samples_baselines else step.observation,
+            observation=self._job.observation if samples_baselines else observation,
             layout=plan.layout,
             slots=plan.slots,
             operation=operation,
             sample_bytes=plan.sample_bytes,
         )
-        manifest, statistics = (
-            means.reduce(job, samples.units(plan, self._recipe.memory))
-            if isinstance(operation, Reduce)
-            else means.per_facet(job)
-        )
+        if not isinstance(operation, Reduce):
+            manifest, statistics = means.per_facet(job)
+        elif not samples.grid:
+            manifest, statistics = means.reduce(job, samples.units(plan, self._recipe.memory))
+        elif isinstance(operation, Invert):
+            manifest, statistics = means.invert_on(samples.grid, job, samples.kept)
+        else:
+            manifest, statistics = means.reduce(job, [UnitInStrip(samples.kept, plan.layout, 1)])
         assert not count_mismatches(step, manifest), "each chunk is in one unit of its plan"
         return FinishedStep(means.store.keep(encode(manifest)), statistics)
+
+    def _plan(self, name: Ref) -> Plan:
+        samples, kernel = self._named[name]
+        if samples.grid:
+            return _shared_plan(replace(self._recipe, list_bytes=0))
+        if name not in self._plans:
+            self._plans[name] = self._recipe.plan(samples.footprints, kernel)
+        return self._plans[name]
 
     def _forget_old_cycle(self) -> None:
         """Free the image of a major cycle's step, once nothing can go back to it."""

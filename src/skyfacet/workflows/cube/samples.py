@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial, reduce
 
 import numpy as np
@@ -10,19 +10,25 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.neighbourhoods import Piece
-from skyfacet.imaging import compact_chunks
+from skyfacet.imaging import compact_chunks, row_slices
 from skyfacet.operations.in_process import UnitInStrip
 from skyfacet.planning import Plan
 from skyfacet.planning.parts import halve_until_small
 from skyfacet.planning.strays import trim_outlier_rows
 from skyfacet.state.cubes.pieces import PIECE, PieceReader, joined
 from skyfacet.state.cubes.scratch import SampleSums
+from skyfacet.transform.one_grid import OneGrid
 from skyfacet.workflows.cube.memory import PlaneMemory
 
 Chunks = tuple[list[Chunk], NDArray[np.void]]
 """Some chunks, and their footprints."""
 
+_Load = tuple[list[Chunk], SampleSums]  # its rows that have weight, by their channels; its sums
+
 _PLANNED_CHUNK_BYTES = 64  # for its place in the plans, the units and the strips
+
+# The seconds of a pass by towers, with its share of the planning. See journal/one-grid.md.
+_TOWERS, _TOWERS_PIXEL, _TOWERS_ROW, _TOWERS_SAMPLE = 0.05, 200e-9, 500e-9, 10e-9
 
 
 class PlaneSamples:
@@ -34,28 +40,53 @@ class PlaneSamples:
     Attributes:
         sums: Of all that the pieces hold.
         tally: Of the chunks, which lack the rows that have no weight in this plane.
-        footprints: [chunk], from which a pass is planned.
+        grid: If they `may_use_one_grid`, and that is faster than towers and fits in memory.
+        kept: The chunks, if they stay in memory.
+        footprints: [chunk], from which a pass is planned. There are none with a `grid`.
         list_bytes: What the records of its pieces and chunks take during a pass.
     """
 
     def __init__(
-        self, reader: PieceReader, plane: int, memory: PlaneMemory, load_bytes: int, fineness: float
+        self,
+        reader: PieceReader,
+        plane: int,
+        memory: PlaneMemory,
+        load_bytes: int,
+        fineness: float,
+        may_use_one_grid: bool = False,
     ) -> None:
         self._reader, self._memory, self.list_bytes = reader, memory, 0
         pieces = np.concatenate([np.empty(0, PIECE), *map(self._listed, reader.pieces_of(plane))])
         self._too_large = partial(memory.too_large, fineness=fineness)
-        self._loads, self._kept = list(_in_loads(reader, pieces, load_bytes)), list[Chunk]()
+        self._loads, self.kept = list(_in_loads(reader, pieces, load_bytes)), list[Chunk]()
+        self._stays = reader.bytes_in_memory(pieces).sum() <= load_bytes
+        self.grid: OneGrid | None = None
+        loads: Iterable[_Load] = map(_joined, self._read_loads())
+        if self._stays and may_use_one_grid:
+            [(wholes, self.sums)] = loads = list(loads)
+            self.grid = _faster_grid(memory, [each.sampling for each in wholes])
+        if self.grid:
+            self.kept = [each for whole in wholes for each in _in_slices(whole)]
+            self.tally = sum((each.tally for each in self.kept), Tally())
+        else:
+            self._survey(loads)
+
+    def leave_grid(self) -> None:
+        """Cut the samples for towers after all, which have finer kernels."""
+        self.grid, self.kept = None, []
+        self._survey(map(_joined, self._read_loads()))
+
+    def _survey(self, loads: Iterable[_Load]) -> None:
         self.sums, self.tally, self._starts, footprints = SampleSums(), Tally(), [0], []
-        for load in self._read_loads():
-            self._kept = []
-            (self._kept, own), sums = self._sort(load)
+        for wholes, sums in loads:
+            self.kept, own = self._sort(wholes)
             self.sums = self.sums.plus(sums)
-            self.tally = sum((each.tally for each in self._kept), self.tally)
+            self.tally = sum((each.tally for each in self.kept), self.tally)
             self._starts.append(self._starts[-1] + len(own))
             footprints.append(self._listed(own, _PLANNED_CHUNK_BYTES))
+            if not self._stays:
+                self.kept = []
         self.footprints = np.concatenate(footprints)
-        if reader.bytes_in_memory(pieces).sum() > load_bytes:
-            self._kept = []
 
     def units(self, plan: Plan, memory: PlaneMemory) -> Iterator[UnitInStrip]:
         """Yield each unit of a plan. One that spans loads or strips is a unit in each."""
@@ -64,7 +95,7 @@ class PlaneSamples:
         units = plan.edges.searchsorted(places, side="right")
         loads = self._read_loads()
         for start in self._starts[:-1]:
-            chunks = self._kept or self._sort(next(loads))[0][0]
+            chunks = self.kept or self._sort(_joined(next(loads))[0])[0]
             order = start + np.argsort(places[start : start + len(chunks)])
             for layout, inside in strips.over(order):
                 for own in np.split(inside - start, np.flatnonzero(np.diff(units[inside])) + 1):
@@ -84,19 +115,13 @@ class PlaneSamples:
             yield current
         yield reading
 
-    def _sort(self, load: Iterator[Chunk]) -> tuple[Chunks, SampleSums]:
-        alike, sums, cut = defaultdict[tuple[bytes, int], list[Chunk]](list), [], list[Chunks]()
-        for each in load:
-            alike[each.sampling.frequencies.tobytes(), each.weights.shape[1]].append(each)
-        while alike:
-            whole = joined(alike.popitem()[1])
-            sums.append(SampleSums.of(whole.sampling))
-            if (weighted := whole.weighted_rows).any():
-                whole = whole if weighted.all() else whole.take(np.flatnonzero(weighted))
-                cut += self._cut(whole)
+    def _sort(self, wholes: list[Chunk]) -> Chunks:
+        """Cut a load into chunks. It is taken out of the list as that is done."""
+        cut = list[Chunks]()
+        while wholes:
+            cut += self._cut(wholes.pop(0))
         chunks, footprints = zip(*cut or self._cut(_nothing()), strict=True)
-        total = reduce(SampleSums.plus, sums, SampleSums())
-        return ([each for own in chunks for each in own], np.concatenate(footprints)), total
+        return [each for own in chunks for each in own], np.concatenate(footprints)
 
     def _cut(self, whole: Chunk) -> Iterator[Chunks]:
         chunks, footprints = compact_chunks(whole, self._memory.image)
@@ -110,6 +135,33 @@ class PlaneSamples:
         parts = [chunk.take(e.rows, slice(e.channels.start, e.channels.stop)) for _, e, _ in found]
         footprints = np.array([each for *_, each in found])
         return parts, trim_outlier_rows(self._memory.image, footprints, lambda i: parts[i].sampling)
+
+
+def _joined(load: Iterator[Chunk]) -> _Load:
+    alike, sums, wholes = defaultdict[tuple[bytes, int], list[Chunk]](list), [], list[Chunk]()
+    for each in load:
+        alike[each.sampling.frequencies.tobytes(), each.weights.shape[1]].append(each)
+    while alike:
+        whole = joined(alike.popitem()[1])
+        sums.append(SampleSums.of(whole.sampling))
+        if (weighted := whole.weighted_rows).any():
+            wholes.append(whole if weighted.all() else whole.take(np.flatnonzero(weighted)))
+    return wholes, reduce(SampleSums.plus, sums, SampleSums())
+
+
+def _in_slices(whole: Chunk) -> Iterator[Chunk]:
+    return map(whole.take, row_slices(*whole.sampling.shape))
+
+
+def _faster_grid(memory: PlaneMemory, samplings: list[Sampling]) -> OneGrid | None:
+    rows = sum(len(each.uvw) for each in samplings)
+    samples = sum(math.prod(each.shape) for each in samplings)
+    if not (samples and memory.holds_one_grid(samples)):
+        return None
+    towers = _TOWERS + _TOWERS_PIXEL * memory.image.size**2
+    towers += _TOWERS_ROW * rows + _TOWERS_SAMPLE * samples
+    grid = OneGrid.fastest(memory.image, samplings)
+    return grid if grid and grid.seconds < towers else None
 
 
 def _nothing() -> Chunk:

@@ -294,7 +294,8 @@ class ImagePlanes(FromPieces, _ImageTasks):
         recipe, plane = replace(self.recipe, precision=precision), unit.index
         samples = list[PlaneSamples]()
         for each in self._readers(unit):
-            samples.append(PlaneSamples(each, plane, recipe.memory, recipe.load_bytes, fineness))
+            limits = recipe.memory, recipe.load_bytes, fineness
+            samples.append(PlaneSamples(each, plane, *limits, recipe.may_use_one_grid))
             recipe = replace(recipe, list_bytes=recipe.list_bytes + samples[-1].list_bytes)
         if recipe.list_bytes > self.recipe.memory.for_lists:
             recipe.require_room()
