@@ -624,6 +624,16 @@ class TestSharing:
         assert feed(schedule, G1) is None
         assert feed(schedule, G2)
 
+    @pytest.mark.parametrize(("seconds", "is_queued"), [(1, True), (3600, False)])
+    def test_beside_another_run_only_short_last_units_are_queued(self, seconds, is_queued) -> None:
+        planes = PredictSchedule(replace(plan(2), costs=np.full(2, float(seconds))), (), 0.0)
+        planes.place({A: [0, 1], B: [2, 3]})
+        for incarnation in planes.facets.current.values():
+            planes.on_facet_loaded(incarnation)
+        feed(planes, G1), feed(other := inverting(1), G2)
+        assert bool(choose_run_and_unit(G1, [planes, other], 2, 0.0)) == is_queued
+        assert choose_run_and_unit(G2, [planes, other], 2, 0.0) == (planes, 1)
+
     def test_a_unit_is_not_queued_behind_one_that_will_outlast_the_rest(self) -> None:
         schedule = inverting(units=20)
         schedule.plan.costs[0] = 15

@@ -9,6 +9,8 @@ from skyfacet.scheduler.schedule import Schedule
 DEPTH = 2
 """The number of units that a gridder is given at once: one computes while the other reads."""
 
+LONG_UNIT = 60.0  # seconds, beside which that reading gains nothing
+
 
 def choose_run_and_unit(
     gridder: Worker,
@@ -26,11 +28,13 @@ def choose_run_and_unit(
     attempts = [attempt for schedule in schedules for attempt in schedule.attempts_on(gridder)]
     if len(attempts) >= DEPTH or any(attempt.alone for attempt in attempts):
         return None
-    # Beside another run no gridder ever falls idle, so a run's last units must not wait for one.
-    sharing_the_tail = gridders if len(schedules) == 1 else 0
     for schedule in _runs_in_turn_order(schedules) if len(schedules) > 1 else schedules:
         if schedule in barred or schedule.plan.gridder_bytes > gridder.memory:
             continue
+        # Beside another run no gridder ever falls idle, so a run's last units must not wait for
+        # one. But a long unit may wait for any that is doing none of its kind.
+        is_long = schedule.longest_unit > LONG_UNIT and bool(schedule.attempts_on(gridder))
+        sharing_the_tail = gridders if len(schedules) == 1 or is_long else 0
         unit = schedule.next_unit(gridder, not attempts, sharing_the_tail, now)
         if unit is None:
             continue
