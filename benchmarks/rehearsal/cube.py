@@ -90,7 +90,7 @@ def _gains_of_selfcal(api: Api, table: SimulatedTable) -> StoredGains:
 class ScatterWorkload(Workload):
     """The step `pieces`. Its `costs` are those of the units that reach the planes' grid.
 
-    The others are only read.
+    Of the others, only the weights and coordinates are read.
     """
 
     wanted: NDArray[np.bool_]  # [unit] of the whole plan
@@ -100,7 +100,10 @@ class ScatterWorkload(Workload):
     def units(self) -> list[UnitWork]:
         own = replace(self, whole=self.of_wanted)
         shares = self.plan.transform_costs / own.whole.transform_costs.sum()
-        only_read = replace(own, costs=PassCosts(fold_seconds=self.costs.fold_seconds))
+        counting = replace(self.step, reads_visibilities=False)
+        only_read = replace(
+            own, step=counting, costs=PassCosts(fold_seconds=own.costs.fold_seconds)
+        )
         return [
             (own if self.wanted[unit] else only_read)._unit(float(share), int(size), 0)
             for unit, share, size in zip(self.sampled, shares, self.plan.sizes, strict=True)

@@ -61,6 +61,9 @@ class ScatterPlanes(Reduce):
     def result_bytes(self, data: Dataset) -> int:
         return 0  # its workflow reserves the scratch, which does not outlast the run
 
+    def needs_visibilities(self, sampling: Sampling) -> bool:
+        return bool(self.centre) or self._reaches_grid(sampling, None)
+
     def grid(self, unit: Unit) -> Gridding:
         store, axes = unit.cached(self._store_and_axes)
         writer = PieceWriter(store, pieces_folder(unit.job.run), axes, self.object_bytes)
