@@ -8,10 +8,12 @@ from hypothesis import given, reject
 from hypothesis import strategies as st
 
 from skyfacet.data import chunks, ordering
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, costs, make_plan, memory, shapes
 from skyfacet.planning.boxes import chunk_boxes
-from skyfacet.planning.request import TooLittleMemoryError
+from skyfacet.planning.request import ExtraPassWork, TooLittleMemoryError
+from skyfacet.planning.units import SHORTEST_UNIT
 from skyfacet.simulate import Simulation
 from tests.support.geometries import examples
 from tests.support.samples import GIB, Samples, band, geometry
@@ -214,3 +216,13 @@ def test_a_facet_worker_with_little_room_gets_fewer_planes_instead_of_a_refusal(
     cap = ample.facet_worker_bytes - 4 * memory.spectrum_bytes(ample.layout)
     tight = WorkerResources(2, 1, GIB, round(cap / memory.SLACK))
     assert make_plan(samples.image, boxes, tight, PlanOptions(facets=4)).slots < ample.slots
+
+
+def test_a_long_list_of_sources_is_summed_by_many_gridders():
+    dice, channels = np.random.default_rng(0), [np.linspace(1e9, 1.1e9, 64)]
+    rows = (dice.normal(0, 100, (2000, 3)) for _ in range(50))
+    found = np.concatenate([chunks.footprints(each, channels) for each in rows])
+    blank, workers = ImageGeometry(32, 1e-5), WorkerResources(32, 1, 2 * GIB, 2 * GIB)
+    duties = (ExtraPassWork(subtracting=True, imaging=False, summed=e) for e in (0, 2000))
+    few, many = (make_plan(blank, found, workers, PlanOptions(duties=e)) for e in duties)
+    assert few.unit_count == 1 and many.costs.max() < 4 * SHORTEST_UNIT < many.costs.sum() / 10

@@ -21,6 +21,8 @@ the catalog, and go with each call to a gridder."""
 MOST_PLACES = 256
 """The most that a drawing names."""
 
+_POINTS_PER_GAUSSIAN = 40
+
 
 @dataclass(frozen=True)
 class ListedSource:
@@ -59,6 +61,11 @@ class ListedSource:
     def flux(self, stokes: Stokes, frequencies: NDArray[np.float64]) -> NDArray[np.floating]:
         """Return the flux in Jy at some frequencies in Hz."""
         return fluxes_of([self], stokes, frequencies)[0]
+
+
+def cost_in_points(sources: Sequence[ListedSource]) -> int:
+    """Return how many points take as long as these sources do in a direct sum."""
+    return sum(1 if each.is_point else _POINTS_PER_GAUSSIAN for each in sources)
 
 
 def fluxes_of(

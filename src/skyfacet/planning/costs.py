@@ -70,6 +70,7 @@ PULL = 2.5e-3  # for each of those calls, if they are many
 FOLD_POINT = 6e-9  # of a facet along one axis
 SCREEN_POINT = 8e-9
 CHAIN_VISIBILITY = 1.4e-7  # to apply and refine a chain of gains in small chunks
+SUMMED_VISIBILITY = 0.4e-9  # for each listed point
 LINK_BYTE = 6.4e-9  # of the 8 cores that share a link of 10 Gbit/s
 FRESH_BYTE = 1.5e-9  # of scratch and samples, which each gridder faults in once in a pass
 
@@ -91,7 +92,7 @@ class CostModel:
         layout: The grid.
         sample_bytes: What a unit may hold in waiting samples and their cells, or what each may.
         hosts: The facet workers that pull each unit.
-        gain_seconds: What gains add to each visibility, for each set of subgrids.
+        gain_seconds: What gains and listed sources add to a visibility, for each set of subgrids.
     """
 
     layout: Layout

@@ -114,7 +114,7 @@ class GridderMemory:
         options: PlanOptions,
     ) -> None:
         duties, largest = options.duties, groups.largest
-        self._refining = duties.refining
+        self._refining, self._summed = duties.refining, duties.summed
         self._hosts = min(faceting.facet_count, resources.facet_workers)
         self.planes = planes = duties.unit_planes(groups.footprints)
         self._model_terms = duties.subtracting * duties.terms
@@ -227,6 +227,7 @@ class GridderMemory:
 
     def cost_model(self, layout: Layout, sample_bytes: Floats | float) -> CostModel:
         planes, gains = self.planes, self._refining * costs.CHAIN_VISIBILITY
+        gains += self._summed * costs.SUMMED_VISIBILITY
         means = sample_bytes / planes.stores, self._hosts
         return CostModel(layout, *means, gain_seconds=gains / planes.sets)
 

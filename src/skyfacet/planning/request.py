@@ -92,6 +92,7 @@ class ExtraPassWork:
     keeping: bool = False  # each facet's tile of the model, for the minor cycles that follow
     refining: bool = False  # a chain of gains, for which no unit may part a bundle
     terms: int = 1  # of the model's spectrum
+    summed: int = 0  # the model's listed points, or as many as its listed sources cost to sum
     band_edges: tuple[float, ...] = ()  # Hz, of the sub-bands that it images apart
     by_sub_band: bool = False  # no unit mixes chunks of different sub-bands: see `sub_bands`
     by_plane: bool = False  # each sub-band and term is a shard of its own, as the planner decides

@@ -25,6 +25,7 @@ from skyfacet.api.schemas import (
     RunOptions,
 )
 from skyfacet.data.contents import Contents
+from skyfacet.data.listed import cost_in_points
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import (
     NEARLY_CENTRED,
@@ -148,7 +149,8 @@ class WorkflowBuilder:
             return duties
         kernel = kernel_for(self.context.store, model, data, options.accuracy, is_imaged=True)
         self.model_errors = kernel.reached or 0.0, kernel.floor
-        return replace(duties, finer_accuracy=min(kernel.planned, duties.finer_accuracy))
+        finer = min(kernel.planned, duties.finer_accuracy)
+        return replace(duties, finer_accuracy=finer, summed=cost_in_points(model.listed))
 
     def imaged(
         self,

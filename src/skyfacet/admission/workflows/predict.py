@@ -8,6 +8,7 @@ from skyfacet.admission.workflows.builder import WorkflowBuilder, term_count
 from skyfacet.api.schemas import (
     NewPredict,
 )
+from skyfacet.data.listed import cost_in_points
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import same_centre
 from skyfacet.planning import ExtraPassWork
@@ -39,8 +40,8 @@ def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
     whole, model = data_and_model(builder, new)
     kernel = kernel_for(builder.context.store, model, whole, new.options.accuracy)
     duties = ExtraPassWork(subtracting=True, imaging=False, terms=term_count(model))
-    duties = replace(duties, finer_accuracy=kernel.planned)
-    is_plain = not model.terms and kernel.planned == new.options.accuracy
+    duties = replace(duties, finer_accuracy=kernel.planned, summed=cost_in_points(model.listed))
+    is_plain = not (model.terms or model.listed) and kernel.planned == new.options.accuracy
     plan = builder.planner(whole.source, model.geometry, None if is_plain else duties, None)[0]
     return Prediction(
         data=builder.imaged(new, whole, plan, duties),
