@@ -24,3 +24,15 @@ This serves every array of 256 antennas or more, whatever its size or its limit 
 | deciding by a solve's `change_significance` | It weighs the common gains by the sky that no direction holds. With nine directions, a change of 0.5% that doubled the residual had a significance of 0.14. The residual's rms decides instead. |
 | a delta for the gains' change | The product of that change and the noise is left over, and passes 1e-6 below a dynamic range of about 1e4. |
 | leaving the wider sample at the first sign of a varying source | Its first residual is far above the noise, and two skies of 13 showed such a sign falsely. The last solve decides. |
+
+## What it let go
+
+A wider sample leaves less for the steps on either side of it. The seconds are of one core, for `dishes` 8101 with 600 antennas and 1.2e7 visibilities, from single runs on a crowded machine.
+
+| change | what it saves there | why it is safe |
+|---|---|---|
+| The thin cycles end once their residual is within 1.3 times its noise. | three major cycles of nine | The first residual of the wider sample is 1.3 to 4 times its noise in any case. |
+| The first wider pass does not search for sources, lines or flares, and a second always follows. | 2.5 s of finishing | That residual is mostly the thin sample's errors, and the search took them for lines. |
+| One delta is enough if the round before it has cleaned to within 1.25 times the thermal noise. | 3.5 s, which is 0.6 of the read | [Faint sources are too bright](faint-fluxes.md) only if a round stops at about 2 sigmas. The first round used to stop there, since it began from a peak of a hundred. |
+| Suspected lines are tested before the image is restored, and on the wider sample. | one restoring, and three quarters of a read | A line that is confirmed is still cleaned on all the data. |
+| A variable source that only the thin sample shows does not end this schedule. | nothing there. `dishes` 8116 went from 5.3 reads to 3.1 | The wider sample's last solve must be free of it. |

@@ -28,7 +28,6 @@ from skyfacet.state.artifacts import Manifest, StoredDensity, StoredGains, Store
 from skyfacet.state.gains import TILE_BYTES
 from skyfacet.state.records import Step
 from skyfacet.store import Ref, Store, checksum, write
-from skyfacet.workflows.selfcal.settings import LEAST_DELTAS
 
 RECORDING = Path(__file__).with_name("recording.json")
 _SUSPECT_WIDTH = 1.003  # the ratio of the highest frequency to the lowest
@@ -71,7 +70,7 @@ def recorded_like(
         found = next(each["statistics"] for each in solves if "change" in each["statistics"])
         if repairs:
             found = found | {"change_significance": STILL_CHANGING}
-    at_the_noise = (f"model-{step.series}-{place + LEAST_DELTAS}" for place in (2, 4))
+    at_the_noise = (f"model-{step.series}-{place + 2}" for place in (2, 4))
     if not step.thin and step.name in at_the_noise:
         found = alike[-1]["statistics"]
     if step.kind == "model":  # the restored image is about as large as the dirty one

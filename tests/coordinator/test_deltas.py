@@ -125,7 +125,9 @@ def submit_in_many_units(runs: Runs, id: str) -> None:
         }
         return replace(plan, edges=np.arange(len(plan.chunks) + 1), **by_unit), resources
 
-    new = NewSelfcal(owner="me", observation="sky", image=SKY.image, strategy=ON_A_SAMPLE)
+    deeper = replace(FINAL_CLEANING, auto_threshold=0.7)  # so that a delta follows a delta
+    wishes = {"image": SKY.image, "strategy": ON_A_SAMPLE, "cleaning": deeper}
+    new = NewSelfcal(owner="me", observation="sky", **wishes)
     builder = WorkflowBuilder(Context(runs.catalog, runs.store, Limits()), id, planner)
     workflow, settings = build_workflow(builder, new), new.model_dump(mode="json")
     fields = {"owner": "me", "kind": "selfcal", "observation": builder.observation}

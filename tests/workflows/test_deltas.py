@@ -12,6 +12,7 @@ from skyfacet.operations import Delta, Residual, ResidualAndSolve, ResidualWithS
 from skyfacet.operations.solve import Solver
 from skyfacet.science.calibration import Refinement
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.science.transients.faint_lines import as_figures
 from skyfacet.state.images import read_region
 from skyfacet.workflows import SelfCalibrate, deltas
 from tests.support.inline import WHOLE as EVERYWHERE
@@ -63,7 +64,7 @@ def test_one_setting_makes_every_cycle_exact(monkeypatch):
     assert not CASE.service.workflow(**CASE.request, cleaning=cleaning).may_steer
 
 
-def begun(max_reads: float | None = None, is_vast: bool = True) -> Stepped:
+def begun(max_reads: float | None = None, is_vast: bool = True, found=(), **more) -> Stepped:
     """A thinned cycle, one on all the data and the final clean, as a large array has them."""
     solver = Solver(REF, 0, refinement=Refinement())
     stages = stage("1", FINAL_CLEANING), stage("2", FINAL_CLEANING, thin=False)
@@ -78,8 +79,9 @@ def begun(max_reads: float | None = None, is_vast: bool = True) -> Stepped:
         may_steer=True,
         judges_sample=is_vast,
         max_reads=max_reads,
+        **more,
     )
-    return Stepped(workflow).until("model-2-1", **CALM)
+    return Stepped(workflow).until("model-2-1", **CALM | dict(found))
 
 
 def ended(state: Stepped, **found: float) -> Stepped:
@@ -97,10 +99,10 @@ def wider_passes(state: Stepped) -> list[ResidualAndSolve]:
 @pytest.mark.parametrize("is_vast", [False, True])
 def test_data_at_the_noise_are_read_once_and_the_model_that_judged_them_is_kept(is_vast):
     state = ended(begun(is_vast=is_vast))
-    assert kinds_of(state.history.outcomes) == [ResidualWithShares, Delta, Delta]
-    assert len(wider_passes(state)) == 1
-    assert state.run.agenda.aliases["outliers-model"] == "model-2-2"
-    assert not state.run.has_expired("model-2-2")
+    assert kinds_of(state.history.outcomes) == [ResidualWithShares, Delta]
+    assert len(wider_passes(state)) == 2
+    assert state.run.agenda.aliases["outliers-model"] == "model-2-3"
+    assert not state.run.has_expired("model-2-3")
     thinned = [e.operation for e in state.history.outcomes if e.data.thin and e.series]
     assert all(each.tolerance for each in thinned if isinstance(each, Residual | Solve))
 
@@ -108,14 +110,44 @@ def test_data_at_the_noise_are_read_once_and_the_model_that_judged_them_is_kept(
 def test_the_wider_sample_has_a_psf_of_its_own_and_its_gains_correct_the_read():
     steps = {each.name: each for each in ended(begun()).history.outcomes}
     assert steps[steps["model-2-2"].operation.inputs["psf"]].data == WIDER
-    assert steps["residual-2-2"].operation.inputs["gains"] == "residual-2-1"
+    assert steps["residual-2-3"].operation.inputs["gains"] == "residual-2-2"
 
 
 @pytest.mark.parametrize("sign", [{"change_significance": 30}, {"rms": 1.5}])
 def test_the_wider_sample_is_solved_on_until_it_is_at_its_noise_and_the_gains_are_still(sign):
-    state = ended(begun().until("residual-2-2", **CALM | sign))
-    assert len(wider_passes(state)) == 2
-    assert kinds_of(state.history.outcomes) == [ResidualWithShares, Delta, Delta]
+    state = ended(
+        begun().until("residual-2-2", **CALM | {"rms": 3}).end(**CALM | sign).end(**CALM | sign)
+    )
+    assert len(wider_passes(state)) == 3
+    assert kinds_of(state.history.outcomes) == [ResidualWithShares, Delta]
+
+
+def test_a_round_that_stops_short_of_the_noise_is_followed_by_another():
+    state = begun().until("model-2-4", **CALM).end(**CALM | {"threshold": 2})
+    assert kinds_of(ended(state).history.outcomes) == [ResidualWithShares, Delta, Delta]
+
+
+def test_so_is_one_that_leaves_a_smooth_residual_above_the_noise():
+    state = begun().until("model-2-5", **CALM).end(**CALM | {"nothing_to_gain": 1, "rms": 1.08})
+    assert state.name == "model-2-6" and state.operation.floor is None
+    assert kinds_of(ended(state).history.outcomes) == [ResidualWithShares, Delta, Delta]
+
+
+def test_a_variable_that_only_the_first_sample_shows_costs_no_read():
+    kinds = kinds_of(ended(begun(found={"variable_sources": 1})).history.outcomes)
+    assert kinds == [ResidualWithShares, Delta]
+
+
+def test_suspected_lines_are_tested_before_the_only_restoring():
+    suspects = as_figures([(1.0, 2.0)], "suspect") | {"highest": 1, "spread": 1}
+    state = ended(
+        begun(inherits_survey=True, comparison=stage("uncalibrated", FINAL_CLEANING)), **suspects
+    )
+    *_, imaged, contrast, restored = state.history.outcomes
+    assert (imaged.name, contrast.name) == ("residual-suspects", "contrast")
+    assert [each for each in state.history.outcomes if each.name.endswith("image")][1:] == [
+        restored
+    ]
 
 
 def test_a_wider_sample_that_will_not_settle_leaves_the_reads_to_solve_on_all_the_data():
@@ -130,23 +162,25 @@ def test_sky_that_the_first_sample_had_missed_is_no_divergence():
 
 
 def test_data_that_are_noisier_than_their_sample_are_solved_on_before_any_deep_clean():
-    state = begun().until("model-2-3", **CALM).end(**CALM | {"rms": 1.5})
+    state = begun().until("model-2-4", **CALM).end(**CALM | {"rms": 1.5})
     assert kinds_of(ended(state).history.outcomes)[:2] == [ResidualWithShares, ResidualAndSolve]
 
 
 def test_a_residual_that_stays_above_the_noise_is_solved_on_in_every_read():
-    kinds = kinds_of(ended(begun(), rms=1.5).history.outcomes)
+    kinds = kinds_of(ended(begun(), rms=1.5, threshold=2).history.outcomes)
     assert kinds[:5] == [ResidualWithShares, Delta, Delta, ResidualAndSolve, ResidualAndSolve]
 
 
 def test_a_residual_that_is_still_falling_gets_another_delta_and_no_other_read():
-    state = begun().until("model-2-6", **CALM | {"rms": 2}).end(**CALM | {"rms": 1.08})
+    state = (
+        begun().until("model-2-6", **CALM | {"rms": 2, "threshold": 2}).end(**CALM | {"rms": 1.08})
+    )
     assert kinds_of(ended(state).history.outcomes) == [ResidualWithShares, Delta, Delta, Delta]
 
 
 @pytest.mark.parametrize(("rms", "goes_on"), [(5, True), (1.15, True), (1.25, False)])
 def test_diffuse_flux_that_is_laid_bare_or_is_still_falling_gets_another_round(rms, goes_on):
-    state = begun().until("model-2-3", **CALM).until("model-3-2", **CALM | {"rms": 1.25})
+    state = begun().until("model-2-4", **CALM).until("model-3-2", **CALM | {"rms": 1.25})
     state = state.end(**CALM | {"rms": rms}).end(**CALM)
     assert (state.operation.floor is None) == goes_on
 

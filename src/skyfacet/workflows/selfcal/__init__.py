@@ -28,7 +28,7 @@ from skyfacet.workflows.deltas import OUTLIERS_MODEL, model_of_shares
 from skyfacet.workflows.forecast import Forecaster
 from skyfacet.workflows.selfcal import comparison, cycles, deepening, surveying
 from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, Verdict
-from skyfacet.workflows.selfcal.continuum import with_continuum
+from skyfacet.workflows.selfcal.continuum import with_continuum, with_suspects_tested
 from skyfacet.workflows.selfcal.forecast import forecast_selfcal
 from skyfacet.workflows.selfcal.imaging import Imager
 from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
@@ -70,6 +70,7 @@ class SelfCalibrate(SelfcalSettings):
                 attempt = comparison.judged(imager, attempt, "thin-image")
         if attempt.verdict is not Verdict.CLEANING_ALONE:
             attempt = _final_clean(imager, comparison.screen_outliers(imager, attempt))
+            attempt = with_suspects_tested(imager, attempt)
         if attempt.verdict is Verdict.PENDING:
             attempt = comparison.judged(imager, attempt, "image")
         if attempt.verdict is Verdict.CLEANING_ALONE:

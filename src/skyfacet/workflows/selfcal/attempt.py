@@ -7,6 +7,7 @@ from typing import NamedTuple, Self
 
 from skyfacet.operations import MinorCycle, ResidualAndSolve, Solve
 from skyfacet.operations.base import Dataset, Input
+from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.selfcal import UNCALIBRATED
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import Candidate, are_alike, gains_of
@@ -58,6 +59,7 @@ class Attempt(Candidate):
     alone: "Attempt | None" = None  # of cleaning without gains, once that has been done
     outside: Input | None = None  # gains of 1 that subtract the survey's sources outside the image
     screened: bool = False  # the outliers have been searched for sky
+    suspected: tuple[StepOutcome, tuple[Span, ...]] | None = None  # a residual, and its lines
     pooling: int = 1  # how many solution intervals an adaptive solve joins
     afresh: bool = False  # the model holds large errors or is out of place, so is to be made again
     amplitudes_wait: bool = False  # they were tried early, and now need a complete model

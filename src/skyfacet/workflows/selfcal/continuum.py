@@ -43,22 +43,44 @@ class _LinelessCleaner(Cleaner[Attempt]):
         return super().run(candidate, name, operation, data, series)
 
 
+def with_suspects_tested(imager: Imager, attempt: Attempt) -> Attempt:
+    """Test any suspected lines on a large array's sample now, which spares a second restoring."""
+    if not (imager.reads_once(attempt) and _suspects(imager)):
+        return attempt
+    attempt = imager.ready_to_clean(attempt, None)
+    return replace(attempt, suspected=(attempt.residual, _lines_among_suspects(imager, attempt)))
+
+
 def with_continuum(imager: Imager, restored: Attempt) -> Attempt:
     """Go on cleaning without the channels of any lines, and keep only that model of it."""
-    settings, history = imager.settings, imager.history
-    lines = latest_lines((each.statistics for each in history.outcomes), settings.inherited_lines)
-    suspects, is_wanted = _suspects(imager, lines), settings.compares or not settings.stages
-    if not ((lines or suspects) and is_wanted and imager.may_read(_ROUNDS)):
+    settings, history, lines = imager.settings, imager.history, _known_lines(imager)
+    residual, found = restored.suspected or (None, ())
+    is_tested = residual is restored.residual
+    if not ((lines or (found if is_tested else _suspects(imager))) and _is_wanted(imager)):
         return restored
     image = restored.last
     history.rename(image, "early-image")  # a run ends with its image
+    lines += found if is_tested else _lines_among_suspects(imager, restored)
     side = replace(restored, gains=gains_of(restored.residual))
-    if suspects and _hold_a_line(imager, side, suspects, lines):
-        lines += suspects
     beside = _continuum(_LinelessCleaner(settings, history, lines), side) if lines else ()
     restored = replace(restored, steps=restored.steps[:-1], beside=beside)
     restored = restored.warn(HAS_FAINT_LINES) if beside else restored
     return Cleaner[Attempt](settings, history).run(restored, "image", image.operation, image.data)
+
+
+def _is_wanted(imager: Imager) -> bool:
+    return (imager.settings.compares or not imager.settings.stages) and imager.may_read(_ROUNDS)
+
+
+def _known_lines(imager: Imager) -> tuple[Span, ...]:
+    found = (each.statistics for each in imager.history.outcomes)
+    return latest_lines(found, imager.settings.inherited_lines)
+
+
+def _lines_among_suspects(imager: Imager, attempt: Attempt) -> tuple[Span, ...]:
+    suspects, side = _suspects(imager), replace(attempt, gains=gains_of(attempt.residual))
+    is_line = suspects and _hold_a_line(imager, side, suspects, _known_lines(imager))
+    return suspects if is_line else ()
 
 
 def _continuum(cleaner: _LinelessCleaner, side: Attempt) -> tuple[StepOutcome, ...]:
@@ -72,11 +94,12 @@ def _continuum(cleaner: _LinelessCleaner, side: Attempt) -> tuple[StepOutcome, .
     return () if cleaner.has_diverged(side, side.rounds[-_ROUNDS]) else (side.last,)
 
 
-def _suspects(imager: Imager, lines: tuple[Span, ...]) -> tuple[Span, ...]:
+def _suspects(imager: Imager) -> tuple[Span, ...]:
     """Return the frequencies that the last solve found too loud, apart from the known lines."""
-    if not (imager.settings.follows_flares and imager.may_read(_TRIALS + _ROUNDS)):
+    has_reads = imager.may_read(_TRIALS + _ROUNDS)
+    if not (imager.settings.follows_flares and has_reads and _is_wanted(imager)):
         return ()
-    solve = _last_refinement(imager)
+    solve, lines = _last_refinement(imager), _known_lines(imager)
     spans = spans_of(solve.statistics if solve else imager.settings.inherited_figures, "suspect")
     return tuple(e for e in spans if not any(low < sum(e) / 2 < high for low, high in lines))
 
@@ -98,11 +121,15 @@ def _hold_a_line(
     def image_of(name: str, left_out: tuple[Span, ...]) -> StepOutcome:
         cleaner = _LinelessCleaner(settings, imager.history, left_out)
         imaging = replace(cleaner.imaging(side, data), may_be_empty=True)
-        return cleaner.run(side, f"residual-{name}", imaging, data, CONTINUUM).last
+        return cleaner.run(
+            side, imager.history.unused(f"residual-{name}"), imaging, data, CONTINUUM
+        ).last
 
     def measured(name: str, contrast: Contrast) -> Figures:
         cleaner = Cleaner[Attempt](settings, imager.history)
-        return cleaner.run(side, name, contrast, data, CONTINUUM).last.statistics
+        return cleaner.run(
+            side, imager.history.unused(name), contrast, data, CONTINUUM
+        ).last.statistics
 
     own = image_of("suspects", _all_but(suspects))
     side = replace(side, beside=(own,))

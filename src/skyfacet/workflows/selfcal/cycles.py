@@ -273,7 +273,10 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
             return False  # one round has overshot, and the gains would be judged as it left them
     if not is_shallow and imager.was_gaining(attempt, attempt.rounds[:-1]):
         return False
-    return len(rounds) > 1 and _has_little_to_gain(attempt, rounds, is_shallow)
+    # What a thin sample's last rounds gain is lost among the errors that a wider one then shows.
+    will_widen = data.thin and not is_shallow and imager.may_widen(attempt)
+    enough = will_widen * safeguards.MAX_THERMAL_RATIO * (imager.thermal_noise(attempt) or 0)
+    return len(rounds) > 1 and _has_little_to_gain(attempt, rounds, is_shallow, enough)
 
 
 def _has_moved_sky(solves: list[StepOutcome]) -> bool:
@@ -362,13 +365,16 @@ def _has_stalled(rounds: list[StepOutcome]) -> bool:
     return max(noises) < STALLED * min(noises) and not (afresh and 2 * last["peak"] < first["peak"])
 
 
-def _has_little_to_gain(attempt: Attempt, rounds: list[StepOutcome], is_shallow: bool) -> bool:
+def _has_little_to_gain(
+    attempt: Attempt, rounds: list[StepOutcome], is_shallow: bool, enough: float
+) -> bool:
     """Return whether a cycle that refines a chain of gains has stopped improving the residual.
 
     Args:
         attempt: Where the run stands.
         rounds: Two or more of the cycle's, each of which has measured the residual before it.
         is_shallow: Whether a deeper cycle follows on the same data.
+        enough: An rms in Jy/beam, below which the cycle need not go.
     """
     before, last = (each.statistics for each in rounds[-2:])
     if is_shallow and last["threshold"] < _SHALLOW_END * last["noise"]:
@@ -378,6 +384,8 @@ def _has_little_to_gain(attempt: Attempt, rounds: list[StepOutcome], is_shallow:
         return False
     if _has_moved_sky(attempt.solves[-2:]) and not rounds[-1].data.thin:
         return False  # after thinned data, the cycle on all of them lets the model follow
+    if last["rms"] < enough:
+        return True
     gaining = last["rms"] < (SHALLOW_GAIN if is_shallow else DEEP_GAIN) * before["rms"]
     gaining &= not last.get("fitted_noise")
     # New gains may bare what the model had absorbed, which raises the rms until it is cleaned.

@@ -12,10 +12,11 @@ from skyfacet.workflows.candidate import cleaning_of
 from skyfacet.workflows.selfcal import cycles, screening
 from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle
 from skyfacet.workflows.selfcal.imaging import DEEP_GAIN, Imager
-from skyfacet.workflows.selfcal.settings import FULL_READS, LEAST_DELTAS, SelfcalStage
+from skyfacet.workflows.selfcal.settings import FULL_READS, LEAST_WIDER_PASSES, SelfcalStage
 from skyfacet.workflows.selfcal.solving import has_found_outside_source
 
 _READS_TO_SOLVE = 2  # one solves, and one applies those gains
+_SURE_DELTAS, _MOST_DELTAS = 2, 4  # those between need a residual that is still falling
 _ABOVE_NOISE = 1.04  # times the thermal noise: with good gains, a deep clean leaves up to 1.02
 
 
@@ -24,7 +25,7 @@ def is_due(imager: Imager, attempt: Attempt) -> bool:
     stage, *later = attempt.stages
     follows_sample = attempt.residual.data.thin and attempt.solves and not attempt.afresh
     is_usual = stage.solver.refinement and stage.cycle.fused and not (stage.cycle.thin or later)
-    return bool(follows_sample and is_usual and imager.reads_once(attempt) and imager.may_read(1))
+    return bool(follows_sample and is_usual and imager.may_widen(attempt) and imager.may_read(1))
 
 
 def deep_cycle(imager: Imager, attempt: Attempt) -> Attempt:
@@ -81,8 +82,8 @@ def _on_wider_sample(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> A
 def _has_settled(imager: Imager, attempt: Attempt) -> bool:
     """Return whether a solve has seen the wider sample at its noise, or as near as it comes."""
     solve = attempt.solves[-1].statistics
-    if attempt.solves[-1].series != attempt.rounds[-1].series:
-        return False  # that was the first sample's
+    if sum(e.series == attempt.rounds[-1].series for e in attempt.solves) < LEAST_WIDER_PASSES:
+        return False
     if solve["change_significance"] > STILL_CHANGING or has_found_outside_source(attempt):
         return False
     if solve.get("moved_sky") or screening.are_unsettled(imager.settings, attempt):
@@ -94,12 +95,15 @@ def _has_settled(imager: Imager, attempt: Attempt) -> bool:
 
 def _deepened(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
     """Add deltas, and give a residual that is still falling a little longer to reach the noise."""
-    for done in range(min(2 * LEAST_DELTAS, stage.cycle.cleaning.nmiter)):
+    for done in range(min(_MOST_DELTAS, stage.cycle.cleaning.nmiter)):
         before, last = (each.statistics["rms"] for each in attempt.rounds[-2:])
         is_gaining = last < DEEP_GAIN * before and _noise_left(imager, attempt) > _ABOVE_NOISE
-        if not (_lags_behind_model(attempt) and (is_gaining or done < LEAST_DELTAS)):
+        if not (_lags_behind_model(attempt) and (is_gaining or done < _SURE_DELTAS)):
             break
         attempt = _with_delta_or_read(imager, attempt, stage)
+        is_skipped = attempt.rounds[-1].statistics.get("nothing_to_gain")
+        if is_skipped and not done and _noise_left(imager, attempt) > _ABOVE_NOISE:
+            attempt = _with_round(imager, attempt, stage)  # for diffuse flux, which has no peak
     return attempt
 
 
@@ -118,8 +122,12 @@ def _noise_left(imager: Imager, attempt: Attempt) -> float:
 
 def _with_delta_or_read(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
     """Subtract the model from all the data, and add a round, which measures what is left."""
-    attempt, place = _with_residual(imager, attempt, stage), _latest(imager, stage).place + 1
+    return _with_round(imager, _with_residual(imager, attempt, stage), stage)
+
+
+def _with_round(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
     data, cleaning = imager.settings.data, stage.cycle.cleaning
+    place = _latest(imager, stage).place + 1
     return imager.major_cycles(attempt, stage.series, data, cleaning, range(place, place + 1))
 
 

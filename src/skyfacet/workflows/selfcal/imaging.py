@@ -5,7 +5,6 @@ from dataclasses import dataclass, replace
 from itertools import pairwise
 
 from skyfacet.operations import (
-    Delta,
     Density,
     InvertAndSurvey,
     MinorCycle,
@@ -25,7 +24,6 @@ from skyfacet.workflows.deltas import shares_of
 from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle, Verdict
 from skyfacet.workflows.selfcal.settings import (
     FULL_READS,
-    LEAST_DELTAS,
     SelfcalSettings,
     SelfcalStage,
 )
@@ -44,6 +42,7 @@ _ERROR_OF_NOISE, _ERROR_OF_THRESHOLD = 2.5, 0.05
 """What a thinned pass may err by, at its worst pixel, if the brightest source is in a corner. It
 usually errs by a fifth of that, and later rounds on all the data take that out of the model."""
 
+_NEARLY_AS_DEEP = 1.25  # times the threshold: at 2, faint sources are up to 2.6% too bright
 _SAME_WEIGHT = 1e-9  # relative: the same weights may be summed in another order
 _NEARLY_SAME_WEIGHT = 0.01  # a major cycle corrects what a PSF as near as this gets wrong
 
@@ -115,16 +114,19 @@ class Imager(Cleaner[Attempt]):
         reads = sum(self.settings.share(each.data) for each in passes)
         return reads + more <= (self.settings.max_reads or math.inf)
 
-    def reads_once(self, attempt: Attempt) -> bool:
-        """Return whether the model is good enough for one read to judge the outliers for good."""
+    def may_widen(self, attempt: Attempt) -> bool:
+        """Return whether the last solves may be those of the wider sample."""
         began_again = any(each.name == CORRECTED_DIRTY for each in attempt.steps)
-        has_sample = self.settings.reads_once and attempt.sample
+        has_sample = self.settings.wider and attempt.sample
         is_usual = has_sample and not (began_again or self.settings.needs_finer(self.history))
         # Screens have many unknowns, which only the sample of vast data has samples enough for.
         has_screens = any(each.statistics.get("screens") for each in attempt.solves)
-        return bool(
-            is_usual and attempt.is_steady and (self.settings.judges_sample or not has_screens)
-        )
+        is_plain = not (attempt.survey or attempt.spared)
+        return bool(is_usual and is_plain and (self.settings.judges_sample or not has_screens))
+
+    def reads_once(self, attempt: Attempt) -> bool:
+        """Return whether the model is good enough for one read to judge the outliers for good."""
+        return self.may_widen(attempt) and attempt.is_steady
 
     def _goes_on_by_delta(self, attempt: Attempt) -> bool:
         residual = attempt.residual
@@ -183,6 +185,17 @@ class Imager(Cleaner[Attempt]):
         before, last = (each.statistics["rms"] for each in rounds[-2:])
         return AT_THE_NOISE * (self.thermal_noise(attempt) or math.inf) < last < DEEP_GAIN * before
 
+    def _has_cleaned_deeply(self, attempt: Attempt) -> bool:
+        """Return whether all the data have had two rounds, or one that went down to their noise.
+
+        One is not enough once a second has been skipped, and the run has yet gone on.
+        """
+        rounds = [each for each in attempt.rounds if not each.data.thin]
+        if len(rounds) != 1:
+            return sum(not each.statistics.get("nothing_to_gain") for each in rounds) > 1
+        least = (cleaning_of(rounds[0]).auto_threshold or 0) * (self.thermal_noise(attempt) or 0)
+        return rounds[0].statistics["threshold"] <= _NEARLY_AS_DEEP * least
+
     def _has_swung_up(self, attempt: Attempt) -> bool:
         """Return whether the last round found the rms risen, and well above either noise."""
         before, last = (each.statistics for each in (attempt.rounds[-2:][0], attempt.rounds[-1]))
@@ -217,12 +230,11 @@ class Imager(Cleaner[Attempt]):
             return None
         if residual.name in (UNREJECTED, CORRECTED_DIRTY):  # it holds sources anew
             return None
-        deltas = sum(isinstance(each.operation, Delta) for each in candidate.steps)
         has_read_once = self.reads_once(candidate) and all(e.data.thin for e in candidate.solves)
-        if not solves and has_read_once and deltas < LEAST_DELTAS:
-            return None  # faint and diffuse sources have had only one round, or none
+        if not solves and has_read_once and not self._has_cleaned_deeply(candidate):
+            return None  # faint sources would be too bright, by what is left of them
         is_gaining = self._was_falling(candidate, rounds) or self._has_swung_up(candidate)
-        if candidate.is_deepening and is_gaining:
+        if candidate.is_deepening and is_gaining and not has_read_once:
             return None  # one round takes only a part of the diffuse flux that a sample has missed
         has_rival = candidate.alone and candidate.verdict is Verdict.PENDING
         if has_rival and any(each.name == CORRECTED_DIRTY for each in candidate.steps):

@@ -20,10 +20,10 @@ SURVEYED_TRANSIENTS = "survey-transients"
 FULL_READS = 3
 """The reads of all the data that thinned cycles leave room for: two solve, and one applies."""
 
-LEAST_DELTAS, LIKELY_DELTAS = 2, 2
+LIKELY_DELTAS = 2
 """That follow a run's one read."""
 
-LIKELY_WIDER_PASSES = 2
+LEAST_WIDER_PASSES, LIKELY_WIDER_PASSES = 2, 3
 """Over the wider sample, before that read."""
 
 

@@ -65,7 +65,8 @@ def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Sol
     # Each search sees deeper than the last, as the residual falls.
     searches = major_cycle.place in (0, 2) or has_found_outside_source(attempt)
     searches |= screening.have_nearly_settled(attempt)  # its sample shows what they leave
-    searches |= attempt.is_deepening and stage.cycle.thin  # any may be the run's last solve
+    if attempt.is_deepening and stage.cycle.thin:
+        searches = major_cycle.place > 0  # the first sees little but the thin sample's errors
     mature = len(rounds) > 2 or is_deep or bool(settings.branch)
     refinement = replace(
         refinement,
