@@ -114,7 +114,9 @@ class GridderMemory:
         options: PlanOptions,
     ) -> None:
         duties, largest = options.duties, groups.largest
-        self._refining, self._summed = duties.refining, duties.summed
+        self._refining = duties.refining
+        # A pass that images too is taken to cost twice its plan, but sums the list only once.
+        self._summing = duties.summed * costs.SUMMED_VISIBILITY / (1 + duties.imaging)
         self._hosts = min(faceting.facet_count, resources.facet_workers)
         self.planes = planes = duties.unit_planes(groups.footprints)
         self._model_terms = duties.subtracting * duties.terms
@@ -227,9 +229,8 @@ class GridderMemory:
 
     def cost_model(self, layout: Layout, sample_bytes: Floats | float) -> CostModel:
         planes, gains = self.planes, self._refining * costs.CHAIN_VISIBILITY
-        gains += self._summed * costs.SUMMED_VISIBILITY
         means = sample_bytes / planes.stores, self._hosts
-        return CostModel(layout, *means, gain_seconds=gains / planes.sets)
+        return CostModel(layout, *means, gain_seconds=gains / planes.sets + self._summing)
 
     @property
     def _waiting_bytes(self) -> float:
