@@ -44,6 +44,16 @@ def test_the_ionosphere_has_the_stated_strength_and_closes_on_one_source():
     assert np.allclose(phases[0] + phases[15], phases[1], atol=1e-4)  # antennas 0, 1 and 2
 
 
+def test_a_test_pattern_has_the_same_sky_behind_an_ionosphere():
+    alone = {"antennas": 16, "channels": 256, "dumps": 2, "size": 256, "sources": 1}
+    still, moving = (Simulation("karoo", 2, **alone, flagged=0, ionosphere=e) for e in (0, 10))
+    ratios = samples(moving) / samples(still)
+    dispersions = np.angle(ratios) * still.frequencies / still.preset.frequency
+    assert np.allclose(np.abs(ratios), 1, atol=1e-5) and 1 < np.degrees(dispersions.std()) < 60
+    assert np.allclose(dispersions, dispersions[:, :1], rtol=3e-3, atol=1e-5)
+    assert np.allclose(ratios[0] * ratios[15], ratios[1], atol=1e-4)  # antennas 0, 1 and 2
+
+
 def test_interference_is_not_flagged_and_a_dead_antenna_sees_nothing():
     options = SMALL | {"flagged": 0, "dumps": 60}
     clean, spoilt = (Simulation("dishes", 3, **options, interference=each) for each in (0, 0.02))
@@ -98,7 +108,7 @@ def test_the_judge_finds_each_kind_of_fault(spoil, missed):
 
 def test_the_test_pattern_refuses_the_options_of_a_deep_field():
     with pytest.raises(BadInputError, match="only for dishes"):
-        Simulation("standin", 1, ionosphere=1)
+        Simulation("standin", 1, bright=1)
 
 
 def test_only_a_smooth_ionosphere_does_little_but_move_a_source():

@@ -14,6 +14,7 @@ from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import HALF_POWER, SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.simulate import scenes
 from skyfacet.simulate.arrays import EARTH_ROTATION, LATITUDE, Tracks
+from skyfacet.simulate.ionosphere import PhaseScreen
 from skyfacet.simulate.presets import Preset
 from skyfacet.simulate.skies import SOURCE
 
@@ -31,11 +32,6 @@ _BRIGHT_STEP = 0.45  # each of the bright sources has this share of the flux of 
 _POPULATION_REACH = 1.25  # half-widths of the image, where there is a beam to dim the sources
 _BEAM_AREA = 8 * math.pi  # pixels: about that of a restoring beam, for choosing brightnesses
 _AIRY_WIDTH = 1.029  # the full width at half power, in wavelengths over the diameter
-
-_SCREEN_HEIGHT = 300e3  # metres
-_SCREEN_WAVES = 48
-_LONGEST_WAVE = 400e3  # metres
-_SCREEN_SPEED = 25.0  # metres a second
 
 _TILE_CHANNELS = 64
 _TILE_TERMS = 2**16  # samples x sources, which stay in the processor's cache
@@ -64,7 +60,7 @@ class DeepField:
         self.sources, by_apparent_flux = self._draw_sources(thermal, source_rng)
         seen = self.spectra(frequencies[:: 1 + len(frequencies) // 64]).mean(axis=0)
         self.sources["flux"] *= np.where(by_apparent_flux, self.sources["flux"] / seen, 1)
-        self._screen = _PhaseScreen(preset, image, tracks, self._directions[:2].T, screen_rng)
+        self._screen = PhaseScreen(preset, image, tracks, self._directions[:2].T, screen_rng)
         self._pointing = pointing_rng.standard_normal((3, preset.antennas, 2))
 
     def spectra(self, frequencies: NDArray[np.float64], beam: bool = True) -> NDArray[np.float64]:
@@ -211,44 +207,6 @@ class DeepField:
         sources["curvature"] *= preset.spectra
         marks = [np.full(len(g), g is not points and g is not extended) for g in groups]
         return sources, np.concatenate(marks)
-
-
-class _PhaseScreen:
-    """A thin layer of ionosphere, as travelling waves with Kolmogorov's spectrum."""
-
-    def __init__(
-        self,
-        preset: Preset,
-        image: ImageGeometry,
-        tracks: Tracks,
-        directions: NDArray[np.float64],
-        rng: np.random.Generator,
-    ) -> None:
-        lengths = np.geomspace(1e3 * preset.ionosphere_scale, _LONGEST_WAVE, _SCREEN_WAVES)
-        headings = np.exp(2j * np.pi * rng.random(_SCREEN_WAVES))
-        vectors = 2 * np.pi / lengths * np.stack([headings.real, headings.imag])
-        heights = lengths ** (5 / 6) * np.exp(2j * np.pi * rng.random(_SCREEN_WAVES))
-        self._rates = 2 * np.pi / lengths * _SCREEN_SPEED * rng.standard_normal(_SCREEN_WAVES)
-        self._antennas = np.exp(1j * tracks.antennas @ vectors)
-
-        # Scale it by the phases that no single gain for each antenna can remove.
-        spread = np.var(self._antennas, axis=0)
-        quarter = _SCREEN_HEIGHT * image.size * image.pixel / 4
-        change = np.abs(np.exp(1j * quarter * vectors) - 1) ** 2
-        rms = math.sqrt((np.abs(heights) ** 2 * spread * change).mean(axis=0).sum() / 2)
-        pierced = np.exp(1j * _SCREEN_HEIGHT * directions @ vectors)
-        self._sources = (pierced * heights * preset.ionosphere / 360 / rms).T
-        self._present = bool(preset.ionosphere)
-
-    def turns(self, sampling: Sampling, transit: float) -> NDArray[np.float64]:
-        """Return each row's phase towards each source at the middle of the band, in turns."""
-        if not self._present:
-            return np.zeros((len(sampling.uvw), self._sources.shape[1]))
-        assert sampling.times is not None and sampling.antennas is not None
-        times, dumps = np.unique(sampling.times, return_inverse=True)
-        first, second = self._antennas[sampling.antennas.T]
-        waves = (first - second) * np.exp(1j * np.outer(times - transit, self._rates))[dumps]
-        return waves.real @ self._sources.real - waves.imag @ self._sources.imag
 
 
 def _sum_terms(

@@ -48,6 +48,8 @@ class Preset:
     feed_phase: float = 0.0  # rms degrees between each antenna's two feeds, as they drift
     interference: float = 0.0  # the share of samples that hold interference but no flag
     dead: int = 0  # antennas that record only noise, and are not flagged
+    ionosphere: float = 0.0  # rms degrees by which phases differ, a quarter of the image apart
+    ionosphere_scale: float = 8.0  # km: its shortest wave, at a height of 300 km
 
     # The rest are for the skies "deep field" and "radio galaxy" alone.
     dynamic_range: float = 6e4  # the brightest source, over the noise of a naturally weighted image
@@ -58,8 +60,6 @@ class Preset:
     dish: float = 0.0  # the diameter in metres of the aperture that makes the beam; 0 for none
     beam_ellipticity: float = 0.0  # of the beam, which turns with the parallactic angle
     pointing_error: float = 0.0  # rms of each antenna's, as a share of the beam's width
-    ionosphere: float = 0.0  # rms degrees by which phases differ, a quarter of the image apart
-    ionosphere_scale: float = 8.0  # km: its shortest wave, at a height of 300 km
 
     @property
     def is_realistic(self) -> bool:
@@ -216,6 +216,8 @@ OPTIONS: dict[str, tuple[type, float, float]] = {
     "feed_phase": (float, 0, 45),
     "interference": (float, 0, 0.2),
     "dead": (int, 0, 100),
+    "ionosphere": (float, 0, 360),
+    "ionosphere_scale": (float, 0.1, 100),
     "dynamic_range": (float, 1, 1e8),
     "bright": (int, 0, 100),
     "outside": (int, 0, 100),
@@ -224,8 +226,6 @@ OPTIONS: dict[str, tuple[type, float, float]] = {
     "dish": (float, 0, 1e3),
     "beam_ellipticity": (float, 0, 0.2),
     "pointing_error": (float, 0, 0.1),
-    "ionosphere": (float, 0, 360),
-    "ionosphere_scale": (float, 0.1, 100),
 }
 """The fields of a preset that a user may set: each one's type, least and greatest value."""
 

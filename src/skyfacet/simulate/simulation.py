@@ -27,6 +27,7 @@ from skyfacet.simulate import arrays, scenes
 from skyfacet.simulate.blocks import Blocks
 from skyfacet.simulate.deep_field import DeepField
 from skyfacet.simulate.gains import GainErrors
+from skyfacet.simulate.ionosphere import PhaseScreen
 from skyfacet.simulate.presets import Preset, configure
 from skyfacet.simulate.receivers import ReceiverEffects
 from skyfacet.simulate.skies import Sky
@@ -100,6 +101,10 @@ class Simulation:
             self.sky = Sky(self.image, self.field.at_pixel_centres(self.frequencies))
         else:
             self.sky = Sky(self.image, scenes.make_sources(figures, sky_rng))
+        self._ionosphere = None
+        if figures.ionosphere and not self.field:
+            where = self.image, self.tracks, self.sky.directions[:2].T
+            self._ionosphere = PhaseScreen(figures, *where, sky_rng)
         self.visibilities = self.tracks.rows * figures.channels
         self._starts = np.cumsum([0, *(len(window.frequencies) for window in self.windows)])
         self._bands = [
@@ -305,7 +310,9 @@ class Simulation:
         if self.field:
             values = self.field.visibilities(sampling)
         else:
-            values = self.sky.visibilities(sampling.uvw, sampling.frequencies)
+            layer, middle = self._ionosphere, self.preset.frequency
+            dispersions = middle * layer.turns(sampling, _TRANSIT) if layer else None
+            values = self.sky.visibilities(sampling.uvw, sampling.frequencies, dispersions)
         self._gains.corrupt(values, sampling)  # before the noise, which is not the sky's
         self.receivers.corrupt(values, weights, sampling.rows, band)
         return Chunk(sampling, values, weights)

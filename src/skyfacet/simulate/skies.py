@@ -39,6 +39,13 @@ class Sky:
         points = self.sources[self.sources["major"] == 0]
         return points["y"].astype(np.int64), points["x"].astype(np.int64), points["flux"]
 
+    @property
+    def directions(self) -> NDArray[np.float64]:
+        """Each source's (l, m, n - 1), as [3, source]."""
+        half, pixel = self.image.size / 2, self.image.pixel
+        l, m = (half - self.sources["x"]) * pixel, (self.sources["y"] - half) * pixel
+        return np.stack([l, m, -(l**2 + m**2) / (1 + np.sqrt(1 - l**2 - m**2))])
+
     def model(self, y: slice, x: slice) -> NDArray[np.float32]:
         """Draw the region [y, x] of the sky, in Jy/pixel."""
         ys, xs = np.arange(self.image.size)[y], np.arange(self.image.size)[x]
@@ -54,7 +61,10 @@ class Sky:
         return pixels
 
     def visibilities(
-        self, uvw: NDArray[np.float64], frequencies: NDArray[np.float64]
+        self,
+        uvw: NDArray[np.float64],
+        frequencies: NDArray[np.float64],
+        dispersions: NDArray[np.float64] | None = None,
     ) -> NDArray[np.complex64]:
         """Compute the sky's visibilities, as [row, channel], in a narrow block of evenly spaced
         channels.
@@ -62,6 +72,9 @@ class Sky:
         Along a row, a source's term is first x ratio^channel. Writing channel = a B + b, that is
         (first x ratio^(a B)) x ratio^b, so the sum over sources is a small matrix product,
         [a, source] @ [source, b]. It is formed in complex128 and rounded once.
+
+        Any [row, source] `dispersions`, in turns times Hz, add a phase that goes as 1 / f. That is
+        continued along its tangent at the block's middle, which errs by 0.2% at the ends of 8%.
         """
         count = len(frequencies)
         fine = 2 ** round(math.log2(count) / 2)
@@ -73,6 +86,11 @@ class Sky:
         sums = np.empty((batch, coarse, fine), complex)
         for slab in _slices(len(uvw), batch * _BATCHES_IN_SLAB):
             first, ratio = self._first_terms_and_ratios(uvw[slab], frequencies)
+            if dispersions is not None:
+                middle = frequencies.mean()
+                step = (frequencies[-1] - frequencies[0]) / max(1, count - 1)
+                first *= _phasors(dispersions[slab] * ((2 - frequencies[0] / middle) / middle))
+                ratio *= _phasors(dispersions[slab] * (-step / middle**2))
             for rows in _slices(len(first), batch):
                 n = rows.stop - rows.start
                 leap = _fill_powers(by_b[:, :n], 1, ratio[rows])
@@ -87,13 +105,12 @@ class Sky:
         """Return each [row, source] visibility in the first channel, and its ratio between
         channels.
         """
-        sources, size, pixel = self.sources, self.image.size, self.image.pixel
+        sources, directions, pixel = self.sources, self.directions, self.image.pixel
         per_metre = frequencies / SPEED_OF_LIGHT
         start, middle = per_metre[0], per_metre.mean()
         step = (per_metre[-1] - start) / max(1, len(per_metre) - 1)
-        l, m = (size / 2 - sources["x"]) * pixel, (sources["y"] - size / 2) * pixel
+        l, m, delays = *directions[:2], uvw @ directions
         n = np.sqrt(1 - l**2 - m**2)
-        delays = uvw @ np.stack([l, m, -(l**2 + m**2) / (1 + n)])
         first, ratio = _phasors(delays * start) * sources["flux"], _phasors(delays * step)
         if not sources["major"].any():
             return first, ratio
