@@ -12,7 +12,9 @@ from benchmarks.rehearsal import observation
 from benchmarks.rehearsal.hardware import Hardware
 from benchmarks.rehearsal.observation import SimulatedTable, admit
 from skyfacet.admission.submission import quick_submission
+from skyfacet.admission.workflows.selfcal import NO_ROOM_FOR_SCREENS
 from skyfacet.api.schemas import NewSelfcal
+from skyfacet.operations.refine import memory
 from skyfacet.simulate.presets import TRUE_DUMPS
 from skyfacet.state.records import SimulationSpec
 from tests.support.rehearsals import UNIT_SECONDS, rehearse
@@ -103,4 +105,13 @@ def test_nodes_of_4_gib_a_core_accept_a_self_calibration_of_16384_pixels():
         SimulationSpec("karoo", 1, {"size": 16384, "channels": 4000, "dumps": 14})
     )
     run = admit("selfcal", table, Hardware(32, 8, 32)).submission.run
-    assert run.state == "queued" and not run.provisional
+    assert run.state == "queued" and not run.provisional and not run.warnings
+
+
+def test_a_run_that_has_no_room_for_screens_goes_on_without_them_and_says_so(monkeypatch):
+    table = SimulatedTable(
+        SimulationSpec("karoo", 1, {"antennas": 90, "size": 256, "channels": 16})
+    )
+    monkeypatch.setattr(memory, "CELLS_BYTES", 2**36)
+    run = admit("selfcal", table, Hardware(2, 8, 32)).submission.run
+    assert run.warnings == (NO_ROOM_FOR_SCREENS,)

@@ -8,7 +8,8 @@ import pytest
 
 from skyfacet.operations import Copy, Solve
 from skyfacet.science.calibration import Calibration, Refinement
-from skyfacet.science.calibration.screens import sky
+from skyfacet.science.calibration.screens import sky, table, taps
+from skyfacet.science.calibration.screens.lookahead import Lookahead
 from skyfacet.state.records import SimulationSpec
 from tests.support.inline import InlineCluster
 
@@ -47,9 +48,21 @@ def usual():
     return solved()
 
 
-def effect_of(cluster, gains):
-    screens = cluster.gains(gains).screens
-    return np.concatenate([screens.effect(each.sampling).ravel() for each in cluster.chunks])
+def effect_of(cluster, gains, ahead=None):
+    screens, places = cluster.gains(gains).screens, [each.sampling for each in cluster.chunks]
+    effects = (screens.with_effect(np.zeros(each.shape, "c8"), each, ahead) for each in places)
+    return np.concatenate([each.ravel() for each in effects])
+
+
+@pytest.mark.parametrize(("batch", "rows"), [(2**30, 2**13), (2**19, 2**13), (2**30, 100)])
+@pytest.mark.parametrize("expected", [np.s_[:], np.s_[::2], np.s_[::-1]])
+def test_looking_ahead_changes_no_value(batch, rows, expected, monkeypatch):
+    cluster, gains = usual()
+    wanted = effect_of(cluster, gains)
+    monkeypatch.setattr(taps, "_BATCH_BYTES", (batch, batch))
+    monkeypatch.setattr(table, "ROWS_AT_ONCE", rows)
+    ahead = Lookahead([each.sampling for each in cluster.chunks][expected])
+    assert len(cluster.chunks) > 2 and np.array_equal(effect_of(cluster, gains, ahead), wanted)
 
 
 def test_the_screens_are_found_and_their_size_is_reported():

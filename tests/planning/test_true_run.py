@@ -36,7 +36,9 @@ DUMP, REPEATS = 200, 4
 def karoo():
     simulation = Simulation("karoo", 1, dumps=TRUE_DUMPS)
     intervals = GainSolveSetup.of(Calibration(), [simulation.contents]).intervals
-    chain = ChainSize.of(intervals, [Refinement(True, Strategy().directions, (), True)])
+    chain = ChainSize.of(
+        intervals, [Refinement(True, Strategy().directions, (), True, screens=True)]
+    )
     needs = WeighingMemory(), CorrectingMemory(), chain, RefiningMemory(chain)
     return simulation, ExtraPassWork(needs, subtracting=True, keeping=True, refining=True)
 

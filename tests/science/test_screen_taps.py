@@ -8,7 +8,16 @@ from skyfacet.science.calibration.gains.chain import band_position
 from skyfacet.science.calibration.gains.directions import Screen
 from skyfacet.science.calibration.screens import _native, modes
 from skyfacet.science.calibration.screens.cells import Points
-from skyfacet.science.calibration.screens.taps import ScreenedSky, pieces_of
+from skyfacet.science.calibration.screens.taps import (
+    Effects,
+    Gradients,
+    Rows,
+    ScreenedSky,
+    pieces_of,
+)
+
+LONG = 700
+"""So many channels come with a large image, in which most rays have slanted frames."""
 
 
 class Scene:
@@ -17,8 +26,9 @@ class Scene:
     def __init__(
         self, channels: int, degrees: float, field: float = 0.05, points: int = 60
     ) -> None:
-        dice, rows = np.random.default_rng(channels), 150
-        self.image, self.band = ImageGeometry(400, field / 400), (0.85e9, 1.15e9)
+        dice, rows = np.random.default_rng(channels), 60 if channels == LONG else 150
+        size = 8000 if channels == LONG else 400
+        self.image, self.band = ImageGeometry(size, field / size), (0.85e9, 1.15e9)
         self.frequencies = np.linspace(*self.band, channels)
         spectra = dice.normal([1, -0.2, 0.03], [0.3, 0.1, 0.02], (points, 3))
         self.points = Points(dice.uniform(-0.5, 0.5, (points, 2)) * field, spectra)
@@ -37,8 +47,10 @@ class Scene:
         return modes.modes_at(self.points.places / (self.image.size * self.image.pixel))
 
     def effect(self, rows=slice(None), channels=slice(None)) -> np.ndarray:
-        where = self.uvw[rows], self.frequencies[channels], self.pairs[rows]
-        return self.sky.effect(*where, self.coefficients)
+        own = Rows(self.uvw[rows], self.frequencies[channels], self.pairs[rows], self.coefficients)
+        out = np.zeros((len(own.uvw), len(own.frequencies)), np.complex64)
+        Effects(self.sky, [own]).add_to(0, out)
+        return out
 
     def direct_sum(self, coefficients: np.ndarray) -> np.ndarray:
         x, (places, spectra) = self.frequencies[:, None, None] / 1e9, self.points
@@ -57,7 +69,7 @@ def error_of(found: np.ndarray, wanted: np.ndarray) -> float:
     return np.linalg.norm(found - wanted) / np.linalg.norm(wanted)
 
 
-@pytest.mark.parametrize("channels", [2, 9, 300])
+@pytest.mark.parametrize("channels", [2, 9, 300, LONG])
 @pytest.mark.parametrize(("degrees", "field"), [(3, 0.05), (30, 0.05), (10, 0.5), (10, 1e-3)])
 def test_the_effect_is_within_one_per_cent_of_a_direct_sum(channels, degrees, field):
     scene = Scene(channels, degrees, field)
@@ -69,7 +81,7 @@ def test_so_it_is_for_so_many_points_that_the_squares_are_wide():
     assert error_of(scene.effect(), scene.direct_sum(scene.coefficients)) < 0.01
 
 
-@pytest.mark.parametrize("channels", [9, 300])
+@pytest.mark.parametrize("channels", [9, 300, LONG])
 def test_a_sample_has_one_value_whatever_others_are_with_it(channels):
     scene = Scene(channels, 10)
     whole, shuffled = scene.effect(), np.random.default_rng(0).permutation(channels)
@@ -79,7 +91,7 @@ def test_a_sample_has_one_value_whatever_others_are_with_it(channels):
         )
 
 
-@pytest.mark.parametrize("channels", [9, 300])
+@pytest.mark.parametrize("channels", [9, 300, LONG])
 def test_nothing_is_added_off_the_grid(channels):
     scene = Scene(channels, 10)
     scene.uvw *= 2.5
@@ -90,12 +102,15 @@ def test_nothing_is_added_off_the_grid(channels):
     assert error_of(scene.effect(), scene.direct_sum(scene.coefficients) * on_grid) < 0.01
 
 
-@pytest.mark.parametrize("channels", [9, 300])
+@pytest.mark.parametrize("channels", [9, 300, LONG])
 def test_the_gradients_are_those_of_a_direct_sum(channels):
     scene, dice = Scene(channels, 20), np.random.default_rng(1)
     residuals = scene.direct_sum(scene.coefficients * dice.normal(1, 0.5, (12, 1)))
-    where = scene.uvw, scene.frequencies, scene.pairs, scene.coefficients
-    gradients = scene.sky.gradients(*where, residuals, scene.pairs)
+    sums, gradients = Gradients(scene.sky), np.zeros_like(scene.coefficients)
+    for rows in np.s_[:20], np.s_[20:]:
+        own = Rows(scene.uvw[rows], scene.frequencies, scene.pairs[rows], scene.coefficients)
+        sums.add(own, residuals[rows], own.screens)
+    sums.add_to(gradients)
     steps = 1e-5 * dice.normal(size=(8, *gradients.shape))
     changes = (
         scene.direct_sum(scene.coefficients + e) - scene.direct_sum(scene.coefficients - e)
@@ -105,9 +120,10 @@ def test_the_gradients_are_those_of_a_direct_sum(channels):
     assert error_of((steps * gradients).sum(axis=(1, 2)), wanted) < 0.02
 
 
-def test_every_instruction_set_gives_the_same():
+@pytest.mark.parametrize("channels", [300, LONG])
+def test_every_instruction_set_gives_the_same(channels):
     found = []
     for name in _native.instruction_sets():  # which ends with the usual one
         _native.use_instruction_set(name)
-        found.append(Scene(300, 10).effect())
+        found.append(Scene(channels, 10).effect(np.s_[::5]))
     assert all(error_of(each, found[-1]) < 1e-5 for each in found)

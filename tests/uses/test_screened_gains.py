@@ -44,9 +44,8 @@ class Screened(Case):
         """What the run's screens take from its corrected data."""
         uvw, times = column(self.path, "UVW"), column(self.path, "TIME")
         pairs = np.transpose([column(self.path, f"ANTENNA{end}") for end in (1, 2)])
-        return self.table.screens.effect(
-            Sampling(uvw, HERTZ, np.arange(len(uvw)), 0, 0, times, pairs)
-        )
+        sampling = Sampling(uvw, HERTZ, np.arange(len(uvw)), 0, 0, times, pairs)
+        return self.table.screens.with_effect(np.zeros(sampling.shape, "c8"), sampling)
 
     @cached_property
     def corrected(self):

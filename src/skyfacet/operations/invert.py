@@ -40,6 +40,7 @@ from skyfacet.science.amplitudes import (
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.gains.directions import SubtractedTransient
 from skyfacet.science.calibration.residuals.subtraction import Subtraction
+from skyfacet.science.calibration.screens.lookahead import Lookahead
 from skyfacet.science.calibration.solving.antenna_sums import weights_beside
 from skyfacet.science.calibration.sources.sky_survey import visibilities_of, weighted_fluxes
 from skyfacet.science.weighting import NATURAL, Weighting
@@ -123,9 +124,10 @@ class Invert(Reduce):
         return layout.fine and self.READS_VISIBILITIES and "image" in self.makes
 
     def grid(self, unit: Unit) -> Gridding:
-        return unit.invert(map(unit.cached(self.chunk_preparer), unit.chunks))
+        prepare, ahead = unit.cached(self.chunk_preparer), Lookahead(unit.samplings)
+        return unit.invert(prepare(each, ahead) for each in unit.chunks)
 
-    def chunk_preparer(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
+    def chunk_preparer(self, job: Job, store: Store) -> Callable[..., Chunk]:
         """Return a function that corrects a chunk by the gains and gives it imaging weights.
 
         The chunk keeps the tally that it was stored with.
@@ -133,11 +135,11 @@ class Invert(Reduce):
         subtraction, weigh = self.subtraction(job, store), self.chunk_weigher(job, store)
         sky = surveyed_sky(self.survey, store) if self.survey else None
 
-        def prepare(stored: Chunk) -> Chunk:
+        def prepare(stored: Chunk, ahead: Lookahead | None = None) -> Chunk:
             model = visibilities_of(sky, stored.sampling, steady=False) if sky else None
             if self.outliers and not sky:  # so that whole rows are judged too
                 model = np.zeros(stored.sampling.shape, np.complex64)
-            return weigh(subtraction.residuals(stored, model).chunk)
+            return weigh(replace(subtraction, ahead=ahead).residuals(stored, model).chunk)
 
         return prepare
 
@@ -299,7 +301,7 @@ class Psf(Invert):
             map(_as_point_source, map(unit.cached(self.chunk_preparer), unit.chunks))
         )
 
-    def chunk_preparer(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
+    def chunk_preparer(self, job: Job, store: Store) -> Callable[..., Chunk]:
         table, weigh = gain_table(self.gains, job, store), self.chunk_weigher(job, store)
         return lambda stored: weigh(table.flag(stored) if table else stored)
 

@@ -21,6 +21,7 @@ from skyfacet.operations.unit import Unit
 from skyfacet.science.calibration.gains.chain import Floats
 from skyfacet.science.calibration.gains.directions import Spared
 from skyfacet.science.calibration.residuals.outliers import spared_limits
+from skyfacet.science.calibration.residuals.subtraction import Subtraction
 from skyfacet.science.calibration.safeguards import coherence
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Indices, Samples, draw_sample
 from skyfacet.science.transients.sky_among_outliers import Circumstances, find_sky, noise_of
@@ -60,8 +61,10 @@ class MeasureOutliers(Residual):
 
     def grid(self, unit: Unit) -> Gridding:
         image, drawn, tally = unit.job.layout.image, [np.empty(0, SAMPLE)], Tally()
+        usual = unit.cached(self.subtraction).before(unit.samplings)
+        subtraction = replace(usual, least_lost=_LEAST_LOST)
         for stored, model in with_whole_model(unit, self.model, self.survey):
-            chunk = self._outliers(unit, stored, model.copy())
+            chunk = self._outliers(unit, subtraction, stored, model.copy())
             for region in neighbourhoods(chunk.sampling, image):
                 drawn.append(_sample_of(chunk.take(*region), model[region], unit.job))
             tally += chunk.tally
@@ -77,9 +80,10 @@ class MeasureOutliers(Residual):
         found = {"outliers_noise": noise / weight, **sky, **dict.fromkeys(doubts, 1.0)}
         return Result(self._unscaled(gathered).manifest(spared=spared), found)
 
-    def _outliers(self, unit: Unit, stored: Chunk, model: Visibilities) -> Chunk:
+    def _outliers(
+        self, unit: Unit, subtraction: Subtraction, stored: Chunk, model: Visibilities
+    ) -> Chunk:
         """Return a chunk's whole residuals, with imaging weights that are 0 but for outliers."""
-        subtraction = replace(unit.cached(self.subtraction), least_lost=_LEAST_LOST)
         outliers = subtraction.residuals(stored, model).outliers
         assert outliers is not None
         chunk = replace(subtraction, rejection=None).residuals(stored, model).chunk

@@ -67,7 +67,7 @@ class Residual(Invert):
     def grid_residuals(self, unit: Unit, subtraction: Subtraction, solver: SolverSums) -> Gridding:
         """Grid the residuals of a unit's chunks, and add each to a solver's sums on the way."""
         weigh, total = unit.cached(self.chunk_weigher), unit.job.observation.accepted.visibilities
-        image = unit.job.layout.image
+        image, subtraction = unit.job.layout.image, subtraction.before(unit.samplings)
 
         def residuals() -> Iterator[Chunk]:
             for stored, model in with_whole_model(unit, self.model, self.survey):

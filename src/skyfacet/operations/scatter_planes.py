@@ -70,7 +70,7 @@ class ScatterPlanes(Reduce):
         own, tally = unit.job.observation.pointing.direction, Tally()
         shift = PhaseShift(own, self.centre) if self.centre else None
         wanted = [self._reaches_grid(each, shift) for each in unit.samplings]
-        subtraction = unit.cached(self._subtraction)
+        subtraction = unit.cached(self._subtraction).before(unit.samplings)
         kind = np.complex128 if self.doubles and self._changes(unit.job, axes) else np.complex64
         subtracts = self.model and any(wanted)
         chunks = unit.with_model() if subtracts else ((each, None) for each in unit.chunks)

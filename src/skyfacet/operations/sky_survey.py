@@ -143,7 +143,8 @@ class _UnitSample(SolverSums):
     """One work unit's share of the sample. It keeps the outliers, since lines and flares are."""
 
     def __init__(self, operation: SkySurvey, unit: Unit) -> None:
-        self._job, self._subtraction = unit.job, unit.cached(operation.subtraction)
+        self._job = unit.job
+        self._subtraction = unit.cached(operation.subtraction).before(unit.samplings)
         self._solving, self._drawn = unit.cached(operation.solver.read), [np.empty(0, SAMPLE)]
         self._has_model = bool(operation.model)
 

@@ -133,6 +133,7 @@ class Solve(Reduce):
     def grid(self, unit: Unit) -> Gridding:
         method, tally = unit.cached(self._method), Tally()
         subtraction = method.subtraction(unit.cached(self._subtraction), for_image=False)
+        subtraction = subtraction.before(unit.samplings)
         sums = method.unit_sums(unit.bundles, scale=1.0)
         for chunk, model in with_whole_model(unit, self.model, self.survey):
             if method.scale != 1:

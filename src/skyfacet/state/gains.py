@@ -42,6 +42,9 @@ GAIN_CACHE_BYTES = 32 * 2**20
 CHAIN_CACHE_BYTES = 512 * 2**20
 """The most for a chain of gains, which is larger by its slopes and its directions."""
 
+SCREENED_CACHE_BYTES = 128 * 2**20
+"""The same if it has screens, which take the rest. So room for those costs a vast run nothing."""
+
 WATCHED = "light curve of "
 """Begins the name of a run's input for each source outside whose changes it leaves in its data."""
 
@@ -160,7 +163,7 @@ def open_gains(
     row_bytes, refs, room = _row_bytes(stored.solving), stored.tiles, GAIN_CACHE_BYTES
     if chain:
         row_bytes = len(intervals.antennas) * _written_dtype(chain).itemsize
-        refs, room = refs[:-1], CHAIN_CACHE_BYTES
+        refs, room = refs[:-1], SCREENED_CACHE_BYTES if chain.screen else CHAIN_CACHE_BYTES
     starts = [0, *accumulate(tile.size // row_bytes for tile in refs)]
 
     @lru_cache(room // refs[0].size)

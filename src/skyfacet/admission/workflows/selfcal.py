@@ -1,7 +1,10 @@
 """From a request for a self-calibration to its workflow."""
 
 import math
+from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
+from typing import TypeVar
 
 from skyfacet.admission.inputs import ImageData, InvertInputs
 from skyfacet.admission.workflows.branch import (
@@ -20,7 +23,6 @@ from skyfacet.api.schemas import (
     NewSelfcal,
 )
 from skyfacet.data.contents import MAX_DUMPS
-from skyfacet.data.neighbourhoods import VAST_IMAGE
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Dataset
 from skyfacet.operations.invert import CorrectingMemory
@@ -56,6 +58,12 @@ from skyfacet.workflows import SelfCalibrate
 from skyfacet.workflows.selfcal import SelfcalStage
 from skyfacet.workflows.selfcal.settings import FULL_READS
 
+T = TypeVar("T")
+
+NO_ROOM_FOR_SCREENS = (
+    "This run cannot look for screens, since the cluster lacks the memory. Behind an ionosphere, "
+    "give the workers more."
+)
 MIN_MAJOR_CYCLES_TO_THIN = 4
 _VERY_WIDE_FIELD = 0.35
 """Radians. In a wider field the PSF changes so much that multiscale cleaning has diverged, and
@@ -79,20 +87,23 @@ def selfcal_workflow(
         most = safe_thinning(len(solvings[0].intervals.antennas), dumps)
     sample = _thinned_data(new, inputs, solvings, builder.longer, most)
     _require_enough_reads(new, inputs, sample)
-    stages, duties = _stages(builder, new, solvings, first, inherited, thinned=bool(sample))
     model = builder.find_model(new.model, new) if new.model else None
     cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
     extended = new.strategy.extended and new.image.size * new.image.pixel < _VERY_WIDE_FIELD
-    clean, plan, duties = clean_workflow(
+    stages, (clean, plan, duties) = _with_any_screens(
         builder,
-        new,
-        inputs,
-        duties,
-        cleanings,
-        model or legacy.model,
-        extended=extended,
-        inherited=inherited_model(builder, parent, str(first - 1)),
-        first_id=legacy.model_id,
+        partial(_stages, builder, new, solvings, first, inherited, bool(sample)),
+        partial(
+            clean_workflow,
+            builder,
+            new,
+            inputs,
+            cleanings=cleanings,
+            model=model or legacy.model,
+            extended=extended,
+            inherited=inherited_model(builder, parent, str(first - 1)),
+            first_id=legacy.model_id,
+        ),
     )
     given_model = clean.model if legacy.model else None
     clean = replace(clean, model=clean.model if model else None)
@@ -208,6 +219,28 @@ def _plan_like(
         return builder.planner(sample.source, image, duties, None)[0]
 
 
+def _with_any_screens(
+    builder: WorkflowBuilder,
+    stages_of: Callable[[bool], tuple[list[SelfcalStage], ExtraPassWork]],
+    plan_for: Callable[[ExtraPassWork], T],
+) -> tuple[list[SelfcalStage], T]:
+    """Plan with room for screens, or else without them, which costs less than a flat spectrum.
+
+    So a sample accepts a vast run even if it cannot show that every chunk would fit beside screens.
+    """
+    (stages, duties), may_flatten = stages_of(True), builder.may_flatten
+    if any(each.solver.refinement and each.solver.refinement.screens for each in stages):
+        builder.may_flatten = False
+        try:
+            return stages, plan_for(duties)
+        except BadInputError:
+            stages, duties = stages_of(False)
+            builder.warnings.append(NO_ROOM_FOR_SCREENS)
+        finally:
+            builder.may_flatten = may_flatten
+    return stages, plan_for(duties)
+
+
 def _stages(
     builder: WorkflowBuilder,
     new: NewSelfcal,
@@ -215,6 +248,7 @@ def _stages(
     first: int,
     inherited: StoredGains | None,
     thinned: bool,
+    has_room: bool,
 ) -> tuple[list[SelfcalStage], ExtraPassWork]:
     """Give each cycle its solvers, and find the work that one plan for all must have room for.
 
@@ -223,10 +257,7 @@ def _stages(
     """
     wanted = Refinement(True, new.strategy.directions, tuple(new.regions), new.strategy.outside)
     is_large = bool(solvings) and len(solvings[0].intervals.antennas) >= MIN_SCREEN_ANTENNAS
-    # On a vast image, screens would leave gridders no room for a whole chunk, and take many times
-    # as long as the rest of the run. See journal/screens.md#vast-images.
-    is_affordable = new.image.size < VAST_IMAGE
-    wanted = replace(wanted, screens=new.strategy.screens and is_large and is_affordable)
+    wanted = replace(wanted, screens=new.strategy.screens and is_large and has_room)
     one_band = not inherited or len(inherited.solving.intervals.bands) == 1
     stages, plain = list[SelfcalStage](), list[GainSolveSetup]()
     known = chain = builder.chain_size(inherited)

@@ -18,18 +18,19 @@ from skyfacet.science.calibration import (
 )
 from skyfacet.science.calibration.gains.gain_table import BLOCK_ROWS, BLOCK_SAMPLES, chain_dtype
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES
-from skyfacet.science.calibration.screens.cells import cache_bytes
+from skyfacet.science.calibration.screens.cells import CELLS_BYTES
 from skyfacet.science.calibration.screens.modes import MODES
 from skyfacet.science.calibration.screens.sky import MOST_PIXELS
 from skyfacet.science.calibration.screens.sums import COLUMNS
 from skyfacet.science.calibration.screens.table import ROWS_AT_ONCE, SCREEN_CACHE_BYTES
+from skyfacet.science.calibration.screens.taps import batch_bytes
 from skyfacet.science.calibration.solving.antenna_sums import (
     blocks_of_shard,
     columns_for,
     time_blocks,
 )
 from skyfacet.science.calibration.solving.connections import bits_per_interval
-from skyfacet.state.gains import CHAIN_CACHE_BYTES
+from skyfacet.state.gains import CHAIN_CACHE_BYTES, SCREENED_CACHE_BYTES
 
 SEARCH_BYTES = 256 * MIB
 """The memory for the coarse image in which sources outside the image are looked for."""
@@ -39,8 +40,8 @@ _MANY_ANTENNAS = 64
 
 _SMALL_SUMS = 16 * MIB  # a refinement's sums that every unit can hold whole
 _LISTED_SKY_BYTES = 4 * (2 + MAX_TERMS) * MOST_PIXELS
-_POINT_BYTES = 256  # of a screen's sky, while it is made ready
-_NODE_BYTES = 8 * 1024  # for each row: two antennas' screens at the nodes, and their gradients
+_POINT_BYTES = 192  # of a screen's sky, while it is made ready
+_RAY_BYTES = 4096  # for each row: its antennas' screens, and its own in a few pieces of the band
 
 
 def searches_side_by_side(intervals: SolutionIntervals) -> bool:
@@ -92,10 +93,10 @@ class ChainSize(OperationMemory):
     def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
         block = 48 * min(chunk.samples, BLOCK_SAMPLES) + 512 * chunk.channels * self.directions
         block += min(chunk.rows, BLOCK_ROWS) * 256 * (1 + self.directions)
-        if self.screens:
-            block += 32 * chunk.samples + min(self._screen_bytes, SCREEN_CACHE_BYTES)
-            block += _sky_bytes(image) + _NODE_BYTES * min(chunk.rows, ROWS_AT_ONCE)
-        return block + min(self.chain_bytes, CHAIN_CACHE_BYTES)
+        screened = min(self.chain_bytes, SCREENED_CACHE_BYTES) + _sky_bytes(image)
+        screened += min(self._screen_bytes, SCREEN_CACHE_BYTES) + 16 * chunk.samples
+        screened += 2 * _batch_bytes(image, chunk)  # of effects, and of any gradients
+        return block + max(min(self.chain_bytes, CHAIN_CACHE_BYTES), self.screens * screened)
 
 
 @dataclass(frozen=True)
@@ -120,6 +121,7 @@ class RefiningMemory(OperationMemory):
 
     def term_bytes(self, chunk: LargestChunk) -> int:
         sums = 0 if self._has_small_sums else 2 * (8 + self._solution_bytes)  # for two antennas
+        sums -= bool(sums) * self.chain.screens * 8 * (COLUMNS + 2)  # a row is in only one half
         return sums + 24 * self.counts_baselines  # a mark, and two copies while they are sorted
 
     def term_bytes_for_one_facet(self, facets: int) -> float:
@@ -177,4 +179,8 @@ class RefiningMemory(OperationMemory):
 
 def _sky_bytes(image: ImageGeometry) -> int:
     """Return the memory for the points and the cells of one `ScreenedSky`."""
-    return cache_bytes(image) + _POINT_BYTES * min(image.size**2, MOST_PIXELS)
+    return CELLS_BYTES + _POINT_BYTES * min(image.size**2, MOST_PIXELS)
+
+
+def _batch_bytes(image: ImageGeometry, chunk: LargestChunk) -> int:
+    return batch_bytes(image) + _RAY_BYTES * min(chunk.rows, ROWS_AT_ONCE)

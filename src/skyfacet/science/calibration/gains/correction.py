@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.science.calibration.residuals.loudness import Expected
 from skyfacet.science.calibration.residuals.sweep import RowGains
+from skyfacet.science.calibration.screens.lookahead import Lookahead
 
 
 class Correction:
@@ -22,7 +23,9 @@ class Correction:
         """Apply all that the sweep does not. The chunk keeps its tally and its precision."""
         return chunk
 
-    def with_screens(self, model: NDArray[Any], sampling: Sampling) -> NDArray[Any]:
+    def with_screens(
+        self, model: NDArray[Any], sampling: Sampling, ahead: Lookahead | None = None
+    ) -> NDArray[Any]:
         """Return a [row, channel] model plus what any screens add to it, without changing it."""
         return model
 

@@ -30,6 +30,7 @@ from skyfacet.science.calibration.residuals.outliers import (
     spared_shares,
 )
 from skyfacet.science.calibration.residuals.sweep import Limits, Rows, Singles, Swept, blank_model
+from skyfacet.science.calibration.screens.lookahead import Lookahead
 
 _EARLIER_BLOCK_SAMPLES = 2**17
 _LOSSES_AT_ONCE = 2**16  # a burst can make an outlier of every sample
@@ -118,6 +119,11 @@ class Subtraction:
     only_outliers: bool = False  # what would be taken away is kept, and nothing else
     least_lost: float = 0.5  # of its residual, for a sample to be listed. It changes no value
     doubles: bool = False  # whether what it changes is given in double precision
+    ahead: Lookahead | None = None
+
+    def before(self, samplings: Sequence[Sampling]) -> "Subtraction":
+        """Return one for a unit's chunks, whose screens are far cheaper to apply together."""
+        return replace(self, ahead=Lookahead(samplings))
 
     def residuals(
         self, stored: Chunk, model: Visibilities | None, sums: SolverSums = _NO_SUMS
@@ -176,7 +182,7 @@ class Subtraction:
         """Sweep each block of a chunk that has had all the correction that comes before that."""
         correction, shape, rejected = self.gains or _NO_GAINS, chunk.sampling.shape, 0.0
         sky = blank_model(shape) if model is None else model
-        sky = correction.with_screens(sky, chunk.sampling)
+        sky = correction.with_screens(sky, chunk.sampling, self.ahead)
         regions, good, losses = self._regions(stored), np.ones((shape[0], 2), bool), []
         blocks = list(self._blocks(stored, regions))
         out = np.empty(shape if len(blocks) > 1 else 0, complex if self.doubles else np.complex64)

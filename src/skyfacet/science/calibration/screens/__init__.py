@@ -11,8 +11,10 @@ the data depends on no later model and on no plan.
 | `modes`   | the functions of the direction of which log E is a sum                 |
 | `sky`     | the choice of those points                                             |
 | `kernels` | interpolation between cells, and along rays                            |
-| `cells`   | the points' visibilities on a coarse grid of u, v and w                |
+| `frames`  | coarse grids of u, v and w: one upright, and others along the long rays |
+| `cells`   | the points' visibilities on those                                      |
 | `taps`    | the sum above and its gradient, as a filter on those cells             |
+| `lookahead` | the same for many of a unit's chunks at once                         |
 | `sums`    | what a solve adds up for each antenna                                  |
 | `fitting` | one step of Newton's method, with a prior that all the antennas teach  |
 """

@@ -1,11 +1,12 @@
 """The loops that apply a screen, in C++ (see native/)."""
 
-from typing import Any
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.science.calibration.screens.taps import Rays
+from skyfacet.science.calibration.screens.frames import Frame
+from skyfacet.science.calibration.screens.taps import NativePiece
 
 LANES: int
 SUPPORT: int
@@ -14,45 +15,76 @@ NODES: int
 ALONG: int
 POWERS: int
 BEFORE: int
+BLOCK: int
+SLOPES: int
+STEEPEST: float
+
+_Squares = Callable[[int, int, int, int], NDArray[np.complex64]]
 
 def instruction_sets() -> list[str]:
     """Those that this processor can run. The last is used unless another is chosen."""
 
 def use_instruction_set(name: str) -> None: ...
-def add_effect(rays: Rays, out: NDArray[np.complex64]) -> None:
-    """Add what the screens add to the sky's visibilities to `out`, which is [row, channel]."""
 
-def add_gradients(
-    rays: Rays,
-    residuals: NDArray[np.complex64],
-    slots: NDArray[np.int32],
-    out: NDArray[np.float32],
-) -> None:
-    """Add the derivatives of sum Re(conj(residuals) effect) by the screens' values at the nodes.
+class Rays:
+    """Rows in one piece of the band. `squares` gives a `Cells.square` of that piece."""
 
-    Args:
-        rays: The rows.
-        residuals: [row, channel], times their weights.
-        slots: [row, 2], where in `out` the derivatives for each end of a row go.
-        out: [slot, (amplitude, phase), node, node].
-    """
+    def __init__(self, piece: NativePiece) -> None: ...
+    @property
+    def bytes(self) -> int:
+        """About the memory that they take."""
 
-def spread(
+    def add(
+        self,
+        rates: NDArray[np.float64],
+        x: NDArray[np.float64],
+        screens: NDArray[np.int32],
+        coefficients: NDArray[np.float32],
+        /,
+    ) -> int:
+        """Add some rows that share their channels, and return the number of that part.
+
+        Args:
+            rates: [row, 3], cells of the upright frame for each unit of x.
+            x: [channel].
+            screens: [row, 2], the places of each row's antennas among the `coefficients`.
+            coefficients: [screen, mode].
+        """
+
+    def predict(self, squares: _Squares, /) -> None:
+        """Find what the screens add to the sky's visibilities along every row."""
+
+    def add_effect(self, part: int, out: NDArray[np.complex64]) -> None:
+        """Add that to one part's [row, channel] values."""
+
+    def take_residuals(self, part: int, residuals: NDArray[np.complex64], /) -> None:
+        """Keep one part's [row, channel] residuals, times their weights."""
+
+    def add_gradients(
+        self, squares: _Squares, slots: NDArray[np.int32], out: NDArray[np.float32]
+    ) -> None:
+        """Add the derivatives of sum Re(conj(residuals) effect) by the antennas' coefficients.
+
+        Args:
+            slots: [row, 2], where in `out` the derivatives for each end of a row go.
+            out: [slot, mode].
+        """
+
+def make_square(
+    frame: Frame,
+    kernels: NDArray[np.float32],
     places: NDArray[np.float64],
-    corners: NDArray[np.int32],
-    weights: NDArray[np.float32],
     fluxes: NDArray[np.float32],
-    cell: tuple[Any, Any, Any],
-    side: int,
+    middle: Sequence[int],
+    pixels: Sequence[int],
     /,
 ) -> NDArray[np.complex64]:
-    """Return a [side, side, term] image of some points, each times exp(2 pi i cell . place).
+    """Return the visibilities of some points in one square of a frame, as [along, term, across].
 
     Args:
-        places: [3, point], in turns for each cell.
-        corners: [point], the flat index of the first pixel that each reaches.
-        weights: [point, 2, SUPPORT], of its pixels along each axis.
+        kernels: The `native_kernels`.
+        places: [3, point], in turns for each cell of u, v and w. They must fill whole vectors.
         fluxes: [point, 2], for the two terms.
-        cell: A place on the grid.
-        side: That of the image.
+        middle: The square's middle cell, along and across, and its plane.
+        pixels: The sides of an image that holds the points, along and across.
     """

@@ -11,7 +11,7 @@ from numpy.polynomial import chebyshev, legendre, polynomial
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration.gains.chain import Floats
-from skyfacet.science.calibration.screens._native import ALONG, LANES, NODES, POWERS, SUPPORT, TAPS
+from skyfacet.science.calibration.screens._native import ALONG, LANES, POWERS, SUPPORT
 
 OVERSAMPLING = 1.5
 REACH = 0.5 / OVERSAMPLING
@@ -22,16 +22,9 @@ _OFFSETS = chebyshev.chebpts1(32)  # of a point from the middle of its cell, in 
 
 
 def correction(rates: Floats) -> Floats:
-    """Return what a signal must be multiplied by before `weights` interpolate it."""
+    """Return what a signal must be multiplied by before the kernel between cells reads it."""
     root = np.sqrt((_BETA**2 - (np.pi * SUPPORT * rates) ** 2).clip(1))
     return root / _BETA * np.exp(_BETA - root)
-
-
-def weights(places: Floats) -> tuple[NDArray[np.int64], Floats]:
-    """Return the first cell that each place reaches, and the [..., SUPPORT] weights from there."""
-    below = np.floor(places)
-    values = np.asarray(polynomial.polyval(2 * (places - below) - 1, _between_cells()), float)
-    return below.astype(np.int64) - (SUPPORT // 2 - 1), np.moveaxis(values, 0, -1)
 
 
 @cache
@@ -42,7 +35,7 @@ def native_kernels() -> NDArray[np.float32]:
     gives the weights along a ray, each twice.
     """
     out = np.zeros((2, POWERS, LANES), np.float32)
-    out[0, :, : 3 * SUPPORT] = np.tile(_between_cells(), 3)
+    out[0, :, : 3 * SUPPORT] = np.tile(_best_weights(SUPPORT, is_corrected=True), 3)
     turn = polynomial.polyfit(_OFFSETS, np.exp(-1j * np.pi * REACH * (_OFFSETS + 1)), POWERS - 1)
     out[0, :, 3 * SUPPORT], out[0, :, 3 * SUPPORT + 1] = turn.real, turn.imag
     out[1] = _best_weights(ALONG, is_corrected=False).repeat(2, axis=1)
@@ -50,27 +43,16 @@ def native_kernels() -> NDArray[np.float32]:
 
 
 @cache
-def nodes() -> Floats:
-    """Return where a screen is evaluated along each axis, in widths of the field."""
-    return legendre.leggauss(NODES)[0] / 2
+def tap_fit(taps: int, count: int) -> tuple[NDArray[np.float32], NDArray[np.complex64]]:
+    """Return so many nodes from -1/2 to 1/2, and the fit of shifts to a function's values there.
 
-
-@cache
-def taps_from_nodes() -> NDArray[np.float32]:
-    """Return the fit of shifts by whole cells to a function's values at the nodes.
-
-    It is [(real, imaginary), tap, node].
+    The shifts are by whole cells, about the middle tap. The fit is [tap, node].
     """
-    shares = legendre.leggauss(NODES)[1] / 2
-    shifts = np.exp(2j * np.pi / OVERSAMPLING * np.outer(nodes(), np.arange(TAPS) - TAPS // 2))
+    nodes, shares = np.divide(legendre.leggauss(count), 2)
+    shifts = np.exp(2j * np.pi / OVERSAMPLING * np.outer(nodes, np.arange(taps) - taps // 2))
     weighted = shifts.conj().T * shares
-    fit = np.linalg.solve(weighted @ shifts + _RIDGE * np.eye(TAPS), weighted)
-    return np.array([fit.real, fit.imag], np.float32)
-
-
-@cache
-def _between_cells() -> Floats:
-    return _best_weights(SUPPORT, is_corrected=True)
+    fit = np.linalg.solve(weighted @ shifts + _RIDGE * np.eye(taps), weighted)
+    return nodes.astype(np.float32), np.ascontiguousarray(fit, np.complex64)
 
 
 def _best_weights(support: int, is_corrected: bool) -> Floats:

@@ -13,7 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration.gains.chain import Floats
-from skyfacet.science.calibration.screens.kernels import nodes
+from skyfacet.science.calibration.screens._native import NODES, TAPS
+from skyfacet.science.calibration.screens.kernels import tap_fit
 
 _AMPLITUDE_RINGS, _PHASE_RINGS = 3, 5  # half cycles across the field
 
@@ -47,23 +48,18 @@ def frequency_factors(ratios: Floats) -> Floats:
     return np.stack([ratios**2, 1 / ratios], axis=-1)
 
 
-def at_nodes(coefficients: NDArray[np.float32]) -> NDArray[np.float32]:
-    """Evaluate [screen, mode] coefficients, as [screen, (amplitude, phase), node, node]."""
-    side = len(nodes())
-    out = np.empty((len(coefficients), 2, side * side), np.float32)
-    for part, (modes, values) in enumerate(_at_nodes()):
-        np.matmul(coefficients[:, modes], values, out=out[:, part])
-    return out.reshape(-1, 2, side, side)
-
-
-def from_nodes(derivatives: NDArray[np.float32]) -> NDArray[np.float32]:
-    """Turn derivatives by the values `at_nodes` into those by the [screen, mode] coefficients."""
-    flat = derivatives.reshape(len(derivatives), 2, len(nodes()) ** 2)
-    return np.hstack([flat[:, part] @ values.T for part, (_, values) in enumerate(_at_nodes())])
-
-
 @cache
-def _at_nodes() -> list[tuple[slice, NDArray[np.float32]]]:
-    places = np.stack(np.meshgrid(nodes(), nodes(), indexing="ij"), axis=-1).reshape(-1, 2)
-    values, first_phase = modes_at(places).astype(np.float32), int(IS_PHASE.argmax())
-    return [(each, values[each]) for each in (slice(first_phase), slice(first_phase, None))]
+def as_series() -> tuple[NDArray[np.int32], NDArray[np.float32]]:
+    """Write each mode as a cos(pi k x) + b sin(pi k x), where x is l or else m, in widths.
+
+    Returns:
+        k as [axis, mode], to which the phases add the amplitudes' number of values of k. Then
+        [axis, mode, (a, b), node], at the nodes along the other axis.
+    """
+    kinds = [_waves(rings) for rings in (_AMPLITUDE_RINGS, _PHASE_RINGS)]
+    waves = np.vstack([part for each in kinds for part in (each, each[1:])]).T
+    is_sine = np.concatenate([np.arange(2 * len(each) - 1) >= len(each) for each in kinds])
+    angles = np.pi * (waves[::-1, :, None] * tap_fit(TAPS, NODES)[0] - is_sine[:, None] / 2)
+    factors = np.stack([np.cos(angles), -np.sign(waves)[..., None] * np.sin(angles)], axis=2)
+    orders = np.abs(waves) + IS_PHASE * (_AMPLITUDE_RINGS + 1)
+    return orders.astype(np.int32, order="C"), factors.astype(np.float32, order="C")

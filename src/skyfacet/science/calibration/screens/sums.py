@@ -24,7 +24,8 @@ from skyfacet.science.calibration.gains.chain import Floats, Visibilities
 from skyfacet.science.calibration.residuals.subtraction import Block
 from skyfacet.science.calibration.residuals.sweep import Singles, Swept
 from skyfacet.science.calibration.screens.modes import MODES
-from skyfacet.science.calibration.screens.table import ROWS_AT_ONCE, ScreenTable
+from skyfacet.science.calibration.screens.table import ScreenTable
+from skyfacet.science.calibration.screens.taps import Gradients
 from skyfacet.science.calibration.solving.antenna_sums import POWER, weights_beside
 from skyfacet.science.calibration.solving.gain_sums import IntervalLocator, weights_for_solving
 
@@ -71,7 +72,11 @@ class UnitScreenSums:
         self._stride = max(visibilities // _NORMAL_SAMPLES, 1)
         self._slots = np.zeros(2 * solving.intervals.solutions, np.int32)  # from 1; 0 is none yet
         self._pool, self._count = np.zeros((1, COLUMNS), np.float32), 0
-        self._normal = np.zeros((COLUMNS, COLUMNS))
+        self._gradients = Gradients(table.sky)
+        self._drawn, self._drawn_power = (
+            [np.empty(0, np.int64)],
+            0.0,
+        )  # slots, for the normal matrix
 
     def add(self, block: Block, swept: Swept) -> None:
         """Add a block that has been swept for the sums of a chain."""
@@ -92,16 +97,23 @@ class UnitScreenSums:
         powers *= factors
         solutions = intervals[:, None] * np.int64(len(self._solving.intervals.antennas))
         halves = 2 * (solutions + sampling.antennas) + _half_of(sampling.antennas)[:, None]
-        chosen = np.flatnonzero(used)
-        for rows in (chosen[i : i + ROWS_AT_ONCE] for i in range(0, len(chosen), ROWS_AT_ONCE)):
-            own = sampling.take(rows)
-            self._add_rows(own, swept.residuals[rows] * weights[rows], powers[rows], halves[rows])
-            self._add_to_normal(own, weights[rows], powers[rows])
+        if not used.any():
+            return
+        rows = slice(None) if used.all() else np.flatnonzero(used)
+        own, weights, powers = sampling.take(rows), weights[rows], powers[rows]
+        self._add_rows(own, swept.residuals[rows] * weights, powers, halves[rows])
+        self._draw_for_normal(own, weights, powers)
+        if self._gradients.is_full:
+            self._gradients.add_to(self._pool[:, :-1])
 
     def terms(self) -> ScreenTerms:
-        halves = np.flatnonzero(self._slots)
-        normal = self._normal if self._normal[-1, -1] else None
-        return ScreenTerms(halves, self._pool[self._slots[halves]], normal)
+        self._gradients.add_to(self._pool[:, :-1])
+        halves, derivatives = np.flatnonzero(self._slots), self._pool[np.concatenate(self._drawn)]
+        normal = derivatives.T.astype(float) @ derivatives
+        normal[-1, -1] = self._drawn_power
+        return ScreenTerms(
+            halves, self._pool[self._slots[halves]], normal if normal[-1, -1] else None
+        )
 
     def _taper(self, sampling: Sampling) -> Floats:
         """Return [row] factors that leave out baselines whose fringes are about as wide as a mode.
@@ -115,19 +127,19 @@ class UnitScreenSums:
     def _add_rows(
         self, sampling: Sampling, residuals: Visibilities, powers: Floats, halves: NDArray[np.int64]
     ) -> None:
-        distinct, slots = np.unique(halves, return_inverse=True)
-        slots, where = slots.reshape(-1, 2), (sampling.uvw, sampling.frequencies)
-        screens = self._table.of_rows(sampling)
-        gradients = self._table.sky.gradients(*where, *screens, residuals, slots)
-        new = distinct[self._slots[distinct] == 0]
-        self._slots[new] = self._count + 1 + np.arange(len(new))
-        self._count += len(new)
+        new = np.unique(halves[self._slots[halves] == 0])
+        self._slots[new] = self._new_slots(len(new))
+        slots = self._slots[halves]
+        self._gradients.add(self._table.rows_of(sampling), residuals, slots)
+        np.add.at(self._pool[:, -1], slots.ravel(), powers.repeat(2).astype(np.float32))
+
+    def _new_slots(self, count: int) -> NDArray[np.int64]:
+        self._count += count
         if self._count >= len(self._pool):
             self._pool.resize((self._count * 9 // 8 + 1, COLUMNS), refcheck=False)
-        self._pool[self._slots[distinct], :-1] += gradients
-        self._pool[self._slots[distinct], -1] += np.bincount(slots.ravel(), powers.repeat(2))
+        return np.arange(self._count - count, self._count) + 1
 
-    def _add_to_normal(self, sampling: Sampling, weights: Singles, powers: Floats) -> None:
+    def _draw_for_normal(self, sampling: Sampling, weights: Singles, powers: Floats) -> None:
         """Find J at the samples that are drawn, as the gradients of residuals of 1 and of i."""
         firsts = (_mixed(sampling.rows) - sampling.first_channel) % self._stride
         near = np.flatnonzero(firsts < weights.shape[1])
@@ -138,11 +150,9 @@ class UnitScreenSums:
         roots, twice = np.sqrt(weights[rows, channels]), sampling.take(rows.repeat(2))
         residuals, places = np.zeros(twice.shape, np.complex64), np.arange(2 * len(rows))
         residuals[places, channels.repeat(2)] = np.outer(roots, [1, 1j]).ravel()
-        slots = np.column_stack([places, np.full_like(places, len(places))])
-        where = twice.uvw, twice.frequencies, *self._table.of_rows(twice)
-        derivatives = self._table.sky.gradients(*where, residuals, slots)[:-1].astype(float)
-        self._normal[:-1, :-1] += derivatives.T @ derivatives
-        self._normal[-1, -1] += roots**2 @ (powers[rows] / weights[rows].sum(axis=1, dtype=float))
+        self._drawn.append(slots := self._new_slots(len(places)))
+        self._gradients.add(self._table.rows_of(twice), residuals, np.outer(slots, [1, 0]))
+        self._drawn_power += roots**2 @ (powers[rows] / weights[rows].sum(axis=1, dtype=float))
 
 
 def _half_of(antennas: NDArray[np.integer]) -> NDArray[np.int64]:

@@ -3,7 +3,8 @@
 from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from functools import cached_property, lru_cache
-from itertools import accumulate
+from itertools import accumulate, takewhile
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,19 +13,20 @@ from skyfacet.data.chunks import Sampling
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.sky import Pointing
 from skyfacet.science.calibration import SolutionIntervals
-from skyfacet.science.calibration.gains.chain import Floats, Visibilities
+from skyfacet.science.calibration.gains.chain import Floats
 from skyfacet.science.calibration.gains.directions import Chain
 from skyfacet.science.calibration.screens import modes
 from skyfacet.science.calibration.screens.cells import Points
+from skyfacet.science.calibration.screens.lookahead import Lookahead
 from skyfacet.science.calibration.screens.modes import MODES
 from skyfacet.science.calibration.screens.sky import points_of
-from skyfacet.science.calibration.screens.taps import ScreenedSky, Singles
+from skyfacet.science.calibration.screens.taps import Effects, Rows, ScreenedSky, Singles
 from skyfacet.science.calibration.solving.gain_sums import find_times
 
-SCREEN_CACHE_BYTES = 64 * 2**20
+SCREEN_CACHE_BYTES = 16 * 2**20
 """The most memory for the tiles of the coefficients."""
 
-ROWS_AT_ONCE = 2**12
+ROWS_AT_ONCE = 2**13
 _SAMPLED = 7  # places across the field
 
 
@@ -101,8 +103,9 @@ class ScreenTable:
         factors = modes.frequency_factors(2 * frequencies / (low + high)) * [1, 1j]
         return np.exp(np.tensordot(factors, parts, 1))
 
-    def of_rows(self, sampling: Sampling) -> tuple[NDArray[np.intp], Singles]:
-        """Return each row's two places among some coefficients, and those, as [screen, mode]."""
+    def rows_of(self, sampling: Sampling) -> Rows:
+        """Look up the screens of each row's antennas, about the phase centre of their solve."""
+        sampling = self._shift.sampling(sampling) if self._shift else sampling
         assert sampling.times is not None and sampling.antennas is not None
         intervals = find_times(self._times, sampling.times).astype(np.int64)
         wanted = intervals[:, None] * self._antennas + sampling.antennas
@@ -110,16 +113,31 @@ class ScreenTable:
         intervals, antennas = np.divmod(distinct, self._antennas)
         intervals, starts = np.unique(intervals, return_index=True)
         groups = zip(intervals.tolist(), np.split(antennas, starts[1:]), strict=True)
-        return places.reshape(-1, 2), np.concatenate([self._row(n)[own] for n, own in groups])
+        coefficients = np.concatenate([self._row(n)[own] for n, own in groups])
+        return Rows(sampling.uvw, sampling.frequencies, places.reshape(-1, 2), coefficients)
 
-    def effect(self, sampling: Sampling) -> Visibilities:
-        """Return what the screens add to the visibilities of their sky, as [row, channel] in Jy."""
-        own, parts = self._shift.sampling(sampling) if self._shift else sampling, []
-        for first in range(0, len(own.uvw), ROWS_AT_ONCE):
-            rows = own.take(slice(first, first + ROWS_AT_ONCE))
-            parts.append(self.sky.effect(rows.uvw, rows.frequencies, *self.of_rows(rows)))
-        effect = np.concatenate(parts) if len(parts) > 1 else parts[0]
-        return self._shift.undo(effect, sampling) if self._shift else effect
+    def with_effect(
+        self, model: NDArray[Any], sampling: Sampling, ahead: Lookahead | None = None
+    ) -> NDArray[Any]:
+        """Return [row, channel] values plus what the screens add to their sky's, in Jy.
+
+        Args:
+            model: Those values, which it leaves as they are.
+            sampling: Where they lie.
+            ahead: The samplings that will be asked for, which saves time and changes nothing.
+        """
+        is_apart = self._shift or model.dtype != np.complex64
+        out = np.zeros(model.shape, np.complex64) if is_apart else model.copy("C")
+        for rows in (slice(i, i + ROWS_AT_ONCE) for i in range(0, len(out), ROWS_AT_ONCE)):
+            own = sampling if len(out) <= ROWS_AT_ONCE else sampling.take(rows)
+            effects, index = (ahead or Lookahead([])).find(own, self.screen, self._effects)
+            effects.add_to(index, out[rows])
+        out = self._shift.undo(out, sampling) if self._shift else out
+        return model + out if is_apart else out
+
+    def _effects(self, samplings: Sequence[Sampling]) -> Effects:
+        small = takewhile(lambda each: len(each.uvw) <= ROWS_AT_ONCE, samplings)
+        return Effects(self.sky, map(self.rows_of, small))
 
     def _row(self, interval: int) -> Singles:
         if interval < 0 or not self.screen.is_solved:

@@ -1,0 +1,178 @@
+// Arithmetic on LANES floats, whatever the instruction set.
+
+#define ALWAYS_INLINE inline __attribute__((always_inline))
+
+typedef float Vector __attribute__((vector_size(4 * LANES), aligned(4)));
+typedef int Lanes __attribute__((vector_size(4 * LANES)));
+typedef float Four __attribute__((vector_size(16), aligned(4)));
+
+ALWAYS_INLINE Vector& at(void* values) { return *(Vector*)values; }
+ALWAYS_INLINE const Vector& at(const void* values) { return *(const Vector*)values; }
+ALWAYS_INLINE Vector all(float value) { return value - Vector{}; }
+
+// Each lane takes the one that `source` names, among those of `a` followed by those of `b`.
+template <typename Source>
+ALWAYS_INLINE Vector shuffled(const Vector& a, const Vector& b, Source source) {
+  Lanes sources;
+#pragma GCC unroll 16
+  for (int lane = 0; lane < LANES; ++lane) sources[lane] = source(lane);
+  return __builtin_shuffle(a, b, sources);
+}
+
+// LANES complex numbers.
+struct alignas(64) Part {
+  Vector real, imaginary;
+
+  ALWAYS_INLINE Part operator+(const Part& b) const { return {real + b.real, imaginary + b.imaginary}; }
+  ALWAYS_INLINE Part operator-(const Part& b) const { return {real - b.real, imaginary - b.imaginary}; }
+  ALWAYS_INLINE Part operator*(const Part& b) const {
+    return {real * b.real - imaginary * b.imaginary, real * b.imaginary + imaginary * b.real};
+  }
+  ALWAYS_INLINE Part times_i() const { return {-imaginary, real}; }
+  ALWAYS_INLINE Part times(float factor) const { return {real * factor, imaginary * factor}; }
+  ALWAYS_INLINE Part times(float cosine, float sine) const { return *this * Part{all(cosine), all(sine)}; }
+
+  ALWAYS_INLINE void add(const Part& a, float factor) { real += a.real * factor, imaginary += a.imaginary * factor; }
+  template <typename Real>
+  ALWAYS_INLINE void add(const Part& a, const Real& b_real, const Real& b_imaginary) {
+    real += a.real * b_real, imaginary += a.imaginary * b_real;
+    real -= a.imaginary * b_imaginary, imaginary += a.real * b_imaginary;
+  }
+
+  // From two vectors of (real, imaginary) pairs, beginning with the pair `First` and going round.
+  template <int First = 0>
+  static ALWAYS_INLINE Part of_pairs(const Vector& low, const Vector& high) {
+    return {shuffled(low, high, [](int lane) { return 2 * ((lane + First) % LANES); }),
+            shuffled(low, high, [](int lane) { return 2 * ((lane + First) % LANES) + 1; })};
+  }
+
+  // The first or the second half, as such pairs.
+  template <int Half>
+  ALWAYS_INLINE Vector pairs() const {
+    return shuffled(real, imaginary, [](int lane) { return Half * LANES / 2 + lane / 2 + lane % 2 * LANES; });
+  }
+};
+
+// Swaps the odd blocks of `Block` lanes in `a` with the even ones in `b`.
+template <int Block>
+ALWAYS_INLINE void trade(Vector& a, Vector& b) {
+  const Vector low = shuffled(a, b, [](int lane) { return lane & Block ? LANES + lane - Block : lane; });
+  b = shuffled(a, b, [](int lane) { return lane & Block ? LANES + lane : lane + Block; });
+  a = low;
+}
+
+template <int Block = 1>
+ALWAYS_INLINE void transpose(Vector (&rows)[LANES]) {
+#pragma GCC unroll 16
+  for (int r = 0; r < LANES; ++r)
+    if (!(r & Block)) trade<Block>(rows[r], rows[r + Block]);
+  if constexpr (2 * Block < LANES) transpose<2 * Block>(rows);
+}
+
+template <int Block>
+ALWAYS_INLINE Vector folded(Vector a, Vector b) {
+  trade<Block>(a, b);
+  return a + b;
+}
+
+// The sums of the (real, imaginary) pairs in each of eight vectors, as eight pairs.
+ALWAYS_INLINE Vector sums_of_pairs(const Vector (&v)[8]) {
+  return folded<8>(folded<4>(folded<2>(v[0], v[1]), folded<2>(v[2], v[3])),
+                   folded<4>(folded<2>(v[4], v[5]), folded<2>(v[6], v[7])));
+}
+
+ALWAYS_INLINE float sum_lanes(const Vector& values) {
+  const Four* parts = (const Four*)&values;
+  const Four sum = (parts[0] + parts[1]) + (parts[2] + parts[3]);
+  return (sum[0] + sum[2]) + (sum[1] + sum[3]);
+}
+
+ALWAYS_INLINE Single times(Single a, Single b) {
+  return {a.real() * b.real() - a.imag() * b.imag(), a.real() * b.imag() + a.imag() * b.real()};
+}
+
+// Adding a number this large pushes the fraction out of a float, or of a double.
+ALWAYS_INLINE Vector nearest(const Vector& value) { return (value + 0x1.8p23f) - 0x1.8p23f; }
+ALWAYS_INLINE double fraction(double turns) { return turns - ((turns + 0x1.8p52) - 0x1.8p52); }
+
+// exp(2 pi i turns), from the Taylor series of half the angle.
+ALWAYS_INLINE Part phasor(const Vector& turns) {
+  const Vector half = float(M_PI) * (turns - nearest(turns)), square = half * half;
+  double term = 1.0 / 479001600.0;  // 1 / 12!
+  Vector cosine = all(term), sine = {};
+#pragma GCC unroll 6
+  for (int n = 12; n > 0; n -= 2) {
+    term *= -n, sine = sine * square + float(term);
+    term *= n - 1, cosine = cosine * square + float(term);
+  }
+  sine *= half;
+  return {cosine * cosine - sine * sine, 2 * sine * cosine};
+}
+
+// exp(x), for x within about 4 of 0.
+ALWAYS_INLINE Vector exponential(const Vector& x) {
+  const Vector quarter = x * 0.25f;
+  Vector sum = all(1);
+#pragma GCC unroll 7
+  for (int n = 7; n > 0; --n) sum = sum * (quarter * (1.0f / n)) + 1;
+  sum *= sum;
+  return sum * sum;
+}
+
+// Evaluates the polynomial that each lane of the [POWERS, LANES] `terms` has.
+ALWAYS_INLINE Vector polynomials(const float* terms, const Vector& x) {
+  Vector sum = at(terms);
+#pragma GCC unroll 8
+  for (int power = 1; power < POWERS; ++power) sum = sum * x + at(terms + power * LANES);
+  return sum;
+}
+
+// The cells below LANES places along one axis, and the kernel's weights about those.
+struct Interpolation {
+  alignas(64) int below[LANES];
+  Vector weights[SUPPORT];
+
+  template <typename Place>
+  ALWAYS_INLINE Interpolation(const float* kernels, Place place_of) {
+    alignas(64) float offsets[LANES];
+#pragma omp simd
+    for (int lane = 0; lane < LANES; ++lane) {
+      const double place = place_of(lane), cell = std::floor(place);
+      below[lane] = cell, offsets[lane] = 2 * (place - cell) - 1;
+    }
+    for (int i = 0; i < SUPPORT; ++i) {
+      weights[i] = all(kernels[i]);
+#pragma GCC unroll 8
+      for (int power = 1; power < POWERS; ++power) weights[i] = weights[i] * at(offsets) + kernels[power * LANES + i];
+    }
+  }
+
+  ALWAYS_INLINE float weight(int i, int lane) const { return ((const float*)weights)[i * LANES + lane]; }
+};
+
+// Calls `visit` with each of 0 to Count - 1, as a constant.
+template <int Count, int First = 0, typename Visit>
+ALWAYS_INLINE void each_constant(Visit visit) {
+  if constexpr (First < Count) visit(std::integral_constant<int, First>()), each_constant<Count, First + 1>(visit);
+}
+
+#define INLINE_LAMBDA __attribute__((always_inline))
+
+// Scratch of any contents, which keeps the largest size that it has had.
+class Vectors {
+ public:
+  Vectors() = default;
+  Vectors(const Vectors&) = delete;
+  ~Vectors() { operator delete(start, ALIGNMENT); }
+
+  Vector* at_least(size_t count) {
+    if (count <= size) return start;
+    operator delete(std::exchange(start, nullptr), ALIGNMENT);
+    return start = (Vector*)operator new((size = count) * sizeof(Vector), ALIGNMENT);
+  }
+
+ private:
+  static constexpr std::align_val_t ALIGNMENT{64};
+  Vector* start = nullptr;
+  size_t size = 0;
+};
