@@ -61,13 +61,8 @@ Eight machines were added. The estimates were begun before that, with `--nodes 2
 We gave the machines back before the last residual had ended, by mistake.
 
 **The streams do not keep gridders busy on these links.** They halved the coordinator's CPU time, and a solve was 1.7 times as fast, with coarse kernels too. The other passes gained little or nothing.
-During the residual a host used 0.4 to 0.8 cores. Those with three facets all sent 190 MB/s, and those with two 130. So bytes are the limit, and not calls:
-
-| a pass on these data | sends, GB | where the result or the model has about |
-|---|---|---|
-| density, on 16 machines | 97 | 1.5 |
-| thinned solve | 58 | 11, as spectra |
-| thinned residual, at 513317c5 | 111 | 40 |
+During the residual a host used 0.4 to 0.8 cores. Those with three facets all sent 190 MB/s, and those with two 130. So bytes are the limit, and not calls. A thinned solve pulled 58 GB, where the model's spectra have 34, and the release's residual exchanged 111.
+On 16 machines a density sent 97 GB for a grid of 1.5.
 
 The rehearsal was too gloomy here, by 25 to 80%, except for today's density. It was given links of 200 MB/s and cores 1.4 times as slow as ours, from the earlier machines.
 The true run's links are four times as fast as these, so this test says little about its calls. The machines were held for 115 core-hours.
