@@ -53,7 +53,7 @@ struct Fft {
     return best;
   }
 
-  static constexpr int RADICES[] = {12, 10, 9, 8, 7, 6, 5, 4, 3, 2};
+  static constexpr int RADICES[] = {14, 12, 10, 9, 8, 7, 6, 5, 4, 3, 2};
 
   int wrap(int index) const { return (index % size + size) % size; }
   int position(int s) const { return positions[wrap(s)]; }
