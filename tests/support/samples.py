@@ -13,7 +13,7 @@ from skyfacet.data import chunks
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
-from skyfacet.transform import Layout, Unit
+from skyfacet.transform import FacetAccumulator, Layout, Unit, cut_contributions
 
 BOUND = 5e-7
 """The promised 1e-6, with a margin of 2."""
@@ -174,3 +174,13 @@ def assert_adjoint(forward: complex, backward: complex, scale: float, tolerance:
     """<A x, y> = <x, A* y>, to a tolerance relative to `scale`, such as |A x| |y|."""
     assert scale > 0
     assert abs(forward - backward) <= tolerance * scale
+
+
+def finished_image(layout: Layout, unit: Unit, images: list[np.ndarray]) -> np.ndarray:
+    """Return the [y, x] image that the facets make of a unit's subgrid images."""
+    out = np.empty((layout.image.size,) * 2)
+    for index in range(layout.facet_count):
+        facet, pairs = FacetAccumulator(layout, index, 99), zip(unit.subgrids, images, strict=True)
+        facet.add(unit.subgrids, [cut_contributions(layout, *each, [index])[0] for each in pairs])
+        out[layout.facet_region(index)] = facet.finish(float(unit.tally.gridded_weight), float)
+    return out

@@ -11,10 +11,10 @@ from skyfacet.data.spectra import TaylorTerms
 from skyfacet.planning import PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.request import ExtraPassWork
 from skyfacet.simulate import Simulation
-from skyfacet.transform import FacetAccumulator, Layout, Unit, cut_contributions
+from skyfacet.transform import Layout, Unit
 from skyfacet.transform.coarse import COARSE_KERNELS, STEERING
 from tests.support.methods import METHODS, forced
-from tests.support.samples import GIB, Samples, band, geometry, inverted, noise
+from tests.support.samples import GIB, Samples, band, finished_image, geometry, inverted, noise
 from tests.transform.test_spectra import degridded, spectral_model, true_visibilities
 
 CASES = {
@@ -26,12 +26,7 @@ CASES = {
 
 
 def image_of(layout: Layout, chunk: Chunk) -> np.ndarray:
-    (unit, images), out = inverted(layout, [chunk]), np.empty((layout.image.size,) * 2)
-    for index in range(layout.facet_count):
-        facet, pairs = FacetAccumulator(layout, index, 99), zip(unit.subgrids, images, strict=True)
-        facet.add(unit.subgrids, [cut_contributions(layout, *each, [index])[0] for each in pairs])
-        out[layout.facet_region(index)] = facet.finish(float(unit.tally.gridded_weight), float)
-    return out
+    return finished_image(layout, *inverted(layout, [chunk]))
 
 
 def errors_of(samples: Samples, layout: Layout) -> dict[str, float]:

@@ -13,7 +13,16 @@ from skyfacet.transform import FacetAccumulator, Unit, _native, cut_contribution
 from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS
 from tests.support.geometries import examples, problems
 from tests.support.methods import METHODS, forced, methods_used
-from tests.support.samples import BOUND, Samples, assert_within, band, geometry, inverted, noise
+from tests.support.samples import (
+    BOUND,
+    Samples,
+    assert_within,
+    band,
+    finished_image,
+    geometry,
+    inverted,
+    noise,
+)
 
 SPREAD = Samples.scattered(geometry(64, 20), 150, band(40), w_depth=3)
 DIRECTIONS = np.array([[1, 0, 0], [0, 1, 0], [1, 1, 0], [1, -1, 0], [1, 1, 1], [-1, 0.46, 0.1]])
@@ -112,6 +121,14 @@ def test_a_unit_with_little_memory_gives_the_same_in_several_batches(method):
         tight, images = residual(2**23 if method == "lattices" else 2**20)
         assert method in methods_used(tight) & methods_used(ample)
     assert len(tight._tower_batches) > 1
+    if method == "lattices":  # whose layers, and so whose errors, are those of each batch's rays
+        whole = (finished_image(layout, tight, each) for each in (images, wanted))
+        assert reference.error(*whole) <= 2e-7
+        with forced(method):
+            predicted = Unit(layout, samplings, "subtract", memory=2**23).predict(model)
+            pairs = zip(members, predicted, strict=True)
+            differences = [replace(a, visibilities=a.visibilities - b) for a, b in pairs]
+            wanted = Unit(layout, samplings, "invert", memory=2**23).invert(differences)
     for image, other in zip(images, wanted, strict=True):
         assert (
             np.abs(image - other).max()

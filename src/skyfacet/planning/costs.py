@@ -80,7 +80,6 @@ POINT_BYTES = 24
 # The cells of layers for which one sample accounts, in a tower that is nearly empty.
 _CELLS_REACHED = 20
 _CELLS_TRANSFORMED = 3000
-_LATTICE_LAYERS = 12  # that lattices add to a tower
 _BATCH_RAGGEDNESS = 0.3  # a run of chunks along a space-filling curve is not a box
 
 
@@ -134,7 +133,7 @@ class CostModel:
         lattice_points, each = shapes.lattice_points(layout, units) * repeats, TRANSFORM_SECONDS
         saving = each.steps + each.step_taps * layout.support - each.merged_steps
         merged = units.steps * saving > lattice_points * each.lattice_points
-        layers = towers.count * (towers.layers + _LATTICE_LAYERS * merged) * repeats
+        layers = towers.count * towers.layers * repeats
 
         density = (units.points + units.steps / 4) / np.maximum(layers * cells, 1)
         reached, transformed = (

@@ -16,7 +16,8 @@ MAX_DENSITY: int  # steps of a ray in one tile
 PIECES: int  # of a slab, in each of which a tap of the kernel along w is a cubic
 PHASE_TAPS: int  # of the filter along a ray, for its even and its odd inputs each
 MOST_TAPS: int  # from a node of a lattice to the cells of one axis
-LATTICE_LAYERS: int  # the most that a lattice adds to each end of a tower
+OUTER_LAYERS: int  # beyond those of its rays, that a node of a lattice can reach
+INNER_LAYERS: int  # the most that stand in for one of those
 ROW_TERMS: int  # of the polynomial that gives a tap of the kernel along a ray
 
 def instruction_sets() -> list[str]:
@@ -152,6 +153,7 @@ class LatticeKernel:
         self,
         terms: NDArray[np.float64],
         axes: Sequence[tuple[NDArray[np.float64], float, float]],
+        folds: NDArray[np.float64],
         is_single: bool,
         step_saving: float,
     ) -> None: ...

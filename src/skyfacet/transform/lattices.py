@@ -8,6 +8,11 @@ their weights have tapered the image by T(h x). So a node at p is spread with ta
     sum over cells c of R_c(p) exp(2 pi i c x) = taper(x) / T(h x) exp(2 pi i p x)
 
 along v, and likewise along w. The cells then mean what those of any other sample do.
+
+Those taps are twice as long as the kernel's own, and would make a thin tower twice as deep. So
+along w, each layer beyond those that the rays themselves need is replaced by its least-squares fit
+with those. No such fit is good by itself. But a ray's taps add up to something that the inner
+layers can give, and the fit is linear. See journal/thin-lattices.md.
 """
 
 from functools import cache
@@ -17,7 +22,7 @@ from numpy.polynomial import chebyshev, polynomial
 from numpy.typing import NDArray
 
 from skyfacet.transform import _native
-from skyfacet.transform._native import GROUP, MOST_TAPS, TERMS
+from skyfacet.transform._native import GROUP, INNER_LAYERS, MOST_TAPS, OUTER_LAYERS, TERMS
 from skyfacet.transform.coarse import COARSE_KERNELS
 from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.layout import Faceting
@@ -41,8 +46,10 @@ def lattice_kernel(faceting: Faceting) -> _native.LatticeKernel:
     """Return all the taps between rays and the cells and layers of a grid."""
     coarse = COARSE_KERNELS.get(faceting.tolerance)
     merging = Kernel(GROUP, coarse.lattice_oversampling) if coarse else KERNEL
-    axes = _resampling(faceting.kernel, merging), _resampling(faceting.w_kernel, merging)
-    return _native.LatticeKernel(_merging_terms(merging), axes, is_single(faceting), STEP_SAVING)
+    up = faceting.w_kernel
+    axes = _resampling(faceting.kernel, merging), (*_resampling(up, merging)[:2], up.support / 2)
+    terms, folds = _merging_terms(merging), _folds(up)
+    return _native.LatticeKernel(terms, axes, folds, is_single(faceting), STEP_SAVING)
 
 
 def node_spacing(kernel: Kernel, merging: Kernel = KERNEL) -> float:
@@ -58,6 +65,25 @@ def _merging_terms(merging: Kernel) -> NDArray[np.float64]:
 @cache
 def _error_of(kernel: Kernel) -> float:
     return kernel.worst_relative_error
+
+
+@cache
+def _folds(kernel: Kernel) -> NDArray[np.float64]:
+    """Fit each outer layer with the inner ones, as in `LatticeKernel` of native/data.hpp.
+
+    The fit is damped at the kernel's own error, so that rounding gives no large coefficients.
+    """
+    x = chebyshev.chebpts1(256)[128:] / (2 * kernel.oversampling)
+    layers = np.arange(-OUTER_LAYERS, INNER_LAYERS)
+    responses = np.exp(2j * np.pi * np.outer(x, layers)) * kernel.correction(x)[:, None]
+    matrix = np.vstack([responses.real, responses.imag]) / len(x) ** 0.5
+    outer, inner = matrix[:, OUTER_LAYERS - 1 :: -1], matrix[:, OUTER_LAYERS:]
+    folds = np.zeros((INNER_LAYERS, 2, OUTER_LAYERS, INNER_LAYERS))
+    for count, (lower, upper) in enumerate(folds, 1):
+        left, sizes, right = np.linalg.svd(inner[:, :count], full_matrices=False)
+        lower[:, :count] = outer.T @ left * (sizes / (sizes**2 + _error_of(kernel) ** 2)) @ right
+        upper[:, :count] = lower[:, count - 1 :: -1]
+    return folds
 
 
 @cache

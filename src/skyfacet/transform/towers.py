@@ -21,7 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.transform import _native
-from skyfacet.transform._native import GROUP, LATTICE_LAYERS, TILE
+from skyfacet.transform._native import GROUP, TILE
 from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.lattices import lattice_kernel
 from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS, FourierBinRange, Layout, Subgrid
@@ -157,7 +157,7 @@ class WTowers:
     def volume_size(self) -> int:
         """The most doubles that the cells of any of these towers' lattices could take."""
         boxes = (tower.box for tower in self.whole)
-        depth = 2 * (GROUP + LATTICE_LAYERS)
+        depth = 2 * GROUP
         return max(
             2 * TILE**2 * (len(u) + 1) * (len(v) + 3) * (len(w) + depth) for u, v, w in boxes
         )

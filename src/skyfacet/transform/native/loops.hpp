@@ -13,10 +13,9 @@
 
 // Returns how many steps went through lattices.
 template <bool Grid>
-int64_t build(const Kernel& kernel, const Track* tracks, const Tower& given, char* scratch) {
-  std::vector<Leg> legs = legs_in(given);
-  std::vector<Patch> patches = patches_of(given.lattice, legs);
-  Tower tower = deepened(given, patches);
+int64_t build(const Kernel& kernel, const Track* tracks, Tower tower, char* scratch) {
+  std::vector<Leg> legs = legs_in(tower);
+  std::vector<Patch> patches = patches_of(tower.lattice, legs);
   const std::vector<Volume> volumes = volumes_for(kernel, tower, patches);
   std::vector<bool> is_merged(legs.size());
   int64_t merged = 0;

@@ -211,34 +211,10 @@ std::vector<Patch> patches_of(const LatticeKernel& kernel, std::vector<Leg>& leg
   return patches;
 }
 
-// The nanoseconds that so many layers add to a tower, even if they are all but empty.
-inline double price_of_layers(const Tower& tower, int layers) { return 3.0 * tower.u.points * tower.v.points * layers; }
-
-// The same tower, with the further layers that these patches reach. If they save less than those
-// layers cost, they are dropped instead.
-Tower deepened(Tower tower, std::vector<Patch>& patches) {
-  const double first_layer = tower.first_slab - tower.above / 2.0;
-  int under = 0, over = 0;
-  for (const Patch& patch : patches)
-    patch.each_sweep([&](int from, int to, const NodeBox& box) {
-      const auto w = patch.reach(tower.lattice, box, 1, from, to);
-      under = std::max(under, -1 - cell_at(w[0] - first_layer));
-      over = std::max(over, cell_at(w[1] - first_layer) + 1 - tower.slabs - tower.above);
-    });
-  // A box may stick out of the tower, which its rays do not.
-  const int most = cell_at(tower.lattice.axes[1].reach + 0.5 - tower.above / 2.0);
-  under = std::min(under, most), over = std::min(over, most);
-  double saving = 0;
-  for (const Patch& patch : patches) saving += patch.saving;
-  if (saving < price_of_layers(tower, under + over)) return patches.clear(), tower;
-  tower.first_slab -= under, tower.height -= under, tower.slabs += under + over, tower.slabs_under = under;
-  return tower;
-}
-
 // Shares patches among volumes that each fit in memory. Every volume but the first costs one more
 // transform of the tower, so it is dropped unless it saves more than that.
 std::vector<Volume> volumes_for(const Kernel& kernel, const Tower& tower, const std::vector<Patch>& patches) {
-  const double price = price_of_layers(tower, tower.slabs + 2 * GROUP);
+  const double price = 3.0 * tower.u.points * tower.v.points * (tower.slabs + 2 * GROUP);  // nanoseconds
   std::vector<Volume> volumes;
   const auto close = [&] {
     if (volumes.size() > 1 && volumes.back().saving < price) volumes.pop_back();
