@@ -42,6 +42,7 @@ def only_units(whole: Plan, units: NDArray[np.int64]) -> Plan:
         sizes=whole.sizes[units],
         sub_bands=whole.sub_bands[units[: len(whole.sub_bands)]],
         more_sample_bytes=whole.more_sample_bytes[units[: len(whole.more_sample_bytes)]],
+        model_bytes=whole.model_bytes[units[: len(whole.model_bytes)]],
         parts=whole.parts[:0],
         part_places=whole.part_places[:0],
     )

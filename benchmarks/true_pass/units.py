@@ -89,8 +89,9 @@ class _Gridder:
         """Return the seconds of a drawn unit's stages, and the counts of its work."""
         drawn, plan = self._units[place], self._plan
         job = replace(self._job, sample_bytes=plan.unit_sample_bytes(drawn.number, self._solves))
+        job = replace(job, model_bytes=plan.unit_model_bytes(drawn.number))
         allocator.reuse_buffers(HEAP_BYTES)
-        self._workspace.store(job.sample_bytes).fill(0)
+        self._workspace.store(job.sample_bytes + job.model_bytes)[: job.sample_bytes].fill(0)
         self._workspace.scratch(scratch_bytes(job.layout)).fill(0)
         self._grid(job, drawn.samplings[:1], ())  # so that what is done once in a pass is done
         stages.spent.clear()

@@ -120,7 +120,7 @@ def submit_in_many_units(runs: Runs, id: str) -> None:
         counts = np.diff(plan.edges)
         by_unit = {
             name: values.repeat(counts, axis=0)
-            for name in ("costs", "sizes", "sub_bands", "more_sample_bytes")
+            for name in ("costs", "sizes", "sub_bands", "more_sample_bytes", "model_bytes")
             if len(values := getattr(plan, name))
         }
         return replace(plan, edges=np.arange(len(plan.chunks) + 1), **by_unit), resources

@@ -48,12 +48,14 @@ def test_a_unit_with_its_own_room_for_samples_fits_beside_a_waiting_result(plann
     for number in range(0, plan.unit_count, plan.unit_count // 25 + 1):
         samplings = list(map(simulation.sampling, plan.unit(number)))
         room = plan.unit_sample_bytes(number, solving)
-        unit = SubBandUnit(layout, samplings, plan.band_edges, True, memory=room, terms=terms)
+        means = {"memory": room, "terms": terms, "model_memory": plan.unit_model_bytes(number)}
+        unit = SubBandUnit(layout, samplings, plan.band_edges, True, **means)
         images = sum(16 * math.prod(layout.image_shape(each)) for each in unit.subgrids)
         result = images + solving * ROW_TERMS * sum(len(each.uvw) for each in samplings)
         assert result <= plan.unit_image_bytes
-        assert unit.model.store_bytes <= room
-        totals.append(others + result + 3 * images * unit.model.keeps_model + room)
+        held = 3 * images * unit.model.keeps_model + max(room, unit.model.store_bytes)
+        assert held <= room + plan.unit_model_bytes(number)
+        totals.append(others + result + held)
     assert 0.7 * CAP < max(totals) <= plan.gridder_bytes <= memory.SLACK * CAP
 
 

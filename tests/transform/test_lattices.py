@@ -69,3 +69,26 @@ def test_weighted_samples_beyond_single_precision(method, scale):
         _, images = inverted(layout, [scaled])
     for image, other in zip(images, wanted, strict=True):
         assert reference.error(image / float(factor) ** 2, other) <= 2e-7
+
+
+@pytest.mark.parametrize("supports", [(8, 8), (10, 9)])
+@pytest.mark.parametrize("w_depth", [0.1, 4, 12, 20, 60])
+def test_the_layers_of_its_own_rays_serve_a_lattice_of_any_depth(w_depth, supports):
+    """Its taps reach past both ends of a thin tower, and past one end at a time of a deep one."""
+    samples = replace(WEDGE, uvw=WEDGE.uvw * [1, 1, w_depth / 2])
+    with forced("lattices"):
+        assert samples.sources_error(CORNER, options=PlanOptions(supports=supports)) <= BOUND
+
+
+def test_samples_take_the_memory_that_a_models_images_do_not_need():
+    layout = WEDGE.plan().layout
+    chunks = [WEDGE.chunk().sampling.take(np.arange(n, 1500, 10)) for n in range(10)]
+    whole = Unit(layout, chunks, "both")
+    images = sum(16 * np.prod(layout.image_shape(each)) for each in whole.subgrids)
+    little = whole._stores.nbytes // 3
+    tight, roomier, ample = (
+        Unit(layout, chunks, "both", memory=little, model_memory=each)
+        for each in (images, images + little, 2 * whole.store_bytes)
+    )
+    assert tight.store_bytes <= little < roomier.store_bytes <= 2 * little
+    assert tight.keeps_model and roomier.keeps_model and not ample.keeps_model

@@ -102,6 +102,7 @@ class Job:
     listed: tuple[ListedSource, ...] = ()  # the sources that that model has besides its pixels
     by_plane: bool = False  # the plan makes a shard of each sub-band and each term
     term_copies: int = 1
+    model_bytes: int = 0  # for the model's images of one unit, whose samples take what is left
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "layout", self.operation.layout(self.layout))

@@ -88,7 +88,7 @@ class Unit(_AnyUnit):
     @cached_property
     def _transform(self) -> transform.Unit | SubBandUnit:
         job, has_model = self.job, self.model_images is not None
-        common = self.workspace, job.sample_bytes, self.check, job.terms
+        common = self.workspace, job.sample_bytes, self.check, job.terms, job.model_bytes
         if self.band_edges:
             return SubBandUnit(job.layout, self.samplings, self.band_edges, has_model, *common)
         direction: Literal["both", "invert"] = "both" if has_model else "invert"

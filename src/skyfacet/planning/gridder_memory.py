@@ -90,6 +90,7 @@ class GridderFigures(NamedTuple):
 
     sample_bytes: int
     more_sample_bytes: NDArray[np.int64]
+    model_bytes: NDArray[np.int64]
     unit_image_bytes: int
     outbox_bytes: int
     credit_bytes: int
@@ -221,6 +222,7 @@ class GridderMemory:
         return GridderFigures(
             sample_bytes=int(samples.min()),
             more_sample_bytes=more if more.any() else more[:0],
+            model_bytes=needs.model.astype(np.int64)[: len(units) * bool(self._model_terms)],
             unit_image_bytes=result,
             outbox_bytes=outbox,
             credit_bytes=credit,

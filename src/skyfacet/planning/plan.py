@@ -57,6 +57,9 @@ class Plan:
     more_sample_bytes: NDArray[np.int64] = field(default_factory=lambda: np.empty((0, 2), np.int64))
     """What each unit has beyond `sample_bytes`, if any has more, as [unit, whether it solves]."""
 
+    model_bytes: NDArray[np.int64] = field(default_factory=lambda: np.empty(0, np.int64))
+    """What each unit has for keeping a model's images, if any has. Samples may take the rest."""
+
     gain_seconds: float = 0.0  # of `costs`, for each visibility, if its passes refine gains
     pass_seconds: float = 0.0  # estimated core-seconds of its heaviest pass, with all its planes
     refold_seconds: float = 0.0  # of those, for w-planes that facets could not keep
@@ -121,6 +124,9 @@ class Plan:
         """Return a unit's memory for samples, which is less in a pass that solves for gains."""
         more = self.more_sample_bytes[index, int(solving)] if len(self.more_sample_bytes) else 0
         return self.sample_bytes + int(more)
+
+    def unit_model_bytes(self, index: int) -> int:
+        return int(self.model_bytes[index]) if len(self.model_bytes) else 0
 
     def unit_sub_bands(self, index: int) -> range:
         """Return the sub-bands, between `band_edges`, outside which a unit has no samples."""

@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.planning import costs, folding, memory
-from skyfacet.planning.boxes import AXES, SUB_BAND, UvBoundingBoxes, chunk_boxes
+from skyfacet.planning import costs, folding, memory, shapes
+from skyfacet.planning.boxes import AXES, SLOPE, SUB_BAND, UvBoundingBoxes, chunk_boxes
 from skyfacet.planning.bundles import NO_BUNDLES, bundles_of
 from skyfacet.planning.envelopes import Envelope
 from skyfacet.planning.faceting import (
@@ -426,7 +426,8 @@ class _LayoutSearch:
     ) -> NDArray[np.uint32]:
         """Order each unit's chunks as they are stored, unless it runs its towers several times.
 
-        Then they follow a space-filling curve, so that each batch fills only a part of the towers.
+        Then each batch should fill only a part of the towers. So they go in order of their slope in
+        w, if that parts them best, and otherwise follow a space-filling curve.
         The sub-bands of the same rows stay together and in order, so that their rays can be joined.
         """
         owners = units.unit_of_each_chunk
@@ -437,6 +438,9 @@ class _LayoutSearch:
         starts = np.r_[True, (np.diff(directions) != 0) | (np.diff(order) != 1)]
         starts &= bundles_of(order, self._bundles) == order
         keys = curve_keys(self._faceting.image, self._groups.footprints.take(order[starts]))
+        firsts = self._chunks.take(order[starts])
+        is_sliced = shapes.are_sliced_in_w(firsts, owners[starts], len(batched))[owners[starts]]
+        keys = np.where(is_sliced, firsts.middles(SLOPE).argsort(kind="stable").argsort(), keys)
         return order[np.lexsort((keys[starts.cumsum() - 1] * batched[owners], owners))]
 
     def _layouts(self) -> Iterator[Layout]:

@@ -30,7 +30,9 @@ from skyfacet.transform.rays import END_STEPS
 # A unit whose rays pass a diagonal by more than this has a set of towers for each radial axis.
 _ONE_AXIS_OVERHANG = 0.58
 _ON_DIAGONAL = 1e-5
-_MARGIN_NODES = 24  # a lattice's margins and the taps from it to cells cost about as much as these
+# A lattice's margins and the taps from it to cells cost about as much as so many nodes.
+_NODES_ACROSS, _NODES_UP = 24, 14
+_BATCH_MARGINS = 256, 256, 12  # cells and slabs that a batch costs, beyond those of its chunks
 
 
 @dataclass(frozen=True)
@@ -72,7 +74,27 @@ def lattice_points(layout: Layout, boxes: UvBoundingBoxes) -> Floats:
     kinds = 1 + 2 * spans[DIRECTION]  # rays of each axis and each number of steps have their own
     density = steps_per_cell(layout, boxes.middles(DIRECTION), boxes.middles(SLOPE))
     along = density * spans[RADIUS] + 2 * END_STEPS + GROUP
-    return (across + kinds * _MARGIN_NODES) * (up + _MARGIN_NODES) * along
+    return (across + kinds * _NODES_ACROSS) * (up + _NODES_UP) * along
+
+
+def are_sliced_in_w(
+    chunks: UvBoundingBoxes, owners: NDArray[np.integer], units: int
+) -> NDArray[np.bool_]:
+    """Return which units' chunks overlap less in their slopes than in radius or in direction.
+
+    So do those of single dumps, each of which is all but a plane. `owners` are the chunks' units.
+    """
+    counts = np.bincount(owners, minlength=units).clip(1)
+
+    def mean(values: NDArray[np.floating]) -> Floats:
+        return np.bincount(owners, values, units) / counts
+
+    radius, spans, spreads = mean(chunks.middles(RADIUS)), chunks.spans, []
+    for axis, margin in zip((RADIUS, DIRECTION, SLOPE), _BATCH_MARGINS, strict=True):
+        middles, scale = chunks.middles(axis), 1 if axis == RADIUS else radius
+        spread = mean((middles - mean(middles)[owners]) ** 2) ** 0.5
+        spreads.append(spread * scale / (mean(spans[axis]) * scale + margin))
+    return np.asarray(np.argmax(spreads, axis=0) == 2)
 
 
 def estimate_towers(layout: Layout, boxes: UvBoundingBoxes) -> TowerEstimates:

@@ -38,6 +38,7 @@ class SubBandUnit:
         memory: The most bytes to hold in waiting samples and their cells, as for a `Unit`.
         check: Called between long steps. It may raise, to give the unit up.
         terms: The form of the model's spectrum, if it has one.
+        model_memory: The bytes for keeping a model's images, as for a `Unit`.
 
     Attributes:
         model: The unit that degrids the model, if `predicts`.
@@ -55,6 +56,7 @@ class SubBandUnit:
         memory: int = DEFAULT_MEMORY,
         check: Callable[[], None] = lambda: None,
         terms: TaylorTerms | None = None,
+        model_memory: int = 0,
     ) -> None:
         self._edges, self._pixel, self.tally = edges, layout.image.pixel, Tally()
         workspace, self.model = workspace or Workspace(), None
@@ -64,20 +66,22 @@ class SubBandUnit:
             for band, channels in cuts:
                 pieces.setdefault(band, []).append(_piece_of_sampling(sampling, channels))
         self._units: dict[int, Unit] = {}
+        of_model = check, terms, model_memory
         if predicts and len(pieces) == 1:
-            self.model = Unit(layout, samplings, "both", workspace, memory, check, terms)
+            self.model = Unit(layout, samplings, "both", workspace, memory, *of_model)
             self._units[pieces.popitem()[0]] = self.model
         elif predicts:
             count = terms.count if terms else 1
             share = memory * count // (count + SUB_BAND_STORES)
-            self.model = Unit(layout, samplings, "subtract", workspace, share, check, terms)
+            self.model = Unit(layout, samplings, "subtract", workspace, share, *of_model)
             workspace = workspace.beyond(self.model.store_bytes)
             memory -= min(share, self.model.store_bytes)
 
         sizes = {band: sum(np.prod(x.shape).item() for x in own) for band, own in pieces.items()}
         for band in sorted(pieces):  # what one does not need is left for the others
             share = memory * sizes[band] // sum(sizes.values())
-            unit = self._units[band] = Unit(layout, pieces[band], "invert", workspace, share, check)
+            means = workspace, share, check, None, 0 if predicts else model_memory // len(pieces)
+            unit = self._units[band] = Unit(layout, pieces[band], "invert", *means)
             workspace = workspace.beyond(unit.store_bytes)
             memory -= min(share, unit.store_bytes)
             del sizes[band]

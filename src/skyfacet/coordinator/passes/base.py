@@ -459,6 +459,7 @@ class Pass(ABC, Generic[S, O]):
         self._used.add(attempt.gridder)
         plan, solving = self.schedule.plan, "gains" in self.job.operation.makes
         job = replace(self.job, sample_bytes=plan.unit_sample_bytes(attempt.unit, solving))
+        job = replace(job, model_bytes=plan.unit_model_bytes(attempt.unit))
         released = self._released.pop(attempt.gridder, [])
         arguments = job, attempt.id, released, plan.unit_chunks_and_parts(attempt.unit)
         seconds = PATIENCE + SLOWEST_CORE * attempt.cost
