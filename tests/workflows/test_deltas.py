@@ -23,6 +23,8 @@ SKY = Source(20.3, -30, 30), Source(-35, 12.6, 6), Source(-20, -30, 0.5), Source
 CASE = Case(3, SKY, "compact", 40, 24, 16, band=(1.1e9, 1.45e9))
 CALM = {"change": 0.01, "change_significance": 0.1, "thermal_noise": 1, "threshold": 1}
 CALM |= {"dynamic_range": 1e4, "antennas": 1000, "rejected_fraction": 0}
+SUSPECTS = as_figures([(1.0, 2.0)], "suspect") | {"highest": 1, "spread": 1}
+JUDGED = {"inherits_survey": True, "comparison": stage("uncalibrated", FINAL_CLEANING)}
 
 
 def kinds_of(steps) -> list[type]:
@@ -138,11 +140,18 @@ def test_a_variable_that_only_the_first_sample_shows_costs_no_read():
     assert kinds == [ResidualWithShares, Delta]
 
 
+def test_a_run_that_gives_up_its_gains_tests_suspected_lines_on_all_the_data():
+    state = begun(is_vast=False, **JUDGED)
+    while not state.over:
+        found = CALM | SUSPECTS | {"flux_lost": 0.9, "nothing_to_gain": state.name == "model-2-5"}
+        is_solve = "gains" in state.operation.makes
+        state = state.end(**{k: v for k, v in found.items() if is_solve or k != "change"})
+    tests = [each.data for each in state.history.outcomes if "suspects" in each.name]
+    assert tests == [WIDER, WHOLE] and "gains" not in state.run.agenda.aliases
+
+
 def test_suspected_lines_are_tested_before_the_only_restoring():
-    suspects = as_figures([(1.0, 2.0)], "suspect") | {"highest": 1, "spread": 1}
-    state = ended(
-        begun(inherits_survey=True, comparison=stage("uncalibrated", FINAL_CLEANING)), **suspects
-    )
+    state = ended(begun(**JUDGED), **SUSPECTS)
     *_, imaged, contrast, restored = state.history.outcomes
     assert (imaged.name, contrast.name) == ("residual-suspects", "contrast")
     assert [each for each in state.history.outcomes if each.name.endswith("image")][1:] == [

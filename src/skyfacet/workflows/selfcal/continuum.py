@@ -116,7 +116,8 @@ def _hold_a_line(
     More noise makes no peak, and an error of the model or of its spectrum makes one in both.
     """
     settings, solve = imager.settings, _last_refinement(imager)
-    data = solve.data if solve and settings.reads_once else settings.data  # which showed them
+    # The sample that showed them will do, unless the run has gone back to before its PSF.
+    data = solve.data if solve and settings.reads_once and side.psf(solve.data) else settings.data
 
     def image_of(name: str, left_out: tuple[Span, ...]) -> StepOutcome:
         cleaner = _LinelessCleaner(settings, imager.history, left_out)

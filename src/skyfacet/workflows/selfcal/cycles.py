@@ -276,7 +276,8 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     # What a thin sample's last rounds gain is lost among the errors that a wider one then shows.
     will_widen = data.thin and not is_shallow and imager.may_widen(attempt)
     enough = will_widen * safeguards.MAX_THERMAL_RATIO * (imager.thermal_noise(attempt) or 0)
-    return len(rounds) > 1 and _has_little_to_gain(attempt, rounds, is_shallow, enough)
+    may_end = len(rounds) > 1 or round.statistics["rms"] < enough
+    return may_end and _has_little_to_gain(attempt, rounds, is_shallow, enough)
 
 
 def _has_moved_sky(solves: list[StepOutcome]) -> bool:
@@ -372,11 +373,11 @@ def _has_little_to_gain(
 
     Args:
         attempt: Where the run stands.
-        rounds: Two or more of the cycle's, each of which has measured the residual before it.
+        rounds: The cycle's, each of which has measured the residual before it.
         is_shallow: Whether a deeper cycle follows on the same data.
         enough: An rms in Jy/beam, below which the cycle need not go.
     """
-    before, last = (each.statistics for each in rounds[-2:])
+    before, last = rounds[-2:][0].statistics, rounds[-1].statistics
     if is_shallow and last["threshold"] < _SHALLOW_END * last["noise"]:
         return True
     changes = [0, *(each.statistics.get("change_significance", 0) for each in attempt.solves)]
