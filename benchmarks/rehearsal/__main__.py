@@ -38,8 +38,7 @@ def parse() -> argparse.Namespace:
     add("--generating", type=float, default=0, metavar="NS", help="a visibility, if none is read")
     add("--slowness", type=float, default=1, metavar="TIMES", help="of their cores, against these")
     add("--spread", type=float, default=Hardware.spread, metavar="SHARE", help="of nodes' speeds")
-    add("--reads", type=int, default=Settings.reads, choices=(2, 3), help="of a small array")
-    add("--repair", action="store_true", help="a large array must read all its data twice more")
+    add("--repair", action="store_true", help="a large array must read its data 3 times more")
     add("--no-suspects", action="store_true", help="omit the read that looks for a suspected line")
     add(
         "--small-every",
@@ -123,7 +122,6 @@ def main(arguments: argparse.Namespace) -> None:
         arguments.seed,
         on_step=report.print_step,
         faulty_stages=arguments.faults,
-        reads=arguments.reads,
         repairs=arguments.repair,
         suspects=not arguments.no_suspects,
     )

@@ -56,7 +56,6 @@ class Settings:
     measure: Measure = timing.measure
     on_step: Callable[[StepEstimate], None] = lambda _: None
     faulty_stages: Collection[str] = ()  # the first step of each suffers every kind of fault
-    reads: int = 3  # of all the data, that a small array makes after its thinned cycles
     repairs: bool = False  # whether a large array must solve on all the data, and read them again
     suspects: bool = True  # whether its last solve suspects a line, which costs one more pass
 
@@ -260,7 +259,7 @@ class Director:
     def _statistics(self, workload: Workload) -> dict[str, float]:
         is_large = workload.step.plan in self._large.submission.documents
         replays = is_large and self._large.submission.run.kind == "selfcal"
-        found = self._settings.reads, self._settings.suspects, self._settings.repairs
+        found = self._settings.suspects, self._settings.repairs
         return results.recorded_like(workload.step, *found) if replays else {}
 
     def _kind_of(self, step: Step) -> _Kind:

@@ -1,7 +1,7 @@
 """Record the statistics of a real self-calibration of 2,000 antennas, for rehearsals to replay.
 
 Run it again whenever the workflow gets a new kind of step, or decides by a new statistic. It takes
-about eight minutes on four cores, and saves nothing unless the image meets every aim of quality.
+about three minutes on four cores, and saves nothing unless the image meets every aim of quality.
 """
 
 import json

@@ -21,7 +21,7 @@ from skyfacet.science.calibration import GainSolveSetup, GainSummary
 from skyfacet.science.calibration.gains.chain import FAST_TERMS, BandpassBins
 from skyfacet.science.calibration.gains.directions import Chain, Direction, PointSource, UsualLevels
 from skyfacet.science.calibration.gains.gain_table import chain_dtype
-from skyfacet.science.calibration.safeguards import STILL_CHANGING
+from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.science.transients.faint_lines import as_figures
 from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.state.artifacts import Manifest, StoredDensity, StoredGains, StoredImage
@@ -38,18 +38,12 @@ def recording() -> dict[str, Any]:
     return json.loads(RECORDING.read_text())
 
 
-def recorded_like(
-    step: Step, reads: int = 2, suspects: bool = False, repairs: bool = False
-) -> dict[str, float]:
+def recorded_like(step: Step, suspects: bool = False, repairs: bool = False) -> dict[str, float]:
     """Return the statistics of the recorded step of this name, or else of the last one like it.
 
-    That run read all the data twice. For each further one of the `reads`, a round that cleans them
-    stops at the peak that it found, and so leaves sources for the next. With `suspects`, each
-    solve finds a few channels too loud, as it did in a real run of 600 antennas that had no line.
-
-    A run that reads once is at the noise after two deltas, as in journal/deltas.md, and its check
-    finds what the last thinned solve did. With `repairs` it finds that the gains have changed, and
-    one more delta follows the second read.
+    That run read all the data once. With `repairs`, the read is noisier than the wider sample, and
+    three more follow, which is the fewest that real galaxies took. With `suspects`, each solve
+    finds a few channels too loud, as it does in most runs with interference.
     """
     if step.kind == Contrast.KIND:
         return {"highest": 1.0, "spread": 1.0}
@@ -61,26 +55,25 @@ def recorded_like(
         solves = "snr" in recorded["statistics"]
         same_name, same_data = recorded["name"] == step.name, recorded["thin"] == step.thin
         same_cycle = f"-{step.series}-" in recorded["name"]
-        return solves == ("gains" in step.makes), same_name, same_data, same_cycle
+        return same_data, solves == ("gains" in step.makes), same_name, same_cycle
 
     found = max(reversed(alike), key=likeness)["statistics"]
-    is_check = step.name.endswith("-check")
-    if step.kind == "solve" and (is_check or (repairs and not step.thin)):
-        solves = (each for each in recording()["steps"][::-1] if each["thin"] == step.thin)
-        found = next(each["statistics"] for each in solves if "change" in each["statistics"])
-        if repairs:
-            found = found | {"change_significance": STILL_CHANGING}
-    at_the_noise = (f"model-{step.series}-{place + 2}" for place in (2, 4))
-    if not step.thin and step.name in at_the_noise:
-        found = alike[-1]["statistics"]
-    if step.kind == "model":  # the restored image is about as large as the dirty one
-        found = {"restored_rms": alike[0]["statistics"]["rms"]} | found
+    if "gains" in step.makes and not step.thin:
+        solves = (each["statistics"] for each in recording()["steps"][::-1])
+        found = next(each for each in solves if "change" in each) | found
+    if step.kind == "model" and not step.thin:
+        first = next(place for place, each in enumerate(alike) if not each["thin"])
+        if step.name.endswith(("-1", "-2")) and step.series != FINAL:  # it solves in every read
+            found = alike[first]["statistics"]
+            found = found | {"rms": (1 + step.name.endswith("-1")) * found["rms"]}
+        elif repairs and step.name == alike[first]["name"]:
+            found = found | {"rms": 2 * alike[first - 1]["statistics"]["rms"]}
+    if step.kind == "restored":  # the recorded run judged its gains by the sample's image
+        found = alike[0]["statistics"] | found
     if suspects and "change" in found:
         middle = step.observation.pointing.frequency
         found = found | as_figures([(middle, _SUSPECT_WIDTH * middle)], "suspect")
-    unfinished = (f"model-{step.series}-{place}" for place in range(2, reads))
-    is_cut_short = not step.thin and step.name in unfinished
-    return found | {"threshold": found["peak"], "converged": 0.0} if is_cut_short else found
+    return found
 
 
 def stand_in_manifest(job: Job, store: Store, statistics: dict[str, float]) -> Manifest:

@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 
 from benchmarks.rehearsal.hardware import Hardware
 from benchmarks.rehearsal.timing import PassCosts
-from skyfacet.operations import MinorCycle, Restore, operation_of
+from skyfacet.data.shares import BYTES_PER_VISIBILITY as SHARES_BYTES
+from skyfacet.operations import MinorCycle, ResidualWithShares, Restore, operation_of
 from skyfacet.planning import Plan
 from skyfacet.planning.costs import fold_seconds
 from skyfacet.planning.memory import FOLD_THREADS
@@ -121,6 +122,10 @@ class Workload:
         size = visibilities / self.whole.visibilities
         read, written = visibilities * self._bytes_read_of_each, size * costs.written_bytes
         fetched = read * hardware.is_remote * (1 - self.is_cached * hardware.cache_hits)
+        shares, kind = visibilities * SHARES_BYTES * (costs != PassCosts()), self.step.operation
+        written += shares * (kind["type"] == ResidualWithShares.__name__)
+        if kind.get("shares"):  # a delta reads them from the store
+            read, fetched = read + shares, fetched + shares * hardware.is_remote
         layers = max(self.shards.terms, 1)  # that serve the model
         model, image = (
             share * costs.model_bytes / facets / layers,

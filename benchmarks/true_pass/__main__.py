@@ -18,7 +18,6 @@ from typing import TypeVar
 from threadpoolctl import threadpool_limits
 
 from benchmarks import stages
-from benchmarks.rehearsal.director import Settings
 from benchmarks.rehearsal.hardware import Hardware
 from benchmarks.rehearsal.observation import SimulatedTable, admit
 from benchmarks.rehearsal.workload import stage_of
@@ -81,8 +80,11 @@ def main(arguments: argparse.Namespace) -> None:
         write(store, ref.key, document)
 
     last, steps, reads = {}, Counter[str](), Counter[str]()
-    for step, plan in passes_of(submission.run, store, Settings.reads, arguments.suspects):
-        last[kind := stage_of(step)] = step, plan  # which has all its gains and directions
+    for step, plan in passes_of(submission.run, store, arguments.suspects):
+        kind = stage_of(step)
+        if step.thin and last.get("thin Psf", (step,))[0].plan != step.plan:
+            kind = kind.replace("thin", "wider")
+        last[kind] = step, plan  # which has all its gains and directions
         steps[kind] += 1
         reads[kind] += plan.visibilities / submission.run.observation.accepted.visibilities
     if unknown := set(arguments.only or ()) - last.keys():
