@@ -14,7 +14,7 @@ import socket
 import ssl
 import threading
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -35,8 +35,8 @@ from skyfacet.api.schemas import (
     Problem,
 )
 from skyfacet.client.address import Address, Locator
-from skyfacet.client.downloads import DownloadTransport
 from skyfacet.client.pace import Pace
+from skyfacet.client.transfers import BulkTransport
 from skyfacet.errors import (
     BadInputError,
     DamagedError,
@@ -125,7 +125,7 @@ class Connection:
         self.patience = patience
         self._transport = transport
         self._clients: dict[tuple[bool, bool], httpx.Client] = {}
-        """By whether they speak TLS, and whether they are for downloads."""
+        """By whether they speak TLS, and whether they are for large bodies."""
         self._lock = threading.Lock()
         self._address: Address | None = None
         self._learnt: list[str] = []
@@ -197,7 +197,7 @@ class Connection:
             nonlocal timeout
             address, url = route
             try:
-                response = self._client(url, manner.spread and method == "GET").request(
+                response = self._client(url, manner.spread).request(
                     method,
                     url + path,
                     headers=headers | {"Authorization": f"Bearer {address.token}"},
@@ -366,17 +366,17 @@ class Connection:
         lately = time.monotonic() - SHUN_SECONDS
         return {url for url, when in list(self._failed.items()) if when > lately}
 
-    def _client(self, url: str, downloads: bool = False) -> httpx.Client:
+    def _client(self, url: str, bulk: bool = False) -> httpx.Client:
         """Return the HTTP client for a URL.
 
         Only TLS pays the 50 ms of loading trusted certificates.
         """
         secure = not url.startswith("http://")
-        kind = secure, downloads and not self._transport
+        kind = secure, bulk and not self._transport
         with self._lock:
             if kind not in self._clients:
                 tls = _tls_context() if secure else None
-                transport = DownloadTransport(tls) if kind[1] else self._transport
+                transport = BulkTransport(tls) if kind[1] else self._transport
                 client = httpx.Client(transport=transport, verify=tls or False, trust_env=False)
                 self._clients[kind] = client
             return self._clients[kind]
@@ -483,14 +483,9 @@ def _worth_retrying(state: tenacity.RetryCallState) -> bool:
     return isinstance(error, UnavailableError)
 
 
-def _body_pieces(parts: list[memoryview]) -> Iterator[memoryview]:
-    """Cut a request's body into small pieces.
-
-    The HTTP library copies each piece, and what is left of it after each partial write.
-    """
-    for part in parts:
-        for start in range(0, len(part), _PIECE):
-            yield part[start : start + _PIECE]
+def _body_pieces(parts: list[memoryview]) -> list[memoryview]:
+    """Cut a request's body into pieces, each of which must be sent within the timeout."""
+    return [part[at : at + _PIECE] for part in parts for at in range(0, len(part), _PIECE)]
 
 
 def _without_control_characters(response: httpx.Response) -> httpx.Response:

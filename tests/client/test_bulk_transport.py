@@ -5,11 +5,12 @@ import socket
 import ssl
 import threading
 from contextlib import contextmanager, suppress
+from http.client import parse_headers
 
 import httpx
 import pytest
 
-from skyfacet.client.downloads import DownloadTransport
+from skyfacet.client.transfers import BulkTransport
 from tests.support.servers import make_keys
 
 BODY = os.urandom(3 * 2**20 + 5)
@@ -36,11 +37,11 @@ def server(*connections: list[bytes], tls: ssl.SSLContext | None = None):
 
 
 def client(tls: ssl.SSLContext | None = None, timeout: float = 60) -> httpx.Client:
-    return httpx.Client(transport=DownloadTransport(tls), timeout=timeout, trust_env=False)
+    return httpx.Client(transport=BulkTransport(tls), timeout=timeout, trust_env=False)
 
 
 def test_a_connection_is_used_again_and_is_replaced_once_it_has_been_closed(monkeypatch):
-    monkeypatch.setattr(DownloadTransport._close_old_connections, "__defaults__", (600,))
+    monkeypatch.setattr(BulkTransport._close_old_connections, "__defaults__", (600,))
     with server([WHOLE, WHOLE], [WHOLE]) as (url, heard), client() as http:
         for _ in range(3):
             answer = http.get(f"{url}/a?b=c")
@@ -86,3 +87,35 @@ def test_a_certificate_must_be_trusted_and_for_that_name(tmp_path):
 
 def _by_name(url: str) -> str:
     return url.replace("127.0.0.1", "localhost")
+
+
+def echo(listener: socket.socket, tls: ssl.SSLContext | None, connections: int) -> None:
+    """Answer one request of each connection with its body, and close the connection unasked."""
+    for _ in range(connections):
+        peer, _ = listener.accept()
+        with tls.wrap_socket(peer, True) if tls else peer as peer, peer.makefile("rb") as file:
+            file.readline()
+            body = file.read(int(parse_headers(file)["Content-Length"]))
+            peer.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(body) + body)
+
+
+@pytest.mark.parametrize("is_secure", [False, True])
+def test_a_body_is_sent_whole_and_again_if_its_connection_was_closed(is_secure, tmp_path):
+    keys, tls = make_keys(tmp_path), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(keys.certificate, keys.key)
+    trusting = ssl.create_default_context(cafile=keys.ca)
+    pieces, length = [memoryview(BODY)[:7], memoryview(BODY)[7:]], str(len(BODY))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        serving = listener, tls if is_secure else None, 2
+        threading.Thread(target=echo, args=serving, daemon=True).start()
+        url = f"http{'s' * is_secure}://127.0.0.1:{listener.getsockname()[1]}"
+        with client(trusting if is_secure else None) as own:
+            for _ in range(2):
+                answer = own.put(url, content=pieces, headers={"Content-Length": length})
+                assert answer.content == BODY
+
+
+def test_a_refusal_is_heard_although_the_body_could_not_be_sent():
+    refusal, body = b"HTTP/1.1 413 Too Large\r\nContent-Length: 2\r\n\r\nno", 20 * BODY
+    with server([refusal]) as (url, _), client() as own:
+        assert own.put(url, content=body).status_code == 413

@@ -1,7 +1,8 @@
-"""Downloading large answers, each read from the socket straight into the bytes that are returned.
+"""Moving large bodies between a socket and the caller's own memory, with no copy.
 
 httpx's own transport parses and copies every 16 to 64 KB in Python, which held a client to a
-quarter of a 10 Gbit/s link however many threads it had. See journal/exports.md.
+quarter of a 10 Gbit/s link however many threads it had. With TLS it also copies all that is left of
+a piece after sending each record. See journal/exports.md and journal/checking-uploads.md.
 """
 
 import http.client
@@ -19,8 +20,10 @@ from skyfacet.system import allocator
 _IDLE_SECONDS = 5.0  # for which a connection is kept, well within the service's own limit
 
 
-class DownloadTransport(httpx.BaseTransport):
-    """A transport for requests that have no body. Safe to share between threads.
+class BulkTransport(httpx.BaseTransport):
+    """A transport for requests whose bodies, if any, have a known length, and can be sent again.
+
+    Safe to share between threads.
 
     A request's extension `vet` is called with each new socket before anything is sent on it.
     """
@@ -66,6 +69,7 @@ class DownloadTransport(httpx.BaseTransport):
             connection.sock.settimeout(request.extensions["timeout"]["read"])
             path, headers = request.url.raw_path.decode(), dict(request.headers)
             connection.request(request.method, path, headers=headers)
+            _send_body(connection.sock, request)
             with connection.getresponse() as answer:
                 stream = httpx.ByteStream(_read_body(answer))
         except BaseException as error:
@@ -90,6 +94,18 @@ class DownloadTransport(httpx.BaseTransport):
             with suppress(IndexError):
                 while time.monotonic() - idle[0][1] >= seconds:
                     idle.popleft()[0].close()
+
+
+def _send_body(link: socket.socket, request: httpx.Request) -> None:
+    """Send it in full packets, and not in one for each of TLS's records."""
+    assert isinstance(request.stream, httpx.SyncByteStream)
+    if int(request.headers.get("Content-Length", 0)):
+        # A service that has closed the connection may have said why.
+        with suppress(ConnectionError, ssl.SSLEOFError):
+            link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+            for piece in request.stream:
+                link.sendall(piece)
+            link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
 
 def _read_body(answer: http.client.HTTPResponse) -> bytes:
