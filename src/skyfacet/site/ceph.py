@@ -103,6 +103,7 @@ _SETTINGS = {
     "mon_max_pg_per_osd": 1000,
     "mgr_initial_modules": "",
     "bluestore_block_create": "true",
+    "bluestore_max_blob_size": 2**20,  # each blob, by default of 64 KiB, is a write of its own
     "osd_crush_update_on_start": "false",
     "osd_class_update_on_start": "false",
     # Log only errors, to stderr. The watcher logs each change in the cluster's health.
