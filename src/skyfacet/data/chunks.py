@@ -12,7 +12,7 @@ from typing import Any, Self
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from skyfacet.data._native import sum_by_channel
+from skyfacet.data._native import sum_by_channel, sum_of_squares
 from skyfacet.data.amplitudes import Amplitudes
 from skyfacet.data.contents import MAX_ANTENNAS, Contents
 from skyfacet.data.levels import row_levels
@@ -228,7 +228,7 @@ class Chunk:
         if not 0 <= self.weights.min() <= self.weights.max() < np.inf:  # which NaN fails too
             raise BadInputError("Every weight must be finite and not negative: flag with weight 0.")
         parts = np.ascontiguousarray(self.visibilities).view(self.visibilities.real.dtype)
-        all_finite = np.isfinite(parts).all()  # several times as fast as for complex numbers
+        all_finite = parts.dtype == np.float32 and np.isfinite(sum_of_squares(parts))  # in one read
         if not (all_finite or (np.isfinite(self.visibilities) | (self.weights == 0)).all()):
             raise BadInputError("Some visibilities are not finite: give those samples weight 0.")
 

@@ -55,7 +55,7 @@ async def _receive(
     keep: Callable[[Checksummed], object],
 ) -> None:
     async with budget.room(size) as holding:
-        body, filled, digest = Checksummed(size), 0, xxhash.xxh3_128()
+        body, filled, digest = Checksummed.unfilled(size), 0, xxhash.xxh3_128()
         view = memoryview(body)
         if receive_into := request.scope.get("state", {}).get("receive_into"):
             receive_into(view)

@@ -5,6 +5,7 @@ An object counts for nothing until the catalog names it, and whatever is to be n
 `write`, which reads it back unless the store has checked it.
 """
 
+import ctypes
 import re
 import secrets
 from collections import deque
@@ -13,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from itertools import accumulate, islice
-from typing import Protocol
+from typing import Protocol, Self
 
 import xxhash
 
@@ -35,6 +36,9 @@ WRITE_ATTEMPTS = 3
 _CHECKERS = 8
 _DELETERS = 32
 _MIN_PART, _MAX_PART = 2**20, 16 * 2**20
+_resize = ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.py_object, ctypes.c_ssize_t)(
+    ("PyByteArray_Resize", ctypes.pythonapi)
+)
 _KEY_PART = re.compile(r"[\w-][\w.=-]{0,199}", re.ASCII)
 
 
@@ -46,6 +50,12 @@ class Checksummed(bytearray):
     """
 
     checksum: str
+
+    @classmethod
+    def unfilled(cls, size: int) -> Self:
+        """Make a buffer that is not cleared, for a caller that fills all of it or discards it."""
+        _resize(made := cls(), size)
+        return made
 
 
 @dataclass(frozen=True)

@@ -32,6 +32,7 @@ MAX_PIPELINED = 16
 """The most requests that may wait behind another on one connection."""
 
 _PIECE_BYTES, _PIECE_SECONDS = 2**20, 0.05
+_READ_BYTES = 2**18  # at a time, so that the parser's copy stays in the processor's cache
 _MAX_ACCEPTED_AT_ONCE = 64
 _REST_FACTOR = 2  # times as long as a batch took, since much of its work comes in later turns
 _MAX_REST_SECONDS = 1.0  # or a process that froze during a batch would stay deaf after it woke
@@ -51,11 +52,18 @@ class _PlacedBody:
         cycle.body.clear()
 
     def add(self, piece: bytes | bytearray) -> None:
-        start, self._filled = self._filled, self._filled + len(piece)
-        self._buffer[start : self._filled] = piece
+        self._buffer[self._filled : self._filled + len(piece)] = piece
+        self.advance(len(piece))
+
+    def unfilled(self) -> memoryview:
+        return self._buffer[self._filled : self._filled + _READ_BYTES]
+
+    def advance(self, size: int) -> None:
+        """Note that so many more bytes are in their place."""
+        self._filled += size
         if self._filled - self._taken >= _PIECE_BYTES:
             self.cycle.message_event.set()
-        elif piece and not self._timer:  # the application must still see a slow sender's progress
+        elif size and not self._timer:  # the application must still see a slow sender's progress
             announce = self.cycle.message_event.set
             self._timer = asyncio.get_running_loop().call_later(_PIECE_SECONDS, announce)
 
@@ -85,6 +93,7 @@ class _Connection(HttpToolsProtocol):
         self._user: str | None = None
         self._head_bytes: int | None = 0  # None while a body arrives
         self._placed: _PlacedBody | None = None
+        self._is_in_place = False  # the bytes that are being parsed
 
     async def _answer(self, app: ASGIApp, scope: Scope, receive: Receive, send: Send) -> None:
         placed = None
@@ -124,6 +133,20 @@ class _Connection(HttpToolsProtocol):
             self._user = user.name  # type: ignore[attr-defined]
         return self._user
 
+    def place_for_next_bytes(self) -> memoryview | None:
+        """Return where the next bytes to arrive belong, if they are of a body that has a buffer."""
+        if (placed := self._placed) and placed.cycle is self.cycle and self.cycle.more_body:
+            return placed.unfilled() or None
+        return None
+
+    def received_in_place(self, data: memoryview) -> None:
+        """Take bytes that have been read into `place_for_next_bytes`. The parser counts them."""
+        self._is_in_place = True
+        try:
+            self.data_received(data)
+        finally:
+            self._is_in_place = False
+
     def data_received(self, data: bytes | memoryview) -> None:
         if self._head_bytes is not None:
             self._head_bytes += len(data)
@@ -143,7 +166,10 @@ class _Connection(HttpToolsProtocol):
 
     def on_body(self, body: bytes) -> None:
         if self._placed and self._placed.cycle is self.cycle:
-            self._placed.add(body)
+            if self._is_in_place:
+                self._placed.advance(len(body))
+            else:
+                self._placed.add(body)
         else:
             super().on_body(body)
 
@@ -155,6 +181,38 @@ class _Connection(HttpToolsProtocol):
         super().connection_lost(exc)
         self.disconnected.set()
         self.closed.set()
+
+
+class _Reader(asyncio.BufferedProtocol):
+    """Has the event loop read and decrypt a connection's uploads straight into their buffers.
+
+    It lends buffers only to a protocol that is not an `asyncio.Protocol`, as uvicorn's is.
+    """
+
+    def __init__(self, connection: _Connection, scratch: memoryview) -> None:
+        """All other bytes pass through `scratch`, which the loop's connections may share."""
+        self._connection, self._scratch = connection, scratch
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._connection.place_for_next_bytes() or self._scratch
+
+    def buffer_updated(self, nbytes: int) -> None:
+        if place := self._connection.place_for_next_bytes():
+            self._connection.received_in_place(place[:nbytes])
+        else:
+            self._connection.data_received(self._scratch[:nbytes])
+
+    def connection_made(self, transport: Any) -> None:
+        self._connection.connection_made(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._connection.connection_lost(exc)
+
+    def pause_writing(self) -> None:
+        self._connection.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._connection.resume_writing()
 
 
 class Server(uvicorn.Server):
@@ -169,7 +227,7 @@ class Server(uvicorn.Server):
         self._listener.setblocking(False)
         self._open: dict[asyncio.Task[None], _Connection] = {}  # oldest first
         self._limit = min(MAX_CONNECTIONS, raise_file_limit() // 2)
-        self._batch = 1
+        self._batch, self._scratch = 1, memoryview(bytearray(_READ_BYTES))
         self._listen()
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
@@ -218,7 +276,7 @@ class Server(uvicorn.Server):
         with suppress(OSError):  # the peer left, or failed at TLS
             peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             transport, _ = await loop.connect_accepted_socket(
-                lambda: connection, peer, ssl=self.config.ssl
+                lambda: _Reader(connection, self._scratch), peer, ssl=self.config.ssl
             )
             try:
                 await connection.closed.wait()

@@ -25,8 +25,16 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import SUMMARY, Chunk, as_stored, footprints, has_coordinates
+from skyfacet.data.chunks import (
+    SUMMARY,
+    Chunk,
+    as_stored,
+    folded_extent,
+    has_coordinates,
+    spread_over_bands,
+)
 from skyfacet.data.contents import LOWEST_FREQUENCY, Contents
+from skyfacet.data.ordering import MAX_CHUNK_ROWS
 from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.state import records
 from skyfacet.state.chunks.objects import LOCATION, folder, object_keys
@@ -66,12 +74,22 @@ def check_chunk(chunk: Chunk, contents: Contents | None = None) -> None:
 def summarise(chunk: Chunk) -> np.void:
     """Return a chunk's footprint, times and weight, as a `SUMMARY` record."""
     sampling, summary = chunk.sampling, np.zeros(1, SUMMARY)[0]
-    summary["footprint"] = as_stored(footprints(sampling.uvw, [sampling.frequencies]))[0]
+    if len(sampling.uvw) <= MAX_CHUNK_ROWS and sampling.uvw.dtype == np.float64:
+        extent = _extent_of(sampling.uvw.tobytes())
+    else:
+        extent = folded_extent(sampling.uvw)
+    summary["footprint"] = as_stored(spread_over_bands(extent, [sampling.frequencies])[0])[0]
     summary["weight_sum"] = chunk.weight_sum
     summary["window"], summary["first_channel"] = sampling.window, sampling.first_channel
     if sampling.times is not None:
         summary["times"] = sampling.times.min(), sampling.times.max()
     return summary
+
+
+@lru_cache(maxsize=4)
+def _extent_of(uvw: bytes) -> NDArray[np.void]:
+    """Find the bounds of some rows once for all their sub-bands, which arrive one after another."""
+    return folded_extent(np.frombuffer(uvw).reshape(-1, 3))
 
 
 def rows_of(encoded: Iterable[bytes]) -> NDArray[np.void]:
