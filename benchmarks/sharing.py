@@ -58,7 +58,6 @@ def make_history(runs: Runs, example: Run, count: int) -> None:
         for number in range(start, min(start + MAX_KEYS // 2, count)):
             put |= catalog_changes_for(replace(example, id=f"old{number}", owner="history"))[0]
         runs.catalog.commit({}, {k: value for k, value in put.items() if "sweep/" not in k})
-    runs.trim_recent()
 
 
 def watch(url: str, tokens: list[str], run: str, seconds: float) -> dict[str, list[float]]:

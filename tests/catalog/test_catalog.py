@@ -59,6 +59,14 @@ def test_a_scan_takes_its_prefix_literally_and_sorts(catalog):
     ]
 
 
+def test_a_page_begins_after_a_key_and_stays_within_its_prefix(catalog):
+    catalog.commit({}, dict.fromkeys(["a", "a/", "a/1", "a/10", "a/2", "a/é", "a0"], b"x"))
+    assert list(catalog.page("a/", "", 2)) == ["a/", "a/1"]
+    assert list(catalog.page("a/", "a/1", 2)) == ["a/10", "a/2"]
+    assert catalog.page("a/", "a/2", 9) == catalog.get_many(["a/é"])
+    assert catalog.page("a/", "a/é", 9) == {}
+
+
 def test_only_a_prefix_deletes_the_keys_that_start_with_it(catalog):
     kept = ["a", "a0", "b/1"]
     catalog.commit({}, dict.fromkeys([*kept, "a/", "a/1", "a/é/2"], b""))

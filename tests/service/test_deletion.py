@@ -7,9 +7,11 @@ from skyfacet.api.schemas import NewInvert
 from skyfacet.catalog import MAX_KEYS
 from skyfacet.client.models import Model, upload_model
 from skyfacet.errors import ConflictError, NotFoundError, UnavailableError
+from skyfacet.service import listing
 from skyfacet.state import runs
 from skyfacet.state.records import Observation, decode
 from skyfacet.state.upkeep.deletion import Deletion
+from tests.support.index import bring_index_up_to_date
 from tests.support.plans import one_pass, plan_of
 from tests.support.service import SIMULATION
 
@@ -129,12 +131,11 @@ def test_emptying_that_is_cut_short_shows_nothing_and_is_taken_up(service, clien
 
 
 def test_recent_runs_are_listed_without_reading_the_old_ones(service, client, monkeypatch):
-    monkeypatch.setattr(runs, "RECENT", 2)
+    monkeypatch.setattr(listing, "RECENT", 2)
     ids = [client.submit(f"r{number}", INVERT).id for number in range(7)]
     for id in ids[1:]:
         client.cancel(id)
-    runs.Runs(service.catalog, service.store).trim_recent()
-    assert len(service.catalog.scan("recent/")) == 4
+    bring_index_up_to_date(runs.Runs(service.catalog, service.store))
     assert [run.id for run in client.runs(recent=True)] == ["r0", "r5", "r6"]
     client.delete_run("r6")
     service.catalog.commit({}, {"runs/r1": b"not to be read"})

@@ -25,7 +25,7 @@ from skyfacet.state.chunks import table as chunk_table
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import encode
 from skyfacet.state.runs import Runs
-from skyfacet.state.space import quotas
+from skyfacet.state.space import charges
 from skyfacet.state.space.quotas import StorageUsage
 from skyfacet.state.upkeep.deletion import Deletion
 from tests.support.clusters import wait_for
@@ -168,14 +168,14 @@ def test_the_sweep_removes_the_receipts_of_a_regrouping(service):
 
 
 def test_receipts_count_against_a_share_of_the_catalog(service, monkeypatch):
-    monkeypatch.setattr(quotas, "RECEIPT_BYTES", Limits().catalog_bytes)
+    monkeypatch.setattr(charges, "RECEIPT_BYTES", Limits().catalog_bytes)
     service.add_node()
     service.simulate()
     ann, usage = service.user("ann"), StorageUsage(service.catalog, service.store, 0)
     first = ann.regroup("obs", "first").id  # one run may pass the share
     runs = Runs(service.catalog, service.store)
     units = runs.plan(runs.get(first)).unit_count
-    assert usage.count()["ann"].receipts >= units * quotas.RECEIPT_BYTES
+    assert usage.count()["ann"].receipts >= units * charges.RECEIPT_BYTES
     with pytest.raises(ForbiddenError, match="your share of the catalog: remove an old predict"):
         ann.regroup("obs", "second")
     ann.invert("obs", SIMULATION.image)  # which makes none
@@ -185,7 +185,7 @@ def test_receipts_count_against_a_share_of_the_catalog(service, monkeypatch):
 
 
 def test_no_run_may_fill_the_catalog_with_its_own_receipts(service, monkeypatch):
-    monkeypatch.setattr(quotas, "RECEIPT_BYTES", 2**31)
+    monkeypatch.setattr(charges, "RECEIPT_BYTES", 2**31)
     service.add_node()
     service.simulate()
     with pytest.raises(ForbiddenError, match="receipts would take"):

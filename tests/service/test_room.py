@@ -10,9 +10,9 @@ from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import StoreFullError
 from skyfacet.state.backends import open_store
 from skyfacet.state.cluster.users import User
+from skyfacet.state.index import View
 from skyfacet.state.runs import Runs
 from skyfacet.state.space import room as account
-from skyfacet.state.space.charges import Charge
 from skyfacet.state.space.room import Room
 from skyfacet.store import Health
 from skyfacet.store.memory import MemoryStore
@@ -31,7 +31,7 @@ def test_s3_has_the_capacity_that_its_url_states(monkeypatch):
 def test_one_user_gets_sixteen_seventeenths_through_any_number_of_processes(processes, monkeypatch):
     store, held = MemoryStore(), 0
     store.health = lambda: Health(held, SIZE - held)
-    monkeypatch.setattr(account, "charges", lambda *_: [Charge("ann", None, held)])
+    monkeypatch.setattr(View, "measured", lambda *_: {"store": held})
     monkeypatch.setattr(account, "trusted_until", lambda _: 0.0)
     with suppress(StoreFullError):
         for room in cycle([Room(Runs(MemoryCatalog(), store)) for _ in range(processes)]):

@@ -25,7 +25,7 @@ from skyfacet.state.chunks import table_sample
 from skyfacet.state.chunks.table_sample import TableSample
 from skyfacet.state.records import Run, encode
 from skyfacet.state.runs.commits import FencedRun
-from skyfacet.state.space.room import granted_bytes, kept_bytes, overhead_bytes
+from skyfacet.state.space.grants import granted_bytes, kept_bytes, overhead_bytes
 from tests.support.cancelling import BAND, push
 from tests.support.planning import plan_once
 from tests.support.plans import new_epoch

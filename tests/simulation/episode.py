@@ -15,6 +15,7 @@ from typing import Any
 from unittest.mock import patch
 
 from skyfacet.admission import sampling
+from skyfacet.coordinator import queue_watch
 from skyfacet.coordinator.passes import map as map_pass
 from skyfacet.scheduler import invert
 from skyfacet.scheduler.links import SlowLinkDetector
@@ -83,6 +84,8 @@ def play(episode: Episode) -> Outcome:
         BUGS[episode.bug](SimulatedStore)
     if episode.shards:
         shard_as_if_large()
+    if episode.number % 2:
+        queue_watch.SHORT_QUEUE, queue_watch.NEXT_RUNS = 0, 1
     if episode.parcels:
         invert.FEW_HOSTS = 0
     if episode.unconfirmed:

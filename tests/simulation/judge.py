@@ -6,6 +6,7 @@ It reads only what is synced, which is what a power cut would leave. Users check
 - Progress may never exceed what the synced ledgers and receipts hold.
 - Only the present coordinator may change a run, and it must resume from its predecessor's
   checkpoints.
+- Each owner's totals, as a quota sees them, must equal a count of the records.
 - Once the faults stop, every run must end, and what was deleted must be collected.
 """
 
@@ -21,17 +22,22 @@ from skyfacet.operations import shards_of
 from skyfacet.reporting.views import run_status
 from skyfacet.state.chunks.objects import folder
 from skyfacet.state.cubes.planes import tiles_of_plane
+from skyfacet.state.index import HEAD
+from skyfacet.state.index.keeping import first_difference
 from skyfacet.state.observations import Observations
 from skyfacet.state.predictions import read_index
 from skyfacet.state.records import BATCH, Run
 from skyfacet.state.runs import Runs
 from skyfacet.state.runs.checkpoints import read_checkpoint
+from skyfacet.state.space.quotas import StorageUsage
 from skyfacet.store import Ref, read
 from tests.simulation.cluster import Cluster
 from tests.simulation.runtime.backends import Write
 from tests.simulation.runtime.world import Process
+from tests.support.index import recount
 
 ROUNDING = 1e-9
+COUNTED = "index/", "runs/", "kept/", "observations/", "models/", "claims/", "uploads/"
 
 
 class ViolationError(Exception):
@@ -59,6 +65,7 @@ class Judge:
         self._undeleted: set[str] = set()  # objects that have been put, and never deleted
         self._due: set[str] = set()  # those that were there when their owner was deleted
         self._cluster, self._counts = cluster, counts
+        self._usage = StorageUsage(cluster.catalog.contents, cluster.store.synced, 0)
         cluster.catalog.on_effect.append(self._after_commit)
         cluster.store.on_effect.append(self._after_store_write)
 
@@ -125,6 +132,16 @@ class Judge:
                 self._check(run)
             elif key.startswith("trash/"):
                 self._due.update(self.runs.store.keys(key.removeprefix("trash/")))
+        if any(key.startswith(COUNTED) for key in (*write.put, *write.delete)):
+            self._check_index(is_indexing=HEAD in write.put)
+
+    def _check_index(self, is_indexing: bool) -> None:
+        usage, due = self._usage.count(), recount(self.runs)
+        require(usage == due, 4, f"The quotas count {usage}, but the records hold {due}.")
+        if is_indexing:
+            difference = first_difference(self.runs)
+            require(not difference, 4, f"The index is wrong: {difference}.")
+            self._counts["commits to the index"] += 1
 
     def _check_coordinator(self, run: Run, sender: Process) -> None:
         """Only the leader may change a run, and it must build on its predecessor's checkpoints."""

@@ -28,7 +28,7 @@ from skyfacet.service.routes.observations import _upload_check
 from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.records import Run
-from skyfacet.state.space import room
+from skyfacet.state.space import grants, room
 from tests.faults.inside.bugs import BUGS
 from tests.simulation import every_kind, judge, users
 from tests.simulation.cluster import Cluster
@@ -86,7 +86,7 @@ class RoomJudge(judge.Judge):
                 time.sleep(1)
 
     def leave_nothing_spare(self) -> None:
-        self._cluster.store.leave_room(sum(map(room.kept_bytes, self.runs.queued())))
+        self._cluster.store.leave_room(sum(map(grants.kept_bytes, self.runs.queued())))
 
     def _shrink(self) -> None:
         dice = self._cluster.world.random
@@ -99,10 +99,12 @@ class RoomJudge(judge.Judge):
         A run that was accepted with less than it might need gets the room for its next step.
         """
         active = [run for run in self.latest.values() if not run.finished]
-        kept = (min(room.kept_bytes(e), max(self._most[e.id] - self._stored(e), 0)) for e in active)
-        for run in (e for e in active if e.agenda.needed_bytes > room.granted_bytes(e)):
-            wanted = room.kept_bytes(replace(run, room_bytes=run.agenda.needed_bytes))
-            spare += wanted - room.kept_bytes(run) + self.overdraft()
+        kept = (
+            min(grants.kept_bytes(e), max(self._most[e.id] - self._stored(e), 0)) for e in active
+        )
+        for run in (e for e in active if e.agenda.needed_bytes > grants.granted_bytes(e)):
+            wanted = grants.kept_bytes(replace(run, room_bytes=run.agenda.needed_bytes))
+            spare += wanted - grants.kept_bytes(run) + self.overdraft()
             self._note(run, "waited for more room")
         self._cluster.store.leave_room(sum(kept) + self._lent + spare)
 
@@ -113,7 +115,9 @@ class RoomJudge(judge.Judge):
     def overdraft(self) -> int:
         """Return the bytes by which the account keeps more than `_resize` leaves."""
         active = [run for run in self.latest.values() if not run.finished]
-        return sum(max(room.kept_bytes(e) + self._stored(e) - self._most[e.id], 0) for e in active)
+        return sum(
+            max(grants.kept_bytes(e) + self._stored(e) - self._most[e.id], 0) for e in active
+        )
 
     def _stored(self, run: Run) -> int:
         return self._stored_by_kind(run).total()
@@ -134,7 +138,7 @@ class RoomJudge(judge.Judge):
             self._documents[id] = set(self._cluster.store.contents.keys(f"runs/{id}/"))
             self._faults_before[id] = self._counts["faults"]
         self._most[id] = max(
-            self._most.get(id, 0), room.granted_bytes(run) + room.overhead_bytes(run)
+            self._most.get(id, 0), grants.granted_bytes(run) + grants.overhead_bytes(run)
         )
         judge.require(
             self._named_bytes(run) <= self._most[id], 0, f"Run {id} has outgrown its room."

@@ -22,8 +22,9 @@ from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.state.cubes.pieces import PieceWriter
 from skyfacet.state.runs import Runs
 from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.space.grants import granted_bytes, kept_bytes
 from skyfacet.state.space.quotas import StorageUsage
-from skyfacet.state.space.room import Room, granted_bytes, kept_bytes, read_account
+from skyfacet.state.space.room import Room, read_account
 from skyfacet.store import Health
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder

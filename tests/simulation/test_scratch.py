@@ -73,14 +73,14 @@ def a_run_is_cancelled_half_way(desk: Desk, kind: str, changes: dict) -> None:
     desk.submit(kind, "run")
     desk.wait(lambda: len(list(runs.receipts(runs.get("run")))) >= PLANES // 2)
     cancelled = desk._ask(lambda api: api.runs.cancel("run"))
-    desk.wait(lambda: not runs.unswept() and "run" in runs.kept_bytes())
+    desk.wait(lambda: not runs.unswept() and runs.catalog.get("kept/run"))
     time.sleep(120)
     kept = sum(stored(desk, "runs/run/").values())
     assert cancelled.stored_bytes > kept / 2
     usage = StorageUsage(runs.catalog, runs.store, 0)
     with_it = usage.count()["ann"].store
     desk._ask(lambda api: api.deletion.delete_run("run", CLUSTER))
-    assert with_it - usage.count()["ann"].store >= kept and not runs.kept_bytes()
+    assert with_it - usage.count()["ann"].store >= kept and not runs.catalog.scan("kept/")
 
 
 @pytest.mark.parametrize("changes", [{}, {"common_beam": True}, {"fit_order": 1}], ids=str)

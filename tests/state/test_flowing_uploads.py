@@ -8,6 +8,7 @@ import pytest
 
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
+from skyfacet.state.changes import MARKS
 from skyfacet.state.chunks import table as chunk_table
 from skyfacet.state.chunks.views import open_source
 from skyfacet.state.cluster.users import CLUSTER, User
@@ -51,7 +52,7 @@ class Ingest:
         assert_holds(open_source(self.store, sealed), count)
         stored = sum(len(data) for key, data in self.store.objects.items() if "/chunks/" in key)
         assert stored == sum(len(encoded(noise_chunk(index))) for index in range(count))
-        assert list(self.catalog.scan("")) == ["observations/obs"]
+        assert list(self.catalog.scan("")) == [f"{MARKS}observations/obs", "observations/obs"]
 
 
 def test_an_upload_is_one_commit_and_a_quota_reads_no_rows():

@@ -20,6 +20,7 @@ from skyfacet.errors import (
 )
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.changes import MARKS
 from skyfacet.state.chunks import table as chunk_table
 from skyfacet.state.chunks.format import split_sections
 from skyfacet.state.chunks.objects import folder
@@ -116,7 +117,7 @@ def test_chunks_sent_twice_and_in_parallel_are_counted_once(catalog_url, store, 
     tallies = (Tally(1, c.visibilities.size, Fraction(c.weight_sum)) for c in chunks)
     assert sealed.accepted == sum(tallies, Tally())
     assert observations.all() == [sealed]
-    assert list(catalog.scan("")) == ["observations/obs"]
+    assert list(catalog.scan("")) == [f"{MARKS}observations/obs", "observations/obs"]
     source = open_source(store, sealed)
     for index, (chunk, footprint) in enumerate(zip(chunks, source.footprints(), strict=True)):
         np.testing.assert_equal(asdict(source.chunk(index)), asdict(chunk))
@@ -257,7 +258,7 @@ def test_a_chunk_overtaken_by_sealing_is_not_acknowledged(observations, catalog,
     seal = at_step(0, lambda: observations.seal("obs", 1))
     with pytest.raises(ConflictError):
         begin(Observations(Watched(catalog, "commit", seal), store), 1)
-    assert list(catalog.scan("")) == ["observations/obs"]
+    assert list(catalog.scan("")) == [f"{MARKS}observations/obs", "observations/obs"]
 
 
 def test_several_chunks_are_all_kept_when_a_rival_names_one_first(observations, catalog, store):
@@ -304,7 +305,7 @@ def test_an_ingest_resumes_after_a_failure_on_either_side_of_any_write(
     begin(observations, *{0, 1} - set(observations.received("obs")))
     source = open_source(store, observations.seal("obs", 2))
     assert [source.chunk(index).sampling.first_channel for index in (0, 1)] == [0, 1]
-    assert list(catalog.scan("")) == ["observations/obs"]
+    assert list(catalog.scan("")) == [f"{MARKS}observations/obs", "observations/obs"]
 
 
 def test_damage_is_named_and_sending_again_mends_it(observations, store):
@@ -469,7 +470,7 @@ def test_storing_a_page_may_be_interrupted_at_any_write(
         return
     begin(observations, 1)
     assert_holds(open_source(store, observations.seal("obs", 2)), 2)
-    assert list(catalog.scan("")) == ["observations/obs"]
+    assert list(catalog.scan("")) == [f"{MARKS}observations/obs", "observations/obs"]
 
 
 def test_a_streamed_observation_stores_nothing(observations, store):

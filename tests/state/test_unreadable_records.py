@@ -73,11 +73,13 @@ def test_an_unreadable_record_hides_no_other(service, runs, junk):
     submit(runs, "sound")
     service.add_node()
     service.user("ann").close()
-    kinds = "runs", "queue", "live", "recent", "nodes", "users", "observations", "models", "claims"
+    kinds = "runs", "queue", "live", "nodes", "users", "observations", "models", "claims"
     keys = [*(f"{kind}/bad" for kind in kinds), "standing", "live/sound"]
     service.catalog.commit({}, dict.fromkeys(keys, junk) | {"drains/bad": b"not JSON"})
 
-    assert [run.id for run in runs.all()] == [run.id for run in runs.recent()] == ["sound"]
+    assert [run.id for run in runs.all()] == ["sound"]
+    for listed in (service.client.runs(), service.client.runs(recent=True)):
+        assert [run.id for run in listed] == ["sound"]
     assert runs.waiting() == ["sound", "bad"]
     assert [node.name for node in all_nodes(service.catalog)] == ["node0"]
     assert all_drains(service.catalog) == Models(service.catalog, service.store).all() == {}

@@ -11,6 +11,7 @@ from skyfacet.catalog import Catalog
 from skyfacet.state.chunks.sources import WholeSource, whole_source
 from skyfacet.state.cluster.users import User, Users
 from skyfacet.state.images.models import Models
+from skyfacet.state.index import Index
 from skyfacet.state.observations import Observations
 from skyfacet.state.observations.senders import DeclaredFiles, UnmergedDeclarations
 from skyfacet.state.records import Observation
@@ -29,7 +30,7 @@ class AdmissionLimits:
     """The limits by which a run or an upload is refused, whichever process is asked."""
 
     catalog_bytes: int = 100 * 2**20  # of one user's records: 40 users fill half of etcd's 8 GiB
-    queued_runs: int = 200  # in the whole cluster, running ones included
+    queued_runs: int = 5000  # in the whole cluster, running ones included
 
 
 class AdmissionContext:
@@ -42,6 +43,7 @@ class AdmissionContext:
         self.observations = Observations(catalog, store, self._replay)
         self.models = Models(catalog, store)
         self.runs = Runs(catalog, store)
+        self.index = Index(self.runs)
         self.users = Users(catalog)
         self.holdings = StorageUsage(catalog, store, limits.catalog_bytes)
         self.room = Room(self.runs)

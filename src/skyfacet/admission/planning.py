@@ -44,7 +44,8 @@ from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.cluster.versions import FormatFencedCatalog
 from skyfacet.state.records import Run, decode
 from skyfacet.state.runs import Refusal, Submission, abandonment
-from skyfacet.state.space.quotas import Usage, receipt_bytes
+from skyfacet.state.space.charges import receipt_bytes
+from skyfacet.state.space.quotas import Usage
 from skyfacet.store import Ref, read, write
 from skyfacet.upgrades.earlier_predicts import is_sound
 from skyfacet.upgrades.stored_requests import request_of
@@ -175,7 +176,7 @@ def _may_pass(context: AdmissionContext, run: Run, new: NewRun, error: SkyfacetE
     did not record that, and a run that begins again has fitted once.
     """
     if isinstance(error, ConflictError) and isinstance(new, NewSelfcal) and new.parent:
-        return new.parent.run in context.runs.waiting()
+        return bool(context.runs.tickets_of([new.parent.run]))
     if isinstance(error, TooLittleMemoryError | TooManyPartsError):
         return not run.accepted_by or (run.must_begin_again and not run.provisional)
     return isinstance(error, SuspectObjectError | DamagedError)

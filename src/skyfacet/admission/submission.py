@@ -1,7 +1,7 @@
 """Checking and planning a submitted run, before it joins the queue."""
 
 import threading
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -51,15 +51,11 @@ from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.state.chunks.sources import ChunkSource
 from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.state.observations import copy_bytes
-from skyfacet.state.records import Observation, Provenance, QueueEntry, Run, Step
+from skyfacet.state.records import Observation, Provenance, Run, Step
 from skyfacet.state.runs import Submission
-from skyfacet.state.space.quotas import (
-    Usage,
-    receipt_bytes,
-    record_bytes,
-    steps_bytes,
-)
-from skyfacet.state.space.room import granted_bytes, kept_bytes
+from skyfacet.state.space.charges import receipt_bytes, record_bytes, steps_bytes
+from skyfacet.state.space.grants import granted_bytes, kept_bytes
+from skyfacet.state.space.quotas import Usage
 from skyfacet.system.machine import affordable_cores, memory_caps
 from skyfacet.upgrades.stored_requests import require_same_request
 from skyfacet.workflows import SelfCalibrate, new_submission
@@ -86,13 +82,12 @@ def submit(context: AdmissionContext, id: str, new: NewRun, caller: User) -> Run
     require_priority_allowed(caller, new.options.priority)
     with suppress(NotFoundError):
         return require_same_request(context.runs.get(id), new)
-    _require_queue_space(context.runs.tickets().values(), context.limits.queued_runs, caller)
+    _require_queue_space(context, id, caller)
     submission = context.run_in_child_process(partial(quick_submission, context, id, new))
     if caller.max_runs is None and caller.max_bytes is None:
         return _enqueue(context, submission, new, caller)
     with context.submitting.setdefault(caller.name, threading.Lock()):
-        others = [ticket for each, ticket in context.runs.tickets().items() if each != id]
-        _require_queue_space(others, context.limits.queued_runs, caller)
+        _require_queue_space(context, id, caller)
         return _enqueue(context, submission, new, caller)
 
 
@@ -110,16 +105,21 @@ def _enqueue(context: AdmissionContext, submission: Submission, new: NewRun, cal
     return require_same_request(context.runs.submit(submission, keep_room), new)
 
 
-def _require_queue_space(queue: Collection[QueueEntry], most: int, user: User) -> None:
+def _require_queue_space(context: AdmissionContext, id: str, user: User) -> None:
     """Raise `BusyError` if the user has queued too many runs, or the queue is full.
 
     A user with nothing queued is let into a full queue, or a few could shut out the rest.
     """
-    own = sum(ticket.owner == user.name for ticket in queue)
-    if user.max_runs is not None and own >= user.max_runs:
+    view = context.index.view(of_queue=True)
+    own, everyones = (view.total(owner)["in_queue"] for owner in (user.name, ""))
+    has_too_many = user.max_runs is not None and own >= user.max_runs
+    is_full = everyones >= context.limits.queued_runs and (own or user is CLUSTER)
+    if (has_too_many or is_full) and context.runs.tickets_of([id]):
+        return  # another try of this request has just queued it
+    if has_too_many:
         sentence = f"You may queue {user.max_runs} runs at once: submit this one later."
         raise BusyError(sentence, QUEUE_RETRY_SECONDS)
-    if len(queue) >= most and (own or user is CLUSTER):
+    if is_full:
         raise BusyError("The queue is full: submit the run again later.", QUEUE_RETRY_SECONDS)
 
 

@@ -51,6 +51,9 @@ class Catalog(Protocol):
     def scan(self, prefix: str) -> dict[str, Entry]:
         """Read every key that starts with `prefix`, in order, as of one moment."""
 
+    def page(self, prefix: str, after: str, limit: int) -> dict[str, Entry]:
+        """Read the first `limit` of those keys that sort after the key `after`, in order."""
+
     def versions(self, prefix: str) -> dict[str, int]:
         """Read the version of every key that starts with `prefix`, without the values."""
 
@@ -81,6 +84,9 @@ class CommitGuard:
 
     def scan(self, prefix: str) -> dict[str, Entry]:
         return self._catalog.scan(prefix)
+
+    def page(self, prefix: str, after: str, limit: int) -> dict[str, Entry]:
+        return self._catalog.page(prefix, after, limit)
 
     def versions(self, prefix: str) -> dict[str, int]:
         return self._catalog.versions(prefix)
@@ -144,9 +150,9 @@ def is_nearly_full(catalog: Catalog, share_of_reserve: float = 1.0) -> bool:
     return bool(probe and probe(share_of_reserve))
 
 
-def key_range(prefix: str) -> tuple[bytes, bytes]:
+def key_range(prefix: str, after: str = "") -> tuple[bytes, bytes]:
     """Return the byte range that holds exactly the keys that start with `prefix`.
 
-    UTF-8 never has the byte 0xff.
+    With `after`, they must also sort after that key. UTF-8 never has the byte 0xff.
     """
-    return prefix.encode(), prefix.encode() + b"\xff"
+    return max(prefix, after and after + "\0").encode(), prefix.encode() + b"\xff"

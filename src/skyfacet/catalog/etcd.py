@@ -85,6 +85,12 @@ class EtcdCatalog:
     def scan(self, prefix: str) -> dict[str, Entry]:
         return self._scan(prefix, keys_only=False)
 
+    def page(self, prefix: str, after: str, limit: int) -> dict[str, Entry]:
+        start, end = map(_base64_text, key_range(self._namespace + prefix, self._namespace + after))
+        return self._entries_in(
+            self._read_much("range", {"key": start, "range_end": end, "limit": limit})
+        )
+
     def versions(self, prefix: str) -> dict[str, int]:
         return {key: entry.version for key, entry in self._scan(prefix, keys_only=True).items()}
 
@@ -122,16 +128,18 @@ class EtcdCatalog:
     def _scan(self, prefix: str, keys_only: bool) -> dict[str, Entry]:
         start, end = key_range(self._namespace + prefix)
         request: Json = {"range_end": _base64_text(end), "limit": PAGE_KEYS, "keys_only": keys_only}
-        entries = {}
+        entries: dict[str, Entry] = {}
         while True:
             page = self._read_much("range", request | {"key": _base64_text(start)})
             request.setdefault("revision", page["header"]["revision"])
-            for item in page.get("kvs", []):
-                key = b64decode(item["key"])
-                entries[key.decode().removeprefix(self._namespace)] = _decode_entry(item)
+            entries |= self._entries_in(page)
             if not page.get("more"):
                 return entries
-            start = key + b"\0"
+            start = b64decode(page["kvs"][-1]["key"]) + b"\0"
+
+    def _entries_in(self, page: Json) -> dict[str, Entry]:
+        items = ((b64decode(item["key"]).decode(), item) for item in page.get("kvs", []))
+        return {key.removeprefix(self._namespace): _decode_entry(item) for key, item in items}
 
     def _find_working_member(self) -> None:
         """Make a cheap, repeatable read, so that it is what meets a dead etcd member or an

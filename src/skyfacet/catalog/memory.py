@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Collection, Iterable, Mapping
+from itertools import islice
 
 from skyfacet.catalog import ABSENT, Entry, check_commit, check_keys, prefixes_in
 
@@ -26,6 +27,10 @@ class MemoryCatalog:
         with self._lock:
             keys = sorted(key for key in self._entries if key.startswith(prefix))
             return {key: self._entries[key] for key in keys}
+
+    def page(self, prefix: str, after: str, limit: int) -> dict[str, Entry]:
+        later = (each for each in self.scan(prefix).items() if each[0] > after)
+        return dict(islice(later, limit))
 
     def versions(self, prefix: str) -> dict[str, int]:
         return {key: entry.version for key, entry in self.scan(prefix).items()}

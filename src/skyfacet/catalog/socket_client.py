@@ -33,6 +33,12 @@ class Scan(msgspec.Struct, tag=True):
     prefix: str
 
 
+class Page(msgspec.Struct, tag=True):
+    prefix: str
+    after: str
+    limit: int
+
+
 class Versions(msgspec.Struct, tag=True):
     prefix: str
 
@@ -51,7 +57,7 @@ class Reply(msgspec.Struct):
     failure: str | None = None
 
 
-Request = Get | Scan | Versions | Commit
+Request = Get | Scan | Page | Versions | Commit
 
 
 class SocketCatalog:
@@ -74,6 +80,9 @@ class SocketCatalog:
 
     def scan(self, prefix: str) -> dict[str, Entry]:
         return self._call(Scan(prefix)).entries
+
+    def page(self, prefix: str, after: str, limit: int) -> dict[str, Entry]:
+        return self._call(Page(prefix, after, limit)).entries
 
     def versions(self, prefix: str) -> dict[str, int]:
         return self._call(Versions(prefix)).versions

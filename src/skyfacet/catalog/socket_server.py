@@ -20,6 +20,7 @@ from skyfacet.catalog.socket_client import (
     LENGTH,
     Commit,
     Get,
+    Page,
     Reply,
     Request,
     Scan,
@@ -88,6 +89,8 @@ class _Server:
                     return Reply(entries=self._catalog.get_many(keys))
                 case Scan(prefix):
                     return Reply(entries=self._catalog.scan(prefix))
+                case Page(prefix, after, limit):
+                    return Reply(entries=self._catalog.page(prefix, after, limit))
                 case Versions(prefix):
                     return Reply(versions=self._catalog.versions(prefix))
                 case Commit(expect, put, keys, prefixes):

@@ -71,6 +71,10 @@ class SqliteCatalog:
         with self._reader.held() as database:
             return _select(database, _IN_RANGE, key_range(prefix))
 
+    def page(self, prefix: str, after: str, limit: int) -> dict[str, Entry]:
+        with self._reader.held() as database:
+            return _select(database, f"{_IN_RANGE} LIMIT {limit:d}", key_range(prefix, after))
+
     def versions(self, prefix: str) -> dict[str, int]:
         with self._reader.held() as database:
             query = f"SELECT key, version FROM entries WHERE {_IN_RANGE}"

@@ -13,8 +13,9 @@ from skyfacet.errors import ForbiddenError, StoreFullError
 from skyfacet.state.cluster.users import CLUSTER, Users
 from skyfacet.state.runs import Runs
 from skyfacet.state.runs.commits import FencedRun, RunEndedError
+from skyfacet.state.space.grants import granted_bytes
 from skyfacet.state.space.quotas import StorageUsage, Usage
-from skyfacet.state.space.room import Room, granted_bytes
+from skyfacet.state.space.room import Room
 
 POLL_SECONDS = 5.0
 PATIENCE = 600.0

@@ -42,7 +42,6 @@ def cleanup_loops(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
         partial(_sweep, runs.unswept, deletion.sweep_run),
         partial(_sweep, deletion.list_deleted_folders, deletion.empty),
         partial(_sweep, late_writes.find, late_writes.clear),
-        partial(_trim_recent, runs),
         partial(_collect_idle, Models(runs.catalog, runs.store).collect_idle),
         partial(_collect_idle, partial(collect_idle_intents, runs.catalog, runs.store)),
         partial(_collect_probes, runs.store),
@@ -65,12 +64,6 @@ async def _sweep(find: Callable[[], list[str]], clear: Callable[[str], None]) ->
                 log.warning("%s will be swept later: %s", each, error)
             except Exception:
                 log.exception("%s was not swept", each)
-
-
-async def _trim_recent(runs: Runs) -> None:
-    while True:
-        await asyncio.sleep(SWEEP_SECONDS)
-        await retry_until_available(runs.trim_recent)
 
 
 async def _collect_idle(collect: Callable[[dict[str, int]], dict[str, int]]) -> None:

@@ -52,7 +52,8 @@ class FacetHousing:
         ):
             return
         if self._staffing.is_replacing_facet_worker:
-            demands = {id: each for id, each in demands.items() if id in self._queue.admitted()}
+            admitted = self._queue.admitted()
+            demands = {id: each for id, each in demands.items() if id in admitted}
         overdue = [
             id
             for id, entry in self._queue.entries.items()

@@ -30,6 +30,7 @@ from skyfacet.coordinator.passes.base import (
 )
 from skyfacet.coordinator.patrol import CheckpointPatrol
 from skyfacet.coordinator.planning import RunPlanner
+from skyfacet.coordinator.queue_watch import QueueWatch, runs_to_attend
 from skyfacet.coordinator.run_queue import (
     RETRY_SECONDS,
     Delay,
@@ -61,6 +62,7 @@ from skyfacet.state.runs.commits import (
     DeposedError,
     check_fence,
     publish_standing,
+    withdraw_wait,
 )
 from skyfacet.state.space.room import Room
 from skyfacet.workers.facet_worker import FacetWorker
@@ -68,10 +70,13 @@ from skyfacet.workers.facet_worker import FacetWorker
 log = logging.getLogger(__name__)
 
 QUEUE_SECONDS, LONGEST_QUEUE_SECONDS = 0.05, 0.5
-"""The seconds between readings of the queue, on a small cluster and on a large one."""
+"""The seconds between looks for changes to the queue, on a small cluster and on a large one."""
 
 EMPTY_QUEUE_SECONDS = 0.01
-"""With nothing else to do, the queue is read this often, if that takes a twentieth of the time."""
+"""With nothing else to do, it looks this often, if that takes a twentieth of the time."""
+
+ATTENTION_SECONDS = 1.0
+"""How often the runs that get a task are chosen again, even if the queue has not changed."""
 
 TICK_SECONDS = 0.25
 GRIDDERS_PER_TICK, MAX_TICKS_BETWEEN_ROUNDS = 160, 8
@@ -121,6 +126,7 @@ class Coordinator:
         self._sharing = sharing = ClusterSharingPolicy(QueueState(), clock.now())
         self._drainer = drainer = NodeDrainer(runs.catalog, node, fence)
         self._queue = queue = RunQueue(clock, self._start_step)
+        self._queue_watch = QueueWatch(runs, fence, clock.now)
         self._fleet = fleet = WorkerFleet(runtime, fence, clock, spawn, self._worker_lost)
         self._watch = watch = FailureWatch(runs.store, node, queue, fleet, drainer, clock, spawn)
         self._staffing = staffing = Staffing(runtime, fleet, clock, spawn, watch.on_memory_overflow)
@@ -163,7 +169,7 @@ class Coordinator:
             self._spawn(self._fleet.pacer.run())
             patrol = CheckpointPatrol(self._runs, self._context, self._node)
             chores = self._keep_standing, patrol.run, self._steps.orphans.run
-            for chore in (*chores, *cleanup_loops(self._runs)):
+            for chore in (*chores, self._queue_watch.keep_index, *cleanup_loops(self._runs)):
                 self._spawn(_run_with_restarts(chore))
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
@@ -234,26 +240,44 @@ class Coordinator:
             len(fleet.gridders) + len(fleet.facet_workers) < workers and self._clock.now() < until
         ):
             await asyncio.sleep(EMPTY_QUEUE_SECONDS / 2)
+        due = 0.0
         while True:
             began = self._clock.now()
-            waiting = self._sharing.tickets = await retry_until_available(self._runs.tickets)
-            for id in self._queue.entries.keys() - set(waiting):
-                self._queue.entries.pop(id).task.cancel()
-                hosts = self._context.hosts.pop(id, self._fleet.facet_workers)
-                self._fleet.tell_all(hosts, FacetWorker.forget, id)
-                self._context.between_steps.discard(id)
-                self._context.endings.pop(id, None)
-                self._watch.table.end_step(id)
-            self._watch.forget_own_failures_of_ended_runs(set(waiting))
-            for id in waiting:
-                if id not in self._queue.entries:
-                    self._queue.enqueue(id)
+            if await self._queue_watch.refresh() or began >= due:
+                self._attend_to_queue()
+                due = began + ATTENTION_SECONDS
             if not self._staffing.adopting:
                 self._staffing.inheritance.prune(self._queue.entries, self._clock.now())
             rest = min(max(QUEUE_SECONDS, len(self._fleet.gridders) / 1000), LONGEST_QUEUE_SECONDS)
-            if not waiting:
+            if not self._queue.entries:
                 rest = min(rest, max(EMPTY_QUEUE_SECONDS, 20 * (self._clock.now() - began)))
             await asyncio.sleep(rest)
+
+    def _attend_to_queue(self) -> None:
+        """Give a task to each run that needs one, and end those of the others."""
+        tickets, gridders = self._queue_watch.tickets, len(self._fleet.gridders)
+        in_hand = self._queue.admitted()
+        has_workers = self._dispatcher.has_gridder(0) and self._fleet.facet_workers
+        if has_workers and not self._staffing.adopting:  # or all would be stuck
+            in_hand |= {
+                id for id in self._queue.stuck() if id in tickets and not tickets[id].paused
+            }
+        attended = self._sharing.tickets = runs_to_attend(tickets, in_hand, gridders)
+        for id in self._queue.entries.keys() - attended.keys():
+            self._queue.entries.pop(id).task.cancel()
+            hosts = self._context.hosts.pop(id, self._fleet.facet_workers)
+            self._fleet.tell_all(hosts, FacetWorker.forget, id)
+            self._context.between_steps.discard(id)
+            self._context.endings.pop(id, None)
+            self._watch.table.end_step(id)
+            if id in tickets:  # and now only waits for its turn
+                self._spawn(
+                    retry_until_available(withdraw_wait, self._runs.catalog, self._fence, id)
+                )
+        self._watch.forget_own_failures_of_ended_runs(set(tickets))
+        for id in attended:
+            if id not in self._queue.entries:
+                self._queue.enqueue(id)
 
     async def _tick(self) -> None:
         ticks = count()
@@ -282,7 +306,8 @@ class Coordinator:
         while True:
             users = await retry_until_available(Users(catalog).all)
             self._sharing.shares.entitled = {user.name: user.share for user in users}
-            standing, now = self._sharing.standing(self._queue.admitted()), self._clock.now()
+            now = self._clock.now()
+            standing = self._sharing.standing(self._queue.admitted(), self._queue_watch.tickets)
             standing = self._watch.added_to(standing)
             if self._drainer.gives_way:
                 standing = replace(standing, gives_way=self._fence)

@@ -38,7 +38,8 @@ class CheckpointPatrol:
             await asyncio.sleep(ROUND_SECONDS)
             old, seen = seen, set()
             due = list[tuple[str, int, Ref]]()
-            for id in await retry_until_available(self._runs.waiting):
+            tickets = await retry_until_available(self._runs.tickets)
+            for id in (id for id, ticket in tickets.items() if not ticket.only_waits):
                 with suppress(NotFoundError, DamagedError):
                     run = await retry_until_available(self._runs.get, id)
                     for facet, checkpoint in sorted(run.checkpoints.items()):

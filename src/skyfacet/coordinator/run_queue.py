@@ -20,6 +20,9 @@ log = logging.getLogger(__name__)
 
 Delay = Callable[[], Awaitable[None]]
 
+PREPARING_SECONDS = 2.0
+"""A run that has not asked for memory in this time is waiting for something else."""
+
 OVERDUE_SECONDS = 30.0
 RETRY_SECONDS = 30.0
 """The delay before retrying a failed background task, or a run that could not even be failed."""
@@ -85,6 +88,19 @@ class RunQueue:
         log.warning("Suspending run %s, %s", id, why, extra={"run": id})
         self.entries[id].task.cancel()
         self.enqueue(id)
+
+    def stuck(self) -> set[str]:
+        """Return the runs that wait for something which the runs behind them may not need."""
+        before = self._clock.now() - PREPARING_SECONDS
+        return {
+            id
+            for id, entry in self.entries.items()
+            if (
+                entry.held_back_by in ("nodes", "quarantine")
+                if entry.wants
+                else entry.since < before
+            )
+        }
 
     def admitted(self) -> set[str]:
         return {id for id, entry in self.entries.items() if entry.admitted.done()}

@@ -51,7 +51,7 @@ from skyfacet.state.runs.commits import (
     RunEndedError,
     StepEndedError,
 )
-from skyfacet.state.space.room import granted_bytes
+from skyfacet.state.space.grants import granted_bytes
 
 log = logging.getLogger(__name__)
 

@@ -68,7 +68,6 @@ def tidy(home: Path, has_worked: bool) -> None:
     if has_worked:
         from skyfacet.coordinator.housekeeping import SWEEP_SECONDS  # loaded with the engine
 
-        runs.trim_recent()
         for id in runs.unswept():
             with suppress(SkyfacetError):  # so that one run holds up no other
                 if (runs.get(id).finished or 0) < time.time() - SWEEP_SECONDS:

@@ -13,7 +13,7 @@ from skyfacet.data.chunks import Tally
 from skyfacet.reporting.cycles import cycle_infos
 from skyfacet.reporting.description import describe
 from skyfacet.state.artifacts import Manifest, StoredImage
-from skyfacet.state.records import LivePassProgress, Observation, QueueState, Run
+from skyfacet.state.records import LivePassProgress, Observation, Run
 from skyfacet.state.runs import ACTIVE
 
 
@@ -74,10 +74,11 @@ def wait_info(run: Run, live: LivePassProgress | None) -> WaitInfo | None:
     return WaitInfo(code=cause, reason=f"It waits for {wanted}.")
 
 
-def queue_position(run: Run, live: LivePassProgress | None, standing: QueueState) -> int | None:
+def queue_position(run: Run, live: LivePassProgress | None, turn: int | None) -> int | None:
+    """Return the place that the coordinator last gave a run, unless it has stopped waiting."""
     has_workers = live and live.placement
-    waits = run.state in ACTIVE and not (run.paused or has_workers) and run.id in standing.waiting
-    return standing.waiting.index(run.id) + 1 if waits else None
+    waits = run.state in ACTIVE and not (run.paused or has_workers)
+    return turn if waits else None
 
 
 def run_status(

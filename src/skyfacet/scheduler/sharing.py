@@ -22,6 +22,9 @@ from skyfacet.state.records import QueueEntry, QueueState
 SMALL_RUN_LIMIT = 6 * SMALL_SECONDS
 """Seconds of being active after which a run counts as large, whatever its plan estimated."""
 
+PLACES = 200
+"""How many of the waiting runs are told their place. Every status reads that list."""
+
 CLEANING_GRACE_SECONDS = 30.0
 """How long a round of minor cycles, which saves only whole boxes, may go on once its run must stop.
 
@@ -69,9 +72,14 @@ class ClusterSharingPolicy:
         overstayed = run in self._timers and self._timers[run].active > SMALL_RUN_LIMIT
         return replace(demand, owner=ticket.owner, small=small and not overstayed)
 
-    def standing(self, active: Collection[str]) -> QueueState:
-        waiting = self._turns.waiting(self.shares.ranking(self.tickets, active), active)
-        return QueueState(dict(self.shares.use), tuple(waiting))
+    def standing(
+        self, active: Collection[str], queue: Mapping[str, QueueEntry] | None = None
+    ) -> QueueState:
+        """Return what to publish. Give the whole `queue`, if `tickets` has only its front."""
+        ranking = self.shares.ranking(self.tickets if queue is None else queue, active)
+        return QueueState(
+            dict(self.shares.use), tuple(self._turns.waiting(ranking, active)[:PLACES])
+        )
 
     def admit(
         self,

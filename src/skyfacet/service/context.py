@@ -12,7 +12,7 @@ from skyfacet.service.access.fencing import FencedCatalog
 from skyfacet.service.limits import Budget, Limits
 from skyfacet.service.limits.allowances import Allowances
 from skyfacet.service.limits.children import ChildProcessPool
-from skyfacet.service.listing import RunListCache, SharedListing, observations_as_json
+from skyfacet.service.listing import Listing
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.cluster.identity import open_cluster_store
 from skyfacet.state.cluster.versions import FormatFencedCatalog
@@ -53,8 +53,7 @@ class Context(AdmissionContext):
         catalog = FormatFencedCatalog(catalog)
         catalog = FencedCatalog(catalog, Allowances(catalog, limits.history_bytes))
         super().__init__(catalog, store, limits)
-        self.listing = RunListCache(self.runs)
-        self.observation_list = SharedListing(partial(observations_as_json, self.observations))
+        self.listing = Listing(self.runs, self.index)
         self.deletion = Deletion(catalog, store)
         brief = partial(Budget, wait_seconds=limits.wait_seconds, can_stop=False)
         self.uploads = brief("uploads", limits.upload_bytes, BYTE_SHARES)

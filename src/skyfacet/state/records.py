@@ -22,7 +22,7 @@ live/ID                 Live         how a pass is going; not durable work, and 
 predicted/ID/STEP/UNIT  Receipt
 kept/ID                 (number)     the bytes that the sweep found an ended run to keep
 sweep/ID                (empty)      the run has ended, and its orphans are yet to be deleted
-recent/ID               Run          a copy, for as long as it is among the last to have ended
+index/...               (various)    totals and lists, which follow from the rest: see `index`
 grants                  (empty)      see `room`
 standing                Standing     how the cluster has been shared of late
 users/NAME              User         see `users`
@@ -580,6 +580,7 @@ class QueueEntry:
     needs: tuple[str, ...] | None = None  # store folders; None if the ticket is unreadable
     effort: float | None = None  # estimated core-seconds, of all its steps; likewise
     accepted: int = 0  # the version that the ticket first had, once it has been rewritten
+    only_waits: bool = False  # it has its plan and has never started, so it needs no attention
 
 
 @dataclass(frozen=True)

@@ -7,7 +7,7 @@ from skyfacet.operations import MinorCycle
 from skyfacet.operations.base import PIXEL_BYTES, Operation
 from skyfacet.operations.shapes import Map, Rewrite
 from skyfacet.science.deconvolution.minor_cycles import widest_box
-from skyfacet.state.space.room import BLOCK, unknown_padding
+from skyfacet.state.space.grants import BLOCK, unknown_padding
 from skyfacet.transform import Layout
 
 

@@ -141,6 +141,9 @@ class SimulatedCatalog(_Server):
     def scan(self, prefix: str) -> dict[str, Entry]:
         return self._read([prefix], lambda: self.contents.scan(prefix))
 
+    def page(self, prefix: str, after: str, limit: int) -> dict[str, Entry]:
+        return self._read([prefix], lambda: self.contents.page(prefix, after, limit))
+
     def versions(self, prefix: str) -> dict[str, int]:
         return self._read([prefix], lambda: self.contents.versions(prefix))
 

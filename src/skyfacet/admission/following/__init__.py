@@ -28,7 +28,8 @@ from skyfacet.state.chunks.sources import simulation_of, whole_source
 from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.records import Observation, Provenance, Run
 from skyfacet.state.runs import Submission, folder, folders_of
-from skyfacet.state.space.room import Room, kept_bytes
+from skyfacet.state.space.grants import kept_bytes
+from skyfacet.state.space.room import Room
 from skyfacet.store import read
 from skyfacet.workflows import new_submission
 from skyfacet.workflows.base import RunDocuments

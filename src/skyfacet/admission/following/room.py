@@ -21,8 +21,9 @@ from skyfacet.operations.base import PIXEL_BYTES
 from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.state.records import Run
 from skyfacet.state.runs import is_following
+from skyfacet.state.space.grants import grant_after_giving, granted_bytes
 from skyfacet.state.space.quotas import Usage
-from skyfacet.state.space.room import RETRY_SECONDS, grant_after_giving, granted_bytes
+from skyfacet.state.space.room import RETRY_SECONDS
 
 STILL_SECONDS = 20.0
 """An ingest that takes nothing for so long, while another is refused, is held up by that one.
@@ -121,7 +122,9 @@ def _frees_quota(context: AdmissionContext, size: int, user: User, runs: list[Ru
 
 
 def _followers(context: AdmissionContext) -> list[Run]:
-    return list(filter(is_following, context.runs.queued()))
+    queue = context.index.view(of_queue=True).queue()
+    followers = context.runs.readable(id for id, row in queue.items() if row.is_following)
+    return list(filter(is_following, followers))
 
 
 def _held_up(

@@ -37,7 +37,7 @@ from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.chunks.views import View, is_turned
 from skyfacet.state.cubes.pieces import header_bytes, sample_bytes
 from skyfacet.state.records import encode
-from skyfacet.state.space.room import BLOCK, unknown_padding
+from skyfacet.state.space.grants import BLOCK, unknown_padding
 from skyfacet.workflows.cube import Averaging, ContinuumFit, Cube
 from skyfacet.workflows.cube.fitting import Bins, too_few_planes
 from skyfacet.workflows.cube.plane import PlaneRecipe

@@ -109,7 +109,7 @@ class RunStatus(ResponseBody):
     )
     priority: Priority = "normal"
     paused: bool = Field(default=False, description="If so, the state is queued.")
-    place: int | None = Field(default=None, description="Among the runs that wait, from 1.")
+    place: int | None = Field(default=None, description="Among those that wait, from 1 to 200.")
     waiting: WaitInfo | None = Field(default=None, description="Null if at work, or ended.")
     seconds_left: float | None = Field(
         default=None, description="An estimate, while it is at work and its pace is known."

@@ -44,7 +44,7 @@ from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.records import Checkpoint
 from skyfacet.state.runs.checkpoints import COPIES, Ledger
 from skyfacet.state.runs.commits import FencedRun
-from skyfacet.state.space.room import overhead_bytes
+from skyfacet.state.space.grants import overhead_bytes
 from skyfacet.store import Ref
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder

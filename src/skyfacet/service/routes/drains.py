@@ -101,7 +101,7 @@ def _reasons_not_to_drain(context: Context, roll: ClusterSnapshot, name: str) ->
         yield "no node is left to work"
         return
     free = {node.name: node.facet_memory - PROCESS_BYTES for node in rest}
-    for id in context.runs.waiting():
+    for id in (id for id, each in context.runs.tickets().items() if not each.only_waits):
         try:
             run = context.runs.get(id)
             plan = context.runs.plan(run) if run.state == "running" and not run.paused else None

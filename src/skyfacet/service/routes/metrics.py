@@ -14,6 +14,7 @@ from skyfacet.errors import UnavailableError
 from skyfacet.service.context import Shared
 from skyfacet.service.routes.drains import ClusterSnapshot
 from skyfacet.state.cluster.nodes import all_nodes, lease_beat
+from skyfacet.state.index import Index, name_in
 from skyfacet.state.records import Run
 from skyfacet.state.runs import ACTIVE, Runs
 from skyfacet.state.upkeep.scrub import last_scrub
@@ -119,7 +120,8 @@ def _node_metrics(catalog: Catalog) -> Iterator[Metric]:
 
 
 def _run_metrics(runs: Runs) -> Iterator[Metric]:
-    recent = runs.recent()
+    recent = runs.queued()
+    recent += runs.readable(map(name_in, Index(runs).view().listed("failed", limit=1)))
     counts = Counter[str](run.shown_state for run in recent)
     by_state = {(state,): counts[state] for state in (*ACTIVE, "paused")}
     yield _gauge("runs", "That have not ended.", by_state, "state")

@@ -11,7 +11,8 @@ from skyfacet.service.access.callers import Caller
 from skyfacet.service.context import Shared
 from skyfacet.service.transfers import BINARY_REQUEST, ChecksumHeader, upload
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.space.quotas import Usage, record_bytes
+from skyfacet.state.space.charges import record_bytes
+from skyfacet.state.space.quotas import Usage
 from skyfacet.store import Bytes
 
 _TILE_RECORD_BYTES = 200  # a tile's key, size and checksum in the model's record

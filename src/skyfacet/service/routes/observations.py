@@ -7,6 +7,7 @@ from typing import Annotated
 
 from fastapi import APIRouter, Query, Request, Response
 from fastapi.concurrency import run_in_threadpool
+from fastapi.responses import StreamingResponse
 
 from skyfacet.admission.following.room import take_room_for_upload
 from skyfacet.api.schemas import (
@@ -42,7 +43,8 @@ from skyfacet.state.cluster.users import User
 from skyfacet.state.observations import streamed_observation
 from skyfacet.state.observations.senders import RECORD_BYTES
 from skyfacet.state.records import Observation, SimulationSpec, encode
-from skyfacet.state.space.quotas import Usage, record_bytes
+from skyfacet.state.space.charges import record_bytes
+from skyfacet.state.space.quotas import Usage
 from skyfacet.store import Bytes
 
 _REMEMBERED_WRITERS = 1000
@@ -59,7 +61,7 @@ ObservationId = Annotated[
 
 @router.get("", response_model=list[ObservationInfo])
 def list_observations(context: Shared) -> Response:
-    return Response(context.observation_list(), media_type="application/json")
+    return StreamingResponse(context.listing.observations(), media_type="application/json")
 
 
 @router.get("/{name}")

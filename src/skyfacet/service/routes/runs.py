@@ -5,6 +5,7 @@ from typing import Annotated
 
 from fastapi import APIRouter, Body, Response
 from fastapi.concurrency import run_in_threadpool
+from fastapi.responses import StreamingResponse
 
 from skyfacet.admission import submission as admission
 from skyfacet.admission.unused_options import require_every_option_used
@@ -68,10 +69,9 @@ async def submit_run(
 def list_runs(context: Shared, recent: bool = False) -> Response:
     """List the runs, oldest first.
 
-    With `recent`, only the queue and the last 100 to end, which stays quick.
+    With `recent`, only the queue and the last 100 to end. A long list is quicker in pages.
     """
-    text = context.listing.recent() if recent else context.listing.all()
-    return Response(text, media_type="application/json")
+    return StreamingResponse(context.listing.runs(recent), media_type="application/json")
 
 
 @router.get("/runs/{id}")
@@ -81,7 +81,8 @@ async def get_run(context: Shared, id: Identifier) -> RunStatus:
     It is read from the catalog alone, so it works while the store is down.
     """
     run, live, standing = await run_in_threadpool(context.runs.read_run_progress_and_queue, id)
-    return run_status(run, live, queue_position(run, live, standing))
+    turn = standing.waiting.index(id) + 1 if id in standing.waiting else None
+    return run_status(run, live, queue_position(run, live, turn))
 
 
 @router.post("/runs/{id}/cancel")

@@ -19,6 +19,7 @@ from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnreadableError
 from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.changes import marking
 from skyfacet.state.cluster.nodes import cluster_time
 from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.state.records import ModelClaim, decode, decode_readable_entries, encode
@@ -36,7 +37,7 @@ class Models:
     """The model images that users have uploaded, in the catalog and the store."""
 
     def __init__(self, catalog: Catalog, store: Store) -> None:
-        self._catalog = catalog
+        self._catalog = marking(catalog)
         self._store = store
 
     def accept(

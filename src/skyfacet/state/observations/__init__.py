@@ -6,6 +6,7 @@ So a chunk that races with sealing is either in the table or was never acknowled
 """
 
 from skyfacet.catalog import Catalog
+from skyfacet.state.changes import marking
 from skyfacet.state.observations.accepting import Accepting
 from skyfacet.state.observations.batches import Batches, TakenChunks
 from skyfacet.state.observations.damage import Damage
@@ -34,6 +35,7 @@ class Observations:
     """
 
     def __init__(self, catalog: Catalog, store: Store, replayer: Replayer | None = None) -> None:
+        catalog = marking(catalog)
         senders = Senders(catalog, store, replayer)
         names = Names(catalog, store, senders)
         rows = Rows(catalog, store, names, senders)

@@ -7,10 +7,10 @@ import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from functools import lru_cache, partial
+from functools import partial
 from typing import Any, TypeVar
 
-from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Catalog, Change, Entry, delete_all, get_all
+from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Change, Entry, get_all
 from skyfacet.data.run_inputs import named_inputs
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import (
@@ -53,7 +53,6 @@ from skyfacet.state.runs.results import RunResults, count_mismatches
 from skyfacet.state.upkeep.intents import abandon_late_objects, intent_key
 from skyfacet.store import (
     Ref,
-    Store,
     find_missing,
     write,
 )
@@ -69,7 +68,7 @@ __all__ = [
     "count_mismatches",
     "document_ref",
     "folder",
-    "folders_needed",
+    "folders_in_use",
     "folders_of",
     "is_lost_to_restore",
     "keys_after_end",
@@ -82,9 +81,6 @@ __all__ = [
 ]
 
 T = TypeVar("T")
-
-RECENT = 100
-"""The number of ended runs in a quick listing. Twice as many are kept, as some are deleted."""
 
 LARGEST_RECORD = 3 * LARGEST_COMMIT // 8
 """The most bytes in a run's record. Its last commit holds it twice, and must leave room to grow."""
@@ -142,8 +138,7 @@ def catalog_changes_for(run: Run) -> tuple[dict[str, bytes], list[str]]:
     put = {f"runs/{run.id}": encode(replace(run, agenda=agenda))}
     if run.state in ACTIVE:
         return put, []
-    put |= {f"sweep/{run.id}": b"", f"recent/{run.id}": put[f"runs/{run.id}"]}
-    return put, [f"queue/{run.id}", f"live/{run.id}"]
+    return put | {f"sweep/{run.id}": b""}, [f"queue/{run.id}", f"live/{run.id}"]
 
 
 @dataclass(frozen=True)
@@ -191,28 +186,34 @@ def abandonment(observation: Observation) -> str:
     )
 
 
-def folders_needed(run: Run, ticket: QueueEntry) -> set[str]:
-    """Return the folders of all that must not be deleted while a run is in the queue.
+def folders_in_use(run: Run | None, ticket: QueueEntry | None) -> set[str]:
+    """Return the folders that must not be deleted, given what can be read of a run's records.
 
-    Its ticket has those that its plan reads. But it may be planned again, from its request.
+    Its ticket has those that its plan reads. But it may be planned again, from its request. And
+    for as long as its predicted chunks are kept, they are read with its observation's sampling.
     """
-    named = named_inputs(run.provenance.settings)
-    return {
-        *(ticket.needs or ()),
-        *(f"{kind}/{id}/" for kind in ("models", "runs") for id in named),
-    }
+    folders = set(ticket.needs or ()) if ticket else set()
+    if run and ticket:
+        named = named_inputs(run.provenance.settings)
+        folders |= {f"{kind}/{id}/" for kind in ("models", "runs") for id in named}
+    return folders | folders_of(run.observation) if run and has_prediction(run) else folders
+
+
+def has_prediction(run: Run) -> bool:
+    """Return whether a run has begun to predict. That is a predict's last step, if not its only."""
+    return "visibilities" in run.step.makes
 
 
 def is_following(run: Run) -> bool:
     return run.state in ACTIVE and run.observation.state == "open"
 
 
-def _decode_ticket(entry: Entry) -> QueueEntry:
+def decode_ticket(entry: Entry) -> QueueEntry:
     ticket = _decode_or(QueueEntry(), entry)
     return ticket if ticket.accepted else replace(ticket, accepted=entry.version)
 
 
-def _decode_live_progress(entry: Entry | None) -> LivePassProgress | None:
+def decode_live_progress(entry: Entry | None) -> LivePassProgress | None:
     """Decode a run's live progress, or return None if it is absent or unreadable."""
     with suppress(UnreadableError):
         return decode(LivePassProgress, entry.value) if entry else None
@@ -248,11 +249,6 @@ def _placeholder_run(id: str, entry: Entry, ticket: Entry | None) -> Run:
 class Runs(RunResults):
     """The runs in the catalog: submitting, changing, cancelling and listing them."""
 
-    def __init__(self, catalog: Catalog, store: Store) -> None:
-        super().__init__(catalog, store)
-        self._decode_queued = lru_cache(maxsize=4 * RECENT)(self.decode)  # most of them only wait
-        self._lately_ended: dict[str, Run] = {}
-
     def submit(
         self, submission: Submission, also: Callable[[], Change] = lambda: ({}, {}, [])
     ) -> Run:
@@ -261,8 +257,10 @@ class Runs(RunResults):
         `also` is called before each try, and gives a change that belongs in the same commit.
         """
         new = replace(submission.run, submitted=time.time())
-        needs = folders_needed(new, submission.ticket)
+        needs = folders_in_use(new, submission.ticket)
         id, observation = new.id, new.observation
+        is_ready = observation.state == "sealed" and not new.lacks_plan
+        ticket = replace(submission.ticket, only_waits=is_ready)
         if observation.state != "sealed" and not new.awaits_ingest:
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
         intent, is_stored = intent_key(folder(id)), False
@@ -277,7 +275,7 @@ class Runs(RunResults):
                 for ref, document in submission.documents.items():
                     write(self.store, ref.key, document)
                 is_stored = True
-            put = catalog_changes_for(new)[0] | {f"queue/{id}": encode(submission.ticket)}
+            put = catalog_changes_for(new)[0] | {f"queue/{id}": encode(ticket)}
             put |= dict.fromkeys(map(use_key, needs), b"")
             if self.catalog.commit(expect | more[0], put | more[1], [intent, *more[2]]):
                 return new
@@ -311,7 +309,7 @@ class Runs(RunResults):
             if entry := self.catalog.get(f"queue/{id}"):
                 if run.paused and wishes.get("paused") is False:
                     run = replace(run, resumed=not run.is_at_work(self.live(id)))
-                run, ticket = replace(run, **wishes), replace(_decode_ticket(entry), **wishes)
+                run, ticket = replace(run, **wishes), replace(decode_ticket(entry), **wishes)
                 put = catalog_changes_for(run)[0] | {f"queue/{id}": encode(ticket)}
                 if self.catalog.commit({f"runs/{id}": version}, put) is not None:
                     return run
@@ -419,7 +417,7 @@ class Runs(RunResults):
         run, live, standing = map(self.catalog.get_many(keys).get, keys)
         return (
             self.decode(require_run_entry(id, run).value),
-            _decode_live_progress(live),
+            decode_live_progress(live),
             _decode_queue_state(standing),
         )
 
@@ -429,11 +427,6 @@ class Runs(RunResults):
         runs = decode_readable_entries(records, lambda data: self.decode(data, steps)).values()
         return sorted(runs, key=lambda run: run.submitted)
 
-    def without_earlier_steps(self) -> list[Run]:
-        """List every run's own record, which has only its latest step, and so is quick to read."""
-        records = self.catalog.scan("runs/")
-        return list(decode_readable_entries(records, partial(decode, Run)).values())
-
     def waiting(self) -> list[str]:
         """List the ids of queued and running runs, in the order that they were accepted."""
         return list(self.tickets())
@@ -441,54 +434,36 @@ class Runs(RunResults):
     def tickets(self) -> dict[str, QueueEntry]:
         """Return the queue entries of queued and running runs, by id, in order of acceptance."""
         entries = self.catalog.scan("queue/").items()
-        tickets = [(key.removeprefix("queue/"), _decode_ticket(entry)) for key, entry in entries]
+        tickets = [(key.removeprefix("queue/"), decode_ticket(entry)) for key, entry in entries]
         return dict(sorted(tickets, key=lambda each: each[1].accepted))
 
-    def ticket_with_effort(self, id: str, effort: float | None) -> dict[str, bytes]:
+    def tickets_of(self, ids: Iterable[str]) -> dict[str, QueueEntry]:
+        """Return the queue entries of those of these runs that have not ended."""
+        entries = get_all(self.catalog, [f"queue/{id}" for id in ids]).items()
+        return {key.removeprefix("queue/"): decode_ticket(entry) for key, entry in entries}
+
+    def changed_ticket(self, id: str, **changes: Any) -> dict[str, bytes]:
         """Return a queued run's new ticket, for a commit that expects the run's version."""
         entry = self.catalog.get(key := f"queue/{id}")
-        return {key: encode(replace(_decode_ticket(entry), effort=effort))} if entry else {}
+        return {key: encode(replace(decode_ticket(entry), **changes))} if entry else {}
 
     def queued(self) -> list[Run]:
         """List the runs in the queue. Some may have ended by the time that they are read."""
-        records = get_all(self.catalog, [f"runs/{id}" for id in self.waiting()])
-        return list(decode_readable_entries(records, self._decode_queued).values())
+        return self.readable(self.waiting())
 
-    def recent(self) -> list[Run]:
-        """List the active runs and the last few to end, oldest first, without reading all runs."""
-        # The queue first, so that a run which ends meanwhile is not missed.
-        runs = {run.id: run for run in self.queued()}
-        if len(copies := self._recently_ended_keys()) >= RECENT:
-            latest = self._ended(copies[-RECENT:])
-        else:  # the history is short, or is older than the copies
-            latest = [run for run in self.all() if run.state not in ACTIVE][-RECENT:]
-        runs |= {run.id: run for run in latest}
-        return sorted(runs.values(), key=lambda run: run.submitted)
-
-    def _recently_ended_keys(self) -> list[str]:
-        """List the catalog keys of the runs that ended recently, in the order that they ended."""
-        versions = self.catalog.versions("recent/")
-        return sorted(versions, key=versions.__getitem__)
-
-    def _ended(self, copies: list[str]) -> list[Run]:
-        """Fetch the records of recently ended runs, caching them because they never change."""
-        known = self._lately_ended
-        new = get_all(self.catalog, [key for key in copies if key not in known])
-        known = known | decode_readable_entries(new, self.decode)
-        self._lately_ended = kept = {key: known[key] for key in copies if key in known}
-        return list(kept.values())
-
-    def trim_recent(self) -> None:
-        delete_all(self.catalog, self._recently_ended_keys()[: -2 * RECENT])
+    def readable(self, ids: Iterable[str]) -> list[Run]:
+        """List those of these runs that exist and can be read."""
+        records = get_all(self.catalog, [f"runs/{id}" for id in ids])
+        return list(decode_readable_entries(records, self.decode).values())
 
     def standing(self) -> QueueState:
         return _decode_queue_state(self.catalog.get("standing"))
 
     def live(self, id: str) -> LivePassProgress | None:
-        return _decode_live_progress(self.catalog.get(f"live/{id}"))
+        return decode_live_progress(self.catalog.get(f"live/{id}"))
 
     def lives(self, ids: Iterable[str]) -> dict[str, LivePassProgress]:
         """Return the live progress of those of these runs that have any, by id."""
         entries = get_all(self.catalog, [f"live/{id}" for id in ids]).items()
-        found = {key.removeprefix("live/"): _decode_live_progress(each) for key, each in entries}
+        found = {key.removeprefix("live/"): decode_live_progress(each) for key, each in entries}
         return {id: live for id, live in found.items() if live}

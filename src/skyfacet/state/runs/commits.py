@@ -63,7 +63,7 @@ from skyfacet.state.runs import (
     write_document,
 )
 from skyfacet.state.runs.keys import pieces_folder, tiles_folder
-from skyfacet.state.space.room import grant_for_plan, granted_bytes
+from skyfacet.state.space.grants import grant_for_plan, granted_bytes
 from skyfacet.state.upkeep.orphans import find_orphans, orphans_among
 from skyfacet.store import Ref, delete_many, read
 
@@ -111,6 +111,11 @@ def publish_standing(catalog: Catalog, fence: int, standing: QueueState) -> None
     catalog.commit({"leader": fence}, {"standing": encode(standing)})
 
 
+def withdraw_wait(catalog: Catalog, fence: int, id: str) -> None:
+    """Take back the reason that a run which has never started was last given for waiting."""
+    catalog.commit({"leader": fence}, {}, [f"live/{id}"])
+
+
 class FencedRun:
     """A coordinator's handle for committing to one step of a run, valid only while it leads.
 
@@ -140,7 +145,9 @@ class FencedRun:
             return run if run.paused else replace(started, resumed=False)
 
         live = self._runs.live(self.run.id)
-        self._commit(change, ends_wait=bool(live and not live.is_under_way))
+        begun = partial(self._runs.changed_ticket, self.run.id, only_waits=False)
+        ends_wait = bool(live and not live.is_under_way)
+        self._commit(change, ends_wait=ends_wait, also=dict if self.run.started else begun)
         return not self.run.paused
 
     def name_checkpoints(self, saved: Mapping[int, Checkpoint], facet_count: int) -> list[Ref]:
@@ -382,7 +389,7 @@ class FencedRun:
             )
             return _with_saved_share(_with_warnings(run, [*notice, *new.warnings]), 0)
 
-        ticket = partial(self._runs.ticket_with_effort, before.id, submission.ticket.effort)
+        ticket = partial(self._runs.changed_ticket, before.id, effort=submission.ticket.effort)
         receipts = [Prefix(f"predicted/{before.id}/")] * drops_parts
         self._commit(change, ends_wait=True, spent=receipts, also=ticket)
         self.delete(refs_in(before.checkpoints))
@@ -415,7 +422,7 @@ class FencedRun:
             fields["agenda"] = replace(new.agenda, abandoned=run.agenda.abandoned)
             return _with_warnings(replace(run, provisional=False, **fields), new.warnings)
 
-        ticket = partial(self._runs.ticket_with_effort, new.id, submission.ticket.effort)
+        ticket = partial(self._runs.changed_ticket, new.id, effort=submission.ticket.effort)
         self._commit(change, ends_wait=True, also=ticket)
 
     def warn(self, warning: str) -> None:

@@ -11,6 +11,7 @@ from skyfacet.errors import (
     NotFoundError,
     UnreadableError,
 )
+from skyfacet.state.changes import marking
 from skyfacet.state.records import (
     EARLIER,
     Agenda,
@@ -70,7 +71,7 @@ class RunRecords:
     """A reader of single runs' records."""
 
     def __init__(self, catalog: Catalog) -> None:
-        self.catalog = catalog
+        self.catalog = marking(catalog)
         self._earlier_steps = lru_cache(_CACHED_RUNS)(self._read_earlier_steps)
 
     def get(self, id: str) -> Run:

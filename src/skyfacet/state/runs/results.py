@@ -7,7 +7,7 @@ from functools import cache, lru_cache, partial
 
 import msgspec
 
-from skyfacet.catalog import Catalog, delete_all, get_all
+from skyfacet.catalog import ABSENT, Catalog, delete_all, get_all
 from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneNames, PlaneProduct
 from skyfacet.errors import (
@@ -306,11 +306,6 @@ class RunResults(RunRecords):
         """List the ended runs that may have left unreferenced objects in the store."""
         return [key.removeprefix("sweep/") for key in self.catalog.scan("sweep/")]
 
-    def kept_bytes(self) -> dict[str, int]:
-        """Return the size of the objects that each swept run has, by its id."""
-        entries = self.catalog.scan(prefix := kept_key("")).items()
-        return {key.removeprefix(prefix): int(entry.value) for key, entry in entries}
-
     def sweep(self, id: str) -> None:
         """Delete the objects of an ended run that its record does not refer to.
 
@@ -329,9 +324,9 @@ class RunResults(RunRecords):
             keys = self.store.keys(folder(id))
             orphans = (key for key in keys if not named.keys() & {key, key.rpartition(".")[0]})
             delete_many(self.store, orphans)
-            self.catalog.commit(
-                {f"runs/{id}": version}, {kept_key(id): b"%d" % sum(named.values())}
-            )
+            # Its version tells `LateWrites` when the run was first swept.
+            first = {f"runs/{id}": version, kept_key(id): ABSENT}
+            self.catalog.commit(first, {kept_key(id): b"%d" % sum(named.values())})
         for step in run.steps if run.kind == "regroup" else ():  # only a predict's are read again
             delete_all(self.catalog, list(self.catalog.versions(f"predicted/{id}/{step.name}/")))
         self.catalog.commit({}, {}, [f"sweep/{id}"])

@@ -1,44 +1,40 @@
-"""What each observation, model and run is charged for in the store, counted from the records.
-
-Quotas add these up by owner. The account of the room does so for a store that cannot tell its use.
-"""
-
-from collections.abc import Iterator
-from typing import NamedTuple
+"""What an observation, a model or a run is charged for. The index adds these up by owner."""
 
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.images.models import Models
-from skyfacet.state.observations import Observations
-from skyfacet.state.records import Observation, Run
-from skyfacet.state.runs import Runs
+from skyfacet.state.observations.senders import RECORD_BYTES
+from skyfacet.state.records import Observation, Run, encode
+
+RECORD_OVERHEAD = 500
+"""Bytes that a record is charged beyond its value, for its keys and for the catalog's index."""
+
+RECEIPT_BYTES = 1000
+"""What a receipt counts for, with that overhead."""
 
 
-class Charge(NamedTuple):
-    """The bytes that one thing's owner is charged. A queued run counts for all that it may make."""
-
-    owner: str
-    record: Observation | StoredImage | Run | None  # none for a model that is being uploaded
-    size: int
+def record_bytes(record: object) -> int:
+    """Return the bytes that a record of the catalog counts for against its owner's quota."""
+    return len(encode(record)) + RECORD_OVERHEAD
 
 
-def charges(runs: Runs, only: str | None = None, stored: bool = True) -> Iterator[Charge]:
-    """Yield the charges of every owner, or of `only` one.
+def steps_bytes(run: Run, count: int) -> int:
+    """Return what so many other steps of a run count for, each like its latest."""
+    return count * len(encode(run.step))
 
-    Without `stored` it is quicker, but only the records are right, and not the sizes.
-    """
-    observations, models = Observations(runs.catalog, runs.store), Models(runs.catalog, runs.store)
-    for each in observations.all():
-        if only in (None, each.owner):
-            yield Charge(each.owner, each, observations.stored_bytes(each) if stored else 0)
-    images, uploads = models.all(), models.uploads()
-    for model, claim in models.claims().items():
-        if only in (None, claim.owner):
-            _, image = images.get(model, (claim, None))
-            size = sum(tile.size for tile in set(image.tiles) if tile) if image else 0
-            if stored and model in uploads:
-                size = max(size, models.uploaded_bytes(model))
-            yield Charge(claim.owner, image, size)
-    kept = runs.kept_bytes() if stored else {}
-    for run in runs.without_earlier_steps():
-        if only in (None, run.owner):
-            yield Charge(run.owner, run, max(run.stored_bytes, kept.get(run.id, 0)))
+
+def receipt_bytes(run: Run) -> int:
+    return run.receipts * RECEIPT_BYTES
+
+
+def run_bytes(run: Run, size: int) -> int:
+    """Return what a run counts for in the catalog, with its steps, if its record has this size."""
+    earlier = run.agenda.step_number - bool(run.step.manifest)
+    return size + RECORD_OVERHEAD + steps_bytes(run, earlier)
+
+
+def observation_bytes(observation: Observation, size: int) -> int:
+    """Return the same for an observation, with its senders' records."""
+    return size + RECORD_OVERHEAD + observation.senders * RECORD_BYTES
+
+
+def tiles_bytes(model: StoredImage | None) -> int:
+    return sum(tile.size for tile in set(model.tiles) if tile) if model else 0

@@ -3,45 +3,22 @@
 import operator
 import threading
 import time
-from collections import defaultdict
 from contextlib import ExitStack
 from dataclasses import astuple, dataclass, field
 
 from skyfacet.catalog import Catalog
 from skyfacet.errors import ForbiddenError, UnavailableError
 from skyfacet.state.cluster.users import User
-from skyfacet.state.observations.senders import RECORD_BYTES
-from skyfacet.state.records import Observation, Run, encode
+from skyfacet.state.index import Index
 from skyfacet.state.runs import Runs
-from skyfacet.state.space.charges import charges
 from skyfacet.state.space.room import trusted_until
 from skyfacet.store import Store
-
-RECORD_OVERHEAD = 500
-"""Bytes that a record is charged beyond its value, for its keys and for the catalog's index."""
-
-RECEIPT_BYTES = 1000
-"""What a receipt counts for, with that overhead."""
 
 MAX_RECEIPT_SHARES = 20
 """The most shares of the catalog that one run's receipts may take, which is a quarter of etcd.
 Regrouping 400 TB needs about eight."""
 
 _HELD = "The rest of your quota is held for your other requests, which are under way."
-
-
-def record_bytes(record: object) -> int:
-    """Return the bytes that a record of the catalog counts for against its owner's quota."""
-    return len(encode(record)) + RECORD_OVERHEAD
-
-
-def steps_bytes(run: Run, count: int) -> int:
-    """Return what so many other steps of a run count for, each like its latest."""
-    return count * len(encode(run.step))
-
-
-def receipt_bytes(run: Run) -> int:
-    return run.receipts * RECEIPT_BYTES
 
 
 @dataclass(frozen=True)
@@ -71,30 +48,28 @@ class _CachedUsage:
 
 
 class StorageUsage:
-    """The storage that each owner uses, counted from the records so that no total can drift."""
+    """The storage that each owner uses, by the index."""
 
     def __init__(self, catalog: Catalog, store: Store, catalog_share: int) -> None:
         """Take the backends, and the bytes of catalog records that a user who is no
         admin may have.
         """
-        self._runs = Runs(catalog, store)
+        self._index = Index(Runs(catalog, store))
         self._catalog_share = catalog_share
         self._accounts: dict[str, _CachedUsage] = {}
 
     def count(self, only: str | None = None, stored: bool = True) -> dict[str, Usage]:
         """Count the storage used by each owner, or by `only` one.
 
-        Without `stored`, just records are counted.
+        Without `stored`, it leaves out the chunks and tiles of what is still being uploaded.
         """
-        usage = defaultdict[str, Usage](Usage)
-        for owner, record, size in charges(self._runs, only, stored):
-            usage[owner] += Usage(size, record_bytes(record))
-            if isinstance(record, Observation):
-                usage[owner] += Usage(catalog=record.senders * RECORD_BYTES)
-            elif isinstance(record, Run):
-                earlier = record.agenda.step_number - bool(record.step.manifest)
-                usage[owner] += Usage(0, steps_bytes(record, earlier), receipt_bytes(record))
-        return dict(usage)
+        view = self._index.view()
+        owners = (owner for owner in view.totals if only in (None, owner))
+        totals = {owner: (view.measured if stored else view.total)(owner) for owner in owners}
+        return {
+            owner: Usage(each["store"], each["catalog"], each["receipts"])
+            for owner, each in totals.items()
+        }
 
     def require_quota(
         self, user: User, wanted: Usage, afresh: bool = True, writing: ExitStack | None = None

@@ -9,18 +9,18 @@ of what they store, so whoever has most is stopped first.
 import math
 import threading
 import time
-from bisect import bisect_right
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 
 from skyfacet.catalog import ABSENT, Change
 from skyfacet.errors import NotFoundError, StoreFullError, UnavailableError, UnreadableError
 from skyfacet.state.cluster.users import CLUSTER, User
-from skyfacet.state.observations import copy_bytes
-from skyfacet.state.records import PIECES, Run
-from skyfacet.state.runs import ACTIVE, Runs, bytes_written
-from skyfacet.state.space.charges import charges
+from skyfacet.state.index import Index
+from skyfacet.state.records import Run
+from skyfacet.state.runs import ACTIVE, Runs
+from skyfacet.state.space.grants import STEP_OVERHEAD, granted_bytes, kept_bytes, still_to_store
 
 LEFT_FREE = 1 / 16
 """The bytes that a user must leave free for others, for each that they store."""
@@ -35,105 +35,11 @@ RECOUNT_REST = 20.0
 SHARES = 256
 """A process's share is one of so many, since all the others may be giving room away as well."""
 
-BLOCK = 2**12
-"""A disk rounds each object up to a multiple of so many bytes."""
-
-STEP_OVERHEAD = RECEIPT_OVERHEAD = 2 * BLOCK
-"""The bytes for a step's manifest, or for a unit's index, and for rounding up its other object."""
-
-CHUNK_OVERHEAD = 128
-"""The bytes for a predicted chunk's entry in its unit's index."""
-
-LISTS_SHARE = 1 / 256
-"""The lists of a large result's objects and checksums take less than this share of its size."""
-
 GRANTS_KEY = "grants"
 """Rewritten with each grant that passes a process's share, so that of two at once, one loses."""
 
 RETRY_SECONDS = 5.0
 _LONGEST_WAIT = 2.0  # seconds, for another thread's measurement
-
-
-def granted_bytes(run: Run) -> int:
-    """Return the room that a run has been given for its results and scratch, written or not."""
-    if run.kind == "regroup":
-        has_scratch = run.provenance.settings.get("shuffle", True)
-        return copy_bytes(run.observation) // (1 if has_scratch else 2)
-    return run.stored_bytes if run.room_bytes is None else run.room_bytes
-
-
-def unwritten_bytes(run: Run) -> int:
-    """Estimate the part of its grant that a run has yet to fill."""
-    if run.kind == "regroup":
-        return round(granted_bytes(run) * (1 - run.saved_progress))
-    return max(granted_bytes(run) - bytes_written(run) - _scratch_bytes(run), 0)
-
-
-def _scratch_bytes(run: Run) -> int:
-    """Return the part of its grant that a run's finished scatters have filled."""
-    is_to_be_freed = run.lacks_scratch and run.step.kind != PIECES
-    return 0 if is_to_be_freed else run.agenda.scattered_bytes
-
-
-def overhead_bytes(run: Run) -> int:
-    """Return what a run stores besides the pixels and the samples that its grant counts.
-
-    The padding is not known for a regrouping, a solve, batches, or a run of format 4.
-    """
-    granted, chunks = granted_bytes(run), run.observation.accepted.chunks
-    late = 2 * bool(run.provenance.settings.get("follow"))  # a plan and a workflow, at the seal
-    indices = STEP_OVERHEAD * (len(run.all_steps) + late) + RECEIPT_OVERHEAD * run.receipts
-    indices += CHUNK_OVERHEAD * chunks * (run.kind == "predict")
-    if run.padding is None:
-        return indices + unknown_padding(granted)
-    return indices + math.ceil(granted * (run.padding + LISTS_SHARE))
-
-
-def unknown_padding(size: int) -> int:
-    """Allow for padding that no plan tells: a quarter up to 256 MiB, or else a sixteenth."""
-    return max(min(size // 4, 2**28), size // 16)
-
-
-def grant_for_plan(run: Run, planned: Run) -> int:
-    """Return what is left of a run's grant, once it has paid for a new plan's larger overhead."""
-    granted = granted_bytes(run)
-    more = overhead_bytes(replace(planned, room_bytes=granted)) - overhead_bytes(run)
-    return max(granted - max(more, 0), 0)
-
-
-def kept_bytes(run: Run) -> int:
-    """Return the free room that is kept for a queued run.
-
-    Its checkpoints go when their step ends, so the later steps can have their room.
-    """
-    return unwritten_bytes(run) - _lent_bytes(run) + overhead_bytes(run)
-
-
-def grant_after_giving(run: Run, size: float) -> int:
-    """Return the largest grant with which `size` bytes less are kept for a run, or else 0."""
-    grants, kept = range(1, granted_bytes(run)), kept_bytes(run) - size
-    return bisect_right(grants, kept, key=lambda each: kept_bytes(replace(run, room_bytes=each)))
-
-
-def _still_to_store(run: Run, held: float) -> int:
-    """Leave out `held` more bytes of the grant, and the overhead of all that has been written."""
-    rest = max(unwritten_bytes(run) - held, 0)
-    rest += overhead_bytes(run) * rest / max(granted_bytes(run), 1)
-    return round(rest) - _lent_bytes(run)
-
-
-def _lent_bytes(run: Run) -> int:
-    return min(_later_bytes(run), _checkpoint_bytes(run))
-
-
-def _later_bytes(run: Run) -> int:
-    """Return the part of a run's grant that only its later steps will fill."""
-    unwritten = unwritten_bytes(run)
-    return max(unwritten - (run.agenda.step_bytes or unwritten), 0)
-
-
-def _checkpoint_bytes(run: Run) -> int:
-    return sum(copy.size for each in run.checkpoints.values() for copy in each.copies)
 
 
 @dataclass(frozen=True)
@@ -146,36 +52,32 @@ class Account:
 
     def spare(self, *own: str) -> float:
         """Return the room that is free, and is kept for no run but these."""
-        return self.free - sum(size for id, size in self.kept.items() if id not in own)
+        return self.free - self.all_kept + sum(self.kept.get(id, 0) for id in set(own))
+
+    @cached_property
+    def all_kept(self) -> int:
+        return sum(self.kept.values())
 
 
-def read_account(runs: Runs) -> Account:
+def read_account(runs: Runs, index: Index | None = None) -> Account:
     """Ask the store for its free space, and the catalog for what is kept."""
     # The queue is read first, so what is written meanwhile counts twice, and is not missed.
-    active = [run for run in runs.queued() if run.state in ACTIVE]
-    kept = {run.id: kept_bytes(run) for run in active}
+    index = index or Index(runs)
+    queue = index.view(of_queue=True).queue()
+    kept = {id: row.kept_bytes for id, row in queue.items()}
     health = runs.store.health()
     if health.free_bytes is not None:
         free, used = health.free_bytes, health.used_bytes or 0
     elif health.capacity_bytes is not None:
-        used = sum(_used_by(each.record, each.size) for each in charges(runs))
-        used += sum(map(_scratch_bytes, active))
+        used = index.view().measured()["filled"]
         free = health.capacity_bytes - used
     else:
         return Account()
-    for run in filter(_lent_bytes, active):  # whose step may have ended, and freed what was lent
+    for id in (id for id, row in queue.items() if row.has_lent):  # whose step may have ended since
         with suppress(NotFoundError, UnreadableError):
-            if (now := runs.get(run.id)).state in ACTIVE:
-                kept[run.id] = max(kept[run.id], kept_bytes(now))
+            if (now := runs.get(id)).state in ACTIVE:
+                kept[id] = max(kept[id], kept_bytes(now))
     return Account(free, used, kept)
-
-
-def _used_by(record: object, charged: int) -> int:
-    if not (isinstance(record, Run) and record.state in ACTIVE):
-        return charged
-    if record.kind == "regroup":  # whose copy is charged in full from the start
-        return -unwritten_bytes(record)
-    return bytes_written(record) + _checkpoint_bytes(record)
 
 
 def no_room_error(size: int) -> StoreFullError:
@@ -193,7 +95,7 @@ class Room:
     """
 
     def __init__(self, runs: Runs) -> None:
-        self._runs = runs
+        self._runs, self._index = runs, Index(runs)
         self._account = Account()
         self._given = 0  # bytes, since the account was read
         self._under_way = 0  # bytes that have been given, and may yet be written
@@ -223,17 +125,17 @@ class Room:
             held: The part of its grant that it has filled, beyond what the record shows.
             least: The bytes that it is known to need, whatever its grant.
         """
-        return self.left(max(_still_to_store(run, held), least), CLUSTER, run.id)
+        return self.left(max(still_to_store(run, held), least), CLUSTER, run.id)
 
     def is_tight(self) -> bool:
         """Tell whether less is spare than is kept, so that the runs' orphans could matter."""
-        self.refresh(sum(self._account.kept.values()) / SHARES)
+        self.refresh(self._account.all_kept / SHARES)
         return self.was_tight
 
     @property
     def was_tight(self) -> bool:
         """The same, by the account as it was last read."""
-        return self._account.spare() < sum(self._account.kept.values())
+        return self._account.spare() < self._account.all_kept
 
     def is_overdrawn(self) -> bool:
         """Tell whether less is free than is kept at this moment, as when runs have orphans."""
@@ -295,7 +197,7 @@ class Room:
         smallest = replace(run, room_bytes=least)
         needed = kept_bytes(smallest)
         if run.started:  # whose finished steps' padding is in the store already
-            needed = min(needed, _still_to_store(smallest, 0) + STEP_OVERHEAD)
+            needed = min(needed, still_to_store(smallest, 0) + STEP_OVERHEAD)
         if left < needed:
             raise no_room_error(documents + needed)
         granted = wanted if left >= kept_bytes(whole) else least
@@ -316,7 +218,7 @@ class Room:
         with self._counting:
             held, expires = self._held.get(user.name, (0, -math.inf))
             if (began := time.monotonic()) > expires:
-                held = sum(each.size for each in charges(self._runs, user.name))
+                held = self._index.view().measured(user.name)["store"]
                 self._held[user.name] = held, trusted_until(began)
         return LEFT_FREE * max(held + size - charged, 0)
 
@@ -342,7 +244,7 @@ class Room:
         with self._giving:
             given, under_way = self._given, self._under_way
         try:
-            account = read_account(self._runs)
+            account = read_account(self._runs, self._index)
         finally:
             self._expires = time.monotonic() + MEASURE_SECONDS
         with self._giving:

@@ -5,12 +5,15 @@ the other, and then commit expecting that none has come since they looked, so on
 
               looks for                        expects        rewrites
 submission    `deleted/FOLDER`, for its needs  `deletions`    their `use_key`s
-deletion      a ticket that needs the folder   its `use_key`  `deletions`
+deletion      a run that uses the folder       its `use_key`  `deletions`
 
 The deletion also moves the thing's record to `trash/FOLDER`, where it stays until the last object
 has gone. Objects are deleted by the names in that record, because a listing may omit some.
+
+A deletion asks the index for such runs. No object goes until the runs' own records have agreed.
 """
 
+import logging
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -18,23 +21,37 @@ from functools import partial
 from skyfacet.catalog import ABSENT, Catalog, Change, delete_all
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError, UnreadableError
 from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.changes import marking
 from skyfacet.state.chunks import objects as chunk_objects
 from skyfacet.state.cluster.users import User
 from skyfacet.state.images.models import Models
+from skyfacet.state.index import Index
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Observation, Run, decode
-from skyfacet.state.runs import ACTIVE, Runs, folder, folders_needed, folders_of, use_key
+from skyfacet.state.runs import ACTIVE, Runs, folder, folders_in_use, use_key
 from skyfacet.state.runs.keys import kept_key
+from skyfacet.state.upkeep.users import RecordedUsers, records_of
 from skyfacet.store import Store, delete_many
+
+log = logging.getLogger(__name__)
+
+
+def _was_said_to_be_unused(place: str, record: bytes) -> bool:
+    """Tell whether this trash was deleted on the index's word, and not abandoned."""
+    with suppress(UnreadableError):
+        if place.startswith("observations/"):
+            return decode(Observation, record).state == "sealed"
+    return bool(record)
 
 
 class Deletion:
     """The deletion of runs, observations and models. Any process may repeat any step of it."""
 
     def __init__(self, catalog: Catalog, store: Store) -> None:
-        self._catalog = catalog
+        self._catalog = marking(catalog)
         self._store = store
         self._runs = Runs(catalog, store)
+        self._index, self._users = Index(self._runs), RecordedUsers(catalog)
 
     def delete_run(self, id: str, by: User) -> None:
         def attempt() -> Change:
@@ -42,7 +59,7 @@ class Deletion:
             by.require(run.owner, f"Run {id}")
             if run.state in ACTIVE:
                 raise ConflictError(f"Run {id} has not ended: cancel it first.")
-            keys = [f"runs/{id}", f"recent/{id}", f"sweep/{id}", kept_key(id)]
+            keys = [f"runs/{id}", f"sweep/{id}", kept_key(id)]
             return {f"runs/{id}": version}, {}, keys
 
         self._delete(folder(id), f"runs/{id}", f"run {id}", attempt)
@@ -58,11 +75,6 @@ class Deletion:
             observation, version = Observations(self._catalog, self._store).versioned(name, id, by)
             if observation.state == "open":
                 raise ConflictError(f"{name} is still being ingested: abandon it instead.")
-            for run in self._runs.all():  # predicted chunks are read with the sampling from here
-                if place in folders_of(run.observation) and any(
-                    "visibilities" in s.makes for s in run.steps
-                ):
-                    raise ConflictError(f"Run {run.id} predicts for {name}: delete that run first.")
             return {key: version}, {}, [key]
 
         self._delete(place, key, name, attempt)
@@ -81,6 +93,11 @@ class Deletion:
         them.
         """
         if entry := self._catalog.get(f"trash/{place}"):
+            if _was_said_to_be_unused(place, entry.value) and (
+                user := self._users.any_of(place, entry.version)
+            ):
+                log.error("%s is kept for run %s, which the index overlooked", place, user)
+                return
             with suppress(UnreadableError):
                 self._delete_named(place, entry.value)
         delete_many(self._store, self._store.keys(place))
@@ -138,6 +155,13 @@ class Deletion:
             tiles = filter(None, decode(StoredImage, record).tiles)
             delete_many(self._store, (tile.key for tile in tiles))
 
+    def _require_unused(self, place: str, what: str) -> None:
+        for id, run, ticket in records_of(self._catalog, self._index.view().possible_users(place)):
+            if place in folders_in_use(run, None):
+                raise ConflictError(f"Run {id} predicts for {what}: delete that run first.")
+            if ticket and (ticket.needs is None or place in folders_in_use(run, ticket)):
+                raise ConflictError(f"Run {id} needs {what}: wait for it, or cancel it.")
+
     def _delete(self, place: str, key: str, what: str, attempt: Callable[[], Change]) -> None:
         """Move a record to the trash in one commit, unless a queued run needs what it describes.
 
@@ -151,11 +175,7 @@ class Deletion:
                 if self._catalog.get(f"deleted/{place}"):  # an earlier attempt has just arrived
                     return
                 raise
-            tickets, queued = self._runs.tickets(), {run.id: run for run in self._runs.queued()}
-            for id, ticket in tickets.items():
-                needs = folders_needed(queued[id], ticket) if id in queued else ticket.needs
-                if ticket.needs is None or place in (needs or ()):
-                    raise ConflictError(f"Run {id} needs {what}: wait for it, or cancel it.")
+            self._require_unused(place, what)
             record = self._catalog.get(key)
             trash = {f"trash/{place}": record.value if record else b""}
             self._catalog.commit(

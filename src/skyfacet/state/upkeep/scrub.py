@@ -2,6 +2,7 @@
 
 A store can check its own copies against each other, but only the catalog knows what ought to be
 there. A scrub changes nothing in the store, and may run at any time beside other work.
+It also checks the catalog's index against the records.
 """
 
 import time
@@ -14,6 +15,7 @@ from skyfacet.errors import SkyfacetError, UnavailableError
 from skyfacet.state.artifacts import refs_in
 from skyfacet.state.cluster.versions import has_earlier_format
 from skyfacet.state.images.models import Models
+from skyfacet.state.index.keeping import discard, first_difference
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import Runs
@@ -51,6 +53,9 @@ def scrub(
     """
     checks = _ScrubChecks(catalog, store, read_all).all()
     damaged = report_problems(catalog, checks, report)
+    if difference := first_difference(Runs(catalog, store)):
+        report(f"The catalog's index is wrong ({difference}), so the leader will build it again.")
+        discard(catalog)
     outcome = ScrubReport(time.time(), len(checks), damaged)
     if not has_earlier_format(catalog):
         catalog.commit({}, {_KEY: encode(outcome)})
