@@ -62,6 +62,19 @@ def world() -> World:
     return world
 
 
+@pytest.mark.parametrize(("nodes", "seconds"), [(4, 4), (1000, 23)])
+def test_a_leader_gives_way_once_it_has_been_slow_for_as_long_as_an_election_takes(
+    world, nodes, seconds
+):
+    slow = LeadershipFitness(slow_among=nodes)
+    for _ in range(2):
+        world.run("ab", 1)
+        world.run("ab", seconds - 1, a=slow)
+        assert world.leaders() == ["a"]
+    world.run("ab", 1, a=slow)
+    assert world.leaders() == ["b"]
+
+
 def test_a_leader_that_renews_keeps_its_fence(world):
     fence = world.view.fence
     world.run("ab", 100)

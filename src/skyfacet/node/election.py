@@ -33,6 +33,12 @@ RELUCTANT_SECONDS = 30.0
 GIVE_WAY_SECONDS = 20.0
 """How long a leader stays on while it is unfit. A new epoch's nodes must join within this."""
 
+SLOW_LATENESS, PROMPT_LATENESS = 0.02, 0.005
+"""A node whose threads usually wake so many seconds late is slow. The second is prompt."""
+
+SLOW_SECONDS, SLOW_SECONDS_PER_NODE = 3.0, 0.02
+"""How long a slow leader stays on, which grows as an election's cost does."""
+
 _LONGEST_STEP = 2 * STEP_SECONDS
 
 
@@ -56,6 +62,7 @@ class LeadershipFitness:
     spent_epoch: int | None = None  # its head has ended, and a head is never started twice
     spent_fence: int | None = None  # its coordinator has ended, and may have commits in flight
     unfit: bool = False
+    slow_among: int = 0  # the number of nodes, if it leads, is slow, and has a standby that is not
     relieved_fence: int | None = None  # its coordinator has saved all, because it is being drained
     holds_epoch: int | None = None  # its Redis has the state of that epoch's head
     standbys: tuple[str, ...] = ()  # whom it has chosen, if it leads
@@ -95,7 +102,7 @@ class Election:
         self._claim: Leader | None = None
         self._last: tuple[LeaderRecords, float] | None = None
         self._silence = 0.0
-        self._unfit_for = 0.0
+        self._unfit_for = self._slow_for = 0.0
         self._tolerance = GIVE_WAY_SECONDS
         self._gave_way_in: int | None = None
 
@@ -124,7 +131,7 @@ class Election:
         self._next_build = health.next_build or self._build
         if self.leads(view):
             return self._lead(view, elapsed, health)
-        self._unfit_for = 0.0
+        self._unfit_for = self._slow_for = 0.0
         if not self._may_lead:
             return None
         if self._is_own_remnant(view, just_started=previous is None and not health.defers):
@@ -151,7 +158,9 @@ class Election:
             self._unfit_for += elapsed
         else:
             self._unfit_for, self._tolerance = 0.0, GIVE_WAY_SECONDS
-        if self._unfit_for >= self._tolerance or health.relieved_fence == view.fence:
+        self._slow_for = self._slow_for + elapsed if health.slow_among else 0.0
+        is_slow = self._slow_for >= SLOW_SECONDS + SLOW_SECONDS_PER_NODE * health.slow_among
+        if self._unfit_for >= self._tolerance or is_slow or health.relieved_fence == view.fence:
             # If no node is fit, terms must grow until one is long enough to get work done.
             self._tolerance *= 2
             self._gave_way_in = view.leader.epoch

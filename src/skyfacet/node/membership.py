@@ -13,6 +13,7 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from statistics import median
 from typing import TypeVar
 
 import psutil
@@ -21,6 +22,8 @@ from skyfacet.catalog import ABSENT, Catalog, Entry
 from skyfacet.errors import UnavailableError
 from skyfacet.node.election import (
     BEAT_SECONDS,
+    PROMPT_LATENESS,
+    SLOW_LATENESS,
     STEP_SECONDS,
     Election,
     LeaderRecords,
@@ -67,6 +70,10 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _REPORT_SECONDS = 4.0
+_LOOK_SECONDS = 0.13
+"""Between looks for something to report. It is out of step with the 0.1 s of a CPU quota."""
+
+_WAKINGS = 11  # of which the median lateness is taken
 _STORE_CHECK_SECONDS = 5.0
 _STORE_PATIENCE = 15.0
 _FAREWELL_SECONDS = 2.0
@@ -146,6 +153,8 @@ class Membership:
         self._standbys: tuple[int, tuple[str, ...]] = (0, ())  # with the epoch that they are for
         self._beat: int | None = None
         self._outdone = False
+        self._overslept = [0.0] * _WAKINGS  # seconds
+        self._prompt_heir_among = 0  # the number of nodes, if it leads and a standby is prompt
         self._reported: tuple[NodeProcessStatus, float] | None = None
         self._store_answered = -math.inf
         self._marked_place: str | None = None
@@ -157,7 +166,9 @@ class Membership:
         depart = leave if self._settings.cores else withdraw
         self._threads = [
             self._repeat(self._take_part_in_election, STEP_SECONDS, self._resign),
-            self._repeat(self.report, 0.1, lambda: depart(self._catalog, self._settings.name)),
+            self._repeat(
+                self.report, _LOOK_SECONDS, lambda: depart(self._catalog, self._settings.name)
+            ),
         ]
         self._repeat(self._check_store, _STORE_CHECK_SECONDS, lambda: None)
         self._repeat(self._mark_store_if_leading, MARK_SECONDS, lambda: None)
@@ -184,7 +195,9 @@ class Membership:
                     log.warning("%s", error, exc_info=not isinstance(error, UnavailableError))
                     self._leaving.wait(min(max(period, STEP_SECONDS), 2 * BEAT_SECONDS))
                 else:
+                    due = max(due, time.monotonic())
                     self._leaving.wait(due - time.monotonic())
+                    self._overslept = [*self._overslept[1:], time.monotonic() - due]
             with suppress(UnavailableError):
                 farewell()
 
@@ -243,6 +256,7 @@ class Membership:
             spent_epoch=condition.spent_epoch,
             spent_fence=condition.spent_fence,
             unfit=self._outdone if leading else drain is not None or not self._reaches_store(),
+            slow_among=self._prompt_heir_among * self._is_slow(),
             relieved_fence=view.fence if succession.is_saved else drained_fence,
             holds_epoch=condition.holds_epoch,
             standbys=standbys if view.leader and view.leader.epoch == epoch else (),
@@ -284,7 +298,8 @@ class Membership:
         condition, now = self.condition, time.monotonic()
         last, then = self._reported or (None, now)
         leading = self.term is not None and self.term.leading
-        period = BEAT_SECONDS if leading and not self._standbys[1] else _REPORT_SECONDS
+        is_urgent = (leading and not self._standbys[1]) or self._is_slow()
+        period = BEAT_SECONDS if is_urgent else _REPORT_SECONDS
         if self._beat is None or (condition == last and now - then < period):
             return
         node = self._describe(condition, self._beat)
@@ -310,6 +325,11 @@ class Membership:
             able = [each for each in live if each.name not in drained] if proven else []
             chosen = choose_standbys(self._standbys[1], able, term.leader)
             self._standbys = term.leader.epoch, chosen
+            heirs = (each for each in able if each.name in chosen and each.standby)
+            self._prompt_heir_among = len(live) * any(e.lateness < PROMPT_LATENESS for e in heirs)
+
+    def _is_slow(self) -> bool:
+        return median(self._overslept) >= SLOW_LATENESS
 
     def _describe(self, condition: NodeProcessStatus, beat: int) -> Node:
         node, memory, term = self._settings, psutil.virtual_memory(), self.term
@@ -339,6 +359,7 @@ class Membership:
             gridder_resident=condition.gridder_resident,
             facet_resident=condition.facet_resident,
             failed_starts=condition.failed_starts,
+            lateness=round(median(self._overslept), 4),
             memory=memory.total,
             memory_available=memory.available,
             load=os.getloadavg()[0],

@@ -154,6 +154,7 @@ class Node:
     memory: int = 0  # of the machine, bytes
     memory_available: int = 0
     load: float = 0.0  # of the machine, over the last minute
+    lateness: float = 0.0  # the seconds by which its supervisor's threads usually oversleep
     failed_starts: int = 0  # workers that it awaits, whose processes died while they were starting
     rack: str | None = None
     build: str = ""  # see `builds`
