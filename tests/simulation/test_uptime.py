@@ -19,6 +19,7 @@ from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from skyfacet.workers.peers import PeerCall
+from tests.simulation.runtime.backends import Write
 from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.shards import reuse_boxes_of_any_round
@@ -113,7 +114,7 @@ def test_a_neighbour_finds_a_silent_worker_that_the_coordinator_seldom_pings() -
 
 
 def the_new_head_is_silent(desk: Desk, has_bug: bool) -> None:
-    cluster, heads = desk.cluster, []
+    cluster, heads, at_the_end = desk.cluster, [], []
     launch = cluster._launch
 
     def with_silent_head(name, spec):
@@ -130,11 +131,16 @@ def the_new_head_is_silent(desk: Desk, has_bug: bool) -> None:
             for each in cluster.nodes[desk.leader].processes.values():
                 each.kill()
 
+    def note_the_heads(write: Write) -> None:
+        if "sweep/run" in write.put:  # the user lingers, and a leader with no head soon gives way
+            at_the_end.extend(each.running for each in heads)
+
+    cluster.catalog.on_effect.append(note_the_heads)
     if has_bug:
         loop.raylets_of_session = lambda *_: {}
     before(Gridder, "grid", lose_the_leader)
     desk._run("invert", "run")  # which checks the image
-    assert [each.running for each in heads] == [False], "The run waited for the head."
+    assert at_the_end == [False], "The run waited for the head."
 
 
 def test_a_run_ends_while_the_new_leaders_head_is_still_silent() -> None:

@@ -18,6 +18,7 @@ from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.changes import MARKS
 from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.state.cluster.nodes import report
 from skyfacet.state.records import Node
@@ -74,10 +75,11 @@ class Service:
         return peer
 
     def contents(self):
-        """All that is stored, but for fences and allowances, which even a refusal may rewrite."""
+        """All that is stored, but for fences, allowances and marks, which a refusal may leave."""
         folders = ("observations/", "chunks/", "models/", "runs/")
         entries = self.catalog.scan("").items()
-        records = {k: entry for k, entry in entries if not k.startswith(("fences/", "allowances/"))}
+        passing = "fences/", "allowances/", MARKS
+        records = {key: entry for key, entry in entries if not key.startswith(passing)}
         return records, [sorted(self.store.keys(folder)) for folder in folders]
 
 
