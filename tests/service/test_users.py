@@ -551,11 +551,6 @@ def test_nor_may_an_admin_try_a_clean_that_would_not_fit_if_it_ended_at_once(
         service.client.invert("obs", image, cleaning=Cleaning(niter=1000, spectral_terms=1))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/accepted-runs-that-cannot-fit.md",
-)
 def test_nor_one_that_has_no_room_for_a_model_of_one_tile(service, free_bytes):
     service.add_node()
     service.simulate(streamed=True)
@@ -576,10 +571,10 @@ def test_a_step_needs_its_room_beside_the_earlier_ones_images(service, kind):
     workflow = workflow_of(service.store, run)
     steps = workflow.replay(()).forecast
     if kind == "cube":
-        assert least_bytes(workflow, steps) == run.stored_bytes
+        assert least_bytes(workflow, steps, {}) == run.stored_bytes
     else:
         images = (each for each in steps if each.name in ("psf", "dirty", "residual-1-1", "image"))
-        assert least_bytes(workflow, steps) >= sum(each.stored_bytes for each in images)
+        assert least_bytes(workflow, steps, {}) >= sum(each.stored_bytes for each in images)
 
 
 def test_such_a_run_leaves_others_the_room_that_it_does_not_need_yet(service, free_bytes):

@@ -143,11 +143,6 @@ def a_flat_clean_inherits_a_spectrum(desk: Desk) -> None:
         time.sleep(7)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="AssertionError: Its grant is too small"),
-    reason="journal/bugs/inherited-terms-have-no-room.md",
-)
 def test_a_round_is_granted_room_for_the_terms_that_its_model_inherits() -> None:
     play(a_flat_clean_inherits_a_spectrum, 1)
 

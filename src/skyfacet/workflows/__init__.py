@@ -62,7 +62,7 @@ def new_submission(
     ticket = QueueEntry(
         run.owner, run.priority, needs=tuple(sorted(documents.needs)), effort=effort
     )
-    least = least_bytes(workflow, history.forecast)
+    least = least_bytes(workflow, history.forecast, documents.layouts)
     return Submission(run, ticket, documents.contents, documents.max_facets, least)
 
 

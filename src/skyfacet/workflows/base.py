@@ -66,6 +66,7 @@ class StepOutcome:
     discarded: bool = False  # it stays readable, but nothing builds on it
     expired: bool = False  # its image is deleted
     is_paid_for: bool = False  # it only fills gaps in an earlier step's result
+    inherited_planes: int = 0  # that it stores beyond its operation's, since its input has them
 
     @property
     def finished(self) -> bool:
@@ -106,7 +107,8 @@ class StepOutcome:
         if self.is_paid_for or (self.is_coarse and isinstance(self.operation, Map)):
             return 0
         freed = PIXEL_BYTES * self.data.pixels * self.operation.planes if self.expired else 0
-        return self.operation.result_bytes(self.data) - freed
+        inherited = 0 if self.expired else PIXEL_BYTES * self.data.pixels * self.inherited_planes
+        return self.operation.result_bytes(self.data) + inherited - freed
 
 
 class StepHistory:

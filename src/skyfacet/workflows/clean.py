@@ -76,6 +76,7 @@ class Clean(Workflow):
     span_with_lines: tuple[float, float] | None = None  # Hz, if they lie beyond the other channels
     given_spectra: Input | None = None  # the part of the starting model that holds in those lines
     earlier_terms: int = 1  # that other runs have fitted to the rest of it
+    given_terms: int = 1  # of the whole starting model
     may_steer: bool = False  # by coarse kernels on a sample, and by deltas in place of reads
 
     def needs_finer(self, history: StepHistory) -> bool:
@@ -94,7 +95,11 @@ class Clean(Workflow):
                 ahead.expect(EXTENDED, extend, self.data)
                 ahead.image(self.cleaning, self.data, _BEFORE_EXTENDING)
         history.warnings += candidate.warnings
+        planes = self.given_terms + (self.given_terms > 1)
         for each in history.outcomes:
+            if isinstance(each.operation, MinorCycle):  # which keeps the terms that it does not fit
+                planes = max(planes, each.operation.planes)
+                each.inherited_planes = planes - each.operation.planes
             each.discarded = each.finished and each not in candidate.steps + candidate.beside
 
     def recipe(self, history: StepHistory) -> Candidate:

@@ -85,6 +85,7 @@ def clean_workflow(
         span_with_lines=span,
         given_spectra=builder.refer_to(given_spectra),
         earlier_terms=earlier_terms,
+        given_terms=given_terms,
         may_steer=_gains_by_steering(builder, inputs, plan, cleanings),
     )
     return workflow, plan, duties
