@@ -505,7 +505,8 @@ Of 605 bugs, 548 are fixed, 11 went with their feature, 2 were none, 32 leave a 
 | [Ray's head ran out of files, and stopped answering](head-runs-out-of-files.md) | fixed |
 | [An image that cancels below the rounding of its imaging weights](image-below-the-rounding-of-its-weights.md) | fixed |
 | [An ingest took its follower's room, and the follower then took another user's](ingest-and-follower-take-anothers-room.md) | fixed |
-| [A clean has no room for the spectral terms that it inherits](inherited-terms-have-no-room.md) | open |
+| [A clean has no room for the spectral terms that it inherits](inherited-terms-have-no-room.md) | fixed |
+| [Each node that returned had old runs swept again](returning-nodes-sweep-old-runs-again.md) | fixed |
 | [A plain clean of a jet on few antennas lost flux](jet-on-few-antennas-loses-flux.md) | fixed |
 | [A regrouped copy of several files barred a joint run's export to another set](joint-run-with-a-mixed-copy-is-not-exported.md) | fixed |
 | [The judge passes what it has not measured](judge-passes-what-it-has-not-measured.md) | fixed |

@@ -1,6 +1,6 @@
 # Runs were accepted that the store could not hold, and then waited for ever
 
-Scripts: none. State: partly fixed. An admin's run can still lack room for its model or its density.
+Scripts: none. State: partly fixed. An admin's run can still lack room for a model of many tiles, or for more major cycles.
 
 Found by: a large self-calibration that [filled its store](../what-a-run-keeps.md#the-room), and then by reading and by an independent review of commit 8cf52825.
 
@@ -10,12 +10,12 @@ Found by: a large self-calibration that [filled its store](../what-a-run-keeps.m
 
 **Fix.** [A run has a grant](../one-account.md), and of two large grants at once, one loses its commit. An admin's run is refused unless its largest step fits. A step that would outgrow the grant waits for spare room, and the run fails if none comes.
 A later tester showed that an admin's `invert --psf` was still accepted with room for only one of its two images, and failed half way. A review then showed the same of a clean's last images, and of a cube whose last step needs scratch beside its images.
-`workflows/least_room.py` now goes through all the steps as the coordinator will. Each must fit beside what the earlier ones are sure to have stored. A clean counts with one major cycle, and models, densities and gains count as empty once they are made.
+`workflows/least_room.py` now goes through all the steps as the coordinator will. Each must fit beside what the earlier ones are sure to have stored. A clean counts with one major cycle, its first model and its density count for one tile each, and gains count as empty once they are made.
 
 In the simulation, a cube with a common beam needed room for 37.4 images of 64 pixels. It was accepted with 34.9, and now needs 40.4. A cleaned one needed 83.1, and those figures are 75.6 and 83.6.
 
 **What remains.** A model stores each tile that has any component. A review's clean of two components was so accepted with 5.1 images' room, still lacked room with 5.6, and completed with 6.2. A density does the same.
-To count them in full would refuse large runs whose tiles are mostly empty. `test_nor_one_that_has_no_room_for_a_model_of_one_tile` is expected to fail.
+To count them in full would refuse large runs whose tiles are mostly empty. Counting one tile mends the case of a single facet: see `test_nor_one_that_has_no_room_for_a_model_of_one_tile`.
 An admin's clean that turns out to need more major cycles than fit still waits and fails. Nothing tells their number beforehand, and to demand room for all would [refuse a run that needs a quarter of that](../one-account.md#the-choice).
 
 **Test.** In `tests/service/test_users.py`, `test_of_two_runs_that_are_submitted_at_once_only_one_gets_the_last_room` and `test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit`.

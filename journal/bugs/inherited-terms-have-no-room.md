@@ -1,6 +1,6 @@
 # A clean has no room for the spectral terms that it inherits
 
-Scripts: none. State: open.
+Scripts: none. State: fixed.
 
 Found by: a simulation of admins' runs in the least room that they are [accepted with](accepted-runs-that-cannot-fit.md). Commit 81e25314 does the same.
 
@@ -8,8 +8,9 @@ Found by: a simulation of admins' runs in the least room that they are [accepted
 
 **Cause.** `MinorCycle.planes` counts the terms that a round fits, but the round also stores any others of the model that it is given. By reading, so does a clean that goes on from a model with more terms than its own.
 
-**What was tried.** Nothing, since it was found too late. The operation would have to know its model's terms, which changes stored steps and quotas.
+**Fix.** A clean's workflow records the terms of its starting model, and counts for each round the most planes that that model or any earlier round has. No stored step changes.
+A round on another branch, such as the cleaning with no gains, may so be charged for planes that it never writes. A run that an earlier version accepted counts its starting model as flat.
 
 **On the real system** it has not been shown.
 
-**Test.** `tests/simulation/test_room.py::test_a_round_is_granted_room_for_the_terms_that_its_model_inherits` is expected to fail.
+**Test.** `tests/simulation/test_room.py::test_a_round_is_granted_room_for_the_terms_that_its_model_inherits`.

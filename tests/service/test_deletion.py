@@ -131,7 +131,7 @@ def test_emptying_that_is_cut_short_shows_nothing_and_is_taken_up(service, clien
 
 
 def test_recent_runs_are_listed_without_reading_the_old_ones(service, client, monkeypatch):
-    monkeypatch.setattr(listing, "RECENT", 2)
+    monkeypatch.setattr(listing, "RECENT_RUNS", 2)
     ids = [client.submit(f"r{number}", INVERT).id for number in range(7)]
     for id in ids[1:]:
         client.cancel(id)

@@ -1,10 +1,13 @@
 from dataclasses import replace
 from functools import partial
 
+import pytest
+
 from skyfacet.api.schemas import NewInvert
 from skyfacet.catalog import MAX_KEYS
 from skyfacet.state.records import QueueState, encode
 from skyfacet.state.runs import Runs
+from tests.support.index import bring_index_up_to_date
 from tests.support.service import SIMULATION
 
 INVERT = NewInvert(owner="tester", observation="obs", image=SIMULATION.image)
@@ -55,13 +58,16 @@ def every_page(read, field, **filters):
             return found
 
 
-def test_pages_hold_the_queue_and_then_the_latest_to_end_and_can_be_filtered(service):
+@pytest.mark.parametrize("is_indexed", [False, True])
+def test_pages_hold_the_queue_and_then_the_latest_to_end_and_can_be_filtered(service, is_indexed):
     service.add_node()
     service.simulate()
     client = service.client
     for id in "abcdefg":
         client.submit(id, INVERT.model_copy(update={"owner": "ann" if id in "ace" else "an/n"}))
     for id in "cfa":
+        if is_indexed:  # but for the last changes
+            bring_index_up_to_date(Runs(service.catalog, service.store))
         client.cancel(id)
     client.pause("d")
 
@@ -75,6 +81,7 @@ def test_pages_hold_the_queue_and_then_the_latest_to_end_and_can_be_filtered(ser
         "f",
         "",
     )
+    assert [run.id for run in client.runs(True, "ended", "ann")] == ["a", "c"]
     page = client.page_of_runs("paused", "an/n")
     assert page.runs == [client.status("d")] and page.runs[0].waiting.code == "paused"
     totals = {"running": 0, "queued": 2, "paused": 1, "complete": 0, "failed": 0, "cancelled": 1}

@@ -284,3 +284,12 @@ def test_a_record_from_before_runs_had_workflows_is_refused(runs: Runs, kind: st
     assert runs.decode(encode(run)) == run
     with pytest.raises(UnreadableError, match="the version of Skyfacet that wrote it"):
         runs.decode(json.dumps(old).encode())
+
+
+def test_a_second_sweep_does_not_make_a_run_look_newly_swept(runs):
+    runs.sweep(runs.cancel(submit(runs).id).id)
+    first = runs.catalog.versions("kept/")
+    runs.store.put("runs/run/tiles/late", b"from a node that has just woken")
+    runs.sweep("run")
+    assert first and runs.catalog.versions("kept/") == first
+    assert not list(runs.store.keys("runs/run/tiles/"))

@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from skyfacet.api.schemas import StateFilter
 from skyfacet.cli import cleaning, files, gains, outputs, side_files
 from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
 from skyfacet.client import Client, RunStatus, display, wording
@@ -56,10 +57,12 @@ def nodes(json: Json = False) -> None:
 def runs(
     json: Json = False,
     all: Annotated[bool, typer.Option("--all", help="Also those that ended long ago.")] = False,
+    owner: Annotated[str, typer.Option(help="Only this user's.")] = "",
+    state: Annotated[StateFilter | None, typer.Option(help="Only those in this state.")] = None,
 ) -> None:
     """List the queue and the last 100 runs to end, oldest first."""
     with connect() as client:
-        found = client.runs(recent=not all)
+        found = client.runs(not all, state, owner)
     if json:
         display.print_json(found)
         return

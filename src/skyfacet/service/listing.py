@@ -12,7 +12,7 @@ from functools import lru_cache, partial
 from itertools import islice
 from typing import Generic, TypeVar, get_args
 
-from skyfacet.api.schemas import StateFilter
+from skyfacet.api.schemas import RECENT_RUNS, StateFilter
 from skyfacet.catalog import MAX_KEYS, Entry
 from skyfacet.errors import UnavailableError, UnreadableError
 from skyfacet.reporting.views import observation_info, queue_position, run_status
@@ -24,9 +24,6 @@ from skyfacet.state.runs import Runs, decode_live_progress
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
-
-RECENT = 100
-"""The number of ended runs in a quick listing."""
 
 _ENDED = "complete", "failed", "cancelled"
 _IN_QUEUE, _IN_HISTORY = "q", "r"  # what a cursor begins with, in the order of the pages
@@ -93,7 +90,7 @@ class Listing:
 
     def runs(self, recent: bool) -> Iterator[bytes]:
         """Return the pieces of a list of all runs, or of the queue and the last few to end."""
-        ids = self._oldest_first(RECENT) if recent else self._every_run()
+        ids = self._oldest_first(RECENT_RUNS) if recent else self._every_run()
         return _in_pieces(self._statuses(ids, keeps_wording=recent))
 
     def observations(self) -> Iterator[bytes]:
@@ -169,7 +166,7 @@ def _page(
 
 def _in_pieces(texts: Iterator[bytes]) -> Iterator[bytes]:
     """Make a JSON array as it is sent. Its start is made at once, so an outage gets a refusal."""
-    start = b"[" + b",".join(islice(texts, 2 * RECENT))
+    start = b"[" + b",".join(islice(texts, 2 * RECENT_RUNS))
 
     def pieces() -> Iterator[bytes]:
         yield start

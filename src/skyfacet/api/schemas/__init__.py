@@ -36,6 +36,7 @@ from skyfacet.api.schemas.observations import (
 from skyfacet.api.schemas.pages import (
     LONGEST_PAGE,
     PAGE_LENGTH,
+    RECENT_RUNS,
     ObservationPage,
     RunPage,
     StateFilter,
@@ -98,6 +99,7 @@ __all__ = [
     "MAX_PREDICTED_AT_ONCE",
     "MAX_SENDERS",
     "PAGE_LENGTH",
+    "RECENT_RUNS",
     "SPECTRUM_PLANES",
     "AbsentError",
     "BusyError",

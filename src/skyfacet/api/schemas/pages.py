@@ -10,6 +10,9 @@ from skyfacet.api.schemas.status import RunStatus
 
 PAGE_LENGTH, LONGEST_PAGE = 50, 200
 
+RECENT_RUNS = 100
+"""The number of ended runs in a quick listing."""
+
 StateFilter = Literal[
     "active", "ended", "running", "queued", "paused", "complete", "failed", "cancelled"
 ]
