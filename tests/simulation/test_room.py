@@ -42,6 +42,7 @@ from tests.simulation.test_sick_nodes import before
 from tests.simulation.test_store_faults import Scene
 
 RESULT = 4 * SHAPE.pixels**2
+TILE = RESULT // 4  # of a model of four facets, which a clean needs room for
 
 
 def simulate(*flags: object) -> subprocess.CompletedProcess[str]:
@@ -114,7 +115,7 @@ def test_a_pause_that_found_no_room_takes_effect_once_there_is_some() -> None:
 
 def an_admins_clean_outgrows_the_store(desk: Desk, is_freed: bool) -> None:
     desk._ask(lambda api: api.users.add(User("ann")))  # for whom the admin submits it
-    desk.cluster.store.leave_room(9 * RESULT)
+    desk.cluster.store.leave_room(9 * RESULT + TILE)
     run = desk.submit("clean", "run")
     desk.wait(lambda: (live := desk.status(run).live) and "no room" in live.waiting_for)
     if is_freed:
@@ -478,7 +479,7 @@ def an_orphan_holds_the_room_for_a_grant(desk: Desk) -> None:
     time.sleep(60)
     assert not latest["paused"].finished
     store.put("runs/paused/tiles/late", bytes(20 * RESULT))
-    store.leave_room(kept_bytes(latest["paused"]) + 9 * RESULT)
+    store.leave_room(kept_bytes(latest["paused"]) + 9 * RESULT + 5 * TILE)  # one padded facet
     Room.was_tight = False  # as it is when one step is large beside all that is kept
     desk.completed(desk.submit("clean", "run"))
     assert latest["paused"].clearings
@@ -501,7 +502,7 @@ def a_step_ends_while_the_account_is_read(desk: Desk) -> None:
     desk.submit("clean", "run", checkpoint_seconds=0.2, facets=1)
     desk.wait(lambda: latest["run"].checkpoints)
     store = SimpleNamespace(health=health_after_the_step)
-    assert read_account(SimpleNamespace(queued=runs.queued, get=runs.get, store=store)).spare() <= 0
+    assert read_account(Runs(runs.catalog, store)).spare() <= 0
 
 
 def test_the_room_that_checkpoints_give_back_to_their_run_is_never_taken_for_spare() -> None:
