@@ -83,7 +83,7 @@ def without_ripples(model: np.ndarray, residual: np.ndarray, beam: Line) -> Iter
         added = np.zeros(model.shape)
         narrow = beam["minor"] < 3.2 * nights.PIXEL
         for patch in restoring.bright_patches(model, sigmas * noise) if narrow else ():
-            restoring._remove_ringing(added, model, patch, Beam(**beam), nights.PIXEL)
+            restoring._remove_ringing(added, model, [patch], Beam(**beam), nights.PIXEL)
         yield added
 
 

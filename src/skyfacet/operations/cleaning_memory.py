@@ -1,6 +1,7 @@
 """The facets and the memory of a step that cleans or restores."""
 
 import math
+from contextlib import suppress
 from dataclasses import replace
 
 from skyfacet.planning import memory
@@ -29,7 +30,23 @@ def for_cleaning(
     The result's `slots` are the boxes that a worker may clean at once. `largest_tile` is in bytes.
     `planes` are the residual's sub-bands and the model's terms.
     """
-    layout = _with_cleanable_facets(plan.layout, MIN_FACET if planes == (1, 1) else LARGEST_CORE)
+    least = MIN_FACET if planes == (1, 1) else LARGEST_CORE
+    means = plan, resources, multiscale, largest_tile, planes
+    if plan.layout.image.size > LARGEST_CORE:  # whose margins would double the work in small boxes
+        with suppress(TooLittleMemoryError):
+            return _in_facets_of(LARGEST_CORE, *means)
+    return _in_facets_of(least, *means)
+
+
+def _in_facets_of(
+    least: int,
+    plan: Plan,
+    resources: WorkerResources,
+    multiscale: bool,
+    largest_tile: int,
+    planes: tuple[int, int],
+) -> Plan:
+    layout = _with_cleanable_facets(plan.layout, least)
     size, side = layout.image.size, layout.facet_size
     # A residual, a model and a mask with their margins; then a tile that is read, or the result.
     facet = 9 * min(size, side + 2 * MARGIN) ** 2 + max(largest_tile + 4 * side**2, 16 * side**2)

@@ -102,23 +102,23 @@ def fit_gaussian(places: Floats, values: Floats, trials: int, fit: Floats, slope
         slopes: [parameter, sample], which gets the fitted Gaussian's derivatives.
     """
 
-def fit_point(
+def fit_points(
     response: NDArray[np.floating],
     values: NDArray[np.floating],
     down: tuple[NDArray[np.complexfloating], NDArray[np.complexfloating]],
     across: tuple[NDArray[np.complexfloating], NDArray[np.complexfloating]],
     trials: int,
-    fit: Floats,
+    fits: Floats,
 ) -> None:
-    """Fit a point between pixels to a patch of an image, whose pixels are flattened.
+    """Fit a point between pixels to each patch of an image, whose pixels are flattened.
 
     Args:
         response: [pixel of the image, pixel of the model], the PSF.
-        values: [pixel].
+        values: [patch, pixel].
         down: The kernels along y, as `subpixel._interpolator` gives them.
         across: Those along x.
         trials: The most times to work out the misfit.
-        fit: The flux and the offsets along y and x, a guess that is changed in place.
+        fits: [patch, (flux, y, x)], a guess that is changed in place.
     """
 
 def draw(shape: Floats, top: int, bottom: int, left: int, right: int) -> Floats:

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
-from itertools import compress
+from itertools import compress, islice
 
 import numpy as np
 import scipy
@@ -47,7 +47,7 @@ _UNALIASED_BEAM = 3.2  # pixels: a wider beam restores a point between pixels wi
 _RINGING_POINT = 500.0  # sigmas: the ripples of a fainter point are below the noise
 _RINGING_REACH = 24  # pixels
 _SEEN_SCALES = 0.27, 0.37  # turns a pixel, between which the data give way to the Gaussian
-_MAX_TRIALS = 96  # of the misfit, which each step needs four times
+_RINGING_STEPS, _DAMPING, _POINTS_AT_ONCE = 6, 1e-6, 16
 _FIT_REACH = 1.5  # widths of a source, where a Gaussian is 0.002 of its peak
 _FIT_SIDE = 48  # pixels, at most, across the patch to which a Gaussian is fitted
 _POINT_LIKE = 0.005  # of its flux: a source that differs more from a point is left as it is
@@ -188,46 +188,62 @@ def restore(scene: BoxImages, beam: Beam, pixel: float) -> Pixels:
     """
     restored = _add_convolved(scene.residual.copy(), scene.model, beam_pixels(beam, pixel))
     if beam.minor < _UNALIASED_BEAM * pixel:
-        for patch in bright_patches(scene.model, _RINGING_POINT * scene.noise):
-            _remove_ringing(restored, scene.model, patch, beam, pixel)
+        patches = bright_patches(scene.model, _RINGING_POINT * scene.noise)
+        while some := list(islice(patches, _POINTS_AT_ONCE)):
+            _remove_ringing(restored, scene.model, some, beam, pixel)
     return restored
 
 
 def _remove_ringing(
-    restored: Pixels, model: Pixels, patch: Region, beam: Beam, pixel: float
+    restored: Pixels, model: Pixels, patches: Sequence[Region], beam: Beam, pixel: float
 ) -> None:
-    """Give a bright point the finest scales of a true Gaussian, in place.
+    """Give some bright points the finest scales of a true Gaussian, in place.
 
     Pixels cannot hold a point between them on those scales, which no baseline sees. A narrow beam
     does see them, and would restore the point with a cross of ripples.
     """
-    offsets = np.arange(-_RINGING_REACH, _RINGING_REACH + 1)
-    window = [offsets + (side.start + side.stop) // 2 for side in patch]
-    components = np.pad(model[patch], (len(offsets) - len(model[patch])) // 2)
-    flux = components.sum(dtype=np.float64)
-    if not flux > components.max() / 2:
+    patches = [e for e in patches if model[e].sum(dtype=np.float64) > model[e].max() / 2]
+    if not patches:
         return
-    drawn = _convolved(components, beam, pixel)
+    offsets = np.arange(-_RINGING_REACH, _RINGING_REACH + 1)
+    components = np.array([model[each] for each in patches])
+    fluxes = components.sum(axis=(1, 2), keepdims=True, dtype=np.float64)
+    padded = np.pad(components, [(0, 0), *[((len(offsets) - components.shape[1]) // 2,) * 2] * 2])
+    drawn = np.array([_convolved(each, beam, pixel) for each in padded]) / fluxes
     passed = np.interp(np.abs(np.fft.fftfreq(len(offsets))), _SEEN_SCALES, [1, 0])
-    smoothing = scipy.linalg.circulant(np.fft.ifft(passed).real)  # along either axis
+    smoothing = np.fft.ifft(passed).real[np.subtract.outer(offsets, offsets)]  # along either axis
+    errors = _gaussians_like(drawn, smoothing, _quadratic_form(beam, pixel)) - drawn
+    seen = smoothing @ errors @ smoothing
+    ripples = fluxes * (errors - seen)
+    for place in np.flatnonzero(np.abs(seen).max(axis=(1, 2)) < _POINT_LIKE):
+        window = [offsets + (side.start + side.stop) // 2 for side in patches[place]]
+        inside = [(e >= 0) & (e < side) for e, side in zip(window, model.shape, strict=True)]
+        pixels = np.ix_(*(each[kept] for each, kept in zip(window, inside, strict=True)))
+        restored[pixels] += ripples[place][np.ix_(*inside)]
 
-    def error_of(point: NDArray[np.float64]) -> NDArray[np.float64]:
-        north, west = (offsets[:, None] - point[1]) * pixel, (offsets - point[2]) * pixel
-        return point[0] * _gaussian(beam, north, west) - drawn / flux
 
-    def seen_of(point: NDArray[np.float64]) -> NDArray[np.float64]:
-        return smoothing @ error_of(point) @ smoothing
+def _gaussians_like(
+    images: NDArray[np.float64], smoothing: NDArray[np.float64], form: tuple[float, float, float]
+) -> NDArray[np.float64]:
+    """Fit a beam's height and place to each of [point, y, x] images, once both are smoothed.
 
-    fit, *_ = scipy.optimize.leastsq(
-        lambda point: seen_of(point).ravel(), [1, 0, 0], full_output=True, maxfev=_MAX_TRIALS
-    )
-    error, seen = flux * error_of(fit), flux * seen_of(fit)
-    if np.abs(seen).max() < _POINT_LIKE * flux:
-        inside = [
-            (each >= 0) & (each < side) for each, side in zip(window, model.shape, strict=True)
-        ]
-        place = np.ix_(*(each[kept] for each, kept in zip(window, inside, strict=True)))
-        restored[place] += (error - seen)[np.ix_(*inside)]
+    All are fitted at once, by Gauss and Newton's method, since threads would take turns at each.
+    """
+    (a, b, c), offsets = form, np.arange(len(smoothing)) - len(smoothing) // 2
+    fits = np.tile([1.0, 0, 0], (len(images), 1))
+    for remaining in range(_RINGING_STEPS, -1, -1):
+        height, y, x = fits.T[..., None, None]
+        y, x = offsets[:, None] - y, offsets - x
+        down, across = a * y + b * x, b * y + c * x
+        shapes = np.exp(-np.minimum(y * down + x * across, -math.log(_NEGLIGIBLE)))
+        beams = height * shapes
+        if remaining:
+            columns = np.stack([shapes, 2 * beams * down, 2 * beams * across, images - beams], 1)
+            columns = (smoothing @ columns @ smoothing).reshape(len(images), 4, -1)
+            sums = columns[:, :3] @ columns.transpose(0, 2, 1)
+            steps = np.linalg.solve(sums[..., :3] + _DAMPING * np.eye(3), sums[..., 3:])
+            fits += steps[..., 0].clip(-0.5, 0.5)
+    return beams
 
 
 def restore_sub_band(scene: JoinedBoxImages, band: int, beam: Beam, pixel: float) -> Pixels:

@@ -6,8 +6,9 @@ restoring beam does see. So each bright patch of the model is replaced by an int
 which is designed for the scales that the PSF holds.
 """
 
-from collections.abc import Iterator
-from functools import cached_property
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from functools import cache, cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +23,7 @@ nothing."""
 _REACH = 7  # pixels to either side that a point is spread over
 _NEAREST = 3.0  # sigmas, of a point's flux times its offset: Hogbom does well with a nearer one
 _MAX_TRIALS = 60  # of a fit, since what is not a point need not converge
+_AT_ONCE = 64  # patches
 _POINT_LIKE = 0.08  # of a patch: a source that a point fits worse than this is resolved
 _PSF_REACH = 48  # pixels of the PSF from which its spectrum is found
 _UNSEEN_WEIGHT = 1e-6  # of the scales that no baseline sees, in designing a kernel
@@ -61,12 +63,16 @@ def refit_bright_points(
     """
     if bands.psfs.shape[-1] // 2 <= 2 * _REACH:
         return None
-    whole, change = _PointFitter(bands, noise, _WHOLE), np.zeros_like(bands.terms)
+    by_shape, change = defaultdict[Sides, list[Patch]](list), np.zeros_like(bands.terms)
     for peak in _bright_peaks(model, FAINTEST * noise):
         patch, sides = _square_around(*peak, _REACH), _sides_around(peak, model.shape)
         if mask is None or mask[patch].all():
-            fitter = whole if sides == _WHOLE else _PointFitter(bands, noise, sides)
-            change[:, *patch] = fitter.change(patch)
+            by_shape[sides].append(patch)
+    for sides, patches in by_shape.items():
+        fitter = _PointFitter(bands, noise, sides)
+        for some in (patches[k : k + _AT_ONCE] for k in range(0, len(patches), _AT_ONCE)):
+            for patch, own in zip(some, fitter.changes(some), strict=True):
+                change[:, *patch] = own
     return change if change.any() else None
 
 
@@ -78,7 +84,9 @@ def bright_patches(model: Floats, level: float) -> Iterator[Patch]:
 
 
 def _bright_peaks(model: Floats, level: float) -> Iterator[tuple[int, int]]:
-    for y, x in (np.argwhere(model[1:-1, 1:-1] > level) + 1).tolist():
+    rows, columns = np.divmod(np.flatnonzero(model[1:-1, 1:-1] > level), model.shape[1] - 2)
+    around = [model[rows + y, columns + x] for y in range(3) for x in range(3)]
+    for y, x in (np.transpose([rows, columns])[around[4] == np.max(around, axis=0)] + 1).tolist():
         if model[y, x] == model[_square_around(y, x, 2 * _REACH)].max():
             yield y, x
 
@@ -99,42 +107,52 @@ class _PointFitter:
     def __init__(self, bands: SubBands, noise: float, sides: Sides) -> None:
         self._bands, self._noise, self._sides = bands, noise, sides
 
-    def change(self, patch: Patch) -> Floats:
-        """Return what makes a patch one point, as [term, y, x], or zeros if that is no better."""
+    def changes(self, patches: Sequence[Patch]) -> Floats:
+        """Return what makes each patch one point, as [patch, term, y, x], if that is better.
+
+        They are fitted together, since threads would take turns at the Python for each.
+        """
         bands, (height, width) = self._bands, map(len, self._sides)
-        terms = bands.terms[:, *patch].reshape(-1, height * width).astype(np.float64)
-        residuals = bands.residuals[:, *patch].reshape(-1, height * width)
-        alone = residuals + self._dirty(terms)
-        flux, y, x = self._place(bands.shares @ alone)
-        point = self._draw(y, x)
-        seen = self._responses @ point
-        fitted = np.outer(bands.from_bands @ ((alone * seen).sum(1) / (seen**2).sum(1)), point)
-        offset = max(abs(y), abs(x))
-        is_between = offset < 1 and offset * abs(flux) > _NEAREST * self._noise
-        allowed = min(self._size(residuals), _POINT_LIKE * self._size(alone))
-        is_better = self._size(alone - self._dirty(fitted)) < allowed
-        return (fitted - terms).reshape(-1, height, width) * (is_between and is_better)
-
-    def _place(self, pixels: Floats) -> Floats:
-        """Fit a point's flux and its offsets in y and x to a patch of the whole band's image."""
-        unit, fit = np.abs(pixels).max() or 1.0, np.array([1.0, 0, 0])
-        down, across = self._kernels
-        _native.fit_point(self._response, pixels / unit, down, across, _MAX_TRIALS, fit)
-        return fit * [unit, 1, 1]
-
-    def _draw(self, y: float, x: float) -> Floats:
-        """Draw a point of 1 Jy at the offset (y, x) from a patch's peak."""
-        down, across = (
-            (kernels @ np.exp(rates * offset)).real
-            for (rates, kernels), offset in zip(self._kernels, (y, x), strict=True)
+        terms, residuals = (
+            np.array([planes[:, *e] for e in patches], float).reshape(
+                -1, len(planes), height * width
+            )
+            for planes in (bands.terms, bands.residuals)
         )
-        return (down[:, None] * across).ravel()
+        alone = residuals + self._dirty(bands.in_bands @ terms)
+        flux, y, x = self._places(bands.shares @ alone)
+        points = self._draw(y, x)[:, None]
+        seen = self._dirty(points)
+        fitted = ((alone * seen).sum(2) / (seen**2).sum(2) @ bands.from_bands.T)[..., None] * points
+        offsets = np.maximum(abs(y), abs(x))
+        are_between = (offsets < 1) & (offsets * abs(flux) > _NEAREST * self._noise)
+        allowed = np.minimum(self._sizes(residuals), _POINT_LIKE * self._sizes(alone))
+        are_better = self._sizes(alone - self._dirty(bands.in_bands @ fitted)) < allowed
+        changes = (fitted - terms) * (are_between & are_better)[:, None, None]
+        return changes.reshape(len(patches), -1, height, width)
 
-    def _dirty(self, terms: Floats) -> Floats:
-        return (self._responses @ (self._bands.in_bands @ terms)[..., None])[..., 0]
+    def _places(self, pixels: Floats) -> Floats:
+        """Fit a point to each patch of the whole band's image, as [(flux, y, x), patch]."""
+        units, fits = np.abs(pixels).max(axis=1), np.tile([1.0, 0, 0], (len(pixels), 1))
+        units[units == 0], (down, across) = 1, self._kernels
+        _native.fit_points(self._response, pixels / units[:, None], down, across, _MAX_TRIALS, fits)
+        fits[:, 0] *= units
+        return fits.T
 
-    def _size(self, residuals: Floats) -> float:
-        return float(np.sqrt(self._bands.shares @ np.square(residuals).sum(axis=1)))
+    def _draw(self, y: Floats, x: Floats) -> Floats:
+        """Draw points of 1 Jy at these offsets from their patches' peaks, as [patch, pixel]."""
+        down, across = (
+            (np.exp(np.outer(offsets, rates)) @ kernels.T).real
+            for (rates, kernels), offsets in zip(self._kernels, (y, x), strict=True)
+        )
+        return (down[:, :, None] * across[:, None]).reshape(len(y), -1)
+
+    def _dirty(self, models: Floats) -> Floats:
+        """Return the images of [patch, band, pixel] models, of which all bands may share one."""
+        return (self._responses @ models.transpose(1, 2, 0)).transpose(2, 0, 1)
+
+    def _sizes(self, residuals: Floats) -> Floats:
+        return np.sqrt(np.square(residuals).sum(axis=2) @ self._bands.shares)
 
     @cached_property
     def _responses(self) -> Floats:
@@ -156,6 +174,11 @@ class _PointFitter:
         return list(map(_interpolator, cuts, self._sides))
 
 
+@cache
+def _window(length: int) -> Floats:
+    return np.kaiser(length, 12)
+
+
 def _interpolator(cut: Floats, pixels: range) -> tuple[Complex, Complex]:
     """Design the kernels that best imitate a point between pixels, along one axis.
 
@@ -172,7 +195,7 @@ def _interpolator(cut: Floats, pixels: range) -> tuple[Complex, Complex]:
     middle = len(cut) // 2
     reach, turns = min(_PSF_REACH, len(cut) - middle - 1), np.linspace(0, 0.5, 65)
     lags = np.arange(-reach, reach + 1)
-    tapered = cut[middle + lags] * np.kaiser(len(lags), 12)
+    tapered = cut[middle + lags] * _window(len(lags))
     weights = (np.cos(2 * np.pi * np.outer(turns, lags)) @ tapered).clip(0)
     weights = weights / weights.max() + _UNSEEN_WEIGHT
     if pixels != _WHOLE[0]:

@@ -126,12 +126,12 @@ Interpolator interpolator_of(const Waves& given) {
   return {rates.data(), kernels.data(), int(kernels.shape(0)), int(rates.size())};
 }
 
-void fit_point(Cast<double> response, Cast<double> values, Waves down, Waves across, int trials, Packed<double> fit) {
-  const PointTask task{response.data(), values.data(), interpolator_of(down), interpolator_of(across), fit.mutable_data(), trials};
-  const py::ssize_t count = task.down.pixels * task.across.pixels;
-  require(values.size() == count && response.size() == count * count && fit.size() == 3, "bad shapes");
+void fit_points(Cast<double> response, Cast<double> values, Waves down, Waves across, int trials, Packed<double> fits) {
+  PointTask task{response.data(), values.data(), interpolator_of(down), interpolator_of(across), fits.mutable_data(), trials};
+  const py::ssize_t count = task.down.pixels * task.across.pixels, points = fits.size() / 3;
+  require(values.size() == points * count && response.size() == count * count, "bad shapes");
   py::gil_scoped_release release;
-  loops->fit_point(task);
+  for (py::ssize_t point = 0; point < points; ++point, task.values += count, task.fit += 3) loops->fit_point(task);
 }
 
 }  // namespace
@@ -149,7 +149,7 @@ PYBIND11_MODULE(_native, module) {
   module.def("add_stamps", add_stamps, "image"_a.noconvert(), "model"_a, "kernel"_a);
   module.def("add_wings", add_wings, "sums"_a.noconvert(), "places"_a, "fluxes"_a, "form"_a, "limit"_a, "margin"_a);
   module.def("fit_gaussian", fit_gaussian, "places"_a, "values"_a, "trials"_a, "fit"_a.noconvert(), "slopes"_a.noconvert());
-  module.def("fit_point", fit_point, "response"_a, "values"_a, "down"_a, "across"_a, "trials"_a, "fit"_a.noconvert());
+  module.def("fit_points", fit_points, "response"_a, "values"_a, "down"_a, "across"_a, "trials"_a, "fits"_a.noconvert());
   module.def("draw", draw, "shape"_a, "top"_a, "bottom"_a, "left"_a, "right"_a);
   module.def("normal_equations", normal_equations, "shapes"_a, "signs"_a, "windows"_a, "places"_a, "values"_a,
              "allowed"_a);
