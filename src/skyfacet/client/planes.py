@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, suppress
 from functools import cache, wraps
+from importlib import import_module
 from pathlib import Path
 from typing import ParamSpec, TypeVar
 
@@ -33,7 +34,8 @@ from skyfacet.formats.output import ImageMetadata, Piece, check_destination, ima
 P = ParamSpec("P")
 R = TypeVar("R")
 
-_FILES_AT_ONCE = 4
+_FILES_AT_ONCE, _SMALL_FILES_AT_ONCE = 4, 16  # each waits for two requests and two syncs
+_SMALL_FILE = 2048  # pixels a side
 _OUTAGES = 5  # that one plane's download outlasts. More suggest that it can never be read
 _POLL_SECONDS = 0.1, 5.0  # the least and the most. Between them it is a fiftieth of the wait.
 
@@ -132,11 +134,13 @@ def _write_as_finished(
     def written(which: PlaneProduct) -> R:
         return threads.submit(through_outages, which).result()
 
-    with ThreadPoolExecutor(_FILES_AT_ONCE) as threads, ExitStack() as first:
+    image = status.description.image
+    width = _SMALL_FILES_AT_ONCE if image and image.size <= _SMALL_FILE else _FILES_AT_ONCE
+    with ThreadPoolExecutor(width) as threads, ExitStack() as first:
         first.callback(ended.set)
         images = finished_images(api, status, products, means, report)
         try:
-            for each in in_threads(written, images, _FILES_AT_ONCE):
+            for each in in_threads(written, images, width):
                 results.append(each)
                 report()
         except (ConflictError, DamagedError, NotFoundError):  # as for a plane that was dropped
@@ -160,6 +164,7 @@ def export_planes(
     api: Api, run: str, path: Path, kinds: Sequence[str], progress: Progress | None = None
 ) -> list[Path]:
     """Write a file for each plane's images of these kinds, and return them: see `Client`."""
+    import_module("skyfacet.formats.fits")  # astropy is slow to load, and the first plane to come
     status = api.status(run)
     names = names_of(status)
     products = _products(status, kinds)
