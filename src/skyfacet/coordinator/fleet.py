@@ -13,6 +13,7 @@ from collections.abc import Callable, Container, Coroutine, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain
 from typing import Any
 
 from skyfacet.coordinator.clock import PauseAwareClock
@@ -46,7 +47,6 @@ class Member:
     unsent: list[Callable[[], None]] = field(default_factory=list)  # calls that await the pacer
     heard: float = 0.0  # when it last answered
     inherited: bool = False
-    pinged: float | None = None  # when it was sent a ping that it has not answered
     overdue: bool = False  # it has missed a deadline, and is being asked why
 
 
@@ -95,6 +95,8 @@ class WorkerFleet:
         self.facet_workers: set[Worker] = set()
         self.heard: dict[str, float] = {}
         """When each node with a working member last answered."""
+        self.pinged: dict[Worker, float] = {}
+        """When each member was sent a ping that it has yet to answer."""
         self.pacer = Pacer()
         self.speeds = SlowWorkerDetector()
         self.links = SlowLinkDetector()
@@ -229,12 +231,12 @@ class WorkerFleet:
             await self.ping(worker)
 
     async def ping(self, worker: Worker) -> None:
-        if (member := self.members.get(worker)) is None:
+        if worker not in self.members:
             raise WorkerLostError
-        sent = self._clock.now()
-        member.pinged = sent if member.pinged is None else member.pinged
+        self.pinged.setdefault(worker, sent := self._clock.now())
         await self.command(worker, CEILING, WorkerActor.ping)
-        member.pinged, now = None, self._clock.now()
+        self.pinged.pop(worker, None)
+        now = self._clock.now()
         self.silence.record(worker.node, now - sent, now)
 
     # Giving workers up
@@ -249,9 +251,10 @@ class WorkerFleet:
             self._unannounced.append((worker, worker not in self.gridders))
         self.gridders.discard(worker)
         self.facet_workers.discard(worker)
-        if not any(each.node == worker.node for each in (*self.facet_workers, *self.gridders)):
+        if not any(each.node == worker.node for each in chain(self.facet_workers, self.gridders)):
             self.heard.pop(worker.node, None)
         self.speeds.forget(worker)
+        self.pinged.pop(worker, None)
         self._on_loss(worker, was_facet_worker, stalled, member.heard)
         for outcome in member.calls:
             if not outcome.done():

@@ -77,9 +77,9 @@ class LivenessWatch:
         members = self._fleet.members
         if (now - self._last_review) * REVIEWS_PER_SECOND >= len(members):
             self._review_deadlines(now)
-        for worker, member in [each for each in members.items() if each[1].pinged is not None]:
-            if member.pinged is not None and now > member.pinged + LATE_SECONDS:
-                self._check_ping_timeouts(worker, member.pinged, now)
+        for worker, since in list(self._fleet.pinged.items()):
+            if now > since + LATE_SECONDS and worker in members:
+                self._check_ping_timeouts(worker, since, now)
         self._fleet.announce_lost_workers()
 
     def _review_deadlines(self, now: float) -> None:
@@ -112,9 +112,7 @@ class LivenessWatch:
             self._fleet.retire(worker, f"it was silent for {now - since:.1f} s")
         elif worker in self._fleet.facet_workers:
             gridders = self._fleet.gridders_on(worker.node)
-            pings = [
-                at for each in gridders if (at := self._fleet.members[each].pinged) is not None
-            ]
+            pings = [self._fleet.pinged[each] for each in gridders if each in self._fleet.pinged]
             if gridders and not pings:
                 self._spawn(self._fleet.check_on(gridders[0]))
             elif (not pings or now > min(pings) + LATE_SECONDS) and self._fleet.silence.is_lost(

@@ -25,11 +25,14 @@ def choose_run_and_unit(
     If that run's unit must wait for the gridder to drain, nothing is chosen: giving the turn to
     another run could keep it waiting for ever.
     """
+    givers = [each for each in schedules if each not in barred and each.has_unit_to_give(now)]
+    if not givers:
+        return None
     attempts = [attempt for schedule in schedules for attempt in schedule.attempts_on(gridder)]
     if len(attempts) >= DEPTH or any(attempt.alone for attempt in attempts):
         return None
-    for schedule in _runs_in_turn_order(schedules) if len(schedules) > 1 else schedules:
-        if schedule in barred or schedule.plan.gridder_bytes > gridder.memory:
+    for schedule in _in_turn_order(givers, schedules) if len(givers) > 1 else givers:
+        if schedule.plan.gridder_bytes > gridder.memory:
             continue
         # Beside another run no gridder ever falls idle, so a run's last units must not wait for
         # one. But a long unit may wait for any that is doing none of its kind.
@@ -45,8 +48,8 @@ def choose_run_and_unit(
     return None
 
 
-def _runs_in_turn_order(schedules: Collection[Schedule]) -> list[Schedule]:
-    """Sort the active runs by whose turn it is to get a gridder.
+def _in_turn_order(givers: list[Schedule], schedules: Collection[Schedule]) -> list[Schedule]:
+    """Sort some of the active runs by whose turn it is to get a gridder.
 
     Whoever has nothing under way comes first whatever their weight, so nobody is stopped.
     """
@@ -61,7 +64,7 @@ def _runs_in_turn_order(schedules: Collection[Schedule]) -> list[Schedule]:
         own_turn = schedule.active_attempt_count / of_run, schedule.last_served
         return units[owner] / of_owner, served[owner], *own_turn
 
-    return sorted(schedules, key=turn)
+    return sorted(givers, key=turn)
 
 
 def peak_bytes(gridder: Worker, taker: Schedule, schedules: Collection[Schedule]) -> int:

@@ -139,6 +139,7 @@ class InvertSchedule(Schedule):
         self._griddings: dict[int, _Gridding] = {}  # by unit
         self._offered_attempt = np.full(plan.unit_count, _NONE)  # of each one's gridding
         self._awaited = np.zeros(self._has.shape, bool)  # the facets that have been offered that
+        self._awaited_count = np.zeros(plan.unit_count, int)  # the sum of each row of that
         self._pulled = np.zeros((2, plan.unit_count))  # its bytes and subgrids, for each shard
         self._open_parcels: dict[int, tuple[FacetsByHost, list[OfferedUnit]]] = {}
         """The offers that no host has yet, by the id of the object that names their takers."""
@@ -256,7 +257,7 @@ class InvertSchedule(Schedule):
         self.counts["units_replayed"] += bool(self._gridded_before[attempt.unit])
         self.counts["visibilities"] += result.visibilities
         self._gridded_before[attempt.unit] = True
-        self.held[attempt.gridder] += result.image_bytes
+        self._hold(attempt.gridder, result.image_bytes)
         if result.logged:
             self._logged[attempt.unit] = attempt, result
         self._offer(self._new_gridding(attempt, result))
@@ -266,6 +267,7 @@ class InvertSchedule(Schedule):
     ) -> _Gridding:
         unit, layers = attempt.unit, max(int(self._reach[attempt.unit].sum()), 1)
         self._offered_attempt[unit], self._awaited[unit] = attempt.id, False
+        self._awaited_count[unit] = 0
         self._pulled[:, unit] = result.contribution_bytes // layers, result.subgrids / layers
         self._griddings[unit] = _Gridding(attempt, result, replayed)
         return self._griddings[unit]
@@ -304,10 +306,10 @@ class InvertSchedule(Schedule):
         attempts, units, sizes = offers
         self.backlog[host] -= len(units)
         self._note(set(units.tolist()), list(filter(self.facets.is_serving, applied)))
-        answered = np.array([each.facet for each in takers if self.facets.is_current(each)], int)
+        answered = [each.facet for each in takers if self.facets.is_current(each)]
         wanted = units[self._offered_attempt[units] == attempts]
-        self._awaited[wanted[:, None], answered] = False
-        for unit in dict.fromkeys(wanted[~self._awaited[wanted].any(axis=1)].tolist()):
+        self._stop_awaiting(wanted, answered)
+        for unit in dict.fromkeys(wanted[self._awaited_count[wanted] == 0].tolist()):
             self._free_unit_if_added(self._griddings[unit])
         self.pace.record(host, size=len(applied) * int(sizes.sum()))
         size, subgrids = self._pulled[:, wanted].sum(axis=1).tolist()
@@ -324,6 +326,7 @@ class InvertSchedule(Schedule):
             lacking = [] if self._has[attempt.unit, only] else [only]
         takers = frozenset(lacking) - self.facets.away
         self._awaited[attempt.unit, np.fromiter(takers, int, len(takers))] = True
+        self._awaited_count[attempt.unit] = np.count_nonzero(self._awaited[attempt.unit])
         hosts = self.facets.hosts_of(takers)  # the same object, until a facet moves
         self._open_parcels.setdefault(id(hosts), (hosts, []))[1].append(offered)
         if not self.running:
@@ -364,13 +367,13 @@ class InvertSchedule(Schedule):
         a unit is freed only if it can be offered from the log. That keeps the others supplied.
         """
         attempt, in_outbox = gridding.attempt, not gridding.replayed
-        if np.count_nonzero(self._awaited[attempt.unit]):
+        if self._awaited_count[attempt.unit]:
             return
         if not self._reaches_absent_facet(attempt.unit):
             self._forget(gridding)
         elif in_outbox and gridding.result.logged and self._most_facets_serve():
             gridding.replayed = True
-            self.held[attempt.gridder] -= gridding.result.image_bytes
+            self._hold(attempt.gridder, -gridding.result.image_bytes)
         else:
             return
         if in_outbox:
@@ -379,8 +382,13 @@ class InvertSchedule(Schedule):
     def _await_nothing_of(self, facet: int) -> tuple[NDArray[np.int64], NDArray[np.bool_]]:
         """Forget a facet's offers. Return the gridded units, and which now await no facet."""
         units = np.fromiter(self._griddings, int, len(self._griddings))
-        self._awaited[units, facet] = False
-        return units, ~self._awaited[units].any(axis=1)
+        self._stop_awaiting(units, [facet])
+        return units, self._awaited_count[units] == 0
+
+    def _stop_awaiting(self, units: NDArray[np.int64], facets: list[int]) -> None:
+        pairs = units[:, None], np.array(facets, int)
+        self._awaited_count[units] -= self._awaited[pairs].sum(axis=1)  # once for a repeated unit
+        self._awaited[pairs] = False
 
     def _reaches_absent_facet(self, unit: int) -> bool:
         layers = {facet // self.shards.facets for facet in self.facets.away}
@@ -398,7 +406,7 @@ class InvertSchedule(Schedule):
         else:
             self.counts["units_from_logs"] += gridding.replayed
         if not gridding.replayed:
-            self.held[gridding.attempt.gridder] -= gridding.result.image_bytes
+            self._hold(gridding.attempt.gridder, -gridding.result.image_bytes)
         self._enqueue([unit])
 
     def _note_durable(self, facet: int, units: NDArray[np.bool_]) -> None:
@@ -581,9 +589,7 @@ class InvertSchedule(Schedule):
         for host, waiting in (+self.backlog).items():
             self.pace.record(host, elapsed, waiting=waiting)
         if not self.facets.away:
-            keeping = {e.attempt.gridder for e in self._griddings.values() if not e.replayed}
-            blocked = sum(not self.attempts_on(gridder) for gridder in keeping)
-            self.pace.starve(elapsed * blocked)
+            self.pace.starve(elapsed * len(self.blocked))
         for incarnation in [each for each, until in self._leaving.items() if now > until]:
             self._stop_waiting(incarnation)
         if self.winding_down and self._is_drained():
@@ -597,13 +603,14 @@ class InvertSchedule(Schedule):
         busy = self._saving.keys() - self._written if self.winding_down else self._saving
         occupied = {incarnation.host for incarnation in busy} | self._resting.keys()
         most = max(FEW_SAVES, len(self.facets.hosts) / (1 + REST))
-        for facet in sorted(self.facets.current.keys() - self.facets.away, key=self._due):
-            if len(self._saving) >= most and not self.winding_down:
+        unsaved = np.flatnonzero(self._units_in > self._units_saved).tolist()
+        serving = (self.facets.current.keys() & unsaved) - self.facets.away
+        for due, facet in sorted((self._due(each), each) for each in serving):
+            if now < due or (len(self._saving) >= most and not self.winding_down):
                 break
             incarnation = self.facets.current[facet]
-            wanted = self._is_unsaved(facet) and not self._is_ready(facet)
-            wanted = wanted and incarnation not in self._saving
-            if wanted and now >= self._due(facet) and incarnation.host not in occupied:
+            wanted = not self._is_ready(facet) and incarnation not in self._saving
+            if wanted and incarnation.host not in occupied:
                 occupied.add(incarnation.host)
                 self._save(incarnation, now)
 

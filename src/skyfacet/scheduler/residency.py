@@ -103,7 +103,7 @@ class FacetLocations:
         return len(self._on.get(host, ()))
 
     def counts(self) -> Counter[Worker]:
-        return Counter(incarnation.host for incarnation in self.current.values())
+        return Counter({host: len(own) for host, own in self._on.items()})
 
     def _remove(self, facet: int) -> None:
         host = self.current.pop(facet).host

@@ -111,6 +111,8 @@ class Schedule(ABC):
         self.running: dict[int, UnitAttempt] = {}
         self.held: Counter[Worker] = Counter()
         """Bytes of each gridder's outbox that are filled or promised."""
+        self.blocked: set[Worker] = set()
+        """The gridders that have no unit to work on, and results that facets have yet to take."""
         self.lost_hosts: set[Worker] = set()
         """Facet workers that died with some of our facets."""
         self.counts: Counter[str] = Counter()
@@ -338,7 +340,7 @@ class Schedule(ABC):
         self._by_gridder[gridder].append(attempt)
         self._cost_on_cores += self.plan.costs[unit]
         self._by_unit.setdefault(unit, []).append(attempt)
-        self.held[gridder] += self.unit_bytes
+        self._hold(gridder, self.unit_bytes)
         self.first_begun = self.first_begun or now
         self.last_served = now
         return attempt
@@ -434,14 +436,20 @@ class Schedule(ABC):
     def _end(self, attempt: UnitAttempt) -> bool:
         if self.running.pop(attempt.id, None) is None:
             return False
-        self.held[attempt.gridder] -= self.unit_bytes
         if self._off_cores.pop(attempt.id, None):
             self._writing[attempt.gridder] -= 1
         else:
             self._leave_core(attempt)
+        self._hold(attempt.gridder, -self.unit_bytes)
         if rivals := [each for each in self._by_unit.pop(attempt.unit, ()) if each != attempt]:
             self._by_unit[attempt.unit] = rivals
         return True
+
+    def _hold(self, gridder: Worker, size: int) -> None:
+        """Change what a gridder's outbox holds, after any change to its attempts."""
+        self.held[gridder] += size
+        is_blocked = self.held[gridder] > 0 and not self.attempts_on(gridder)
+        (self.blocked.add if is_blocked else self.blocked.discard)(gridder)
 
     def _leave_core(self, attempt: UnitAttempt) -> None:
         self._by_gridder[attempt.gridder].remove(attempt)
@@ -698,3 +706,4 @@ class Schedule(ABC):
         self.pace.restart(now)  # waiting for the lost worker made others look slow
         self._by_gridder.pop(worker, None)
         del self.held[worker], self._writing[worker]
+        self.blocked.discard(worker)

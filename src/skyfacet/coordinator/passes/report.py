@@ -4,7 +4,7 @@ No decision depends on any of this.
 """
 
 import time
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Collection
 
 import numpy as np
@@ -98,8 +98,8 @@ class PassProgressReport:
 
     def _waiting_for(self, gridders: Collection[Worker], now: float) -> str:
         schedule = self._schedule
-        usable = [each for each in gridders if each.memory >= schedule.plan.gridder_bytes]
-        idle = Counter(not schedule.attempts_on(each) for each in +schedule.held)[True]
+        least = schedule.plan.gridder_bytes
+        usable = [each for each in gridders if each.memory >= least]
         reasons = {
             "memory on the facet workers": schedule.facets.homeless,
             "the store": now < schedule.paused_until + 5 * STORE_PAUSE,
@@ -109,7 +109,7 @@ class PassProgressReport:
             "the network": all(schedule.cuts.excluded_gridders(each, now) for each in usable),
             "its work to be saved": schedule.winding_down,
             "its share of the gridders": schedule.crowded and schedule.has_units_left,
-            "the facet workers": not schedule.running or 2 * idle > len(usable),
+            "the facet workers": not schedule.running or 2 * len(schedule.blocked) > len(usable),
         }
         return next((reason for reason, holds in reasons.items() if holds), "the gridders")
 
