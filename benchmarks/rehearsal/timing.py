@@ -17,7 +17,7 @@ from skyfacet.data.chunks import Chunk, footprints
 from skyfacet.data.parts import ChunkOrPart
 from skyfacet.operations import operation_of
 from skyfacet.operations.base import Job, Visibilities
-from skyfacet.operations.contributions import Gridding, bytes_in
+from skyfacet.operations.contributions import Gridding, Pack, bytes_in
 from skyfacet.operations.shapes import Map, Reduce
 from skyfacet.operations.unit import Unit
 from skyfacet.planning import Plan
@@ -33,6 +33,7 @@ from skyfacet.system import allocator
 from skyfacet.system.machine import usable_cores
 from skyfacet.transform import FacetModel, Layout, Subgrid, Workspace, join_contributions
 from skyfacet.transform.towers import scratch_bytes
+from skyfacet.workers.packing import packer
 from skyfacet.workers.peers import MESSAGE_BYTES
 from skyfacet.workers.reserve import HEAP_BYTES
 
@@ -43,6 +44,7 @@ MOST_VISIBILITIES = 1e8
 """Of a larger unit, only a stretch of its chunks with about so many visibilities is run."""
 
 _PACKED_BYTES = 3  # as for a real model. The stand-in's has seams, and takes twice as many.
+_FAINT_NOISE = np.random.default_rng(0).normal(0, 1e-9, 2 * 4099).view(complex)
 _SLOWER_WITH_MODEL = 4  # so such a pass gets a shorter stretch
 
 
@@ -92,28 +94,32 @@ class _Stopwatch:
 
 
 @dataclass
-class _ConstantModel:
+class _FaintModel:
     """Stands in for the facets, and counts what they would send."""
 
     layout: Layout
+    pack: Pack
     nbytes: int = 0
     subgrids: int = 0
 
     def images(self, subgrids: list[Subgrid]) -> Iterator[NDArray[np.complex128]]:
-        layout, facets = self.layout, self.layout.facet_count
-        self.nbytes = facets * sum(map(layout.contribution_bytes, subgrids))
         self.subgrids = len(subgrids)
-        return (
-            join_contributions(layout, e, [np.full((e.y.bins, e.x.bins), 1e-9j)] * facets)
-            for e in subgrids
-        )
+        return map(self._image, subgrids)
+
+    def _image(self, subgrid: Subgrid) -> NDArray[np.complex128]:
+        """Its time includes the hosts' packing, which so counts among the cores' work."""
+        one, received = np.resize(_FAINT_NOISE, (1, subgrid.y.bins, subgrid.x.bins)), []
+        for facet in range(self.layout.facet_count):
+            self.nbytes += (sent := self.pack([facet], one)).nbytes
+            received.append(sent[0])
+        return join_contributions(self.layout, subgrid, received)
 
 
 @dataclass(frozen=True, kw_only=True)
 class _TimedUnit(Unit):
-    """A unit that times its transform, and whose facets send it a constant model."""
+    """A unit that times its transform, and whose facets send it a faint model."""
 
-    model: _ConstantModel
+    model: _FaintModel
     in_transform: _Stopwatch = field(default_factory=_Stopwatch)
     message_bytes: list[int] = field(default_factory=list)
 
@@ -125,7 +131,7 @@ class _TimedUnit(Unit):
         gridding = super().invert(preparing.timing(chunks))
         facets, start = range(self.job.layout.facet_count), 0
         while start < len(gridding.subgrids):  # as the facets would pull it
-            message = gridding.cut(facets, start, WHOLE_FACET, MESSAGE_BYTES)
+            message = gridding.cut(facets, start, WHOLE_FACET, MESSAGE_BYTES, packer(self.job))
             self.message_bytes.append(bytes_in(tuple(message.contributions)))
             start += len(message.subgrids)
         self.in_transform.seconds += time.thread_time() - began - preparing.seconds
@@ -143,7 +149,7 @@ def job_of(step: Step, plan: Plan, store: Store) -> Job:
     operation = operation_of(step)
     model = operation.model if isinstance(operation, Map | Reduce) else None
     sizes = plan.slots, plan.unit_count, plan.credit_bytes, plan.facet_credit_bytes
-    job = Job("job", "run", step.observation, plan.layout, *sizes, operation)
+    job = Job("job", "run", step.observation, plan.layout, *sizes, operation, packs=True)
     return replace(job, sample_bytes=plan.sample_bytes, terms=model and model.image(store).terms)
 
 
@@ -202,7 +208,7 @@ class _Sampler:
     def _run(self, members: list[ChunkOrPart]) -> tuple[_TimedUnit, float, tuple[Any, ...], int]:
         """Return the unit, its seconds, its terms for the facets, and the bytes to write."""
         job, operation = self._job, self._operation
-        chunks, model = list(map(self._source.chunk, members)), _ConstantModel(job.layout)
+        chunks, model = list(map(self._source.chunk, members)), _FaintModel(job.layout, packer(job))
         unit = _TimedUnit(
             job=job,
             store=self._store,

@@ -30,7 +30,9 @@ def reading(monkeypatch: pytest.MonkeyPatch) -> SimpleNamespace:
 
     monkeypatch.setattr(model_reader, "PeerCall", call)
     layout = SimpleNamespace(facet_count=2, contribution_bytes=lambda _: 1)
-    job = SimpleNamespace(id="job", shards=SHARDS, layout=layout, by_plane=True, credit_bytes=1)
+    job = SimpleNamespace(
+        id="job", packs=False, shards=SHARDS, layout=layout, by_plane=True, credit_bytes=1
+    )
     hosts = {host: [FacetIncarnation(shard, 0, host)] for shard, host in enumerate(HOSTS)}
     subgrids = [SimpleNamespace(image_plane=term) for term in (0, 0, 0, 1, 1, 1)]
     reader = model_reader.ModelReader(job, hosts)

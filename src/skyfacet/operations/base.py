@@ -103,6 +103,7 @@ class Job:
     by_plane: bool = False  # the plan makes a shard of each sub-band and each term
     term_copies: int = 1
     model_bytes: int = 0  # for the model's images of one unit, whose samples take what is left
+    packs: bool = False  # contributions cross a network, so they are sent in few bits
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "layout", self.operation.layout(self.layout))

@@ -5,9 +5,9 @@ and may give it other sums too: those of a solver, of a density, or a sample of 
 plain values. So they can wait in an outbox or in a log, and a facet's ledger counts them together.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Any, NamedTuple, Self
+from typing import Any, NamedTuple, Protocol, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,13 +17,30 @@ from skyfacet.planning.shards import Holding
 from skyfacet.transform import Layout, Subgrid, cut_contributions
 
 
+class Stack(Protocol):
+    """Some facets' contributions to one subgrid: a [facet, ky, kx] array, or a packed one."""
+
+    @property
+    def nbytes(self) -> int: ...
+
+    def __getitem__(self, place: int, /) -> NDArray[np.complex128]: ...
+
+
+Pack = Callable[[Sequence[int], NDArray[np.complex128]], Stack]
+"""Gives these facets' [facet, ky, kx] contributions the form in which they are sent."""
+
+
+def as_doubles(facets: Sequence[int], stack: NDArray[np.complex128]) -> Stack:
+    return stack
+
+
 @dataclass(frozen=True)
 class ContributionMessage:
     """One message from a gridder. A facet is known by its place among those that were asked for."""
 
     tally: Tally  # of the whole unit
     subgrids: list[Subgrid]  # some consecutive ones of the unit's
-    contributions: list[NDArray[np.complex128]]  # [facet, ky, kx], for each of them
+    contributions: list[Stack]  # for each of them
     sums: list[Any]  # [facet], only in the last message to main shards
     last: bool
 
@@ -68,7 +85,12 @@ class Gridding:
         return sum(map(self.layout.contribution_bytes, self.subgrids)) + largest_sums
 
     def cut(
-        self, facets: Sequence[int], start: int, holding: Holding, message_bytes: int
+        self,
+        facets: Sequence[int],
+        start: int,
+        holding: Holding,
+        message_bytes: int,
+        pack: Pack = as_doubles,
     ) -> ContributionMessage:
         """Cut the next message for one shard of each of some facets.
 
@@ -77,12 +99,14 @@ class Gridding:
             start: How many subgrids those shards have had.
             holding: What each of them holds. It gets only the subgrids of its own sub-bands.
             message_bytes: The message ends with the subgrid that brings it to this size.
+            pack: Which each subgrid's contributions go through.
         """
         own = [i for i, each in enumerate(self.subgrids) if each.image_plane in holding.sub_bands]
         subgrids, stacks, size = [], [], 0
         for index in own[start:]:
             subgrids.append(self.subgrids[index])
-            stacks.append(cut_contributions(self.layout, subgrids[-1], self.images[index], facets))
+            stack = cut_contributions(self.layout, subgrids[-1], self.images[index], facets)
+            stacks.append(pack(facets, stack))
             if (size := size + stacks[-1].nbytes) >= message_bytes:
                 break
         last = start + len(subgrids) == len(own)

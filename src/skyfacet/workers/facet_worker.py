@@ -24,7 +24,7 @@ from numpy.typing import NDArray
 from skyfacet import runtime
 from skyfacet.data.chunks import Tally
 from skyfacet.operations.base import Job, Pixels
-from skyfacet.operations.contributions import ContributionMessage, FacetShare
+from skyfacet.operations.contributions import ContributionMessage, FacetShare, Stack
 from skyfacet.operations.minor_cycle import MINOR_CYCLE_PROCESSES
 from skyfacet.operations.shapes import Map, PerFacet, Reduce
 from skyfacet.planning.memory import FOLD_THREADS
@@ -54,6 +54,7 @@ from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.budget import ByteSemaphore
 from skyfacet.workers.errands import ERRAND_THREADS, Errand
 from skyfacet.workers.facet import WorkerFacet
+from skyfacet.workers.packing import packer
 from skyfacet.workers.peers import MESSAGE_BYTES, PULLS, GridderPeerMethods, PeerCall
 from skyfacet.workers.resident import ResidentFacet
 from skyfacet.workers.tile_cache import TileCache
@@ -408,7 +409,7 @@ class FacetWorker(WorkerActor[_State]):
     @served_by_thread_pool("serve")
     def extract(
         self, job: str, facets: list[FacetIncarnation], subgrids: list[Subgrid]
-    ) -> list[NDArray[np.complex128]]:
+    ) -> list[Stack]:
         """Cut these facets' model contributions to each subgrid, as [facet, ky, kx].
 
         Each of them must hold the terms of all these subgrids.
@@ -420,7 +421,9 @@ class FacetWorker(WorkerActor[_State]):
                 model, lock = _resident(self._state(job).models, incarnation)[term]
                 with lock:
                     model.extract([subgrids[i] for i in own], [out[i][index] for i in own])
-        return out
+        own_job = self._state(job).job
+        numbers = [each.facet % own_job.layout.facet_count for each in facets]
+        return list(map(partial(packer(own_job), numbers), out))
 
 
 def _resident(facets: dict[FacetIncarnation, T], incarnation: FacetIncarnation) -> T:

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.operations.base import Job
+from skyfacet.operations.contributions import Stack
 from skyfacet.planning.shards import Shards
 from skyfacet.scheduler.messages import (
     FacetIncarnation,
@@ -19,6 +20,7 @@ from skyfacet.scheduler.messages import (
     Worker,
 )
 from skyfacet.transform import Subgrid, join_contributions
+from skyfacet.workers.packing import share_sent
 from skyfacet.workers.peers import MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall
 
 Contributions = list[NDArray[np.complex128]]
@@ -27,7 +29,7 @@ _Servers = dict[Worker, list[FacetIncarnation]]
 
 
 class _Request(NamedTuple):
-    call: PeerCall[Contributions]
+    call: PeerCall[list[Stack]]
     shards: list[FacetIncarnation]
     batch: list[Subgrid]
 
@@ -51,7 +53,7 @@ class ModelReader:
         self._servers = cache(partial(_servers_of, self._shards, self._usable))
         self._batches: Iterator[list[Subgrid]] = iter(())
         self._requests: deque[_Request] = deque()
-        self._ready: deque[Contributions] = deque()
+        self._ready: deque[Sequence[tuple[Stack, int]]] = deque()  # [subgrid][facet], with places
 
     def images(self, subgrids: list[Subgrid]) -> Iterator[NDArray[np.complex128]]:
         """Ask for the first of these subgrids at once, and yield the [y, x] image of each."""
@@ -63,7 +65,7 @@ class ModelReader:
         """Return the next subgrid's contribution from every facet, in order of facet."""
         if not self._ready:
             start = time.monotonic()
-            by_facet: dict[int, Contributions] = {}
+            by_facet: dict[int, list[tuple[Stack, int]]] = {}
             while self._requests:
                 call, shards, _ = request = self._requests.popleft()
                 try:
@@ -73,14 +75,14 @@ class ModelReader:
                         raise
                     continue
                 for index, shard in enumerate(shards):
-                    by_facet[self._shards.facet_of(shard.facet)] = [s[index] for s in stacks]
+                    by_facet[self._shards.facet_of(shard.facet)] = [(s, index) for s in stacks]
                 seconds, size = self.pulls.get(call.peer, (0.0, 0))
                 self.pulls[call.peer] = seconds + call.seconds, size + call.size
             self.waited += time.monotonic() - start
             self._requests = self._request_next_batch()
             in_order = (by_facet[facet] for facet in range(self._job.layout.facet_count))
-            self._ready.extend(map(list, zip(*in_order, strict=True)))
-        return self._ready.popleft()
+            self._ready.extend(zip(*in_order, strict=True))
+        return [stack[place] for stack, place in self._ready.popleft()]
 
     def _request_next_batch(self) -> deque[_Request]:
         batch = next(self._batches, None)
@@ -111,16 +113,16 @@ class ModelReader:
         """Yield the subgrids in batches, each of which comes from the same shards."""
         layout, by_plane = self._job.layout, self._job.by_plane
         batch: list[Subgrid] = []
-        size = 0
+        size, share = 0.0, share_sent(self._job)
         for subgrid in subgrids:
-            more = layout.contribution_bytes(subgrid) * layout.facet_count
+            more = share * layout.contribution_bytes(subgrid) * layout.facet_count
             hosts = len(self._servers(subgrid.image_plane))
             if batch and (
                 size + more > batch_bytes(self._job.credit_bytes, hosts)
                 or (by_plane and subgrid.image_plane != batch[0].image_plane)
             ):
                 yield batch
-                batch, size = [], 0
+                batch, size = [], 0.0
             batch.append(subgrid)
             size += more
         if batch:

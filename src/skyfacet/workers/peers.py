@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet import runtime
-from skyfacet.operations.contributions import ContributionMessage
+from skyfacet.operations.contributions import ContributionMessage, Stack
 from skyfacet.runtime import Method, P, T, TransportError
 from skyfacet.scheduler.messages import FacetIncarnation, PeerUnreachableError, Worker
 from skyfacet.state.images import Region
@@ -54,7 +54,7 @@ class FacetWorkerPeerMethods(Protocol):
 
     def extract(
         self, job: str, facets: list[FacetIncarnation], subgrids: list[Subgrid]
-    ) -> list[NDArray[np.complex128]]: ...
+    ) -> list[Stack]: ...
 
 
 class PeerCall(Generic[T]):

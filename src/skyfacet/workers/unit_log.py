@@ -28,7 +28,7 @@ import numpy as np
 import psutil
 from numpy.typing import NDArray
 
-from skyfacet.operations.contributions import ContributionMessage, Gridding
+from skyfacet.operations.contributions import ContributionMessage, Gridding, Pack, as_doubles
 from skyfacet.planning.shards import WHOLE_FACET, Holding
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.store import checksum
@@ -212,7 +212,12 @@ class UnitLog:
             entry.unwritten = []
 
     def cut(
-        self, attempt: int, facets: list[int], start: int, holding: Holding = WHOLE_FACET
+        self,
+        attempt: int,
+        facets: list[int],
+        start: int,
+        holding: Holding = WHOLE_FACET,
+        pack: Pack = as_doubles,
     ) -> ContributionMessage:
         """Cut a message of contributions from a logged unit, holding only one image at a time."""
         entry = self._entries.get(attempt)
@@ -227,7 +232,7 @@ class UnitLog:
         sums = _ReadOnDemand(len(written) - count, lambda facet: _read_sums(written[count + facet]))
         try:
             logged = replace(unit, images=_ReadOnDemand(count, image), sums=sums)
-            return logged.cut(facets, start, holding, MESSAGE_BYTES)
+            return logged.cut(facets, start, holding, MESSAGE_BYTES, pack)
         except OSError as error:
             log.warning("A unit cannot be read from the log, and will be gridded again: %s", error)
             self.remove(attempt)

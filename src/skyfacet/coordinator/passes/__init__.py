@@ -18,6 +18,7 @@ from skyfacet.errors import UnavailableError
 from skyfacet.operations import operation_of
 from skyfacet.operations.base import Job
 from skyfacet.operations.shapes import Map, PerFacet, Reduce, Rewrite
+from skyfacet.runtime.streams.addresses import router_of
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.state.runs import Runs
 from skyfacet.state.runs.commits import FencedRun, StepEndedError
@@ -61,6 +62,7 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
         sample_bytes=plan.sample_bytes,
         by_plane=plan.shards_per_facet > 1,
         term_copies=plan.term_copies,
+        packs=any(router_of(each.name) for each in context.fleet.facet_workers),
     )
     if isinstance(operation, PerFacet):
         materials = await _prepared(operation, job, store)

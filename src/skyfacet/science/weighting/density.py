@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 from itertools import pairwise
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,11 +16,33 @@ _MORE_PATCHES = 256  # beyond a quarter more, whenever a unit has too few
 _CELLS_AT_ONCE = 32
 
 
+class SparsePatches(NamedTuple):
+    """`DensityPatches` without their empty cells."""
+
+    places: NDArray[np.intp]
+    present: NDArray[np.uint8]  # a bit for each [patch, cell]
+    sums: NDArray[np.float64]  # of those that are present
+
+    def add_to(self, shard: NDArray[np.float64]) -> None:
+        patch, cell = np.divmod(np.flatnonzero(np.unpackbits(self.present).view(bool)), PATCH**2)
+        shard.reshape(-1)[self.places[patch] * PATCH**2 + cell] += self.sums
+
+
 class DensityPatches(NamedTuple):
     """The patches of summed weights that one work unit sends to one shard of the density."""
 
     places: NDArray[np.intp]  # in the shard, all different
     sums: NDArray[np.float64]  # [patch, cell]
+
+    def add_to(self, shard: NDArray[np.float64]) -> None:
+        shard.reshape(-1, PATCH**2)[self.places] += self.sums
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Travel as `SparsePatches` if most cells are empty, as between a large array's tracks."""
+        present = self.sums != 0
+        if 2 * np.count_nonzero(present) > present.size:
+            return DensityPatches, tuple(self)
+        return SparsePatches, (self.places, np.packbits(present), self.sums[present])
 
 
 class DensityUnit:
@@ -69,8 +91,8 @@ class DensityShard:
     def __init__(self, grid: WeightGrid, sums: NDArray[np.float64] | None = None) -> None:
         self._sums = np.zeros(grid.shard_shape) if sums is None else sums.copy()
 
-    def add(self, patches: DensityPatches) -> None:
-        self._sums.reshape(-1, PATCH**2)[patches.places] += patches.sums
+    def add(self, patches: DensityPatches | SparsePatches) -> None:
+        patches.add_to(self._sums)
 
     def current_sums(self) -> NDArray[np.float64]:
         """Return the weights that have been summed so far, as [tile, cell].
