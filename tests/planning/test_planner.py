@@ -225,4 +225,4 @@ def test_a_long_list_of_sources_is_summed_by_many_gridders():
     blank, workers = ImageGeometry(32, 1e-5), WorkerResources(32, 1, 2 * GIB, 2 * GIB)
     duties = (ExtraPassWork(subtracting=True, imaging=False, summed=e) for e in (0, 2000))
     few, many = (make_plan(blank, found, workers, PlanOptions(duties=e)) for e in duties)
-    assert few.unit_count == 1 and many.costs.max() < 4 * SHORTEST_UNIT < many.costs.sum() / 10
+    assert few.unit_count == 2 and many.costs.max() < 4 * SHORTEST_UNIT < many.costs.sum() / 10

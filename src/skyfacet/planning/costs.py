@@ -92,12 +92,14 @@ class CostModel:
         sample_bytes: What a unit may hold in waiting samples and their cells, or what each may.
         hosts: The facet workers that pull each unit.
         gain_seconds: What gains and listed sources add to a visibility, for each set of subgrids.
+        sets: How many of those a unit has. All the seconds here are for one.
     """
 
     layout: Layout
     sample_bytes: Floats | float
     hosts: int = 1
     gain_seconds: float = 0.0
+    sets: int = 1
 
     def seconds(self, units: UvBoundingBoxes) -> Floats:
         """Estimate each unit's core-seconds, those of the facets that it feeds included."""

@@ -232,7 +232,7 @@ class GridderMemory:
     def cost_model(self, layout: Layout, sample_bytes: Floats | float) -> CostModel:
         planes, gains = self.planes, self._refining * costs.CHAIN_VISIBILITY
         means = sample_bytes / planes.stores, self._hosts
-        return CostModel(layout, *means, gain_seconds=gains / planes.sets + self._summing)
+        return CostModel(layout, *means, gains / planes.sets + self._summing, planes.sets)
 
     @property
     def _waiting_bytes(self) -> float:

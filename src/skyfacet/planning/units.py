@@ -19,7 +19,7 @@ from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS
 from skyfacet.transform.towers import MAX_TO_SORT
 
-SHORTEST_UNIT = 0.1  # seconds
+SHORTEST_UNIT = 0.1  # seconds, for all its sets of subgrids
 MAX_UNITS_PER_SECOND = 40  # each costs the coordinator, and every facet worker, some calls
 UNHURRIED_GRIDDERS = 200  # so few stay below that rate in any pass that lasts
 _SERIAL_SECONDS = 0.4e-3  # of the coordinator or a host for a unit, on the scale of a plan's costs
@@ -183,7 +183,7 @@ class WorkUnitCutter:
         in_long_pass = min(share / _MAX_UNITS_PER_GRIDDER, _LONG_ENOUGH)
         unhurried = min(crowd / MAX_UNITS_PER_SECOND, share / 8)
         balanced = (share * max(crowd, 0) * _SERIAL_SECONDS) ** 0.5
-        return max(SHORTEST_UNIT, in_long_pass, unhurried, balanced)
+        return max(SHORTEST_UNIT / self.costs.sets, in_long_pass, unhurried, balanced)
 
     def _worth_halving(self, seconds: Floats, halved: Floats, share: float) -> NDArray[np.bool_]:
         share = share if self.gridders > 1 else 1e9
@@ -281,7 +281,8 @@ class WorkUnitCutter:
             before = np.r_[0, seconds.cumsum()]
             recent = before[:-1] - before[np.maximum(np.arange(len(left)) - self.gridders, 0)]
             overrun = seconds - left - recent / self.gridders / 2
-            late = (overrun > allowed) & (units.sizes > 1) & (seconds > 2 * SHORTEST_UNIT)
+            late = (overrun > allowed) & (units.sizes > 1)
+            late &= seconds * self.costs.sets > 2 * SHORTEST_UNIT
             if not (rounds_left and late.any()):
                 break
             halves = self._best_halves(units.only(late), _LATE_BALANCE)
