@@ -3,6 +3,7 @@
 import secrets
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
+from contextvars import copy_context
 from dataclasses import dataclass, field, replace
 from typing import Any, Self
 
@@ -105,8 +106,9 @@ class WorkerFacet:
         def if_wanted(item: T) -> U:
             if not self.wanted():
                 raise WorkAbandonedError
-            return work(item)
+            return context.copy().run(work, item)
 
+        context = copy_context()  # which names the helpers
         return iter(self.threads(if_wanted, items))
 
     def saved(self, name: str, work: Callable[[], T]) -> T:

@@ -27,7 +27,7 @@ from skyfacet.operations.base import Job, Pixels
 from skyfacet.operations.contributions import ContributionMessage, FacetShare, Stack
 from skyfacet.operations.minor_cycle import MINOR_CYCLE_PROCESSES
 from skyfacet.operations.shapes import Map, PerFacet, Reduce
-from skyfacet.planning.memory import FOLD_THREADS
+from skyfacet.planning.memory import FINISHING_THREADS, FOLD_THREADS
 from skyfacet.runtime import served_by_thread_pool
 from skyfacet.scheduler.messages import (
     DeliveryReport,
@@ -48,6 +48,7 @@ from skyfacet.state.runs.saved_parts import SavedParts
 from skyfacet.store import Ref, Store
 from skyfacet.system.killable import StoppedError
 from skyfacet.system.machine import usable_cores
+from skyfacet.system.threads import helped_by
 from skyfacet.transform import FacetModel, Subgrid
 from skyfacet.transform.facets import by_image_plane
 from skyfacet.workers.actor import WorkerActor
@@ -135,6 +136,8 @@ class FacetWorker(WorkerActor[_State]):
     def __init__(self, store: Store, memory: int) -> None:
         super().__init__(store, memory)
         self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
+        helpers = min(FINISHING_THREADS, usable_cores()) - 1
+        self._helpers = ThreadPoolExecutor(helpers, "finishing") if helpers else None
         self._cache = TileCache()
         self._saves: dict[object, tuple[str, float]] = {}  # the run of each, and when it began
         self._box_threads = WeakValueDictionary[tuple[str, int], ThreadPoolExecutor]()
@@ -289,7 +292,8 @@ class FacetWorker(WorkerActor[_State]):
         if (result := state.results.get(incarnation)) is None:
             try:
                 facet = _resident(state.facets, incarnation)
-                result = state.results[incarnation] = facet.finish(awaited)
+                with helped_by(self._helpers):
+                    result = state.results[incarnation] = facet.finish(awaited)
             except StoppedError:
                 raise WorkAbandonedError from None
         return result
@@ -375,8 +379,13 @@ class FacetWorker(WorkerActor[_State]):
     def _begin(
         self, state: _State, incarnation: FacetIncarnation, work: Callable[[], Any]
     ) -> FinishedResult | None:
+        def with_idle_threads() -> Any:
+            """The plan has a box's memory for each of them."""
+            with helped_by(state.threads if state.job.slots > 1 else None):
+                return work()
+
         state.outcomes[incarnation] = Future()  # so that the work is wanted from its first line
-        state.outcomes[incarnation] = state.facet_threads.submit(work)
+        state.outcomes[incarnation] = state.facet_threads.submit(with_idle_threads)
         return self.poll(state.job.id, incarnation)
 
     # Serving a model

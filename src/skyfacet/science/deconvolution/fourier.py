@@ -6,14 +6,19 @@ is [..., x, y up to half], and only code that treats the two axes unalike needs 
 """
 
 import math
+from collections.abc import Callable
+from itertools import product
 
 import numpy as np
 import scipy
 from numpy.typing import NDArray
 
 from skyfacet.science.deconvolution import _native
+from skyfacet.system.threads import side_by_side
 
 Spectrum = NDArray[np.complex64]
+
+_WORTH_A_THREAD = 2**16  # cells of a spectrum, which take about a third of a millisecond
 
 
 def fast_size(least: float) -> int:
@@ -26,8 +31,7 @@ def spectrum_of(pixels: NDArray[np.floating], grid: tuple[int, int]) -> Spectrum
     if pixels.dtype != np.float32 or pixels.strides[-1] != pixels.itemsize:
         pixels = np.ascontiguousarray(pixels, np.float32)
     spectrum = np.empty((*pixels.shape[:-2], grid[1], grid[0] // 2 + 1), np.complex64)
-    for plane in np.ndindex(pixels.shape[:-2]):
-        _native.to_spectrum(pixels[plane], spectrum[plane])
+    _each_plane(lambda plane: _native.to_spectrum(pixels[plane], spectrum[plane]), spectrum)
     return spectrum
 
 
@@ -38,6 +42,11 @@ def pixels_of(
     spectrum = np.ascontiguousarray(spectrum, np.complex64)
     grid = 2 * (spectrum.shape[-1] - 1), spectrum.shape[-2]
     pixels = np.empty((*spectrum.shape[:-2], *(shape or grid)), np.float32)
-    for plane in np.ndindex(spectrum.shape[:-2]):
-        _native.to_pixels(spectrum[plane], factor / math.prod(grid), pixels[plane])
+    factor /= math.prod(grid)
+    _each_plane(lambda plane: _native.to_pixels(spectrum[plane], factor, pixels[plane]), spectrum)
     return pixels
+
+
+def _each_plane(transform: Callable[[tuple[int, ...]], None], spectrum: NDArray) -> None:
+    spread = side_by_side if math.prod(spectrum.shape[-2:]) > _WORTH_A_THREAD else map
+    list(spread(transform, product(*map(range, spectrum.shape[:-2]))))

@@ -1,0 +1,50 @@
+"""Sharing one piece of work among whatever threads are idle.
+
+The caller decides how the work is cut, and gets the results in order. So they are the same, to the
+last bit, with any number of threads or with none. Only work that releases the interpreter's lock
+gains. See journal/idle-cores.md.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Executor, wait
+from contextlib import contextmanager
+from contextvars import ContextVar, copy_context
+from typing import TypeVar
+
+T = TypeVar("T")
+U = TypeVar("U")
+
+_HELPERS = ContextVar[Executor | None]("helpers", default=None)
+
+
+@contextmanager
+def helped_by(threads: Executor | None) -> Iterator[None]:
+    """Let `side_by_side` use these threads, which may have other work too. By default it has none."""
+    token = _HELPERS.set(threads)
+    try:
+        yield
+    finally:
+        _HELPERS.reset(token)
+
+
+def side_by_side(work: Callable[[T], U], items: Iterable[T]) -> list[U]:
+    """Apply `work` to every item, and return the results in order.
+
+    The caller does the first, and then all that no helper has begun. So it never waits for a busy
+    pool, and `work` may call this too. Nothing is still running when it returns or raises.
+    """
+    items, threads = list(items), _HELPERS.get()
+    if threads is None or len(items) < 2:
+        return list(map(work, items))
+    offers = {n: threads.submit(copy_context().run, work, items[n]) for n in range(1, len(items))}
+    try:
+        own = {0: work(items[0])}
+        own |= {n: work(items[n]) for n in reversed(offers) if offers[n].cancel()}
+    finally:
+        wait([each for each in offers.values() if not each.cancel()])
+    return [own[n] if n in own else offers[n].result() for n in range(len(items))]
+
+
+def at_once(*tasks: Callable[[], object]) -> list:
+    """Call some functions `side_by_side`."""
+    return side_by_side(lambda task: task(), tasks)
