@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.operations.fitting import coarse_image
 from skyfacet.science.calibration.gains.chain import towards
 from skyfacet.science.calibration.samples import SAMPLE, phasors
+from skyfacet.science.calibration.sources.coarse_images import coarse_image
 from skyfacet.science.calibration.sources.pursuit import Pursuit
 from skyfacet.science.transients.beats import Origin, origin_of
 

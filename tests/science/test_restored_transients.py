@@ -7,9 +7,9 @@ import pytest
 import scipy
 
 from skyfacet.data.sky import Beam, ImageGeometry
-from skyfacet.operations.fitting import coarse_image
 from skyfacet.science.calibration.gains.directions import Strip, Transient
 from skyfacet.science.calibration.samples import SAMPLE
+from skyfacet.science.calibration.sources.coarse_images import coarse_image
 from skyfacet.science.calibration.sources.pursuit import Pursuit
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.science.transients.strips import strip_of, strip_pixels

@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.operations.fitting import coarse_image
 from skyfacet.science.calibration.safeguards import PEAKS_ARE_LOW, scattering_warning
 from skyfacet.science.calibration.samples import SAMPLE
+from skyfacet.science.calibration.sources.coarse_images import coarse_image
 from skyfacet.science.calibration.sources.pursuit import Pursuit
 from skyfacet.science.calibration.sources.scattering import typical_loss
 from skyfacet.science.transients import light_curves

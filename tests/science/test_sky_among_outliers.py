@@ -5,11 +5,11 @@ import pytest
 import scipy
 
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
-from skyfacet.operations.fitting import coarse_image
 from skyfacet.science.calibration.gains.chain import towards
 from skyfacet.science.calibration.gains.directions import Transient
 from skyfacet.science.calibration.residuals.outliers import spared_limits
 from skyfacet.science.calibration.samples import SAMPLE
+from skyfacet.science.calibration.sources.coarse_images import coarse_image
 from skyfacet.science.transients.sky_among_outliers import Circumstances, find_sky, noise_of
 from skyfacet.science.transients.transmitters import evidence
 

@@ -5,8 +5,8 @@ from functools import cached_property
 import numpy as np
 import pytest
 
-from skyfacet.operations.fitting import coarse_image
 from skyfacet.science.calibration.samples import Samples, draw_sample
+from skyfacet.science.calibration.sources.coarse_images import coarse_image
 from skyfacet.science.calibration.sources.pursuit import Pursuit
 from skyfacet.science.transients.faint_lines import find_faint_lines
 from skyfacet.science.transients.points import fluxes_of

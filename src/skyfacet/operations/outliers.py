@@ -12,7 +12,7 @@ from skyfacet.data.contents import Contents
 from skyfacet.data.neighbourhoods import neighbourhoods
 from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, Visibilities
 from skyfacet.operations.contributions import Gridding
-from skyfacet.operations.fitting import coarse_image, turn_to_fit
+from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.residual import Residual
 from skyfacet.operations.shapes import Accumulator, Facet
 from skyfacet.operations.sky_survey import FacetSample, for_last_facet
@@ -24,6 +24,7 @@ from skyfacet.science.calibration.residuals.outliers import spared_limits
 from skyfacet.science.calibration.residuals.subtraction import Subtraction
 from skyfacet.science.calibration.safeguards import coherence
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Indices, Samples, draw_sample
+from skyfacet.science.calibration.sources.coarse_images import coarse_image
 from skyfacet.science.transients.sky_among_outliers import Circumstances, find_sky, noise_of
 from skyfacet.state.records import decode
 from skyfacet.store import Store, read

@@ -13,7 +13,7 @@ import numpy as np
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, Visibilities
 from skyfacet.operations.contributions import FacetShare, Gridding
-from skyfacet.operations.fitting import coarse_image, turn_to_fit
+from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.invert import ImageAndOtherSums, Invert
 from skyfacet.operations.refine.chain import as_chain
 from skyfacet.operations.refine.unit_sums import sample_of
@@ -28,6 +28,7 @@ from skyfacet.science.calibration.gains.gain_table import SOLUTION, chain_dtype
 from skyfacet.science.calibration.residuals.subtraction import Block, SolverSums, Subtraction
 from skyfacet.science.calibration.residuals.sweep import Swept
 from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples, averaged
+from skyfacet.science.calibration.sources.coarse_images import coarse_image
 from skyfacet.science.calibration.sources.outside import MAX_ARTEFACT, pixels_about
 from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.sources.sky_survey import survey, without_made_flares

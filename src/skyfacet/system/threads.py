@@ -19,7 +19,7 @@ _HELPERS = ContextVar[Executor | None]("helpers", default=None)
 
 @contextmanager
 def helped_by(threads: Executor | None) -> Iterator[None]:
-    """Let `side_by_side` use these threads, which may have other work too. By default it has none."""
+    """Let `side_by_side` use these threads, which may have other work. By default it has none."""
     token = _HELPERS.set(threads)
     try:
         yield

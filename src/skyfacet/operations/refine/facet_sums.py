@@ -1,16 +1,15 @@
 """A facet's part in a refinement: its running sums, and the fits that it makes of them."""
 
-from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
 from skyfacet.operations.contributions import FacetShare
-from skyfacet.operations.fitting import coarse_image, turn_to_fit
+from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.refine.bright_patches import BrightPatches
 from skyfacet.operations.refine.chain import ChainRefinement
 from skyfacet.operations.refine.memory import searches_side_by_side
@@ -53,6 +52,7 @@ from skyfacet.science.calibration.solving.antenna_sums import (
 from skyfacet.science.calibration.solving.connections import Connections
 from skyfacet.science.calibration.solving.gain_sums import find_spans
 from skyfacet.science.calibration.sources import outside, scattering
+from skyfacet.science.calibration.sources.coarse_images import coarse_image
 from skyfacet.science.calibration.sources.patches import (
     Candidates,
     Patch,
@@ -69,6 +69,7 @@ from skyfacet.science.transients.points import share_of_power
 from skyfacet.science.transients.variables import clear_changes, sampled_loss
 from skyfacet.state.gains import TILE_BYTES
 from skyfacet.store import Ref
+from skyfacet.system.threads import at_once
 
 _EDGE_REACH = 8  # pixels, which are two or three beams
 _MAX_REMNANT = 0.25  # of a source's model: what the first round of cleaning leaves, by its `mgain`
@@ -162,18 +163,22 @@ class ChainFacetSums:
         if not self._is_last:
             return shard._replace(slow=self._share)
         slow, sample = self._whole_slow_sums(), self._reservoir.kept()
-        lanes = 3 if searches_side_by_side(self._refinement.solving.intervals) else 1
-        with turn_to_fit(self._facet), ThreadPoolExecutor(lanes, "search") as threads:
-            sources = threads.submit(self._outside_sources, slow)
-            changing = threads.submit(self._with_changes, shard, sample)
-            lines = threads.submit(self._lines, sample)
-            bandpasses = threads.submit(self._bandpasses, slow).result()
-        shard = changing.result()._replace(lines=lines.result(), suspects=self._suspects(slow))
+        searches: list[Callable[[], Any]] = [
+            partial(self._outside_sources, slow),
+            partial(self._with_changes, shard, sample),
+            partial(self._lines, sample),
+            partial(self._bandpasses, slow),
+        ]
+        with turn_to_fit(self._facet):
+            has_room = searches_side_by_side(self._refinement.solving.intervals)
+            results = at_once(*searches) if has_room else [search() for search in searches]
+        sources, shard, lines, bandpasses = results
+        shard = shard._replace(lines=lines, suspects=self._suspects(slow))
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         changes = (bandpasses[-1] - bandpasses[0]).real
         change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
         shard = shard._replace(bandpasses=tuple(written), bandpass_change=change)
-        return shard._replace(outside=sources.result(), levels=slow.levels)
+        return shard._replace(outside=sources, levels=slow.levels)
 
     def _with_changes(self, shard: RefinedShard, sample: Samples) -> RefinedShard:
         """Add what the sample tells of flares, variable sources and scattering."""

@@ -4,7 +4,8 @@ Sources that no model image can hold are looked for in it: see `pursuit`.
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
+from typing import TypeVar
 
 import numpy as np
 import scipy
@@ -13,6 +14,11 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration.gains.chain import Floats, Visibilities
+from skyfacet.science.calibration.sources import _native
+from skyfacet.science.deconvolution.fourier import fast_size, pixels_of
+from skyfacet.system.threads import side_by_side
+
+T = TypeVar("T")
 
 SAMPLES = 2**18
 """The most samples that are kept of short baselines, and the most of long ones."""
@@ -41,7 +47,6 @@ SHORT = 0.3
 _WIDEST = 1.0  # radians, beyond which the corners come too near the horizon
 _RUN_CELLS = 0.5  # of the uv plane, along a run: it takes up to 10% from a source on the edge
 _AVERAGED_AT_ONCE = 2**14
-_IN_CACHE = 2**15  # phases
 _MOST_CELLS = 512  # along a rough image's side
 
 Samples = NDArray[np.void]
@@ -164,7 +169,7 @@ class Reservoir:
         samples = np.concatenate([each.view(_BYTES) for each in self._parts]).view(SAMPLE)
         order = np.argsort(samples["rank"].copy())
         short = _is_short(samples, self._image)[order]
-        samples = samples.take(np.concatenate([order[short][:SAMPLES], order[~short][:SAMPLES]]))
+        samples = taken(samples, np.concatenate([order[short][:SAMPLES], order[~short][:SAMPLES]]))
         self._parts = [samples]
         return samples
 
@@ -173,36 +178,64 @@ class Reservoir:
 
 
 def rough_images(
-    samples: Samples, values: Visibilities, image: ImageGeometry, bins: NDArray[np.intp]
-) -> Iterator[tuple[int, NDArray[np.float32], Samples]]:
-    """Yield each bin's number, its image in proportion to its noise, and the samples in that.
+    samples: Samples,
+    values: Visibilities,
+    image: ImageGeometry,
+    bins: NDArray[np.intp],
+    measure: Callable[[int, NDArray[np.float32], NDArray[np.intp]], T],
+) -> dict[int, T]:
+    """Measure an image of each bin that has samples, in proportion to its noise.
 
     Each sample goes to its nearest cell, and w is left out, which in a snapshot only moves a peak.
+
+    Args:
+        samples: For their places and weights.
+        values: [sample], in Jy.
+        image: That of the pass.
+        bins: [sample], from 0.
+        measure: Is given a bin's number, its square of `rough_side`, and its samples' places.
     """
-    side = min(2 * image.size, _MOST_CELLS)
-    cells = np.rint(samples["uvw"][:, :2] * (2 * image.size * image.pixel)).astype(np.int64)
-    bins = np.where(np.abs(cells).max(axis=1) < side // 2, bins, -1)
-    for number, [own] in scipy.ndimage.value_indices(bins, ignore_value=-1).items():
-        some, (u, v) = samples.take(own), cells[own].T
-        terms = (some["weight"] / np.sqrt(some["weight"].sum()) * values[own]).astype(np.complex64)
-        half = np.zeros((side, side // 2 + 1), np.complex64)  # of a Hermitian grid
-        np.add.at(half, (u[v >= 0], v[v >= 0]), terms[v >= 0] / 2)
-        np.add.at(half, (-u[v <= 0], -v[v <= 0]), terms[v <= 0].conj() / 2)
-        yield int(number), scipy.fft.hfft2(half, (side, side), overwrite_x=True), some
+    side, weights = rough_side(image), samples["weight"].copy()
+    us, vs = (np.rint(e * (2 * image.size * image.pixel)).astype(int) for e in samples["uvw"].T[:2])
+    bins = np.where(np.maximum(np.abs(us), np.abs(vs)) < side // 2, bins, -1)
+    members = scipy.ndimage.value_indices(bins, ignore_value=-1)
+
+    def of_bin(number: int) -> T:
+        [own] = members[number]
+        terms = (weights[own] / np.sqrt(weights[own].sum()) * values[own] / 2).astype(np.complex64)
+        half, u, v = np.zeros((side, side // 2 + 1), np.complex64), us[own], vs[own]
+        np.add.at(half, (u[v >= 0], v[v >= 0]), terms[v >= 0].conj())  # a Hermitian grid
+        np.add.at(half, (-u[v <= 0], -v[v <= 0]), terms[v <= 0])
+        return measure(int(number), pixels_of(half, factor=side**2), own)
+
+    return dict(zip(map(int, members), side_by_side(of_bin, members), strict=True))
+
+
+def rough_side(image: ImageGeometry) -> int:
+    return fast_size(min(2 * image.size, _MOST_CELLS))
 
 
 def lengths_of(samples: Samples) -> Floats:
-    return np.hypot(*samples["uvw"][:, :2].T)
+    u, v, _ = samples["uvw"].T
+    return np.asarray(np.sqrt(u * u + v * v))
+
+
+def taken(samples: Samples, places: NDArray[np.intp]) -> Samples:
+    """Return `samples[places]`, several times as fast."""
+    return np.ascontiguousarray(samples).view(_BYTES).take(places).view(SAMPLE)
 
 
 def phasors(turns: Floats) -> Visibilities:
-    """Return exp(2 pi i turns), ten times as fast as NumPy's complex exponential."""
-    out = np.empty(np.shape(turns), np.complex64)
-    flat, turns = out.reshape(-1), np.ravel(turns)
-    for some in (slice(first, first + _IN_CACHE) for first in range(0, len(flat), _IN_CACHE)):
-        angles = ((turns[some] - np.rint(turns[some])) * math.tau).astype(np.float32)
-        flat.real[some], flat.imag[some] = np.cos(angles), np.sin(angles)
-    return out
+    """Return exp(2 pi i turns), some thirty times as fast as NumPy's complex exponential."""
+    return _native.phasors(turns)
+
+
+def median_of(values: NDArray[np.floating]) -> float:
+    """Return `np.median` of finite values, in a quarter of its time."""
+    ordered = np.partition(values, middle := values.size // 2, axis=None)
+    return float(
+        ordered[middle] if values.size % 2 else (ordered[:middle].max() + ordered[middle]) / 2
+    )
 
 
 def even_weights(samples: Samples, image: ImageGeometry) -> Floats:

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from skyfacet.science.calibration.gains.chain import Floats, Visibilities
 from skyfacet.science.calibration.gains.directions import PointSource
 from skyfacet.science.calibration.samples import Samples
+from skyfacet.science.calibration.sources._native import gains_for
 from skyfacet.science.calibration.sources.pursuit import Pursuit
 
 _ITERATIONS = 40
@@ -108,13 +109,7 @@ def best_gains(
     data: Visibilities, model: Visibilities, weights: np.ndarray, ends: np.ndarray
 ) -> np.ndarray:
     """Return each sample's g_p conj(g_q), by StEFCal. `ends` numbers its two gains."""
-    own, other = ends.T.ravel(), ends[:, ::-1].T.ravel()
-    cross, power = weights * data * model.conj(), np.tile(weights * np.abs(model) ** 2, 2)
-    cross, gains = np.r_[cross, cross.conj()], np.ones(ends.max() + 1, complex)
-    gains *= np.sqrt(np.abs(cross).sum() / (power.sum() or 1))
-    for _ in range(_ITERATIONS):
-        terms = cross * gains[other]
-        tops = np.bincount(own, terms.real) + 1j * np.bincount(own, terms.imag)
-        bottoms = np.bincount(own, power * np.abs(gains[other]) ** 2)
-        gains = (gains + tops / bottoms.clip(1e-300)) / 2
+    cross, power = weights * data * model.conj(), weights * np.abs(model) ** 2
+    start = np.sqrt(np.abs(cross).sum() / (power.sum() or 1))
+    gains = gains_for(ends, cross, power, start, _ITERATIONS)
     return gains[ends[:, 0]] * gains[ends[:, 1]].conj()

@@ -19,7 +19,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration.gains.chain import Floats, Visibilities
 from skyfacet.science.calibration.gains.directions import PointSource, Transient
 from skyfacet.science.calibration.refinement.newton import MIN_SCALE
-from skyfacet.science.calibration.samples import Samples, lengths_of, rough_images
+from skyfacet.science.calibration.samples import Samples, lengths_of, rough_images, taken
 from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.sources.scattering import (
     FEWEST_SOURCES,
@@ -163,10 +163,13 @@ def _peaked_bins(samples: Samples, image: ImageGeometry, edges: Floats) -> list[
         _beside_model(samples, samples["value"], edges),
     )
     heights, contrasts, parallel = np.zeros((3, len(edges) - 1))
-    for number, pixels, own in rough_images(samples, values, image, bins):
+
+    def measure(number: int, pixels: NDArray[np.float32], own: NDArray[np.intp]) -> None:
         heights[number] = peak = np.abs(pixels).max()
         contrasts[number] = peak / (np.sqrt(np.mean(pixels**2)) or np.inf)
-        parallel[number] = ridges.are_parallel(own)
+        parallel[number] = ridges.are_parallel(taken(samples, own))
+
+    rough_images(samples, values, image, bins, measure)
     contrasts *= 2 * np.count_nonzero(contrasts > CLEAR) < len(contrasts)
     if parallel.any():
         rises = heights - np.median(heights[heights > 0])

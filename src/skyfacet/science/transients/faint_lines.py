@@ -7,19 +7,22 @@ from collections.abc import Iterable
 
 import numpy as np
 import scipy
+from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.gains.chain import Floats
 from skyfacet.science.calibration.safeguards import Figures
-from skyfacet.science.calibration.samples import Samples, rough_images
+from skyfacet.science.calibration.samples import Samples, rough_images, rough_side
 from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES
 from skyfacet.science.continuum import MAX_BINS, find_lines, polynomials
 from skyfacet.science.transients.faint_flares import CLEAR, FEWEST_BINS
 from skyfacet.science.transients.points import edges_of
+from skyfacet.system.threads import side_by_side
 
 _MOST_LINED = 2 / 3  # of the bins: the faintest lines beyond that stay in the continuum
 _MOST_SUSPECTS = 4  # runs of bins, which are imaged together
+_AT_ONCE = 2**19  # pixels of all the bins
 
 
 def find_faint_lines(residuals: Samples, image: ImageGeometry) -> list[Span]:
@@ -29,18 +32,19 @@ def find_faint_lines(residuals: Samples, image: ImageGeometry) -> list[Span]:
         return []
     edges = edges_of(distinct, count)
     bins = edges.searchsorted(residuals["frequency"]) - 1
-    made = rough_images(residuals, residuals["value"], image, bins)
-    images = [(n, each.ravel(), own["weight"].sum()) for n, each, own in made]
-    if len(images) < FEWEST_BINS:
+    pixels = np.zeros((count, rough_side(image) ** 2), np.float32)
+
+    def keep(number: int, own: NDArray[np.float32], members: NDArray[np.intp]) -> float:
+        pixels[number] = own.ravel()
+        return float(residuals["weight"][members].sum())
+
+    if len(weights := rough_images(residuals, residuals["value"], image, bins, keep)) < FEWEST_BINS:
         return []
-    numbers, pixels, weights = map(np.array, zip(*images, strict=True))
-    del images
-    roots = np.sqrt(weights, dtype=np.float32)[:, None]
+    numbers = np.array([*weights])
+    pixels = pixels if len(numbers) == count else pixels[numbers]
+    roots = np.sqrt([*weights.values()], dtype=np.float32)[:, None]
     basis = roots * polynomials(edges[numbers], 1)
-    smooth = np.linalg.qr(basis)[0].astype(np.float32)
-    pixels -= smooth @ (smooth.T @ pixels)  # which is what cleaning has yet to take
-    places = np.array([np.abs(each).argmax() for each in pixels])
-    sigmas = np.array([np.abs(each).max() / (each.std() or np.inf) for each in pixels])
+    places, sigmas = _peaks_beside(np.linalg.qr(basis)[0].astype(np.float32), pixels)
     clearest = places[np.argsort(-sigmas)[: np.count_nonzero(sigmas > CLEAR)]]
     lined = np.zeros(count, bool)
     for lit, clear in zip(*find_lines(pixels.T[clearest].astype(float), basis), strict=True):
@@ -49,6 +53,26 @@ def find_faint_lines(residuals: Samples, image: ImageGeometry) -> list[Span]:
             lined[numbers] = more
     ends = edges[np.flatnonzero(np.diff(np.pad(lined, 1)))].tolist()
     return list(zip(ends[::2], ends[1::2], strict=True))
+
+
+def _peaks_beside(
+    smooth: NDArray[np.float32], pixels: NDArray[np.float32]
+) -> tuple[NDArray[np.intp], Floats]:
+    """Take smooth spectra, which cleaning has yet to take, out of [bin, pixel] images in place.
+
+    `smooth` is an orthonormal [bin, term]. Return each bin's highest pixel, and its sigmas.
+    """
+
+    def subtract(some: NDArray[np.float32]) -> None:
+        some -= smooth @ (smooth.T @ some)
+
+    def peak(own: NDArray[np.float32]) -> tuple[int, float]:
+        place = max(own.argmax(), own.argmin(), key=lambda each: abs(own[each]))
+        return int(place), abs(own[place]) / (own.std() or np.inf)
+
+    side_by_side(subtract, np.array_split(pixels, -(-pixels.size // _AT_ONCE), axis=1))
+    places, sigmas = zip(*side_by_side(peak, pixels), strict=True)
+    return np.array(places), np.array(sigmas)
 
 
 def find_suspects(frequencies: Floats, rows: Floats, misfits: Floats) -> list[Span]:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.science.calibration.gains.chain import Floats, band_position, towards
+from skyfacet.science.calibration.gains.chain import Floats, band_position
 from skyfacet.science.calibration.samples import Samples, phasors
 from skyfacet.science.calibration.sources.pursuit import Pursuit
 
@@ -67,7 +67,8 @@ class _Bin:
 
     def waves(self, places: Floats) -> Complex:
         """Return the [place, sample] visibilities of points of 1 Jy."""
-        directions = np.reshape([towards(*each) for each in places * self._pixel], (-1, 3))
+        squares = ((cosines := places * self._pixel) ** 2).sum(axis=1, keepdims=True)
+        directions = np.hstack([cosines, -squares / (1 + np.sqrt((1 - squares).clip(0)))])
         return phasors(directions @ self._uvw.T).astype(complex)
 
     def sky(self, sources: Sequence[Source], derive: bool = False) -> tuple[Complex, list[Complex]]:

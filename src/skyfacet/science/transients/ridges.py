@@ -8,7 +8,6 @@ from dataclasses import replace
 from itertools import islice
 
 import numpy as np
-import scipy
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration.gains.chain import lie_in_a_line
@@ -55,7 +54,7 @@ def must_be_a_flare(sky: Pursuit, flare: Transient) -> bool:
     for step in np.linspace(-0.4, 0.4, 3) * sky.image.size * sky.image.pixel:
         l, m = place + (step - place @ along) * along
         seen = shares_beside(sky, replace(flare, l=l, m=m))
-        if len(seen) < FEWEST_SAMPLES or seen.mean() + 2 * scipy.stats.sem(seen) > STEADY_SHARE:
+        if len(seen) < FEWEST_SAMPLES or seen.mean() + 2 * _error_of_mean(seen) > STEADY_SHARE:
             return False
     return True
 
@@ -90,3 +89,7 @@ def _weigh_by(part: Pursuit, flare: Transient, least: float) -> NDArray[np.float
     part.left /= shares
     part.weights *= shares**2
     return shares
+
+
+def _error_of_mean(values: np.ndarray) -> float:
+    return float(values.std(ddof=1) / len(values) ** 0.5)

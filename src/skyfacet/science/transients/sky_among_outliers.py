@@ -10,6 +10,7 @@ See journal/sky-among-outliers.md.
 
 import math
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -17,8 +18,9 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration.gains.chain import Floats, Visibilities, towards
-from skyfacet.science.calibration.gains.directions import Axis, Spared, Transient
-from skyfacet.science.calibration.samples import Indices, Samples, averaged, phasors
+from skyfacet.science.calibration.gains.directions import Axis, PointSource, Spared, Transient
+from skyfacet.science.calibration.samples import Indices, Samples, averaged, taken
+from skyfacet.science.calibration.sources import _native
 from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES, Imager, Pursuit
 from skyfacet.science.transients.beats import Origin, are_usual_in_row, origin_of
 from skyfacet.science.transients.points import AXES, MAX_BINS, PEAKS_TRIED, edges_of
@@ -29,6 +31,7 @@ from skyfacet.science.transients.transmitters import (
     group_numbers,
     is_coherent,
 )
+from skyfacet.system.threads import side_by_side
 
 _FRUITLESS = 16  # bins of each axis that are imaged and show nothing, before the search ends
 _MOST_SEARCHES = 128
@@ -120,7 +123,7 @@ def noise_of(outliers: Samples, rate: float) -> float:
 class _Bins:
     """The outliers along one axis. `members` lists those of each bin, the smallest first."""
 
-    def __init__(self, outliers: Samples, axis: Axis) -> None:
+    def __init__(self, outliers: Samples, rows: NDArray[np.intp], axis: Axis) -> None:
         distinct = np.unique(outliers[axis])
         self.axis: Axis = axis
         self.edges = tuple(edges_of(distinct, min(len(distinct), MAX_BINS)).tolist())
@@ -128,7 +131,7 @@ class _Bins:
         order = np.lexsort((np.abs(outliers["value"]), numbers))
         self.members = np.split(order, np.flatnonzero(np.diff(numbers[order])) + 1)
         # A burst may have one phase in all its channels, so a row counts only once in a bin.
-        rows = group_numbers(numbers, _rows(outliers))
+        rows = group_numbers(numbers, rows)
         redundant = np.zeros(rows.max() + 1)
         np.maximum.at(redundant, rows, _sizes(group_numbers(rows, outliers["frequency"])))
         lengths = _sizes(rows) / redundant[rows]
@@ -145,23 +148,26 @@ class _Search:
         self.fluxes, self.is_in_doubt, self.may_lack_flare = np.zeros(len(outliers)), False, False
         self._outliers, self._image, self._invert = outliers, image, invert
         self._sizes, self._phases = np.abs(outliers["value"]), np.sign(outliers["value"])
-        self._axes = [_Bins(outliers, axis) for axis in AXES]
+        self._uvw, rows = np.asfortranarray(outliers["uvw"]), _rows(outliers)
+        self._axes = side_by_side(partial(_Bins, outliers, rows), AXES)
         self._left = np.ones(len(outliers), bool)
         self._weak_evidence = np.zeros(len(outliers))  # of a fringe that a transmitter may show
+        self._ahead: dict[bytes, list[tuple[int, PointSource]]] = {}  # by the samples searched
 
     def run(self, judges_bursts: bool) -> None:
         """Image the bins that have the most outliers, and spare whatever sky they show."""
         for bins in self._axes:
             tries = 1
             fullest = np.argsort([-len(each) for each in bins.members], kind="stable")
-            for number in fullest[:_MOST_SEARCHES]:
-                own = bins.members[number]
+            for place, number in enumerate(fullest := fullest[:_MOST_SEARCHES]):
+                own, certain = bins.members[number], fullest[place : place + 1 + _FRUITLESS - tries]
                 around = bins.members[max(number - _BESIDE, 0) : number + _BESIDE + 1]
                 others = np.setdiff1d(np.concatenate(around), own)
                 beside = self._near_in_time(own, others) if bins.axis == "time" else others
                 # By chance / tries^2, all the tries together are hardly likelier than the first.
                 chances = len(_SIGNS) * len(AXES) * tries**2 * self._places(own)
-                for sign, wave in self._waves_in(own[self._left[own]]):
+                for sign, point in self._points_in([bins.members[each] for each in certain]):
+                    wave = sign * self.wave(point.l, point.m)
                     limit = self._limit(bins, own, wave, chances, beside)
                     if limit and (sign > 0 or self._is_absorption(own, wave, limit)):
                         self.spare(wave)
@@ -172,7 +178,7 @@ class _Search:
                     break
 
     def wave(self, l: float, m: float) -> Visibilities:
-        return phasors(self._outliers["uvw"] @ towards(l, m))
+        return _native.wave(self._uvw, towards(l, m))
 
     def spare(self, wave: Visibilities) -> None:
         """Spare every bin that shows this fringe, along the axis of which that takes the least."""
@@ -298,8 +304,21 @@ class _Search:
         least, most = np.linalg.eigvalsh(cells.T @ cells / len(cells)).clip(0) ** 0.5
         return float((1 + most) * (1 + _PEAKS_IN_CELL * least))
 
-    def _waves_in(self, own: NDArray[np.intp]) -> Iterator[tuple[int, Visibilities]]:
-        """Yield the signs and fringes of some outliers' highest peaks, one of each sign."""
+    def _points_in(self, bins: list[Indices]) -> list[tuple[int, PointSource]]:
+        """Return the `_highest_points` of what is left in the first of some bins.
+
+        The others are searched at the same time, and again only if some of them have been spared.
+        """
+        keys = [own[self._left[own]].tobytes() for own in bins]
+        if keys[0] not in self._ahead:
+            keys = [each for each in dict.fromkeys(keys) if each not in self._ahead]
+            members = (np.frombuffer(each, bins[0].dtype) for each in keys)
+            found = side_by_side(lambda own: list(self._highest_points(own)), members)
+            self._ahead.update(zip(keys, found, strict=True))
+        return self._ahead.pop(keys[0])
+
+    def _highest_points(self, own: Indices) -> Iterator[tuple[int, PointSource]]:
+        """Yield the signs and points of some outliers' highest peaks, one of each sign."""
         images: dict[ImageGeometry, NDArray[np.floating]] = {}  # of the positive sign
 
         def invert(
@@ -310,13 +329,13 @@ class _Search:
             return np.asarray(sign * images[image])
 
         for sign in _SIGNS * (len(own) >= FEWEST_SAMPLES):
-            part = self._outliers[own]
+            part = taken(self._outliers, own)
             part["value"], part["weight"] = sign * self._phases[own], 1
             sky = self._pursuit(part)
             sky.invert = invert
             points = (sky.fit(e.l, e.m, e.pixel) for e in sky.peaks(1, 0)[:PEAKS_TRIED])
             if point := max(filter(None, points), key=sky.flux_of, default=None):
-                yield sign, sign * self.wave(point.l, point.m)
+                yield sign, point
 
 
 def _rows(outliers: Samples) -> NDArray[np.intp]:

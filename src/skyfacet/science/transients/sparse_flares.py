@@ -173,8 +173,8 @@ def _light_curves(fit: JointFit, places: Floats) -> tuple[Floats, Floats]:
 
 def _stands_out(values: Floats) -> Floats:
     """Return by how many sigmas of their own scatter some values exceed their median."""
-    spread = scipy.stats.median_abs_deviation(values, scale="normal")
-    return np.asarray((values - np.median(values)) / (spread or np.inf))
+    rises = values - np.median(values)
+    return np.asarray(rises / (1.4826 * np.median(np.abs(rises)) or np.inf))
 
 
 def _lit_about(peak: int, sigmas: Floats) -> range:

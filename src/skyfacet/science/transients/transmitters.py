@@ -96,9 +96,10 @@ def _ends_of(samples: Samples) -> NDArray[np.intp]:
 
 def group_numbers(*keys: np.ndarray) -> NDArray[np.intp]:
     """Number the distinct combinations of some keys."""
-    order = np.lexsort(keys)
-    numbers = np.empty_like(order)
-    numbers[order] = np.cumsum(np.r_[False, np.diff(np.array(keys)[:, order]).any(axis=0)])
+    numbers = np.unique(keys[-1], return_inverse=True)[1]
+    for key in keys[-2::-1]:  # which is several times as fast as a stable sort by them all
+        distinct, own = np.unique(key, return_inverse=True)
+        numbers = np.unique(numbers * len(distinct) + own, return_inverse=True)[1]
     return numbers
 
 

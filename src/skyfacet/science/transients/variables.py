@@ -9,7 +9,7 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration.gains.chain import Floats, towards
-from skyfacet.science.calibration.samples import Samples, phasors
+from skyfacet.science.calibration.samples import Samples, phasors, taken
 from skyfacet.science.calibration.sources.pursuit import FEWEST_SAMPLES
 from skyfacet.science.calibration.sources.scattering import (
     MOST_MEASURED,
@@ -19,6 +19,7 @@ from skyfacet.science.calibration.sources.scattering import (
 from skyfacet.science.transients.faint_flares import FEWEST_BINS
 from skyfacet.science.transients.light_curves import MOST_FILLED
 from skyfacet.science.transients.points import MAX_BINS, edges_of
+from skyfacet.system.threads import side_by_side
 
 _CLEAR = 10.0  # sigmas, of all a source's changes together
 _LEAST_VARIANCE = 2.0  # beyond that of the noise, over which it is given
@@ -51,7 +52,7 @@ def clear_changes(residuals: Samples, places: Floats, has_flare: bool) -> Floats
         return np.zeros(len(places))
     bins = scipy.ndimage.value_indices(edges.searchsorted(residuals["time"]))
     vectors = np.array([towards(*each) for each in places])
-    fits = (_fluxes(residuals[own], vectors) for own in bins.values())
+    fits = side_by_side(lambda own: _fluxes(taken(residuals, own[0]), vectors), bins.values())
     fluxes, weights = map(np.array, zip(*fits, strict=True))
     fluxes -= np.average(fluxes, axis=0, weights=weights)
     powers, noises = ((weights * each**2).sum(axis=0) for each in (fluxes.real, fluxes.imag))

@@ -57,6 +57,7 @@ _MAX_POINTS = 6
 _TOLERANCE = 0.01  # of the norm of a patch
 _SMOOTHING = 1.2  # pixels: a model means nothing on finer scales, which no baseline sees
 _MAX_TRIALS = 12
+_PIXELS_AT_ONCE = 2**18
 _SIDE_OF_SEARCH = 512  # pixels
 _SIDE = 2 * REACH + 1
 
@@ -396,12 +397,16 @@ def _local_maxima(pixels: NDArray) -> Iterator[Place]:
     """Yield each positive [y, x] pixel that has a whole patch, and is the first brightest in it."""
     inner, step = pixels[REACH:-REACH, REACH:-REACH], REACH + 1
     patches = sliding_window_view(pixels, (_SIDE, _SIDE))
-    for first in range(0, len(inner), step):  # a square this small holds no more than one
-        strip = np.pad(inner[first : first + step], [(0, 0), (0, -inner.shape[1] % step)])
-        squares = strip.reshape(len(strip), -1, step).swapaxes(0, 1).reshape(-1, len(strip) * step)
-        lit = np.flatnonzero(squares.max(axis=1) > 0)
-        y, x = np.divmod(squares[lit].argmax(axis=1), step)
-        y, x = y + first, x + lit * step
+    across = -(-inner.shape[1] // step)  # squares, each too small to hold more than one
+    rows = step * max(_PIXELS_AT_ONCE // (across * step**2), 1)
+    for first in range(0, len(inner), rows):
+        strip = inner[first : first + rows]
+        strip = np.pad(strip, [(0, -side % step) for side in strip.shape])
+        squares = strip.reshape(-1, step, across, step).swapaxes(1, 2).reshape(-1, step**2)
+        places = squares.argmax(axis=1)
+        lit = np.flatnonzero(squares[np.arange(len(squares)), places] > 0)
+        y, x = np.divmod(places[lit], step)
+        y, x = y + first + lit // across * step, x + lit % across * step
         own = patches[y, x].reshape(-1, _SIDE**2).argmax(axis=1) == _SIDE**2 // 2
         yield from zip((y[own] + REACH).tolist(), (x[own] + REACH).tolist(), strict=True)
 
@@ -436,6 +441,7 @@ def _fit_points(planes: Floats, tolerance: float) -> tuple[Floats, Floats]:
         Their offsets from the middle as [point, (y, x)], and their fluxes as [point, plane].
     """
     grid, pixels = np.arange(-REACH - 2, REACH + 3), np.arange(-REACH, REACH + 1)
+    places = grid[np.indices((len(grid),) * 2).reshape(2, -1).T]
 
     def blurred(places: NDArray) -> Floats:
         return np.exp(-0.5 * ((grid[:, None] - places) / _SMOOTHING) ** 2)
@@ -444,12 +450,24 @@ def _fit_points(planes: Floats, tolerance: float) -> tuple[Floats, Floats]:
         y, x = offsets.reshape(-1, 2).T
         return (blurred(y)[:, None] * blurred(x)).reshape(len(grid) ** 2, -1)
 
-    def fluxes(offsets: Floats, targets: Floats) -> NDArray:
-        own = shapes(offsets)  # the ridge keeps close points from cancelling each other
-        return np.linalg.solve(own.T @ own + 1e-3 * np.eye(own.shape[1]), own.T @ targets)
+    def solved(own: Floats, pulls: Floats) -> NDArray:
+        """The ridge keeps close points from cancelling each other."""
+        return np.linalg.solve(own.T @ own + 1e-3 * np.eye(own.shape[1]), pulls)
+
+    def fluxes(own: Floats, targets: Floats) -> NDArray:
+        return solved(own, own.T @ targets)
 
     def left(offsets: Floats) -> Floats:
-        return target - shapes(offsets) @ fluxes(offsets, target)
+        return target - (own := shapes(offsets)) @ fluxes(own, target)
+
+    def slopes(offsets: Floats) -> Floats:
+        """Differentiate `left`, whose fluxes follow the offsets (Golub and Pereyra 1973)."""
+        found = fluxes(own := shapes(offsets), target)
+        rates = (places[:, None] - offsets.reshape(-1, 2)) / _SMOOTHING**2
+        moves = (own[..., None] * rates).reshape(len(own), -1)
+        pulls = np.eye(len(found)).repeat(2, axis=1) * ((target - own @ found) @ moves)
+        moves *= found.repeat(2)
+        return np.asarray(-moves - own @ solved(own, pulls - own.T @ moves))
 
     smooth = (blurred(pixels) @ planes @ blurred(pixels).T).reshape(len(planes), -1).T
     target = smooth[:, 0] / (np.linalg.norm(smooth[:, 0]) or 1)
@@ -458,7 +476,7 @@ def _fit_points(planes: Floats, tolerance: float) -> tuple[Floats, Floats]:
         peak = grid[list(divmod(int(np.abs(rest).argmax()), len(grid)))]
         start = np.r_[offsets, peak.clip(-REACH, REACH) + 0.01]
         fit = scipy.optimize.least_squares(
-            left, start, bounds=(-REACH - 1, REACH + 1), max_nfev=_MAX_TRIALS, ftol=1e-3, xtol=1e-4
+            left, start, slopes, (-REACH - 1, REACH + 1), max_nfev=_MAX_TRIALS, ftol=1e-3, xtol=1e-4
         )
         offsets, rest = fit.x, fit.fun
-    return offsets.reshape(-1, 2), fluxes(offsets, smooth) if len(offsets) else smooth[:0]
+    return offsets.reshape(-1, 2), fluxes(shapes(offsets), smooth) if len(offsets) else smooth[:0]

@@ -19,9 +19,11 @@ from numpy.typing import NDArray
 from skyfacet.science.calibration import Flag
 from skyfacet.science.calibration.gains.chain import FAST_TERMS, Floats, towards
 from skyfacet.science.calibration.gains.gain_table import logarithms_of
-from skyfacet.science.calibration.samples import Samples, phasors
+from skyfacet.science.calibration.samples import Samples
 from skyfacet.science.calibration.solving import antenna_sums as columns
 from skyfacet.science.calibration.solving.antenna_sums import parts_of
+from skyfacet.science.calibration.sources._native import wave
+from skyfacet.system.threads import side_by_side
 
 _LARGEST_ERROR = 0.05  # of one source's loss, if that is to count
 _CLEAR = 3.0  # sigmas: a large loss also scatters widely
@@ -75,8 +77,9 @@ def losses_in_sample(residuals: Samples, places: Floats, edges: Floats) -> Float
     )
     uvw, values = np.asfortranarray(residuals["uvw"]), residuals["value"].copy()
     model = (residuals["run"]["model"] * (weights / weights.sum())).conj()
-    for number, place in enumerate(places):
-        turns = phasors(uvw @ -towards(*place)).astype(complex)
+
+    def measure(number: int) -> None:
+        turns = wave(uvw, -towards(*places[number])).astype(complex)
         flux = np.vdot(model, turns).real
         turns *= values
         at_first, at_second = (
@@ -85,6 +88,8 @@ def losses_in_sample(residuals: Samples, places: Floats, edges: Floats) -> Float
         )
         left = (at_first + at_second.conj()) / powers.clip(1e-100)
         losses[:, number] = _losses(flux + left, powers)
+
+    side_by_side(measure, range(len(places)))
     return losses
 
 
