@@ -2,6 +2,7 @@
 
 import gc
 import logging
+import math
 import os
 import threading
 import time
@@ -35,6 +36,8 @@ TIDY_AFTER = 1.0
 """The seconds between a job's end and freeing its memory, by when its remaining calls have
 stopped."""
 
+_MOST_UNTIDY = 4.0  # seconds
+
 
 class WorkerActor(ABC, Generic[State]):
     """The base of both kinds of worker process, which serve several jobs and outlive them.
@@ -51,6 +54,7 @@ class WorkerActor(ABC, Generic[State]):
         self._jobs: dict[str, State] = {}
         self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
         self._jobs_lock = threading.Lock()
+        self._last_end, self._tidied = object(), -math.inf
         self._coordinators = 0  # that have introduced themselves
 
     @served_by_thread_pool("control")
@@ -160,9 +164,14 @@ class WorkerActor(ABC, Generic[State]):
         return state
 
     def _tidy_soon(self) -> None:
-        threading.Timer(TIDY_AFTER, self._tidy).start()
+        self._last_end = end = object()
+        threading.Timer(TIDY_AFTER, self._tidy, [end]).start()
 
-    def _tidy(self) -> None:
+    def _tidy(self, end: object) -> None:
+        """It holds up every thread, so among short steps it mostly waits for the last to end."""
+        if end is not self._last_end and time.monotonic() < self._tidied + _MOST_UNTIDY:
+            return
+        self._tidied = time.monotonic()
         gc.collect()
         self._return_memory()
 
