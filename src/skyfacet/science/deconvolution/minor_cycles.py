@@ -83,9 +83,10 @@ def widest_box(facet_size: int, size: int) -> int:
 
 def far_sidelobe(psf: Pixels) -> float:
     """Return the PSF's highest sidelobe at a greater distance than a cleaning box's margin."""
-    offsets = np.abs(np.arange(len(psf)) - len(psf) // 2)
-    far = np.maximum.outer(offsets, offsets) > min(MARGIN, len(psf) // 4)
-    return float(np.abs(psf).max(initial=0, where=far))
+    middle, reach = len(psf) // 2, min(MARGIN, len(psf) // 4)
+    before, after = slice(middle - reach), slice(middle + reach + 1, None)
+    sides = psf[before], psf[after], psf[:, before], psf[:, after]
+    return float(max(max(each.max(initial=0), -each.min(initial=0)) for each in sides))
 
 
 def highest_sidelobe(psf: Pixels) -> float:
@@ -362,7 +363,11 @@ def _median(pixels: Pixels) -> float:
 
 def dilate(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Grow a mask by a few pixels."""
-    return highest_near(mask, _MASK_GROWTH)
+    grown = np.zeros_like(mask)
+    if len(lit := np.flatnonzero(mask.any(axis=1))):
+        rows = slice(max(lit[0] - _MASK_GROWTH, 0), lit[-1] + _MASK_GROWTH + 1)
+        grown[rows] = highest_near(mask[rows], _MASK_GROWTH)
+    return grown
 
 
 def convolve_with_psf(model: Pixels, psf: Pixels) -> Pixels:
