@@ -46,5 +46,11 @@ That is 0.1 µs at 2.1 GHz, or 0.025 s for the plane. The taps wait for their ta
 
 We had expected 12 taps. But at 1e-8 a chirp of only 0.06 turns already needs 15, and tapers from 8 to 16 taps changed that by one or two. More w-planes shorten the kernels, and cost 9 ms each, so the best number is 1 to 3.
 The first version bounded its error by the kernel of the shared plan, which was 300 times finer than its own. A test now compares the two.
+Its one kernel was then too coarse for planes of noise with millions of samples, which were made again by towers, in 1.5 s where towers alone took 0.6. It now takes a finer taper by the planner's own rule.
 
 A quarter of the channel's 0.17 s is the measuring of its samples' amplitudes, which bounds the error. Measuring fewer would make more images of noise take a finer kernel.
+
+## Choosing
+
+The estimates were checked on nine other planes, of 256 to 4,096 pixels, 1 to 8 degrees, and 1 to 2,000 channels. They chose the faster way for eight, and lost 12% on the ninth.
+One grid was 2.3 times as fast at 4,096 pixels across 1 degree, but 2.8 times as slow at 2,048 across 5, where the cross term needs many w-planes. Dense rows of 40 to 64 channels are faster by the towers' rays too.

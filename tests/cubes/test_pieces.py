@@ -32,7 +32,7 @@ from skyfacet.state.runs.checkpoints import Ledger, read_checkpoint, write_finis
 from skyfacet.state.upkeep import orphans
 from skyfacet.store.memory import MemoryStore
 from skyfacet.system.machine import memory_caps
-from skyfacet.transform.one_grid.kernels import TAPER
+from skyfacet.transform.one_grid.kernels import TAPERS
 from skyfacet.workflows.cube.memory import FINENESSES, PlaneMemory
 from skyfacet.workflows.cube.plane import PlaneRecipe, _shared_plan
 from skyfacet.workflows.cube.samples import PlaneSamples
@@ -137,7 +137,21 @@ def test_a_plane_in_memory_is_right_on_one_grid_and_by_towers(scattered, monkeyp
 
 
 def test_the_error_of_a_plane_on_one_grid_is_bounded_by_that_grids_kernel():
-    assert _shared_plan(RECIPE).layout.kernel == TAPER
+    assert tuple(_shared_plan(RECIPE, each).layout.kernel for each in TAPERS) == TAPERS
+
+
+def test_a_large_plane_of_noise_is_not_made_again_by_a_finer_kernel(monkeypatch):
+    uvw, dice = blocks_of()[0][0], np.random.default_rng(0)
+    uvw = uvw[dice.integers(len(uvw), size=4000)] * dice.uniform(0.5, 1, (4000, 1))
+    band = SKY.frequencies[-1] * np.linspace(1, 1.05, 1000)
+    noise = dice.standard_normal((4000, 2000), np.float32).view(np.complex64)
+    chunk = Chunk(Sampling(uvw, band, np.arange(4000)), noise, np.ones((4000, 1), np.float32))
+    monkeypatch.setattr(PlaneRecipe, "load_bytes", 2**30)
+    monkeypatch.setattr("skyfacet.workflows.cube.samples._TOWERS", 1e9)  # seconds
+    monkeypatch.setattr(PlaneMemory, "holds_one_grid", lambda *_: True)
+    monkeypatch.setattr(transform, "Unit", towers := Mock(wraps=transform.Unit))
+    receipt = make(*scatter([chunk]), 4, recipe=replace(RECIPE, weighting=Weighting()))
+    assert receipt.index and not (towers.called or receipt.report)
 
 
 @pytest.mark.parametrize("chosen", [[0, 1, 2, 3, 4], [0, 1, 2, 3, 4, 5, 5], [0, 1, 2, 3, 4, 4]])

@@ -48,9 +48,10 @@ def true_image(image, chunk):
     return reference.invert_blocks([block], image.size, image.pixel)
 
 
-def both_spacings(image, chunk):
-    widest = len(kernels_for(image).pieces)
-    return [replace(OneGrid.fastest(image, [chunk.sampling]), reach=e) for e in (widest, 1)]
+def every_kind_of_grid(image, chunk):
+    for alias in 1, 0:
+        grid = OneGrid.fastest(image, [chunk.sampling], alias)
+        yield from (replace(grid, reach=e) for e in (len(kernels_for(image, grid.taper).pieces), 1))
 
 
 @pytest.mark.parametrize("case", CASES, ids=str)
@@ -59,7 +60,7 @@ def test_an_image_of_noise_is_right_and_counts_what_is_on_the_grid(instruction_s
     uvw, band = chunk.sampling.uvw, chunk.sampling.frequencies
     on_grid = np.outer(abs(uvw[:, :2]).max(axis=1), band / SPEED_OF_LIGHT) * image.pixel < 0.5
     spoilt = replace(chunk, visibilities=np.where(chunk.weights > 0, chunk.visibilities, np.nan))
-    for grid in both_spacings(image, chunk):
+    for grid in every_kind_of_grid(image, chunk):
         parts = [spoilt.take(slice(100)), spoilt.take(slice(100, None))]
         sums, tally = grid.invert(parts, Workspace())
         assert reference.error(sums / float(tally.gridded_weight), true_image(image, chunk)) < 2e-7
@@ -73,7 +74,7 @@ def test_a_predict_is_right(instruction_set, case, model):
     pixels = np.random.default_rng(1).normal(size=(image.size, image.size)) * (model == "dense")
     pixels[0, 0], where = 1, chunk.sampling
     [true] = reference.predict_blocks([(where.uvw, where.frequencies)], pixels, image.pixel)
-    for grid in both_spacings(image, chunk):
+    for grid in every_kind_of_grid(image, chunk):
         [found] = grid.predict(pixels, [where], Workspace())
         assert reference.error(found, true) < 5e-7
 

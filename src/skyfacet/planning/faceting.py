@@ -98,14 +98,19 @@ def with_support(faceting: Faceting, supports: tuple[int, int], accuracy: float)
     )
 
 
-def oversampling_against_aliases(visibilities: int, accuracy: float) -> float:
-    """Return the oversampling along u and v, with the widest kernel, that so much noise calls for.
+def harmless_alias(visibilities: int, accuracy: float) -> float:
+    """Return the error that a kernel along u and v may have, for an image of so many samples.
 
     A source that is fainter than one sample's noise goes unnoticed, and the image is not repeated
     for it. Its alias must still be negligible beside the image's noise, which falls with the root
-    of the number of samples. It is 0 if any kernel will do.
+    of the number of samples.
     """
-    allowed = _UNNOTICED * accuracy / math.sqrt(max(visibilities, 1))
+    return _UNNOTICED * accuracy / math.sqrt(max(visibilities, 1))
+
+
+def oversampling_against_aliases(visibilities: int, accuracy: float) -> float:
+    """Return the oversampling that makes the widest kernel's alias harmless, or 0 if any will."""
+    allowed = harmless_alias(visibilities, accuracy)
     if accuracy < FINEST_ACCURACY or allowed >= _KERNEL_SHARE * _error_budget(accuracy):
         return 0.0
     most = 2.0 if visibilities <= _LONG_PASS else 1.75

@@ -16,8 +16,9 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
+from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.one_grid import _native
-from skyfacet.transform.one_grid.kernels import cells_across, kernels_for
+from skyfacet.transform.one_grid.kernels import TAPERS, ChirpKernels, cells_across, kernels_for
 from skyfacet.transform.one_grid.nodes import Nodes, nodes_of
 from skyfacet.transform.rows import channels_on_grid
 from skyfacet.transform.towers import Workspace
@@ -29,7 +30,7 @@ ACCURACY = 1e-6
 _MOST_PLANES = 255
 
 # Seconds, as journal/one-grid.md has measured them.
-_SAMPLE, _TAP, _PLANE_PIXEL = 40e-9, 0.35e-9, 9e-9
+_CHANNEL, _SAMPLE, _TAP, _PLANE_PIXEL = 25e-9, 40e-9, 0.35e-9, 9e-9
 
 
 @dataclass(frozen=True)
@@ -41,13 +42,20 @@ class OneGrid:
     """
 
     image: ImageGeometry
+    taper: Kernel
     reach: int
     seconds: float
 
     @classmethod
-    def fastest(cls, image: ImageGeometry, samplings: Sequence[Sampling]) -> "OneGrid | None":
-        """Choose the w-planes for some chunks, unless the field is too wide or w is too large."""
-        kernels = kernels_for(image)
+    def fastest(
+        cls, image: ImageGeometry, samplings: Sequence[Sampling], alias: float = 1.0
+    ) -> "OneGrid | None":
+        """Choose the w-planes for some chunks, unless the field is too wide or w is too large.
+
+        Its kernels err by no more than `alias`, if any do.
+        """
+        taper = next((each for each in TAPERS if each.worst_relative_error <= alias), TAPERS[-1])
+        kernels = kernels_for(image, taper)
         supports = np.array([support for support, _ in kernels.pieces])
         counts = np.zeros(1)  # of samples, by their piece of |w|
         for each, nodes in ((e, nodes) for e in samplings for nodes in nodes_of(e, image)):
@@ -57,15 +65,16 @@ class OneGrid:
                 return None
             counts = np.pad(counts, (0, max(int(highest) + 1 - len(counts), 0)))
             rows = np.bincount(pieces.astype(np.intp), minlength=len(counts))
-            counts += len(nodes.frequencies) * rows
+            counts += nodes.count * rows
         pieces = np.flatnonzero(counts)
+        weighing = _CHANNEL * sum(math.prod(each.shape) for each in samplings)
 
         def with_reach(reach: int) -> "OneGrid":
             planes, offsets = np.divmod(pieces + reach, 2 * reach)
             own = supports[np.abs(offsets + 0.5 - reach).astype(np.intp)]
-            seconds = counts[pieces] @ (_SAMPLE + _TAP * own * (own + _native.WIDEST))
+            seconds = weighing + counts[pieces] @ (_SAMPLE + _TAP * own * (own + _native.WIDEST))
             count = 2 * len(np.unique(planes)) - (0 in planes)
-            return cls(image, reach, float(seconds + _PLANE_PIXEL * count * image.size**2))
+            return cls(image, taper, reach, float(seconds + _PLANE_PIXEL * count * image.size**2))
 
         reaches = {math.ceil(len(supports) / 1.3**k) for k in range(8)}
         grids = [with_reach(each) for each in sorted(reaches) if each * _MOST_PLANES >= len(counts)]
@@ -115,8 +124,12 @@ class OneGrid:
             raise BadInputError(MODEL_OVERFLOWS)
         return found
 
+    @property
+    def _kernels(self) -> ChirpKernels:
+        return kernels_for(self.image, self.taper)
+
     def _new_pixels(self) -> NDArray[np.float64]:
-        return np.zeros((self.image.size, len(kernels_for(self.image).correction)))
+        return np.zeros((self.image.size, len(self._kernels.correction)))
 
     def _run(
         self,
@@ -125,7 +138,7 @@ class OneGrid:
         pixels: NDArray[np.float64],
         workspace: Workspace,
     ) -> None:
-        kernels, samples = kernels_for(self.image), sum(each[2].size for each in blocks)
+        kernels, samples = self._kernels, sum(each[2].size for each in blocks)
         _native.run(
             predicts,
             blocks,

@@ -25,13 +25,12 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.one_grid._native import FRACTIONS, MARGIN, PADDING, WIDEST
 
-TAPER = Kernel(9, 2.0)
-"""The kernel whose taper these share. At no w do they err by more than it, before rounding."""
+TAPERS = Kernel(9, 2.0), Kernel(10, 2.0)
+"""The kernels whose tapers these may share, with the finest last. At no w is the fit worse."""
 
 _CROSS_ERROR = 1e-7  # that the first order may leave, at the corners and at the greatest w
-_SUPPORTS = range(TAPER.support, 2 * MARGIN + 1)
 _DEGREE, _PIECE_TURNS = 4, 0.02  # of the w term between a chirp's middle and its ends, in a piece
-_RIDGE = 1e-9  # keeps the taps small, since they are rounded to single precision
+_RIDGE = 0.1  # of the error allowed. It keeps the taps small, which are rounded to singles
 _POINTS = 64  # of the image, at which they are fitted
 
 _Complex = NDArray[np.complex128]
@@ -64,11 +63,11 @@ def cells_across(size: int) -> int:
     return min(each << max(4, math.ceil(math.log2(least / each))) for each in odd_parts)
 
 
-@lru_cache(maxsize=2)
-def kernels_for(image: ImageGeometry) -> ChirpKernels:
+@lru_cache(maxsize=4)
+def kernels_for(image: ImageGeometry, taper: Kernel) -> ChirpKernels:
     """Fit the kernels as far in w as their support and accuracy allow. A wide field has none."""
     cells, edge = cells_across(image.size), image.size * image.pixel / 2
-    correction = TAPER.correction((np.arange(image.size) - image.size // 2) / cells)
+    correction = taper.correction((np.arange(image.size) - image.size // 2) / cells)
     correction = np.pad(correction, (0, -image.size % WIDEST))
     if edge > 0.25:
         return ChirpKernels([], 1.0, 0.0, cells, correction)
@@ -80,9 +79,11 @@ def kernels_for(image: ImageGeometry) -> ChirpKernels:
     radians = math.sqrt(4 * highest**2 + 2 * _CROSS_ERROR) - 2 * highest
     turns = min(radians / (math.tau * highest), MARGIN / 8)
     count = math.ceil(turns / _PIECE_TURNS)
-    width, fits = turns / count / highest, [_Fit(x, each) for each in _SUPPORTS]
+    width, supports = turns / count / highest, range(taper.support, 2 * MARGIN + 1)
+    allowed = taper.worst_relative_error
+    fits = [_Fit(x, taper, allowed, each) for each in supports]
     at_ends = np.exp(-2j * np.pi * np.outer(chirp, width * np.arange(1, count + 1)))
-    are_good = np.array([each.errors(at_ends) for each in fits]) < TAPER.worst_relative_error
+    are_good = np.array([each.errors(at_ends) for each in fits]) < allowed
     chosen = are_good.argmax(axis=0)[np.logical_and.accumulate(are_good.any(axis=0))]
     in_pieces, pieces = _series(-chirp * width, np.arange(len(chosen))), []
     for piece, place in enumerate(chosen):
@@ -93,13 +94,13 @@ def kernels_for(image: ImageGeometry) -> ChirpKernels:
 class _Fit:
     """The fit of so many taps to their response at each x, in turns for each cell."""
 
-    def __init__(self, x: NDArray[np.float64], support: int) -> None:
+    def __init__(self, x: NDArray[np.float64], taper: Kernel, allowed: float, support: int) -> None:
         self.support, self._x = support, x
         self._responses = np.exp(2j * np.pi * np.outer(x, np.arange(support) + 1 - support / 2))
-        self._responses *= TAPER.correction(x)[:, None]
+        self._responses *= taper.correction(x)[:, None]
         left, sizes, right = np.linalg.svd(self._responses, full_matrices=False)
         self._modes = left.conj().T
-        self._taps = right.conj().T * (sizes / (sizes**2 + _RIDGE**2))
+        self._taps = right.conj().T * (sizes / (sizes**2 + (_RIDGE * allowed) ** 2))
         self._shifts = _series(x / FRACTIONS, np.arange(FRACTIONS))
 
     def errors(self, chirps: _Complex) -> NDArray[np.float64]:

@@ -7,7 +7,6 @@ through a few Chebyshev nodes of the band gives it at every channel, and only th
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -23,38 +22,42 @@ _RADIANS = np.array([2, 3.9, 6.2, 10.1, 14.3, 20.3, 28.2, 39.7, 53.3, 70.8, 95.8
 times the sum of Bessel's J from that order up."""
 
 _LEAST_GAIN = 1.5  # channels for each node
-_MOST_CHANNELS = 2048  # beyond which the matrices are too large to keep
+_MOST_CHANNELS = 2048  # beyond which the matrices are too large
 
 
 @dataclass(frozen=True)
 class Nodes:
-    """Some of a chunk's rows, with the frequencies in Hz at which they are gridded.
+    """Some of a chunk's rows, which are gridded at so many nodes of its band, in Hz.
 
-    Attributes:
-        interpolation: [channel, node]. It is None if the nodes are the channels.
+    If there are as many as it has channels, they are those.
     """
 
     rows: NDArray[np.intp] | slice
-    frequencies: NDArray[np.float64]
-    interpolation: NDArray[np.float64] | None = None
+    band: NDArray[np.float64]
+    count: int
+
+    @property
+    def frequencies(self) -> NDArray[np.float64]:
+        if self.count == len(self.band):
+            return self.band
+        return self.band.min() + np.ptp(self.band) / 2 * (chebyshev.chebpts1(self.count) + 1)
 
     def from_channels(self, chunk: Chunk) -> tuple[NDArray[np.complex64], NDArray[np.float32]]:
         """Return contiguous [row, node] values and weights that have the image of a chunk's own."""
         values, weights = chunk.visibilities[self.rows], chunk.weights[self.rows]
         with np.errstate(over="ignore", invalid="ignore"):  # a flagged sample need not be finite
-            if self.interpolation is not None:
+            if self.count < len(self.band):
                 shares, weights = weights.astype(float), weights.max(axis=1, keepdims=True)
                 shares /= weights
-                values = _times(np.where(shares > 0, values, 0), self.interpolation, shares)
+                matrix = _interpolation(self.band, self.count)
+                values = _times(np.where(shares > 0, values, 0), matrix, shares)
             return np.ascontiguousarray(values, "c8"), np.ascontiguousarray(weights, "f4")
 
     def to_channels(self, values: NDArray[np.complex64]) -> NDArray[np.complex64]:
         """Turn [row, node] visibilities into [row, channel]."""
-        return (
-            values
-            if self.interpolation is None
-            else _times(values, self.interpolation.T, np.ones(1))
-        )
+        if self.count == len(self.band):
+            return values
+        return _times(values, _interpolation(self.band, self.count).T, np.ones(1))
 
 
 def _times(
@@ -71,24 +74,19 @@ def nodes_of(sampling: Sampling, image: ImageGeometry) -> Iterator[Nodes]:
     band, (u, v, w) = sampling.frequencies, sampling.uvw.T
     usable = int(_COUNTS.searchsorted(len(band) / _LEAST_GAIN, side="right"))
     if not (usable and np.ptp(band) and len(band) <= _MOST_CHANNELS):
-        yield Nodes(slice(None), band)
+        yield Nodes(slice(None), band, len(band))
         return
     metres = (abs(u) + abs(v)) * image.size * image.pixel / 2 + abs(w) * image.max_abs_n_minus_one
     kinds = _RADIANS[:usable].searchsorted(math.pi * np.ptp(band) / SPEED_OF_LIGHT * metres)
     kinds[np.maximum(abs(u), abs(v)) * (band.max() / SPEED_OF_LIGHT) * image.pixel >= 0.5] = usable
     for kind in np.unique(kinds).tolist():
-        own = _interpolation(band.tobytes(), int(_COUNTS[kind])) if kind < usable else (band, None)
-        yield Nodes(np.flatnonzero(kinds == kind), *own)
+        count = int(_COUNTS[kind]) if kind < usable else len(band)
+        yield Nodes(np.flatnonzero(kinds == kind), band, count)
 
 
-@lru_cache(maxsize=len(_COUNTS))
-def _interpolation(
-    frequencies: bytes, count: int
-) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    band, nodes = np.frombuffer(frequencies), chebyshev.chebpts1(count)
-    low, half = band.min(), np.ptp(band) / 2
-    to_series = chebyshev.chebvander(nodes, count - 1).T * (2 / count)
-    to_series[0] /= 2
-    return low + half * (nodes + 1), chebyshev.chebvander(
-        (band - low) / half - 1, count - 1
-    ) @ to_series
+def _interpolation(band: NDArray[np.float64], count: int) -> NDArray[np.float64]:
+    """Return the [channel, node] matrix that interpolates, by the barycentric formula."""
+    nodes = chebyshev.chebpts1(count)
+    gaps = (2 * (band - band.min()) / np.ptp(band) - 1)[:, None] - nodes
+    shares = (-1) ** np.arange(count) * np.sqrt(1 - nodes**2) / np.where(gaps, gaps, 1e-100)
+    return shares / shares.sum(axis=1, keepdims=True)

@@ -29,8 +29,8 @@ from skyfacet.state.runs import count_mismatches
 from skyfacet.store import Ref
 from skyfacet.system import allocator
 from skyfacet.transform import one_grid
+from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.layout import FACET_QUANTA
-from skyfacet.transform.one_grid.kernels import TAPER
 from skyfacet.workflows.base import StepHistory, StepOutcome
 from skyfacet.workflows.clean import quietest_of
 from skyfacet.workflows.cube.memory import PlaneMemory
@@ -142,12 +142,12 @@ def _as_one_facet(plan: Plan) -> Plan:
 
 
 @lru_cache(maxsize=4)
-def _shared_plan(recipe: PlaneRecipe) -> Plan:
+def _shared_plan(recipe: PlaneRecipe, taper: Kernel) -> Plan:
     """Return the plan of all planes on one grid, which only describes their tiles and kernel."""
     nothing = footprints(np.zeros((1, 3)), [np.ones(1)])
     plan = _as_one_facet(recipe.plan(nothing, one_grid.ACCURACY))
-    period = round(TAPER.oversampling * FACET_QUANTA)
-    return replace(plan, layout=replace(plan.layout, support=TAPER.support, period=period))
+    period = round(taper.oversampling * FACET_QUANTA)
+    return replace(plan, layout=replace(plan.layout, support=taper.support, period=period))
 
 
 def make_plane(
@@ -312,7 +312,7 @@ class _PlaneSteps(StepHistory):
     def _plan(self, name: Ref) -> Plan:
         samples, kernel = self._named[name]
         if samples.grid:
-            return _shared_plan(replace(self._recipe, list_bytes=0))
+            return _shared_plan(replace(self._recipe, list_bytes=0), samples.grid.taper)
         if name not in self._plans:
             self._plans[name] = self._recipe.plan(samples.footprints, kernel)
         return self._plans[name]

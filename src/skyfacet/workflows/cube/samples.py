@@ -13,11 +13,12 @@ from skyfacet.data.neighbourhoods import Piece
 from skyfacet.imaging import compact_chunks, row_slices
 from skyfacet.operations.in_process import UnitInStrip
 from skyfacet.planning import Plan
+from skyfacet.planning.faceting import harmless_alias
 from skyfacet.planning.parts import halve_until_small
 from skyfacet.planning.strays import trim_outlier_rows
 from skyfacet.state.cubes.pieces import PIECE, PieceReader, joined
 from skyfacet.state.cubes.scratch import SampleSums
-from skyfacet.transform.one_grid import OneGrid
+from skyfacet.transform.one_grid import ACCURACY, OneGrid
 from skyfacet.workflows.cube.memory import PlaneMemory
 
 Chunks = tuple[list[Chunk], NDArray[np.void]]
@@ -160,7 +161,7 @@ def _faster_grid(memory: PlaneMemory, samplings: list[Sampling]) -> OneGrid | No
         return None
     towers = _TOWERS + _TOWERS_PIXEL * memory.image.size**2
     towers += _TOWERS_ROW * rows + _TOWERS_SAMPLE * samples
-    grid = OneGrid.fastest(memory.image, samplings)
+    grid = OneGrid.fastest(memory.image, samplings, harmless_alias(samples, ACCURACY))
     return grid if grid and grid.seconds < towers else None
 
 
