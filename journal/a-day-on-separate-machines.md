@@ -7,3 +7,15 @@ On one machine every OSD shares one disk, and a link is a copy in memory.
 
 **The estimate**, which was written before the machines were started, is 15 to 20 MB/s. It is arithmetic. The mid-size self-calibration takes about 300 CPU seconds a GB, which is eight times the true run's cost for each visibility.
 A push, a followed invert, a predict and an export add about 100. Eight cores would then do 20 MB/s if none ever waited.
+
+## The first try
+
+    python -m benchmarks.day --sender I/8 --at-once 4 --rounds 2 --set dumps=16 --set size=1024 --set channels=256
+
+At 7d1b3980 we stopped it after 500 s, when no observation had yet been deleted. That is **under 4.5 MB/s** for each machine. No answer was checked.
+
+- **The benchmark's sky was nearly empty.** Its brightest source had 10 sigmas, so each self-calibration gave up and cleaned alone, in five or six exact reads. That is not the day that was meant.
+- **The links limited the ingest.** Four ingests, each followed by an invert, took 85 to 145 s, which is 15 to 26 MB/s for each machine. Every machine sent 175 to 245 MB/s meanwhile, with half of its cores idle.
+  [Such links](streams-on-separate-machines.md) carry about 290 with nothing else to do. So a byte of visibilities crosses a link about eight times: to its API, to its parts, back to be checked, and again for the invert.
+- The disks of 10 GB were too small. Each self-calibration kept 3.3 GB free for itself, and small uploads waited for room.
+- A busy OSD was twice fenced for being slow, for under 20 s.

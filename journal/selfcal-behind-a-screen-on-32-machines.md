@@ -1,0 +1,23 @@
+# A self-calibration behind a screen, on 32 machines
+
+**The question.** Does a whole self-calibration of 2,000 antennas and 16,384 pixels reach 1.2 times the noise behind an ionosphere of 10 degrees, while a rack is lost? Is it within 25% of an estimate that was made beforehand?
+Screens have only been solved on small images, and one machine cannot hold this one's facets. [Twenty-four machines](streams-on-separate-machines.md) just can, so 32 are the fewest that can also lose a rack of four.
+
+    python -m benchmarks.large_selfcal karoo --seed 7431 --set dumps=14 --set sources=300 --set field=3.3 --set ionosphere=10
+
+That is 1.1e11 visibilities, generated as they stream, at about 155 ns each. The code is 424d1a5c.
+
+**The estimate**, which was written before the machines were started, is **1,600 s** from the first pass to the end, and 200 s more for the rack.
+
+    python -m benchmarks.rehearsal selfcal --nodes 32 --cores 8 --gib 31.3 --rack-nodes 4 --link 220 --generating 200 \
+        --spread 0.2 --small-every 0 --set size=16384 --set channels=4000 --set dumps=14 --set field=3.3
+
+That gives 1,160 s, but knows nothing of screens. We add five more cycles on the wider sample, at 80 s each, and 50 s for applying screens in the other passes.
+
+| estimated seconds, without screens | |
+|---|---|
+| density, thinned PSF and dirty image | 13, 17, 17 |
+| each round of minor cycles | 16 |
+| each thinned residual that solves | 28 to 30 |
+| the same on the wider sample | 48 |
+| the whole PSF, the read and a delta | 99, 299, 178 |
