@@ -11,7 +11,8 @@ from skyfacet.data.directions import direction_at
 from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
 from skyfacet.formats import marks
-from skyfacet.formats.h5parm import Floats, named_directions
+from skyfacet.formats.h5parm import named_directions
+from skyfacet.formats.h5parm.layout import Floats
 from skyfacet.formats.output import atomic_output
 from skyfacet.science.calibration import SkyCircle
 from skyfacet.science.calibration.gains.gain_table import GainTable
