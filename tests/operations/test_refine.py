@@ -14,6 +14,7 @@ from skyfacet.operations import Invert, Psf, Residual, ResidualAndSolve, Solve
 from skyfacet.operations.refine import facet_sums
 from skyfacet.science.calibration import Calibration, Flag, Refinement, SkyCircle, SolutionIntervals
 from skyfacet.science.calibration.gains.chain import BandpassBins, flux_of
+from skyfacet.science.calibration.gains.corrupting import Corruption
 from skyfacet.science.calibration.gains.gain_table import ChainTable, chain_dtype
 from skyfacet.science.calibration.solving import antenna_sums
 from skyfacet.state.gains import open_gains, read_shown_tile
@@ -243,6 +244,21 @@ def test_directions_are_found_fitted_and_subtracted() -> None:
         np.testing.assert_allclose(fitted, true, rtol=0.02)
     true = np.exp(1j * phases[:, None] / ratios[:, None])
     assert rms_error(values_of(cluster, gains, 0), true) < 0.15 * phases.std()
+
+
+def test_a_model_that_is_given_the_gains_has_no_residual() -> None:
+    cluster = with_own_gains()[0]
+    table = cluster.gains(refined(cluster, *[Refinement(directions=1, search=True)] * 4))
+    samplings, sky = [each.sampling for each in cluster.chunks], cluster.simulation.sky
+    corrupt = Corruption(table, cluster.simulation.image).for_unit(samplings)
+    assert len(table.directions) == 3
+    for chunk in cluster.chunks:
+        model = sky.visibilities(chunk.sampling.uvw, chunk.sampling.frequencies)
+        corrupt(values := model.copy())
+        left = table.exact_residuals(Chunk(chunk.sampling, values, chunk.weights), model)
+        assert (
+            np.abs(left).max() < 5e-7 * np.abs(values).max() < 1e-5 * np.abs(values - model).max()
+        )
 
 
 def test_regions_choose_the_directions() -> None:

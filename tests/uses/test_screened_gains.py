@@ -96,7 +96,15 @@ def test_they_take_away_a_direct_sum_through_them_and_so_most_of_the_error(case)
 
 
 @pytest.mark.parametrize(
-    "user", ["gains:invert", "gains:dynspec", "column:plain", "residual:column", "residual:copy"]
+    "user",
+    [
+        "gains:invert",
+        "gains:dynspec",
+        "gains:predict",
+        "column:plain",
+        "residual:column",
+        "residual:copy",
+    ],
 )
 def test_each_user_applies_them(case, user):
     assert outcome_of(USERS[user], case) == "right"

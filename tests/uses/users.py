@@ -15,11 +15,11 @@ from astropy.io import fits
 from astropy.wcs import WCS
 
 from skyfacet.client.cycles import parent_named
-from skyfacet.client.models import SourceList, model_named
+from skyfacet.client.models import Model, SourceList, model_named
 from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.science.deconvolution import Cleaning
 from tests.support.wsclean import column
-from tests.uses.truth import CENTRE, HERTZ, IMAGE, Case, command, squared, stokes_i
+from tests.uses.truth import CENTRE, HERTZ, IMAGE, SKY, Case, command, squared, stokes_i
 
 PLAIN = Strategy(directions=0, outside=False, outliers=0, extended=False)
 NOTHING = Cleaning(niter=1, threshold=1e9)  # which leaves a model as it was given
@@ -127,6 +127,16 @@ def with_mask(job, form, case):
 def gains(case):
     found = case.client.image(case.result(invert(case.client, gains=case.run)))
     return found, case.image_of(case.corrected)
+
+
+def predict_gains(case):
+    """The correction turns it back into the model, as it turns the data into the corrected."""
+    found, model = np.zeros_like(case.data), Model.from_array(SKY, IMAGE.pixel)
+    run = case.client.predict("obs", model, gains=case.run)
+    for chunk in case.client.visibilities(case.result(run)):
+        found[chunk.sampling.rows] = chunk.visibilities
+    inverses = case.corrected_by(case.gains_of(case.run)) / case.data
+    return (found - case.data) * inverses + case.corrected, case.of_pixels(SKY)
 
 
 def dynspec_gains(case):
@@ -299,6 +309,7 @@ USERS = {
     },
     "gains:invert": User(gains, "invert --gains"),
     "gains:dynspec": User(dynspec_gains, "dynspec --gains"),
+    "gains:predict": User(predict_gains, "predict --gains"),
     "gains:ingest": User(h5parm_applied, "ingest --gains"),
     "gains:h5parm": User(h5parm, "export --gains"),
     "gains:zarr": User(gains_in_zarr, "export --gains"),

@@ -223,6 +223,10 @@ def predict(
     stokes: Annotated[
         str | None, typer.Option(help="The one to predict. A list that has Q, U or V needs it.")
     ] = None,
+    applied: Annotated[
+        str | None,
+        typer.Option("--gains", metavar="RUN", help="Give them the errors that this run corrects."),
+    ] = None,
     centre: Centred,
     column: files.Column = None,
     field: files.Field = None,
@@ -238,6 +242,8 @@ def predict(
     outputs.require_a_set(to_ms, to_column)
     if to_ms:
         require_waiting(detach, "--to-ms")
+    if applied and "." in applied:  # no run's id has a dot
+        raise BadInputError("A predict takes no file of gains: give --gains the id of a run.")
     sky = model_named(model)
     if stokes is not None:
         stokes = one_stokes(stokes)
@@ -250,7 +256,9 @@ def predict(
             outputs.check_ms_output(client, name, to_ms, to_column)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
-            run = client.predict(name, sky, options, update, stokes=stokes, centre=centre).id
+            run = client.predict(
+                name, sky, options, update, stokes=stokes, centre=centre, gains=applied
+            ).id
         if detach:
             leave(run)
             return

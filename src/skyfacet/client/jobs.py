@@ -314,13 +314,15 @@ class Jobs(Api):
         centre: Direction | None = None,
         as_subtracted: bool = False,
         needed: Selection | None = None,
+        gains: str | None = None,
     ) -> RunStatus:
         """Queue a run that predicts a model, which may be the id of a complete invert run.
 
         `centre` is the model's, in J2000 radians, if it is not the phase centre. The visibilities
         are always for the observation's own phase centre. `as_subtracted` takes a model's id as
         `subtract` does: about its own centre, and for a run that has a continuum, as that. With
-        `needed`, its planes need only reach the channels that this selects.
+        `needed`, its planes need only reach the channels that this selects. `gains` names a run
+        whose errors the visibilities are given, as the inverse of its correction.
 
         A predict is of one Stokes parameter: the observation's, or else `stokes`. A source list
         that has Q, U or V is refused for an observation of Stokes I, unless `stokes` is given.
@@ -342,6 +344,7 @@ class Jobs(Api):
                 centre=centre,
                 as_subtracted=as_subtracted,
                 needed=needed,
+                gains=gains,
                 options=options,
             )
             return self._queue(new)

@@ -5,10 +5,12 @@ from dataclasses import dataclass
 
 from skyfacet.data.amplitudes import PredictedSums, PredictionError
 from skyfacet.data.chunks import Tally
-from skyfacet.operations.base import Dataset, Job, PassResults, Result, Visibilities
+from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, Visibilities
+from skyfacet.operations.density import gain_table
 from skyfacet.operations.shapes import Map
+from skyfacet.science.calibration.gains.corrupting import Corruption
 from skyfacet.state.records import VISIBILITY_BYTES
-from skyfacet.store import Ref
+from skyfacet.store import Ref, Store
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -26,12 +28,17 @@ class Predict(Map):
     is_last_try: bool = True  # otherwise no chunk is read until they are known to be accurate
     spare: Ref | None = None  # as in `Precision`, so that the run's record leads to it
     reached: float | None = None  # without an `error`: the relative one, if that is known
+    gains: Input | None = None  # which the visibilities are given once their accuracy is measured
 
     def result_bytes(self, data: Dataset) -> int:
         return VISIBILITY_BYTES * data.observation.accepted.visibilities
 
     def produce(self, predicted: Iterator[Visibilities]) -> Iterator[Visibilities]:
         return predicted
+
+    def corruption(self, job: Job, store: Store) -> Corruption | None:
+        table = gain_table(self.gains, job, store)
+        return Corruption(table, job.layout.image) if table else None
 
     def may_be_read(self, job: Job, written: Tally, sums: PredictedSums) -> bool:
         return self.is_last_try or self._accuracy(job, written, sums) == self.accuracy

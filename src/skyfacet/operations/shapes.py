@@ -23,6 +23,7 @@ from skyfacet.operations.contributions import FacetShare, Gridding
 from skyfacet.operations.unit import RewriteUnit, Unit
 from skyfacet.planning.faceting import FINEST_ACCURACY
 from skyfacet.planning.shards import Shards
+from skyfacet.science.calibration.gains.corrupting import Corruption
 from skyfacet.state.artifacts import ArtifactKind, Receipt, StoredImage
 from skyfacet.state.images import Region
 from skyfacet.store import Bytes, Ref, Store
@@ -181,6 +182,10 @@ class Map(_Predicting):
 
         This runs on a gridder, and may change the arrays in place.
         """
+
+    def corruption(self, job: Job, store: Store) -> Corruption | None:
+        """Return the gains that the whole prediction is to be given, with its listed sources."""
+        return None
 
     def may_be_read(self, job: Job, written: Tally, sums: PredictedSums) -> bool:
         """Tell whether the units that are written so far let any chunk of the pass be read.

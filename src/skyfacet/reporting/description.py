@@ -38,6 +38,7 @@ def describe(run: Run) -> RunDescription:
     centre = read.selection.centre or selection.centre  # a solve may have taken its model's
     frame, rejection = asked.get("spectral_frame"), rejection_of(run)
     gains = run.id if "gains" in run.agenda.aliases else asked.get("gains")
+    gains = None if run.kind == "predict" else gains  # which correct nothing
     with_regions = asked, *asked.get("refinements", ())
     outside = (each.statistics.get("outside_sources", 0) for each in run.accepted_steps)
     return RunDescription(

@@ -22,6 +22,7 @@ class Prediction(Workflow):
     error: PredictionError | None = None  # for a kernel whose accuracy is 1
     brightest_chunk: int | None = None
     reached: float | None = None  # in its place, what format 4 expected of the relative error
+    gains: Input | None = None
 
     def steps(self, history: StepHistory) -> None:
         precision = self.data.precision
@@ -45,6 +46,7 @@ class Prediction(Workflow):
             first_chunk=None if is_last_try else self.brightest_chunk,
             spare=data.precision.spare if data.precision else None,
             reached=self.reached,
+            gains=self.gains,
         )
         return history.run("predict", predict, data)
 

@@ -11,10 +11,13 @@ from skyfacet.api.schemas import (
 from skyfacet.data.listed import cost_in_points
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import same_centre
+from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.planning import ExtraPassWork
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.chunks.views import View
 from skyfacet.workflows import Prediction
+
+_WITH_SCREENS = "The gains have screens, whose effect may differ from a direct sum by 2% of itself."
 
 
 def data_and_model(builder: WorkflowBuilder, new: NewPredict) -> tuple[ImageData, StoredImage]:
@@ -41,7 +44,10 @@ def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
     kernel = kernel_for(builder.context.store, model, whole, new.options.accuracy)
     duties = ExtraPassWork(subtracting=True, imaging=False, terms=term_count(model))
     duties = replace(duties, finer_accuracy=kernel.planned, summed=cost_in_points(model.listed))
-    is_plain = not (model.terms or model.listed) and kernel.planned == new.options.accuracy
+    if gains := builder.find_gains(new.gains):
+        duties = duties.needing(CorrectingMemory(), builder.chain_size(gains))
+        builder.warnings += [_WITH_SCREENS] * bool(gains.chain and gains.chain.has_screens)
+    is_plain = not (model.terms or model.listed or gains) and kernel.planned == new.options.accuracy
     plan = builder.planner(whole.source, model.geometry, None if is_plain else duties, None)[0]
     return Prediction(
         data=builder.imaged(new, whole, plan, duties),
@@ -49,4 +55,5 @@ def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
         accuracy=new.options.accuracy,
         error=kernel.error,
         brightest_chunk=kernel.brightest_chunk,
+        gains=builder.documents.gains(gains) if gains else None,
     )

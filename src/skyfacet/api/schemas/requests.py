@@ -200,6 +200,7 @@ class NewPredict(RequestBody):
     needed: Selection | None = Field(
         default=None, description="The model's planes need only reach these channels."
     )
+    gains: Identifier | None = Field(default=None, description="Multiply by this run's gains.")
     options: RunOptions = Field(default_factory=RunOptions)
 
     @model_validator(mode="after")

@@ -166,15 +166,24 @@ class Cluster:
 
     @with_options
     def predict(
-        self, name: str, model: Sky, *, stokes: str | None = None, centre: Centred, options: Running
+        self,
+        name: str,
+        model: Sky,
+        *,
+        stokes: str | None = None,
+        gains: Run | str | None = None,
+        centre: Centred,
+        options: Running,
     ) -> Run:
         """Predict the visibilities that a model in Jy/pixel would give in an observation.
 
         A source list that has Q, U or V needs `stokes`, which names the one parameter to predict.
+        With `gains`, the visibilities have the errors that that run corrects.
         """
+        solved = gains.id if isinstance(gains, Run) else gains
         with display.progress_bar("Sending the model") as update:
             status = self.client.predict(
-                name, _model(model), options, update, centre=centre, stokes=stokes
+                name, _model(model), options, update, centre=centre, stokes=stokes, gains=solved
             )
         return Run(self.client, status.id)
 
