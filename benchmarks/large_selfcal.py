@@ -69,7 +69,8 @@ def measure(client: Client, recipe: SimulationRecipe) -> list[str]:
     simulate(f"no-{name}", options=options | {"sources": 0})
     noise = client.wait(client.invert(f"no-{name}", simulation.image, weighting=BRIGGS).id)
     sky = FlatSky(simulation, float(client.image(noise.id).std(dtype=np.float64)))
-    verdict = sky.judge(client.image(run.id), client.manifest(run.id).image.beam)
+    beam, refracted = client.manifest(run.id).image.beam, bool(simulation.preset.ionosphere)
+    verdict = sky.judge(client.image(run.id), beam, refracted)
     print(f"The thermal noise is {sky.thermal:.3g} Jy/beam, and the image has {verdict}.")
     return verdict.misses + client.verify(run.id)
 

@@ -10,7 +10,7 @@ from skyfacet.formats.ms import write_simulation
 from skyfacet.formats.recordings import open_chunked_file
 from skyfacet.science.weighting import NATURAL
 from skyfacet.simulate import Simulation
-from tests.support.true_sky import TrueSky
+from tests.support.true_sky import FlatSky, TrueSky
 from tests.support.weighted import blocks_of
 
 SMALL = {"antennas": 16, "dumps": 8, "channels": 40, "size": 256, "sources": 30}
@@ -104,6 +104,16 @@ def test_the_judge_finds_each_kind_of_fault(spoil, missed):
     beam = Beam(5 * pixel, 4 * pixel, 0.5)
     noise = truth.thermal * np.random.default_rng(0).standard_normal((256, 256))
     assert truth.judge(spoil(truth.image(beam), noise), beam).misses == missed
+
+
+def test_the_judge_lets_each_point_be_refracted_only_if_it_is_told_to():
+    simulation = Simulation("karoo", 1, antennas=16, channels=8, size=256, sources=20)
+    sky, beam = FlatSky(simulation, 1e-4), Beam(*[3 * simulation.image.pixel] * 2, 0)
+    shifts = np.random.default_rng(0).normal(0, 0.2, (20, 2))
+    image = sky.image(beam, shifts) + np.random.default_rng(1).normal(0, 1e-4, (256, 256))
+    assert "artefact" in sky.judge(image, beam).misses
+    assert not sky.judge(image, beam, refracted=True).misses
+    assert sky.judge(0.9 * image, beam, refracted=True).bright_flux == pytest.approx(-0.1, abs=0.01)
 
 
 def test_the_test_pattern_refuses_the_options_of_a_deep_field():

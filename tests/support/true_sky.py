@@ -91,7 +91,11 @@ class TrueSky:
             beam = Beam(*np.radians([hdu.header[key] for key in ("BMAJ", "BMIN", "BPA")]))
             return self.judge(hdu.data.squeeze().astype(np.float32), beam)
 
-    def judge(self, restored: np.ndarray, beam: Beam) -> Verdict:
+    def judge(self, restored: np.ndarray, beam: Beam, refracted: bool = False) -> Verdict:
+        """If `refracted`, each bright point may have a shift of its own, which `position` counts.
+
+        No self-calibration can tell an ionosphere's mean refraction from the sky.
+        """
         sigmas, margin = self.fluxes / self.thermal, 2 * beam.major / self.geometry.pixel
         places = np.column_stack([self.sources["y"], self.sources["x"]])
         inside = ((margin <= places) & (places < self.geometry.size - margin)).all(axis=1)
@@ -106,6 +110,12 @@ class TrueSky:
             found = self._fit_points(restored - truth, bright, beam, shift)
             shift += np.average(found[:, 1:], axis=0, weights=sigmas[bright] ** 2).clip(-1, 1)
             truth = self.image(beam, shift)
+        shift = np.tile(shift, (len(self.sources), 1))
+        seen = ((places >= 0) & (places < self.geometry.size)).all(axis=1)
+        moving = np.flatnonzero(seen & (self.sources["major"] == 0) & (sigmas > BRIGHT))
+        for _ in range(4 * refracted):
+            shift[moving] += self._fit_points(restored - truth, moving, beam, shift)[:, 1:]
+            truth = self.image(beam, shift)
         difference = restored - truth
         found = self._fit_points(difference, bright, beam, shift)
         faint_errors = self._fit_points(difference, faint, beam, shift)[:, 0]
@@ -117,7 +127,7 @@ class TrueSky:
         # The allowance would hide noise too, so the rms leaves out pixels where it is that large.
         noisy = np.where(allowance < self.thermal, np.abs(difference) / self.thermal, excess)
         counted = (allowance < self.thermal) | (excess > 1)
-        offsets = np.hypot(*(found[:, 1:] + shift).T) * self.geometry.pixel
+        offsets = np.hypot(*(found[:, 1:] + shift[bright]).T) * self.geometry.pixel
         return Verdict(
             error=math.sqrt(np.mean(noisy[counted] ** 2, dtype=np.float64)),
             artefact=float(excess.max()),
@@ -156,6 +166,7 @@ class TrueSky:
         beam = replace(beam, major=beam.major / scale, minor=beam.minor / scale)
         of_beam = _covariance(beam.major, beam.minor, beam.angle + np.pi / 2)
         both = of_beam + _covariance(record["major"], record["minor"], record["angle"])
+        shift = np.broadcast_to(shift, (len(self.sources), 2))[source]
         centre, reach = np.array([record["y"], record["x"]]) + shift, _REACH * np.diag(both) ** 0.5
         low, high = np.clip([centre - reach, centre + reach + 1], 0, self.geometry.size).astype(int)
         region = slice(low[0], high[0]), slice(low[1], high[1])
