@@ -79,23 +79,4 @@ That run gave the same image, to the bit, when a gridder, a facet worker and the
 
 ## Cost
 
-The aim was 40 ns a visibility, and it was missed. These are partial units of the true run, with cold caches, on a busy machine.
-
-| | ns a visibility |
-|---|---|
-| the taps alone | 100 to 220 |
-| with the making of their cells, on all the data | mostly 116 to 370, and up to 2,700 |
-| the same, on thinned data | 400 to 17,000 |
-
-A square of cells takes 6 ms to make, and a thinned unit uses little of each. The next steps are to make only the cells that are used, and to sort a unit's segments by v.
-No rehearsal has had a screen.
-
-## Vast images
-
-Images of 16,384 pixels or more get no screens yet, so **the true run has none**. Its solves still warn of the peaks that an ionosphere has lowered.
-
-The memory for screens is reserved whether or not the data turn out to have one. On the true run that left gridders of 4 GiB with no sure room for a whole chunk, so a sample could no longer show that the run fits.
-Admission then planned all 400 TB within the request, which took nine minutes. Leaving out the caches of 384 MiB did not mend it, and nor did leaving out the screens' columns in the sums for each row. Only leaving out both did.
-
-At the costs above, a screened pass of such an image would also take several to many times as long as a plain one, and its list of 131,072 pixels is far short of a million sources.
-To lift the limit, the screens' solves need a plan of their own, which is made only once a trial asks for them, and the cells must be cheaper.
+At first a screen cost 116 to 2,700 ns a visibility on true units, and images of 16,384 pixels or more got none. [Long rays](screens-on-long-rays.md) has what mended both.
