@@ -244,6 +244,7 @@ class Builder {
     });
     each_brick(part, c, [&](int panel, Vector* layers) {
       const int* cells = places.data() + panel * PANEL;
+      Vector own[WIDTH * PANEL_VECTORS];
       for (int k = 0; k < PANEL_VECTORS; ++k, cells += WIDTH / 2) {
         Vector square[WIDTH];
         const auto in_line = [&](int i) -> Vector& { return ((Vector*)(line + cells[i / 2]))[i % 2]; };
@@ -253,8 +254,9 @@ class Builder {
 #pragma GCC unroll 8
         for (int i = 0; i < WIDTH; ++i)
           if (Grid) in_line(i) += square[i];
-          else layers[i * PANEL_VECTORS + k] = square[lane_of(i)];
+          else own[i * PANEL_VECTORS + k] = square[lane_of(i)];
       }
+      for (int i = 0; !Grid && i < WIDTH * PANEL_VECTORS; ++i) store_past_cache((double*)(layers + i), own[i]);
     });
     if constexpr (Grid) transform(v.fft, line, InLine{line}, HalfLine{own, v.point_out.data(), size_t(u.cells)}, wished(v.fft));
   }
