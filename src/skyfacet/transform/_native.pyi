@@ -76,8 +76,13 @@ class Screen:
         scale: float,
         offset: float,
     ) -> None: ...
-    def evaluate(self, terms: Sequence[float]) -> NDArray[np.float64]:
-        """[y, x]: a polynomial in z, whose highest power comes first."""
+    def evaluate(
+        self,
+        terms: Sequence[float],
+        by_row: NDArray[np.float64] | None = None,
+        by_column: NDArray[np.float64] | None = None,
+    ) -> NDArray[np.float64]:
+        """[y, x]: a polynomial in z, whose highest power comes first, times any factors."""
 
 class PrunedTransform:
     """One axis of an FFT of which only some inputs are set and only some outputs wanted.
