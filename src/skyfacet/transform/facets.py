@@ -13,7 +13,6 @@ from numpy.typing import NDArray
 
 from skyfacet.transform import _native
 from skyfacet.transform.layout import Layout, Subgrid
-from skyfacet.transform.towers import aligned_bytes
 
 Array = NDArray[np.complex128]
 
@@ -24,17 +23,6 @@ Spread = Callable[[Callable[[slice], None], Iterable[slice]], Iterable[None]]
 BLOCK_POINTS = 150_000
 """The points in one block of a facet's FFT. Smaller blocks would leave threads queueing for the
 GIL."""
-
-
-def _skewed(shape: tuple[int, int], dtype: type) -> NDArray[Any]:
-    """Allocate an array whose rows start on lines of the cache, an odd number of those apart.
-
-    The points of a column would otherwise compete for a few of the cache's places.
-    """
-    size = np.dtype(dtype).itemsize
-    stride = 64 * (-(-shape[1] * size // 64) | 1)
-    rows = aligned_bytes(shape[0] * stride).reshape(shape[0], stride)
-    return rows[:, : shape[1] * size].view(dtype)
 
 
 class _Axis:
@@ -132,9 +120,11 @@ class FacetAccumulator(_Facet):
         spread: Spread = map,
     ) -> None:
         super().__init__(layout, facet, slots, spread)
-        self._pixels = self._touched_zeros(self.shape, np.float64)
-        if pixels is not None:
-            self._pixels[:] = self._checked(pixels)
+        self._pixels = (
+            self._touched_zeros(self.shape, np.float64)
+            if pixels is None
+            else np.array(self._checked(pixels), np.float64)
+        )
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Array]) -> None:
         self._exchange_with_spectra(_native.add_bins, self._spectrum, subgrids, contributions)
@@ -161,7 +151,7 @@ class FacetAccumulator(_Facet):
         A page of `np.zeros` that is read first is faulted in twice, and the second time interrupts
         every thread.
         """
-        array = _skewed(shape, dtype)
+        array: NDArray[Any] = np.empty(shape, dtype)
         self._in_blocks(len(array), lambda rows: array[rows].fill(0))
         return array
 
@@ -213,7 +203,7 @@ class FacetModel(_Facet):
         spread: Spread = map,
     ) -> None:
         super().__init__(layout, facet, slots, spread)
-        self._pixels = _skewed(self.shape, np.float64)
+        self._pixels = np.empty(self.shape)
         self._apply_grid_correction(self._checked(pixels), self._pixels, 1.0)
 
     def extract(
@@ -237,7 +227,7 @@ class FacetModel(_Facet):
         return spectrum
 
     def _pixels_to_spectrum(self, plane: int) -> Array:
-        spectrum = _skewed(self._layout.spectrum_shape, np.complex128)
+        spectrum = np.empty(self._layout.spectrum_shape, np.complex128)
         whole, half = spectrum[:, : len(self._x.bins)], spectrum[:, : self.shape[1]]
 
         def along_y(columns: slice) -> None:

@@ -99,13 +99,13 @@ class Workspace:
         if self._parent:
             return self._parent.scratch(size)
         if len(self._scratch) < size:
-            self._scratch = aligned_bytes(size)
+            self._scratch = _aligned_bytes(size)
         return self._scratch
 
     def store(self, size: int) -> NDArray[np.uint8]:
         """Return the reusable buffer for samples, uninitialised and of at least `size` bytes."""
         if len(self._store) < size:
-            self._store = aligned_bytes(size)
+            self._store = _aligned_bytes(size)
         return self._store
 
     def beyond(self, size: int) -> "Workspace":
@@ -304,7 +304,7 @@ def _kernel_terms(across: Kernel, up: Kernel) -> tuple[Terms, Terms, Terms]:
     return across.polynomial_coefficients, up.polynomial_coefficients, up.cubic_pieces
 
 
-def aligned_bytes(size: int) -> NDArray[np.uint8]:
+def _aligned_bytes(size: int) -> NDArray[np.uint8]:
     """Allocate bytes that start on a cache line, as whole vectors must."""
     array = np.empty(size + 64, np.uint8)
     return array[-array.ctypes.data % 64 :][:size]
