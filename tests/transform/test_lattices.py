@@ -7,7 +7,7 @@ import pytest
 
 from skyfacet import reference
 from skyfacet.planning import PlanOptions
-from skyfacet.transform import Unit, lattices
+from skyfacet.transform import Unit, lattices, rays
 from tests.support.methods import forced, methods_used
 from tests.support.samples import BOUND, Samples, band, geometry, inverted, noise
 
@@ -78,6 +78,15 @@ def test_the_layers_of_its_own_rays_serve_a_lattice_of_any_depth(w_depth, suppor
     samples = replace(WEDGE, uvw=WEDGE.uvw * [1, 1, w_depth / 2])
     with forced("lattices"):
         assert samples.sources_error(CORNER, options=PlanOptions(supports=supports)) <= BOUND
+
+
+@pytest.mark.parametrize("method", ["rays", "lattices"])
+def test_far_rays_may_have_any_number_of_steps_in_a_tile(monkeypatch, method):
+    monkeypatch.setattr(rays, "_MULTIPLES", {0: 1})
+    with forced(method):
+        unit = Unit(SPREAD.plan().layout, [SPREAD.chunk().sampling], "both")
+        assert len(set(unit._methods.rays["density"] % 8)) == 8
+        assert SPREAD.sources_error(CORNER) <= BOUND
 
 
 def test_samples_take_the_memory_that_a_models_images_do_not_need():

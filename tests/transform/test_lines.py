@@ -55,6 +55,15 @@ def test_a_polynomial_of_the_screen():
     assert reference.error(found, 2 * Z**2 - Z + 3) < 1e-13
 
 
+@pytest.mark.parametrize("scale", [1e-12, 0.022, 0.023])
+def test_a_narrow_screen_is_as_exact_and_takes_factors(scale):
+    squares = scale * SQUARES[0], scale * np.linspace(0.1, 0.4, 45)
+    total, factors = np.add.outer(*squares), (noise(POINTS).real, noise(45).real)
+    wanted = total / (1 + np.sqrt(1 - total)) * np.outer(*factors)
+    found = _native.Screen(*squares, 1, 0).evaluate([1, 0], *factors)
+    assert reference.error(found, wanted) < 1e-15
+
+
 def test_arrays_of_another_shape_are_refused():
     with pytest.raises(ValueError, match="line, point"):
         _native.PrunedTransform(24, FIRST, noise(POINTS)).to_image(noise(2, 25), noise(2, POINTS))

@@ -61,9 +61,9 @@ _MAX_UP = 0.42
 # their direction, and neighbours can share a lattice.
 _MIN_W_RATE = 0.04
 
-# A ray's steps in each tile are rounded up to whole blocks, or to half blocks if the rows lie this
-# far from the origin. Near it there are rows in all directions, and each density needs a lattice.
-_FAR_CELLS = 300
+# A ray's steps in each tile are rounded up to a multiple, which falls as the rows lie more cells
+# from the origin. Near it there are rows in all directions, and each density needs a lattice.
+_MULTIPLES = {0: BLOCK, 300: BLOCK // 2, 5000: 1}
 
 
 def trace_rays(
@@ -90,8 +90,8 @@ def trace_rays(
     w_rate = np.maximum(2 * np.abs(up) / layout.w_oversampling, _MIN_W_RATE / sigma)
     per_cell = _oversampling(layout) * ((1 + np.abs(across)) / sigma + w_rate)
     per_cell = np.maximum(per_cell, np.maximum(np.abs(across) / _MAX_ACROSS, np.abs(up) / _MAX_UP))
-    far = np.abs(rates[0] * highest).mean() > _FAR_CELLS
-    multiple = BLOCK // 2 if far else BLOCK
+    distance = np.abs(rates[0] * highest).mean()
+    multiple = min((each for least, each in _MULTIPLES.items() if distance > least), default=BLOCK)
     density = np.maximum(np.ceil(per_cell * (TILE / multiple)) * multiple, TILE)
     usable = density <= MAX_DENSITY
 

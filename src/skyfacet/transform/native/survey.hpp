@@ -34,14 +34,18 @@ class Survey {
     if (position_of(low) == position_of(high)) return box_around(low).include(low), box_around(high).include(high);
     for (int64_t row = 0; row < rows; ++row) {
       const Track track{{rate[3 * row], rate[3 * row + 1], rate[3 * row + 2]}, node};
-      add(0, count[row], [&](int k) { return place_of(track, k); });
+      add(0, count[row], [&](int k) { return place_of(track, k); }, [](const Box&) { return -INFINITY; });
     }
   }
 
   void add_rays(const py::array& table) {
     const Rays rays(table);
     py::gil_scoped_release release;
-    for (const Ray& ray : rays) add(ray.first, ray.stop, [&](int step) { return ray.place(step); });
+    for (const Ray& ray : rays)
+      add(ray.first, ray.stop, [&](int step) { return ray.place(step); }, [&](const Box& box) {
+        const auto leaves = [&](int axis, double rate, double shift) { return rate ? ((rate > 0 ? box.stop : box.first)[axis] - shift) / rate : INFINITY; };
+        return std::min({leaves(0, 1. / ray.density, 0), leaves(1, ray.across / TILE, 0), leaves(2, ray.up, 0.5)});
+      });
   }
 
   // [tower, (its index, the box's least corner, the greatest), axis], in order of w, v and u.
@@ -71,15 +75,19 @@ class Survey {
   };
 
   // A straight line enters each tower once, so only the ends of its part in each matter.
-  template <typename PlaceOf>
-  void add(int first, int stop, PlaceOf place_of) {
+  // `leaving` guesses where it leaves one, which shortens the search.
+  template <typename PlaceOf, typename Leaving>
+  void add(int first, int stop, PlaceOf place_of, Leaving leaving) {
     const auto at = [&](int k) { return index_of(place_of(k)); };
     while (first < stop) {
       const Index start = at(first);
       if (!last || !last->owns(start)) last = &box_around(start);
       last->include(start);
       if (++first == stop) return;
-      first = end_of(first, stop, [&](int k) { return last->owns(at(k)); });
+      const auto is_owned = [&](int k) { return last->owns(at(k)); };
+      const int guess = std::clamp<double>(std::ceil(leaving(*last)), first, stop);
+      const bool is_right = is_owned(guess - 1) && (guess == stop || !is_owned(guess));
+      first = is_right ? guess : end_of(first, stop, is_owned);
       last->include(at(first - 1));
     }
   }
