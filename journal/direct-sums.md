@@ -24,6 +24,11 @@ One generator of fringes serves the sum over sources and its adjoint, which make
 
 These are single runs on a crowded Xeon with AVX-512. Four operations on eight lanes at two a cycle would take 0.1 ns. The lists' figures include Python's set-up for each chunk, and the copies around the sum.
 
+## Sharing the sums
+
+The planner saw only the transform of a list's blank pixels, and so made one or two units. On 32 cores a predict of 2,000 points into 6.8e6 visibilities streamed for 5.3 s, with one or two cores busy.
+A plan's costs now include 0.4 ns for each point and visibility, and the same pass takes 0.5 s. The first version shared that cost between a residual's two sets of subgrids, although a predict has one, and a test caught the factor of two.
+
 ## Choosing between a sum and a drawing
 
 A list is summed if its fringes number under 2,000 for each pixel that a drawing would have, where a Gaussian counts as 40. That ratio is rough: it comes from the one profile above.

@@ -66,6 +66,20 @@ With these rules, nine cleans and self-calibrations of M87, HD 142527 and UV Cet
 A beam that reaches beyond a box's margin was added by double-precision FFTs, for each pair of blocks of the model and of the box. A long beam is mostly a thin one, so each of its rows is now worked out once, and added at every component.
 With a beam of 400 by 3 pixels and 3,000 components, one box took 7.2 s, and takes 0.2. A dense model under a wide beam still takes the FFTs.
 
+## Many cores
+
+On 32 cores a crowded clean of 2,048 pixels spent 13.2 s in five rounds and 6.3 in restoring, with 2 to 4 cores busy. One core alone needs about 7 s for those rounds.
+The pass's plan had 16 facets there, and so the clean had 16 boxes. Their margins doubled the pixels, and each was too small to count as crowded, so Hogbom's method took the deep rounds.
+A profile of the interpreter's lock found it held for 7 s: 2.0 in fitting the ripples of bright points, which every survey does, and 1.9 in fitting points between pixels.
+
+| change | what it gained by itself |
+|---|---|
+| An image of over 1,024 pixels is cleaned in facets of at least 1,024, if memory allows | Not measured alone. It halves the pixels |
+| Points between pixels are fitted 64 at a time | 0.55 to 0.35 s of CPU, in four boxes. The models moved by under 1e-5 sigma |
+| Ripples are fitted 16 at a time, by Gauss and Newton's method | 0.63 to 0.53 s, most of which is now free of the lock. The images moved by under 1e-4 sigma |
+| all three, with 32 gridders on four cores | The rounds took 3.0 s for 10.2, and the lock was held for 2.5 s in all |
+| all three, on 32 cores | The rounds took 3.3 s for 13.2, and restoring 2.2 for 6.3 |
+
 ## What failed
 
 - Adding long runs of components tap by tap saved only 0.2 s of mid, and was dropped.
