@@ -21,7 +21,7 @@ from skyfacet.data.parts import mirror_to_positive_v
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.operations import minor_cycle
-from skyfacet.operations.base import Input, Job, Result
+from skyfacet.operations.base import Input, Job
 from skyfacet.operations.in_process import InProcess, OverlayStore, UnitInStrip
 from skyfacet.operations.minor_cycle import in_child
 from skyfacet.operations.scatter_planes import pieces_folder
@@ -36,9 +36,10 @@ from skyfacet.state.runs import write_document
 from skyfacet.store import Bytes, Ref
 from skyfacet.store.recording import RecordingStore
 from skyfacet.system import allocator
+from skyfacet.transform import Workspace
 from skyfacet.workers.gridder import READ_THREADS
 from skyfacet.workers.reserve import HEAP_BYTES
-from skyfacet.workflows.cube.plane import PlaneRecipe
+from skyfacet.workflows.cube.plane import PlaneRecipe, early_density
 from skyfacet.workflows.cube.samples import PlaneSamples
 
 THIN_DUMPS = 8
@@ -92,9 +93,9 @@ class PlaneSampler:
             )
             store, reduce = _CountingStore(self._store), InProcess.reduce
 
-            def reduce_patches_too(means: InProcess, job: Job, units: Iterable) -> Result:
-                self._time_patches(lambda own: reduce(self._unstored(means), job, own))
-                return reduce(means, job, units)
+            def reduce_patches_too(means: InProcess, jobs: list[Job], units: Iterable) -> list:
+                self._time_patches(lambda own: reduce(self._unstored(means), jobs, own))
+                return reduce(means, jobs, units)
 
             allocator.return_memory()
             allocator.reset_peak_memory()
@@ -121,7 +122,7 @@ class PlaneSampler:
         store.keep = self._stored
         return replace(means, store=store)
 
-    def _time_patches(self, reduce: Callable[[Iterable[UnitInStrip]], Result]) -> None:
+    def _time_patches(self, reduce: Callable[[Iterable[UnitInStrip]], object]) -> None:
         began, self._reads = time.process_time(), self._reads + 1
         for samples, rows in self._patches:
             plan = self._recipe.plan(samples.footprints, self._recipe.precision.kernel)
@@ -162,9 +163,14 @@ class PlaneSampler:
     def _add_patch(self, uvw: NDArray[np.float64]) -> None:
         scratch, memory = self._scatter(uvw, 0.0), self._recipe.memory
         reader = PieceReader(self._store, pieces_folder(self._job.run), scratch, self._threads)
+        means = InProcess(OverlayStore(self._store), Workspace(), bool)
+        if density := early_density(self._recipe, self._job, means):
+            density.add_whole([])  # so that its grid is ready
         began = time.process_time()
-        self._patches.append((PlaneSamples(reader, 0, memory, 1, 1.0), len(uvw)))
+        samples = PlaneSamples(reader, 0, memory, 1, 1.0, density=density)
         self._row_seconds += (time.process_time() - began) / len(uvw) / PATCHES
+        samples.density = None
+        self._patches.append((samples, len(uvw)))
 
     def _dumps(self, most: int) -> Iterator[NDArray[np.float64]]:
         tracks, count = self._tracks, min(most, self._tracks.dumps)

@@ -154,6 +154,21 @@ def test_a_large_plane_of_noise_is_not_made_again_by_a_finer_kernel(monkeypatch)
     assert receipt.index and not (towers.called or receipt.report)
 
 
+def test_a_clean_reads_once_for_its_density_and_once_for_two_images(scattered, monkeypatch):
+    monkeypatch.setattr(PlaneRecipe, "load_bytes", 20_000)
+    reads, read = [], PlaneSamples._read_loads
+    monkeypatch.setattr(PlaneSamples, "_read_loads", lambda own: reads.append(1) or read(own))
+    store, table = scattered
+    receipt = make(store, table, 2, recipe=replace(RECIPE, cleaning=Cleaning(niter=9, nmiter=1)))
+
+    assert len(reads) == 3  # with that for its residual
+    blocks = weighted(blocks_of(slice(8, 12)), "uniform")
+    ones = [(uvw, band, np.ones_like(values), weights) for uvw, band, values, weights in blocks]
+    for product, own in ("dirty", blocks), ("psf", ones):
+        assert reference.error(pixels_of(store, receipt, product), image_of(own)) <= 1e-6
+    assert read_plane(store, receipt.index).images["dirty"].image.beam
+
+
 @pytest.mark.parametrize("chosen", [[0, 1, 2, 3, 4], [0, 1, 2, 3, 4, 5, 5], [0, 1, 2, 3, 4, 4]])
 def test_a_dropped_or_doubled_piece_makes_no_plane(scattered, chosen):
     store, table = scattered

@@ -15,7 +15,7 @@ from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.state.cubes.planes import read_plane, tiles_of_plane
 from skyfacet.workflows.cube.memory import PlaneMemory
-from skyfacet.workflows.cube.plane import _PlaneSteps
+from skyfacet.workflows.cube.plane import PlaneRecipe, _PlaneSteps
 from tests.cubes.test_pieces import RECIPE, make, pixels_of, scatter
 from tests.cubes.truth import blocks_of
 
@@ -56,8 +56,13 @@ class Plane:
                 self.store.delete(key)
 
 
+@pytest.fixture(params=["on one grid", "by towers"])
+def transform(request, monkeypatch):
+    monkeypatch.setattr(PlaneRecipe, "may_use_one_grid", request.param == "on one grid")
+
+
 @pytest.fixture(params=["in memory", "in the store"])
-def plane(request, monkeypatch):
+def plane(request, monkeypatch, transform):
     made, carry_out = Plane(), _PlaneSteps._carry_out
 
     def watched(history, step, operation):

@@ -85,53 +85,18 @@ class InProcess:
     check: Callable[[], None]  # raises once the work is no longer wanted
     remainders: dict[Ref | None, Ref] | None = None  # if given, gets what each tile's rounding lost
 
-    def reduce(self, job: Job, units: Iterable[UnitInStrip]) -> Result:
-        """Do a job's reduction.
-
-        Facets hold the spectra of one strip at a time. To go on to another, they take a snapshot
-        and start again from it, as after a fault.
-        """
-        operation, everyone = job.operation, range(job.layout.facet_count)
-        assert isinstance(operation, Reduce) and not operation.band_edges
-        sums, model = list[Accumulator](), list[FacetModel]()
-        tally, cache = Tally(), dict[str, Any]()
-        for chunks, planned, slots in units:
-            self.check()
-            layout = operation.layout(planned)
-            if not sums or layout != job.layout:
-                model.clear()
-                job, earlier = replace(job, layout=layout, slots=slots), sums
-                sums = [
-                    operation.accumulator(facet, earlier.pop(0).snapshot() if earlier else None)
-                    for facet in self._facets(job)
-                ]
-                model = self._model(job, operation)
-            unit = Unit(
-                job=job,
-                store=self.store,
-                check=self.check,
-                cache=cache,
-                chunks=iter(chunks),
-                samplings=[each.sampling for each in chunks],
-                workspace=self.workspace,
-                model_images=partial(images_of_model, layout, [model]) if model else None,
-            )
-            gridding = operation.grid(unit)
+    def reduce(self, jobs: Sequence[Job], units: Iterable[UnitInStrip]) -> list[PassResults]:
+        """Do some jobs' reductions in one pass over the units. Each is still to be concluded."""
+        reductions = [Reduction(self, each) for each in jobs]
+        for unit in units:
+            for each in reductions:
+                each.add(unit)
             del unit
-            tally, start, is_last = tally + gridding.tally, 0, False
-            while not is_last:
-                message = gridding.cut(everyone, start, WHOLE_FACET, message_bytes=1)
-                for place, each in enumerate(sums):
-                    each.add(FacetShare.of([message], place))
-                start, is_last = start + len(message.subgrids), message.last
-            del gridding, chunks
-        del model
-        parts = [sums.pop(0).finish(tally) for _ in everyone]
-        return operation.conclude(PassResults(job, self.store, parts, [], (tally,) * len(parts)))
+        return [each.finish() for each in reductions]
 
     def invert_on(self, grid: OneGrid, job: Job, chunks: Sequence[Chunk]) -> Result:
         """Make a job's image, as one facet and one unit, by the transform on one grid."""
-        operation, [facet] = job.operation, self._facets(job)
+        operation, [facet] = job.operation, self.facets(job)
         assert isinstance(operation, Invert) and not operation.band_edges
         gridding = operation.grid(
             _UnitOnOneGrid(
@@ -149,7 +114,7 @@ class InProcess:
         return operation.conclude(PassResults(job, self.store, [part], [], (gridding.tally,)))
 
     def per_facet(self, job: Job) -> Result:
-        operation, facets = job.operation, self._facets(job)
+        operation, facets = job.operation, self.facets(job)
         assert isinstance(operation, PerFacet)
         materials = operation.prepare(job, self.store)
         surveys = [operation.survey(facet, materials) for facet in facets]
@@ -158,18 +123,71 @@ class InProcess:
         parts = [operation.finish(facet, surveys.pop(0)[0], orders) for facet in facets]
         return operation.conclude(PassResults(job, self.store, parts, reports, (), materials))
 
-    def _facets(self, job: Job) -> list["_Facet"]:
+    def facets(self, job: Job) -> list["_Facet"]:
         return [_Facet(job, each, self.store, self) for each in range(job.layout.facet_count)]
 
-    def _model(self, job: Job, operation: Reduce) -> list[FacetModel]:
-        if operation.model is None:
-            return []
-        layout, image = job.layout, _flat_model(operation, self.store)
-        regions = enumerate(map(layout.facet_region, range(layout.facet_count)))
-        return [
-            FacetModel(layout, facet, read_region(self.store, image, *region), job.slots)
-            for facet, region in regions
+
+class Reduction:
+    """A job's reduction that is under way.
+
+    Facets hold the spectra of one strip at a time. To go on to another, they take a snapshot and
+    start again from it, as after a fault.
+    """
+
+    def __init__(self, means: InProcess, job: Job) -> None:
+        assert isinstance(job.operation, Reduce) and not job.operation.band_edges
+        self._means, self._job, self._operation = means, job, job.operation
+        self._sums, self._model = list[Accumulator](), list[FacetModel]()
+        self._tally, self._cache = Tally(), dict[str, Any]()
+
+    def add(self, unit: UnitInStrip) -> None:
+        means, layout = self._means, self._operation.layout(unit.layout)
+        means.check()
+        if not self._sums or layout != self._job.layout:
+            self._move_to(layout, unit.slots)
+        gridding = self._operation.grid(
+            Unit(
+                job=self._job,
+                store=means.store,
+                check=means.check,
+                cache=self._cache,
+                chunks=iter(unit.chunks),
+                samplings=[each.sampling for each in unit.chunks],
+                workspace=means.workspace,
+                model_images=partial(images_of_model, layout, [self._model])
+                if self._model
+                else None,
+            )
+        )
+        self._tally, start, is_last = self._tally + gridding.tally, 0, False
+        while not is_last:
+            message = gridding.cut(range(len(self._sums)), start, WHOLE_FACET, message_bytes=1)
+            for place, each in enumerate(self._sums):
+                each.add(FacetShare.of([message], place))
+            start, is_last = start + len(message.subgrids), message.last
+
+    def add_whole(self, chunks: Sequence[Chunk]) -> None:
+        """Add chunks from anywhere on the grid, for an operation that needs no transform."""
+        self.add(UnitInStrip(chunks, self._job.layout, 1))
+
+    def finish(self) -> PassResults:
+        self._model.clear()
+        parts = [self._sums.pop(0).finish(self._tally) for _ in range(len(self._sums))]
+        return PassResults(self._job, self._means.store, parts, [], (self._tally,) * len(parts))
+
+    def _move_to(self, layout: Layout, slots: int) -> None:
+        self._model.clear()
+        self._job, earlier = replace(self._job, layout=layout, slots=slots), self._sums
+        self._sums = [
+            self._operation.accumulator(facet, earlier.pop(0).snapshot() if earlier else None)
+            for facet in self._means.facets(self._job)
         ]
+        if self._operation.model:
+            store = self._means.store
+            image = _flat_model(self._operation, store)
+            for facet in range(layout.facet_count):
+                pixels = read_region(store, image, *layout.facet_region(facet))
+                self._model.append(FacetModel(layout, facet, pixels, slots))
 
 
 def images_of_model(

@@ -11,11 +11,20 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Tally, footprints
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
-from skyfacet.operations import Invert, MinorCycle, Restore, describe
-from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, Operation, Precision
+from skyfacet.operations import Density, Invert, MinorCycle, Psf, Restore, describe
+from skyfacet.operations.base import (
+    PIXEL_BYTES,
+    Dataset,
+    Input,
+    Job,
+    Operation,
+    PassResults,
+    Precision,
+    Result,
+)
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.operations.density import NOTHING_TO_IMAGE, WeighingMemory
-from skyfacet.operations.in_process import InProcess, UnitInStrip
+from skyfacet.operations.in_process import InProcess, Reduction
 from skyfacet.operations.shapes import Reduce
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, make_plan
 from skyfacet.planning.faceting import FINE_KERNELS
@@ -31,6 +40,7 @@ from skyfacet.system import allocator
 from skyfacet.transform import one_grid
 from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.layout import FACET_QUANTA
+from skyfacet.transform.one_grid.kernels import TAPERS
 from skyfacet.workflows.base import StepHistory, StepOutcome
 from skyfacet.workflows.clean import quietest_of
 from skyfacet.workflows.cube.memory import PlaneMemory
@@ -150,6 +160,14 @@ def _shared_plan(recipe: PlaneRecipe, taper: Kernel) -> Plan:
     return replace(plan, layout=replace(plan.layout, support=taper.support, period=period))
 
 
+def early_density(recipe: PlaneRecipe, job: Job, means: InProcess) -> Reduction | None:
+    """Begin the density of a plane of one image, which needs no plan and so no read of its own."""
+    if recipe.images[1:] or not recipe.weighting.needs_density:
+        return None
+    layout, density = _shared_plan(recipe, TAPERS[0]).layout, Density(weighting=recipe.weighting)
+    return Reduction(means, replace(job, layout=layout, operation=density))
+
+
 def make_plane(
     recipe: PlaneRecipe,
     samples: Sequence[PlaneSamples],
@@ -238,6 +256,7 @@ class _PlaneSteps(StepHistory):
         self._recipe, self._job, self._means, self._work = recipe, job, means, work
         self._named: dict[Ref, tuple[PlaneSamples, float]] = {}  # with the kernel's accuracy
         self._plans: dict[Ref, Plan] = {}
+        self._dirty: dict[tuple[Ref, Invert], PassResults] = {}  # made beside the PSF, by its plan
 
     def dataset(self, samples: PlaneSamples, pointing: Pointing) -> Dataset:
         """Register a plane's samples, with the finest kernel for an image that misses."""
@@ -282,6 +301,8 @@ class _PlaneSteps(StepHistory):
         samples, kernel = self._named[step.plan]
         if samples.grid and kernel < one_grid.ACCURACY:
             samples.leave_grid()
+        if not isinstance(operation, Density):
+            samples.density = None  # since an earlier attempt has saved that step
         observation = replace(step.observation, accepted=samples.tally)
         plan, means = self._plan(step.plan), self._means
         if not isinstance(operation, Reduce):
@@ -300,14 +321,33 @@ class _PlaneSteps(StepHistory):
         )
         if not isinstance(operation, Reduce):
             manifest, statistics = means.per_facet(job)
-        elif not samples.grid:
-            manifest, statistics = means.reduce(job, samples.units(plan, self._recipe.memory))
-        elif isinstance(operation, Invert):
-            manifest, statistics = means.invert_on(samples.grid, job, samples.kept)
         else:
-            manifest, statistics = means.reduce(job, [UnitInStrip(samples.kept, plan.layout, 1)])
+            manifest, statistics = self._reduce(job, step.plan)
         assert not count_mismatches(step, manifest), "each chunk is in one unit of its plan"
         return FinishedStep(means.store.keep(encode(manifest)), statistics)
+
+    def _reduce(self, job: Job, name: Ref) -> Result:
+        """Do a pass, unless its sums were made in an earlier read of the samples."""
+        (samples, kernel), operation = self._named[name], job.operation
+        if isinstance(operation, Density) and (samples.grid or samples.density):
+            density, samples.density = samples.density or Reduction(self._means, job), None
+            if samples.grid:
+                density.add_whole(samples.kept)
+            gathered = density.finish()
+        elif samples.grid:
+            return self._means.invert_on(samples.grid, job, samples.kept)
+        elif isinstance(operation, Invert) and (name, replace(operation, psf=None)) in self._dirty:
+            gathered = self._dirty.popitem()[1]
+        else:
+            jobs, units = [job], samples.units(self._plan(name), self._recipe.memory)
+            if isinstance(operation, Psf) and self._recipe.cleaning:  # in the room of the model
+                precision = replace(self._recipe.precision, kernel=kernel)
+                dirty = replace(Invert(**vars(operation)), precision=precision)
+                jobs.append(replace(job, operation=dirty))
+            gathered, *others = self._means.reduce(jobs, units)
+            if others:
+                self._dirty[name, dirty] = others[0]
+        return operation.conclude(replace(gathered, job=replace(job, layout=gathered.job.layout)))
 
     def _plan(self, name: Ref) -> Plan:
         samples, kernel = self._named[name]

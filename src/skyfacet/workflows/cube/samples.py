@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.neighbourhoods import Piece
 from skyfacet.imaging import compact_chunks, row_slices
-from skyfacet.operations.in_process import UnitInStrip
+from skyfacet.operations.in_process import Reduction, UnitInStrip
 from skyfacet.planning import Plan
 from skyfacet.planning.faceting import harmless_alias
 from skyfacet.planning.parts import halve_until_small
@@ -42,6 +42,7 @@ class PlaneSamples:
         sums: Of all that the pieces hold.
         tally: Of the chunks, which lack the rows that have no weight in this plane.
         grid: If they `may_use_one_grid`, and that is faster than towers and fits in memory.
+        density: The one that it was given, if it has added its chunks to that as it counted them.
         kept: The chunks, if they stay in memory.
         footprints: [chunk], from which a pass is planned. There are none with a `grid`.
         list_bytes: What the records of its pieces and chunks take during a pass.
@@ -55,6 +56,7 @@ class PlaneSamples:
         load_bytes: int,
         fineness: float,
         may_use_one_grid: bool = False,
+        density: Reduction | None = None,
     ) -> None:
         self._reader, self._memory, self.list_bytes = reader, memory, 0
         pieces = np.concatenate([np.empty(0, PIECE), *map(self._listed, reader.pieces_of(plane))])
@@ -62,6 +64,7 @@ class PlaneSamples:
         self._loads, self.kept = list(_in_loads(reader, pieces, load_bytes)), list[Chunk]()
         self._stays = reader.bytes_in_memory(pieces).sum() <= load_bytes
         self.grid: OneGrid | None = None
+        self.density: Reduction | None = None
         loads: Iterable[_Load] = map(_joined, self._read_loads())
         if self._stays and may_use_one_grid:
             [(wholes, self.sums)] = loads = list(loads)
@@ -70,14 +73,15 @@ class PlaneSamples:
             self.kept = [each for whole in wholes for each in _in_slices(whole)]
             self.tally = sum((each.tally for each in self.kept), Tally())
         else:
-            self._survey(loads)
+            self._survey(loads, density)
 
     def leave_grid(self) -> None:
         """Cut the samples for towers after all, which have finer kernels."""
         self.grid, self.kept = None, []
         self._survey(map(_joined, self._read_loads()))
 
-    def _survey(self, loads: Iterable[_Load]) -> None:
+    def _survey(self, loads: Iterable[_Load], density: Reduction | None = None) -> None:
+        self.density = density
         self.sums, self.tally, self._starts, footprints = SampleSums(), Tally(), [0], []
         for wholes, sums in loads:
             self.kept, own = self._sort(wholes)
@@ -85,6 +89,8 @@ class PlaneSamples:
             self.tally = sum((each.tally for each in self.kept), self.tally)
             self._starts.append(self._starts[-1] + len(own))
             footprints.append(self._listed(own, _PLANNED_CHUNK_BYTES))
+            if density:
+                density.add_whole(self.kept)
             if not self._stays:
                 self.kept = []
         self.footprints = np.concatenate(footprints)

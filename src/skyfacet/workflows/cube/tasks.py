@@ -47,7 +47,7 @@ from skyfacet.state.runs.keys import folder, pieces_folder, unfinished_folder, w
 from skyfacet.store import Bytes, Ref, Store, checksum, find_damage, read, write_new
 from skyfacet.transform import Workspace
 from skyfacet.workflows.cube.memory import FINENESSES
-from skyfacet.workflows.cube.plane import REMAINDER, PlaneRecipe, make_plane
+from skyfacet.workflows.cube.plane import REMAINDER, PlaneRecipe, early_density, make_plane
 from skyfacet.workflows.cube.samples import PlaneSamples
 from skyfacet.workflows.cube.work import PlaneWork
 
@@ -292,10 +292,12 @@ class ImagePlanes(FromPieces, _ImageTasks):
     ) -> tuple[PlaneRecord, list[str]]:
         precision = replace(self.recipe.precision, of_rounded=self._has_rounded_pieces(unit))
         recipe, plane = replace(self.recipe, precision=precision), unit.index
+        remainders = work.remainders if recipe.precision.keeps_remainder else None
+        means = InProcess(work, unit.cached(self._workspace), unit.check, remainders)
         samples = list[PlaneSamples]()
         for each in self._readers(unit):
-            limits = recipe.memory, recipe.load_bytes, fineness
-            samples.append(PlaneSamples(each, plane, *limits, recipe.may_use_one_grid))
+            how = recipe.memory, recipe.load_bytes, fineness, recipe.may_use_one_grid
+            samples.append(PlaneSamples(each, plane, *how, early_density(recipe, unit.job, means)))
             recipe = replace(recipe, list_bytes=recipe.list_bytes + samples[-1].list_bytes)
         if recipe.list_bytes > self.recipe.memory.for_lists:
             recipe.require_room()
@@ -306,8 +308,6 @@ class ImagePlanes(FromPieces, _ImageTasks):
             data = replace(data, selection=replace(data.selection, times=times))
         job = replace(unit.job, observation=data)
         pointings = [replace(where, stokes=each) for each in self.stokes]
-        remainders = work.remainders if recipe.precision.keeps_remainder else None
-        means = InProcess(work, unit.cached(self._workspace), unit.check, remainders)
         record, warnings = make_plane(recipe, samples, pointings, job, means, work)
         left_out = [each.left_out_of(plane) for each in unit.cached(self._scratch)]
         own = dict[str, Tally](zip(self.stokes, left_out, strict=True))
