@@ -49,6 +49,6 @@ The error against a direct sum is 0.4% of the effect at 3 and 10 degrees, and 0.
 
 ## Memory
 
-A table that has screens keeps 128 MiB of its chain's tiles, for 512, and the screens take the rest. So a vast run that turns out to have none has lost no room for reserving it.
+Screens take their memory from the cache of the gains: a table too large to be kept whole keeps 16 MiB of tiles. At first that left out their sums in flight. The broadest unit then took 0.93 of a gridder for 0.86, no plan fitted, and planning had not ended after 12 minutes. With 160 MiB less for any chain, it takes 0.87, and the true run was planned with screens in 5 minutes of a shared core.
 A row's sums still take 920 bytes more. A sample must show that a chunk of 190,000 rows would fit, which it only just does without those. So such a run is accepted as if it had no screens, and the worker that plans it tries them first.
 If they do not fit, the run says so and goes on without them. They are given up before the model's spectrum is.

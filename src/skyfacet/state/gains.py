@@ -24,7 +24,7 @@ from skyfacet.science.calibration.gains.gain_table import (
     take_out_light_curves,
 )
 from skyfacet.science.calibration.gains.referring import referred
-from skyfacet.science.calibration.screens.table import ScreenTable
+from skyfacet.science.calibration.screens.table import ScreenTable, tile_cache_bytes
 from skyfacet.science.calibration.solving.centring import gains_for_shifted_model
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.chunks.sources import WholeSource
@@ -39,11 +39,8 @@ TILE_BYTES = 2**20
 GAIN_CACHE_BYTES = 32 * 2**20
 """The memory in which a gridder caches tiles of a table of gains."""
 
-CHAIN_CACHE_BYTES = 512 * 2**20
+CHAIN_CACHE_BYTES = 352 * 2**20
 """The most for a chain of gains, which is larger by its slopes and its directions."""
-
-SCREENED_CACHE_BYTES = 128 * 2**20
-"""The same if it has screens, which take the rest. So room for those costs a vast run nothing."""
 
 WATCHED = "light curve of "
 """Begins the name of a run's input for each source outside whose changes it leaves in its data."""
@@ -163,7 +160,7 @@ def open_gains(
     row_bytes, refs, room = _row_bytes(stored.solving), stored.tiles, GAIN_CACHE_BYTES
     if chain:
         row_bytes = len(intervals.antennas) * _written_dtype(chain).itemsize
-        refs, room = refs[:-1], SCREENED_CACHE_BYTES if chain.screen else CHAIN_CACHE_BYTES
+        refs, room = refs[:-1], tile_cache_bytes(intervals) if chain.screen else CHAIN_CACHE_BYTES
     starts = [0, *accumulate(tile.size // row_bytes for tile in refs)]
 
     @lru_cache(room // refs[0].size)

@@ -22,15 +22,15 @@ from skyfacet.science.calibration.screens.cells import CELLS_BYTES
 from skyfacet.science.calibration.screens.modes import MODES
 from skyfacet.science.calibration.screens.sky import MOST_PIXELS
 from skyfacet.science.calibration.screens.sums import COLUMNS
-from skyfacet.science.calibration.screens.table import ROWS_AT_ONCE, SCREEN_CACHE_BYTES
-from skyfacet.science.calibration.screens.taps import batch_bytes
+from skyfacet.science.calibration.screens.table import ROWS_AT_ONCE, tile_cache_bytes
+from skyfacet.science.calibration.screens.taps import Effects, Gradients, batch_bytes
 from skyfacet.science.calibration.solving.antenna_sums import (
     blocks_of_shard,
     columns_for,
     time_blocks,
 )
 from skyfacet.science.calibration.solving.connections import bits_per_interval
-from skyfacet.state.gains import CHAIN_CACHE_BYTES, SCREENED_CACHE_BYTES
+from skyfacet.state.gains import CHAIN_CACHE_BYTES
 
 SEARCH_BYTES = 256 * MIB
 """The memory for the coarse image in which sources outside the image are looked for."""
@@ -93,9 +93,9 @@ class ChainSize(OperationMemory):
     def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
         block = 48 * min(chunk.samples, BLOCK_SAMPLES) + 512 * chunk.channels * self.directions
         block += min(chunk.rows, BLOCK_ROWS) * 256 * (1 + self.directions)
-        screened = min(self.chain_bytes, SCREENED_CACHE_BYTES) + _sky_bytes(image)
-        screened += min(self._screen_bytes, SCREEN_CACHE_BYTES) + 16 * chunk.samples
-        screened += 2 * _batch_bytes(image, chunk)  # of effects, and of any gradients
+        tiles = tile_cache_bytes(self.intervals)
+        screened = min(self.chain_bytes, tiles) + min(self._screen_bytes, tiles)
+        screened += _sky_bytes(image) + 16 * chunk.samples + _batches_bytes(image, chunk)
         return block + max(min(self.chain_bytes, CHAIN_CACHE_BYTES), self.screens * screened)
 
 
@@ -182,5 +182,7 @@ def _sky_bytes(image: ImageGeometry) -> int:
     return CELLS_BYTES + _POINT_BYTES * min(image.size**2, MOST_PIXELS)
 
 
-def _batch_bytes(image: ImageGeometry, chunk: LargestChunk) -> int:
-    return batch_bytes(image) + _RAY_BYTES * min(chunk.rows, ROWS_AT_ONCE)
+def _batches_bytes(image: ImageGeometry, chunk: LargestChunk) -> int:
+    """That is for one of effects and one of gradients, each of which may overrun by a chunk."""
+    batches = round((Effects.SHARE + Gradients.SHARE) * batch_bytes(image))
+    return batches + 2 * _RAY_BYTES * min(chunk.rows, ROWS_AT_ONCE)

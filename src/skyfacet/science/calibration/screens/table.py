@@ -23,11 +23,18 @@ from skyfacet.science.calibration.screens.sky import points_of
 from skyfacet.science.calibration.screens.taps import Effects, Rows, ScreenedSky, Singles
 from skyfacet.science.calibration.solving.gain_sums import find_times
 
-SCREEN_CACHE_BYTES = 16 * 2**20
-"""The most memory for the tiles of the coefficients."""
-
+_WHOLE_TABLE_BYTES, _FEW_TILES_BYTES = 128 * 2**20, 16 * 2**20
 ROWS_AT_ONCE = 2**13
 _SAMPLED = 7  # places across the field
+
+
+def tile_cache_bytes(intervals: SolutionIntervals) -> int:
+    """Return the memory for the tiles of screens, and likewise for those of their chain.
+
+    A unit goes through the intervals in turn, so a cache of a part of a table would hardly be hit.
+    """
+    is_small = 4 * MODES * intervals.solutions <= _WHOLE_TABLE_BYTES
+    return _WHOLE_TABLE_BYTES if is_small else _FEW_TILES_BYTES
 
 
 class ScreenTable:
@@ -55,9 +62,8 @@ class ScreenTable:
         [self._band] = intervals.bands
         solved = sizes[self.screen.sky_tiles :]
         self._starts = [0, *accumulate(size // (4 * MODES * self._antennas) for size in solved)]
-        self._tile = lru_cache(max(SCREEN_CACHE_BYTES // max(solved, default=1), 1))(
-            self._read_tile
-        )
+        kept = max(tile_cache_bytes(intervals) // max(solved, default=1), 1)
+        self._tile = lru_cache(kept)(self._read_tile)
         has_moved = data and chain.centre and data.direction != chain.centre
         self._shift = PhaseShift(data.direction, chain.centre) if has_moved else None  # type: ignore[union-attr, arg-type]
 
