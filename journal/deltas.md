@@ -29,6 +29,8 @@ In any other, that pass takes only the weights of the chunks that have none of t
 
 ## When to read again
 
+[A wider sample](wider-sample.md) has since replaced the check and the repairs.
+
 A prototype repaired if the read's rms was over 5 times the thinned data's noise. That is a sign that the model was shallow, but not that it did harm, and it missed a sky with a dynamic range of 6e5.
 The run now asks the data after two deltas, in two ways.
 
@@ -86,6 +88,4 @@ In seeds 7506 and 7507 the worst pixels lie on the brightest sources, and are a 
 
 ## Not done
 
-- The PSF and the second density are still passes of their own, and the image is restored again after suspected lines are tested.
-- A larger sample for the last thinned solves would lower the noise that one read leaves. It needs a third plan.
-- The rehearsal does not charge for writing and reading the shares, and its recording is from before deltas.
+- The PSF and the second density are still passes of their own.

@@ -13,8 +13,9 @@ Thinning by antennas / 128 therefore adds 1.5% to the noise, which is the scatte
 
 1. The first cycles use the thin sample, as before.
 2. The last cleans and solves on the wider one, until its residual is within a tenth of its thermal noise, or has stalled, and the gains are still.
-3. One exact read follows. If its rms is above the wider sample's, that had holes too, and a further cycle solves in every read.
-4. Otherwise deltas finish the clean. A residual that stays over 1.04 times the thermal noise also begins that further cycle.
+   It gives up at once if its first residual is over 8 times that noise, since the read then proved noisier than the wider sample on seven skies of nine. A sample of under a quarter of the data is allowed more in proportion. That pass and its round are then left out.
+3. One exact read follows. If its rms is above the wider sample's, that had holes too, and the cycle goes on to solve in every read.
+4. Otherwise deltas finish the clean. A residual that stays over 1.04 times the thermal noise also sends it on to solve in every read. Above 512 antennas the limit is 1.1, at which 513317c5 stopped too.
 
 This serves every array of 256 antennas or more, whatever its size or its limit on reads.
 
@@ -36,3 +37,20 @@ A wider sample leaves less for the steps on either side of it. The seconds are o
 | One delta is enough if the round before it has cleaned to within 1.25 times the thermal noise. | 3.5 s, which is 0.6 of the read | [Faint sources are too bright](faint-fluxes.md) only if a round stops at about 2 sigmas. The first round used to stop there, since it began from a peak of a hundred. |
 | Suspected lines are tested before the image is restored, and on the wider sample. | one restoring, and three quarters of a read | A line that is confirmed is still cleaned on all the data. |
 | A variable source that only the thin sample shows does not end this schedule. | nothing there. `dishes` 8116 went from 5.3 reads to 3.1 | The wider sample's last solve must be free of it. |
+
+## Galaxies
+
+Their shortest baselines are few, and no sample of chunks has them all. So every galaxy that we tried ended by solving in every read, and the only question is what the attempt costs it.
+The cells have the error over the thermal noise, and in brackets the reads. The skies have 520 antennas and one dump.
+
+| | 8102 | 8113 | 8114 |
+|---|---|---|---|
+| 513317c5 | 1.07 (8.8) | 1.08 (7.8) | 1.08 (9.8) |
+| today's code with no wider sample | 1.07 (8.8) | 1.08 (7.7) | 1.09 (9.7) |
+| settling on the wider sample, and then the usual rule for ending | 1.13 (9.2) | 1.16 (7.9) | 1.10 (7.9) |
+| the same, with no round skipped while the rms is falling | 1.07 (11.2) | 1.11 (9.9) | 1.09 (8.9) |
+| giving up after one wider pass, but keeping its round | 1.12 (8.3) | 1.12 (7.9) | 1.10 (8.8) |
+| **giving up, and leaving that round out** | 1.07 (9.3) | 1.08 (7.9) | |
+
+We first blamed the rule for ending, since those runs stopped while their residuals were falling. But one round on a sample with holes does the harm by itself, and later rounds take it out only slowly.
+A run that has kept such rounds therefore ends only after two stalls.

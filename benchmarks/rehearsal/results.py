@@ -63,11 +63,11 @@ def recorded_like(step: Step, suspects: bool = False, repairs: bool = False) -> 
         found = next(each for each in solves if "change" in each) | found
     if step.kind == "model" and not step.thin:
         first = next(place for place, each in enumerate(alike) if not each["thin"])
-        if step.name.endswith(("-1", "-2")) and step.series != FINAL:  # it solves in every read
-            found = alike[first]["statistics"]
-            found = found | {"rms": (1 + step.name.endswith("-1")) * found["rms"]}
-        elif repairs and step.name == alike[first]["name"]:
-            found = found | {"rms": 2 * alike[first - 1]["statistics"]["rms"]}
+        after_read = int(step.name.split("-")[-1]) - int(alike[first]["name"].split("-")[-1])
+        if step.series != FINAL and (after_read < 0 or (repairs and after_read < 3)):
+            found = alike[first]["statistics"]  # of a cycle that solves in every read
+            noisy = {0: 2 * alike[first - 1]["statistics"]["rms"], 1: 2 * found["rms"]}
+            found = found | {"rms": noisy.get(after_read, found["rms"])}
     if step.kind == "restored":  # the recorded run judged its gains by the sample's image
         found = alike[0]["statistics"] | found
     if suspects and "change" in found:

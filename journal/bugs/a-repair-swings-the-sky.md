@@ -15,17 +15,19 @@ That left one sky at 1.6 and one at 1.19.
 The run cleaned that read deeply before it asked whether the gains were good, and so put thousands of their artefacts into the model. Each repair solved against that model, and took only a part of them back.
 The residual then fell to the noise, which ended the repairs while the gains still had a significance of 348.
 
-**Fix.** There are no repairs. Gains and model now settle together on [a wider sample](../wider-sample.md), by the ordinary damped steps. A read that is still noisier than that sample is not cleaned deeply, but begins a cycle that solves in every read.
-Going back is that cycle's own, and restores the gains with the model. A repair's did not.
+**Fix.** There are no repairs. Gains and model now settle together on [a wider sample](../wider-sample.md), by the ordinary damped steps. If that sample or the read shows that the first sample had large holes, as on these skies, nothing is cleaned deeply, and the cycle solves in every read.
+Going back is the ordinary cycle's, and restores the gains with the model. A repair's did not.
 
 The figures are the rms of the restored image away from the sources, over the true thermal noise, and in brackets the noise that the run reports. Each is one run.
 
 | seed | directions | 513317c5 | now | reads |
 |---|---|---|---|---|
-| 2027301000 | 0 | 1.07 (1.03) | 1.07 (1.10) | 8.5, now 5.5 |
-| 2027302001 | 2 | 1.13 (0.99), with a warning | 1.08 (1.20) | 9.4, now 6.5 |
+| 2027301000 | 0 | 1.07 (1.03) | 1.07 (1.06) | 8.5, now 7.9 |
+| 2027302000 | 0 | 0.97 (0.87) | 0.99 (1.01) | 10.5, now 8.9 |
+| 2027301001 | 2 | 0.94 (0.85) | 0.95 (0.91) | 14.5, now 8.0 |
+| 2027302001 | 2 | 1.13 (0.99), with a warning | 1.06 (1.17) | 9.4, now 10.9 |
 
 The reported noise is a median over a few hundred beams, of which the sources' neighbourhoods are a large part.
 
 **Wrong guesses.** We first blamed the test for divergence, and let the peak rise by as much as the solve's shift explains. One sky then swung through all three repairs.
-We later let the wider sample move the sky, since its steps are damped. Both skies above swung again, and ended at 1.42 and 1.09 with warnings.
+We later let the wider sample move the sky, since its steps are damped. Seeds 2027302001 and 2027301000 swung again, and reported 1.42 and 1.09 with warnings.

@@ -164,10 +164,14 @@ def test_a_wider_sample_that_will_not_settle_leaves_the_reads_to_solve_on_all_th
     assert kinds_of(state.history.outcomes)[:2] == [ResidualAndSolve] * 2
 
 
-def test_sky_that_the_first_sample_had_missed_is_no_divergence():
+@pytest.mark.parametrize(("rms", "first"), [(6, ResidualWithShares), (30, ResidualAndSolve)])
+def test_what_the_first_sample_missed_is_no_divergence_but_may_need_all_the_data(rms, first):
     state = begun().until("model-2-2", **CALM)
-    state = ended(state.end(**CALM | {"peak": 200, "noise": 5, "rms": 30}))
-    assert not state.run.warnings and not state.run.agenda.discarded
+    state = ended(state.end(**CALM | {"peak": 200, "noise": 5, "rms": rms}))
+    assert kinds_of(state.history.outcomes)[0] is first
+    left_out = {"psf-2", "residual-2-1", "model-2-2"} if first is ResidualAndSolve else set()
+    assert not state.run.warnings and set(state.run.agenda.discarded) == left_out
+    assert {each.series for each in state.history.outcomes} <= {"", "1", "2", "final"}
 
 
 def test_data_that_are_noisier_than_their_sample_are_solved_on_before_any_deep_clean():
@@ -189,7 +193,7 @@ def test_a_residual_that_is_still_falling_gets_another_delta_and_no_other_read()
 
 @pytest.mark.parametrize(("rms", "goes_on"), [(5, True), (1.15, True), (1.25, False)])
 def test_diffuse_flux_that_is_laid_bare_or_is_still_falling_gets_another_round(rms, goes_on):
-    state = begun().until("model-2-4", **CALM).until("model-3-2", **CALM | {"rms": 1.25})
+    state = begun().until("model-2-4", **CALM).until("model-2-5", **CALM | {"rms": 1.25})
     state = state.end(**CALM | {"rms": rms}).end(**CALM)
     assert (state.operation.floor is None) == goes_on
 

@@ -24,7 +24,7 @@ SECONDS_FOR_EACH = TimeTerms(gridding=2.31, reading=1.28e-09, fetching=3.76e-09)
 USUAL_PASSES = 16
 """About how many passes a self-calibration makes, thinned or not."""
 
-DELTA_COST = 0.4
+DELTA_COST = 0.42
 """Of a pass that corrects the data and solves. See journal/deltas.md."""
 
 

@@ -40,10 +40,11 @@ class MajorCycle(NamedTuple):
     stage: SelfcalStage
     place: int  # within its cycle, from 0
     is_last: bool = False  # of its cycle
+    skipped: int = 0  # the places that only its label counts, since the cycle has begun again
 
     @property
     def label(self) -> str:
-        return label_of(self.stage.series, self.place)
+        return label_of(self.stage.series, self.skipped + self.place)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -58,13 +58,21 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     stage, later = attempt.stages[0], attempt.stages[1:]
     attempt = replace(attempt, stages=later)
     attempt = replace(attempt, in_cycle=_has_reads_for(imager, attempt, stage))
+    first = MajorCycle(stage, 0)
+    attempt = cleaned(imager, attempt, first) if attempt.in_cycle else attempt
+    return rest_of_cycle(imager, attempt, first)
+
+
+def rest_of_cycle(imager: Imager, attempt: Attempt, first: MajorCycle) -> Attempt:
+    """Run a cycle from the passes of its `first` major cycle, whose round has been made."""
+    stage = first.stage
     for place in range(screening.most_major_cycles(stage)):
-        major_cycle = MajorCycle(stage, place)
-        if attempt.in_cycle:
+        major_cycle = first._replace(place=place)
+        if place and attempt.in_cycle:
             attempt = cleaned(imager, attempt, major_cycle)
         if not attempt.in_cycle:
             break
-        major_cycle = MajorCycle(stage, place, _is_last(imager, attempt, major_cycle))
+        major_cycle = major_cycle._replace(is_last=_is_last(imager, attempt, major_cycle))
         attempt = solved_and_subtracted(imager, attempt, major_cycle)
         must_follow = _has_moved_sky(attempt.solves[-1:]) or _needs_more_solves(imager, attempt)
         must_follow = must_follow and _has_rounds(imager, attempt, major_cycle)
@@ -253,6 +261,7 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     if not attempt.stages and imager.is_finishing(attempt):
         return True
     is_own = round is attempt.last and round.data.thin == data.thin
+    is_own &= bool(major_cycle.place or not major_cycle.skipped)
     if not is_own or round is imager.round_after_cleaning_alone:
         return False  # the cycle has yet to see a residual of its own
     if _has_just_found_a_variable(attempt) and _rise_of_noise(attempt) > NOISIER:

@@ -1,7 +1,7 @@
 """The last cycle of a large array, which reads all the data once, and then cleans by deltas.
 
 It first solves on a wider sample, which is large enough for its gains to add no noise to the image
-of all the data. If those data then show that a sample was not enough, a cycle follows that solves
+of all the data. If those data then show that a sample was not enough, it goes on to solve
 in every read, as on any other array. See journal/wider-sample.md.
 """
 
@@ -17,6 +17,8 @@ from skyfacet.workflows.selfcal.solving import has_found_outside_source
 
 _READS_TO_SOLVE = 2  # one solves, and one applies those gains
 _SURE_DELTAS, _MOST_DELTAS = 2, 4  # those between need a residual that is still falling
+_MISSED = 8.0  # times the wider sample's noise: the read is then noisier than that sample
+_MISSED_READS = 2.0  # that ratio times the sample's share
 _ABOVE_NOISE = 1.04  # times the thermal noise: with good gains, a deep clean leaves up to 1.02
 
 
@@ -44,7 +46,8 @@ def deep_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     if imager.may_read(_READS_TO_SOLVE) and attempt.rounds[-1].statistics["rms"] > sample_noise:
         return _solving_in_every_read(imager, attempt, stage)
     attempt = _deepened(imager, attempt, stage)
-    if imager.may_read(_READS_TO_SOLVE) and _noise_left(imager, attempt) > _ABOVE_NOISE:
+    is_noisy = _noise_left(imager, attempt) > _ABOVE_NOISE and not imager.is_finishing(attempt)
+    if imager.may_read(_READS_TO_SOLVE) and is_noisy:
         return _solving_in_every_read(imager, attempt, stage)
     if _lags_behind_model(attempt):
         attempt = _with_residual(imager, attempt, stage)
@@ -69,6 +72,11 @@ def _on_wider_sample(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> A
     for place in range(stage.cycle.cleaning.nmiter):
         major_cycle = MajorCycle(stage, place)
         attempt = cycles.cleaned(imager, attempt, major_cycle)
+        if not place:
+            first = attempt
+        elif place == 1 and attempt.in_cycle and _has_holes(imager, attempt, share):
+            # That round has put errors into this sample's own holes, so it is left out.
+            return replace(first, sample=imager.settings.thinned)
         goes_on = attempt.in_cycle and attempt.sample and imager.may_read(share + FULL_READS)
         is_last = place + 1 == stage.cycle.cleaning.nmiter
         if not goes_on or attempt.survey or is_last or _has_settled(imager, attempt):
@@ -77,6 +85,14 @@ def _on_wider_sample(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> A
         if not attempt.in_cycle:
             break
     return attempt
+
+
+def _has_holes(imager: Imager, attempt: Attempt, share: float) -> bool:
+    """Return whether the first sample has missed so much that all the data will show more still.
+
+    A wider one that has only a small `share` of them is worth trying for longer.
+    """
+    return _noise_left(imager, attempt) > max(_MISSED, _MISSED_READS / share)
 
 
 def _has_settled(imager: Imager, attempt: Attempt) -> bool:
@@ -108,10 +124,9 @@ def _deepened(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
 
 
 def _solving_in_every_read(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
-    """Solve on all the data against the last round's model, and leave the rest to another cycle."""
-    attempt = replace(attempt, stages=(replace(stage, series=str(int(stage.series) + 1)),))
-    attempt = cycles.solved_and_subtracted(imager, attempt, _latest(imager, stage))
-    return replace(attempt, in_cycle=False)
+    """Begin the cycle again, on all the data and with the last round's model."""
+    first = MajorCycle(stage, 0, skipped=_latest(imager, stage).place)
+    return cycles.rest_of_cycle(imager, attempt, first)
 
 
 def _noise_left(imager: Imager, attempt: Attempt) -> float:

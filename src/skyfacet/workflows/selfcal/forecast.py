@@ -37,7 +37,8 @@ def forecast_selfcal(settings: SelfcalSettings, ahead: Forecaster, attempt: Atte
     for stage in settings.stages:
         if stage in attempt.stages or (stage.series == series and attempt.in_cycle):
             is_deep = attempt.sample and attempt.is_steady and not stage.cycle.thin
-            if is_deep and settings.wider and stage in settings.stages[-1:]:
+            has_solved = any(not each.data.thin for each in attempt.solves)
+            if is_deep and settings.wider and stage in settings.stages[-1:] and not has_solved:
                 _deep_cycle(settings, ahead, settings.wider, stage)
             else:
                 _cycle(settings, ahead, attempt, stage)

@@ -177,13 +177,14 @@ class Imager(Cleaner[Attempt]):
         New gains can undo what one more round gains, so a cycle that solves then needs two stalls.
         Thinned cycles do not, since one on all the data follows and must stall too.
         """
-        return not attempt.sample and self._was_falling(attempt, rounds)
-
-    def _was_falling(self, attempt: Attempt, rounds: list[StepOutcome]) -> bool:
-        if len(rounds) < 2:
+        if len(rounds) < 2 or (attempt.sample and not self._has_widened(attempt)):
             return False
         before, last = (each.statistics["rms"] for each in rounds[-2:])
         return AT_THE_NOISE * (self.thermal_noise(attempt) or math.inf) < last < DEEP_GAIN * before
+
+    def _has_widened(self, attempt: Attempt) -> bool:
+        """Return whether the model was cleaned on the wider sample, whose errors fade slowly."""
+        return attempt.is_deepening and attempt.sample == self.settings.wider
 
     def _has_cleaned_deeply(self, attempt: Attempt) -> bool:
         """Return whether all the data have had two rounds, or one that went down to their noise.
@@ -233,8 +234,8 @@ class Imager(Cleaner[Attempt]):
         has_read_once = self.reads_once(candidate) and all(e.data.thin for e in candidate.solves)
         if not solves and has_read_once and not self._has_cleaned_deeply(candidate):
             return None  # faint sources would be too bright, by what is left of them
-        is_gaining = self._was_falling(candidate, rounds) or self._has_swung_up(candidate)
-        if candidate.is_deepening and is_gaining and not has_read_once:
+        is_gaining = self.was_gaining(candidate, rounds) or self._has_swung_up(candidate)
+        if self._has_widened(candidate) and is_gaining and not has_read_once:
             return None  # one round takes only a part of the diffuse flux that a sample has missed
         has_rival = candidate.alone and candidate.verdict is Verdict.PENDING
         if has_rival and any(each.name == CORRECTED_DIRTY for each in candidate.steps):
