@@ -134,6 +134,27 @@ def test_workers_outlive_the_head_and_its_redis(cluster, role, fault):
     await_adoption(cluster, NAMES, kept)
 
 
+def test_a_standbys_spare_process_is_replaced_and_becomes_the_next_coordinator(cluster):
+    old = cluster.await_standby()
+    [heir] = set(NAMES) - {old.node}
+
+    def spares():
+        with suppress(psutil.Error):
+            return [
+                e for e in cluster.processes(heir) if "spare_coordinator" in "".join(e.cmdline())
+            ]
+
+    [first] = wait_for(spares, "a spare")
+    assert not cluster.processes(heir, "coordinator")
+    first.kill()
+    await_end([first])
+    [second], kept = wait_for(spares, "another spare"), replicated_workers(cluster, NAMES)
+    cluster.process(old.node, "redis").kill()
+    assert cluster.await_engine(NAMES, after_epoch=old.epoch).node == heir
+    await_adoption(cluster, NAMES, kept)
+    assert cluster.process(heir, "coordinator") == second
+
+
 def test_workers_outlive_two_frozen_leaders_and_their_waking(tmp_path):
     names = ["node0", "node1", "node2"]
     with local_cluster(tmp_path, nodes=len(names)) as cluster:

@@ -96,6 +96,7 @@ class Cluster:
         replacements = [
             patch.dict(os.environ, {API_TOKEN: "simulated", ENGINE_TLS: "off"}),
             patch.object(supervisor, "ManagedProcess", self._keeper_class()),
+            patch.object(supervisor.SpareCoordinator, "tend", _nothing),
             patch.object(supervisor, "kill_unmanaged_children", _nothing),
             patch.object(engine, "raylet_command", lambda *_: []),  # slow, and never run
             patch.object(engine, "resubscribe_raylet", lambda *_: True),

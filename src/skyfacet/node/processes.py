@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TextIO
+from typing import Protocol, TextIO
 
 import psutil
 
@@ -46,6 +46,11 @@ class LaunchSpec:
     variables: Mapping[str, str] = field(default_factory=dict)  # beside the keeper's environment
 
 
+class Child(Protocol):
+    @property
+    def pid(self) -> int | None: ...
+
+
 class ManagedProcess:
     """A child process that is restarted, with back-off, if it exits or hangs."""
 
@@ -57,9 +62,10 @@ class ManagedProcess:
         new_health_check: Callable[[], HealthCheck] | None = None,
         patience: float = 15.0,
         once_per_term: bool = False,
+        spare: Callable[[LaunchSpec], subprocess.Popen[bytes] | None] = lambda _: None,
     ) -> None:
         """Describe the process, which counts as hung if its health check fails for `patience`
-        seconds.
+        seconds. `spare` may give a process that is running already, in place of a new one.
         """
         self.name = name
         self.failures = 0  # in quick succession
@@ -68,7 +74,7 @@ class ManagedProcess:
         self._environment = environment
         self._new_health_check = new_health_check or (lambda: lambda: True)
         self.patience = patience
-        self._once_per_term = once_per_term
+        self._once_per_term, self._spare = once_per_term, spare
         self._process: subprocess.Popen[bytes] | Fork | None = None
         self._launch: LaunchSpec | None = None
         self._not_before = self._checked = self._age = self._silence = 0.0
@@ -132,22 +138,14 @@ class ManagedProcess:
     def _start(self, launch: LaunchSpec) -> None:
         self._health_check = self._new_health_check()
         command = launch.command
-        self._process = command() if callable(command) else self._run(command, launch.variables)
+        if callable(command):
+            self._process = command()
+        else:
+            environment = {**self._environment, **launch.variables}
+            self._process = self._spare(launch) or start_child(command, environment, self.log_path)
         self._launch = launch
         self._checked, self._age, self._silence = time.monotonic(), 0.0, 0.0
         log.info("started %s as process %d", self.name, self._process.pid)
-
-    def _run(self, command: list[str], variables: Mapping[str, str]) -> subprocess.Popen[bytes]:
-        self.log_path.parent.mkdir(parents=True, exist_ok=True)
-        with self.log_path.open("ab") as output:
-            return subprocess.Popen(
-                command_that_dies_with_parent(command),
-                env={**self._environment, **variables},
-                stdin=subprocess.DEVNULL,
-                stdout=output,
-                stderr=output,
-                process_group=0,  # so that Ctrl-C reaches only the parent
-            )
 
     def _trouble(self, process: subprocess.Popen[bytes] | Fork) -> str | None:
         if (status := process.poll()) is not None:
@@ -164,6 +162,22 @@ class ManagedProcess:
         if self._silence > (self.patience if self.answered else STARTUP_SECONDS):
             return f"gave no sign of life for {self._silence:.0f} s"
         return None
+
+
+def start_child(
+    command: list[str], environment: Mapping[str, str], log: Path, stdin: int = subprocess.DEVNULL
+) -> subprocess.Popen[bytes]:
+    """Start a process that writes to the end of `log`, and dies with the calling thread."""
+    log.parent.mkdir(parents=True, exist_ok=True)
+    with log.open("ab") as output:
+        return subprocess.Popen(
+            command_that_dies_with_parent(command),
+            env=environment,
+            stdin=stdin,
+            stdout=output,
+            stderr=output,
+            process_group=0,  # so that Ctrl-C reaches only the parent
+        )
 
 
 def python_module(module: str, *arguments: object) -> list[str]:
@@ -188,7 +202,7 @@ def kill_child_of(parent: int, pid: int) -> None:
             process.kill()  # which checks that it is still the same process
 
 
-def kill_unmanaged_children(managed_processes: Iterable[ManagedProcess | Fork] = ()) -> bool:
+def kill_unmanaged_children(managed_processes: Iterable[Child] = ()) -> bool:
     """Kill and reap each child of this process that is not managed.
 
     Return True if there was any.

@@ -47,6 +47,7 @@ from skyfacet.node.settings import (
     reserve_port,
     reserve_private_port,
 )
+from skyfacet.node.spare import SpareCoordinator
 from skyfacet.node.tls import client_hello
 from skyfacet.runtime.streams.addresses import EACH_NODE, SOCKETS_VARIABLE
 from skyfacet.runtime.streams.router import Router
@@ -127,12 +128,14 @@ class Supervisor:
         self._api = ManagedProcess("api", logs, for_api, api_check, patience=20.0)
         self._head = ManagedProcess("head", logs, for_ray, head_check, once_per_term=True)
         self._raylet = ManagedProcess("raylet", logs, for_ray, raylet_check, patience=12.0)
+        self._spare = SpareCoordinator(logs / "coordinator.log", for_ray)
         self._coordinator = ManagedProcess(
             "coordinator",
             logs,
             for_ray,
             partial(FileModifiedCheck, self._heartbeat),
             once_per_term=True,
+            spare=self._spare.take,
         )
         self._redis = ManagedProcess(
             "redis", logs, for_api, lambda: self._redis_answers, patience=12.0
@@ -190,7 +193,8 @@ class Supervisor:
             if self._dismissals.raylet_is_stuck:
                 log.warning("The raylet does not start the workers that it should: replacing it")
                 self._raylet.stop()
-        kill_unmanaged_children(self._managed)
+        self._spare.tend(bool(term and term.takes_part and term.standby and not term.leading))
+        kill_unmanaged_children([*self._managed, self._spare])
         self._enforce_caps()
         return NodeProcessStatus(
             epoch=epoch,
@@ -210,6 +214,7 @@ class Supervisor:
     def stop(self) -> None:
         for managed in self._managed:
             managed.stop()
+        self._spare.stop()
         self._relay.close()
         if self._router:
             self._router.close()
