@@ -2,9 +2,10 @@
 
 Three nodes of one core and three etcd members each have a network namespace. The same requests are
 timed on a new site, which has only a page of each list, and again once it has a history. Old runs
-are copies of real records: of each ten, seven inverts, two cleans and a self-calibration. They
-belong to 40 users with Zipf's demand, and the one who has most makes the timed requests. The queue
-is of paused inverts, which are resumed at the end to see how fast a long queue moves.
+are copies of real records: of each hundred, 97 inverts, two cleans and a self-calibration. They
+belong to 40 users alike, since each has only a share of the catalog. The leader must index them as
+after an upgrade. The queue is of paused inverts, with Zipf's demand, and the user with most makes
+the timed requests. At the end it is resumed, to see how fast it moves. This takes 6 GB of disk.
 """
 
 import argparse
@@ -26,10 +27,14 @@ from benchmarks.overload import Crowd
 from benchmarks.plain_cluster import USERS, PlainCluster, draw_users
 from skyfacet.api.schemas import PAGE_LENGTH, SimulationRecipe
 from skyfacet.api.user_schemas import UserSettings
+from skyfacet.catalog import MAX_KEYS
 from skyfacet.client import Client
 from skyfacet.client.ingest import simulation_of
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.state.backends import open_catalog
+from skyfacet.state.changes import MARKS
+from skyfacet.state.index import HEAD, head_in
+from skyfacet.state.index.keeping import discard
 from skyfacet.state.records import Observation, QueueEntry, Run, decode, encode
 from skyfacet.state.runs import Runs
 from tests.faults import sandbox
@@ -38,8 +43,6 @@ from tests.faults.clusters import Setup
 SMALL = {"antennas": 20, "channels": 64, "dumps": 8, "size": 128, "field": 2, "sources": 10}
 ROLES = "api", "coordinator", "etcd"
 
-_RECORDS_IN_A_COMMIT = 48  # each may bring a mark for the index
-
 
 def timed(work: Callable[[], object]) -> float:
     began = time.monotonic()
@@ -47,12 +50,23 @@ def timed(work: Callable[[], object]) -> float:
     return time.monotonic() - began
 
 
+@contextmanager
+def all_drained(admin: Client) -> Iterator[None]:
+    names = [node.name for node in admin.nodes()]
+    for name in names:
+        admin.drain(name, force=True)
+    time.sleep(2)  # in which the coordinator sees that
+    yield
+    for name in names:
+        admin.undrain(name)
+
+
 class History:
     """Puts copies of real records into the catalog, as if users had made them over months."""
 
     def __init__(self, cluster: PlainCluster, admin: Client, recipe: SimulationRecipe) -> None:
-        self.runs = Runs(open_catalog(cluster.catalog_url), cluster.store)
-        self._catalog, self._numbers = self.runs.catalog, itertools.count()
+        self._catalog, self._numbers = open_catalog(cluster.catalog_url), itertools.count()
+        self.runs = Runs(self._catalog, cluster.store)
         self._dice, image = random.Random(recipe.seed), simulation_of(recipe).image
         admin.simulate("standin", "sky", seed=recipe.seed, options=recipe.options, processes=1)
         made = [
@@ -61,26 +75,28 @@ class History:
             admin.selfcal("sky", image),
         ]
         self._ended = [admin.wait(each.id).id for each in made]
-        for name in cluster.names:
-            admin.drain(name, force=True)
-        self._paused = admin.pause(admin.invert("common", image).id).id
-        for name in cluster.names:
-            admin.undrain(name)
+        with all_drained(admin):
+            self._paused = admin.pause(admin.invert("common", image).id).id
 
     def add(self, runs: int, observations: int, queued: int) -> None:
+        """Add the records with no marks, as an earlier version did, and discard the index."""
         every = itertools.chain(self._ended_runs(runs), self._observations(observations))
-        while batch := dict(itertools.islice(every, _RECORDS_IN_A_COMMIT)):
+        while batch := dict(itertools.islice(every, MAX_KEYS)):
             self._catalog.commit({}, batch)
         self._queue(queued)
+        discard(self._catalog)
 
     def await_rest(self) -> None:
         """Wait until the leader has swept, emptied and indexed all that there is."""
-        chores = "sweep/", "trash/", "index/head/changed/"
+        chores = "sweep/", "trash/", MARKS
+        while not ((head := head_in(self._catalog.get(HEAD))) and head.is_built):
+            time.sleep(0.5)
         while any(map(self._catalog.versions, chores)):
-            time.sleep(2)
+            time.sleep(0.5)
 
-    def _new(self, count: int) -> Iterator[tuple[str, str]]:
-        for owner in draw_users(self._dice, count):
+    def _new(self, count: int, is_even: bool = True) -> Iterator[tuple[str, str]]:
+        dice = self._dice
+        for owner in dice.choices(USERS, k=count) if is_even else draw_users(dice, count):
             yield f"old{next(self._numbers):012d}", owner
 
     def _value(self, key: str) -> bytes:
@@ -92,7 +108,7 @@ class History:
             for id in self._ended
         ]
         for number, (id, owner) in enumerate(self._new(count)):
-            run, steps = examples[(number % 10 > 6) + (number % 10 > 8)]
+            run, steps = examples[((count - number) % 50 == 2) + 2 * ((count - number) % 100 == 1)]
             yield from ((key.replace(run.id, id), each.value) for key, each in steps.items())
             now = time.time()
             yield f"runs/{id}", encode(replace(run, id=id, owner=owner, finished=now))
@@ -106,10 +122,10 @@ class History:
     def _queue(self, count: int) -> None:
         run = decode(Run, self._value(f"runs/{self._paused}"))
         ticket = decode(QueueEntry, self._value(f"queue/{self._paused}"))
-        for id, owner in self._new(count):
+        for id, owner in self._new(count, is_even=False):
             own = replace(run, id=id, owner=owner, submitted=time.time())
             pair = {f"runs/{id}": encode(own), f"queue/{id}": encode(replace(ticket, owner=owner))}
-            self._catalog.commit({}, pair)
+            self.runs.catalog.commit({}, pair)
 
 
 class Trial:
@@ -140,12 +156,9 @@ class Trial:
     def drain_queue(self, seconds: float) -> dict[str, float]:
         """Resume the whole queue, and time a newcomer's runs while it moves."""
         runs = self.history.runs
-        for name in self._cluster.names:
-            self._admin.drain(name, force=True)
-        for id in runs.waiting():
-            runs.amend(id, paused=False)
-        for name in self._cluster.names:
-            self._admin.undrain(name)
+        with all_drained(self._admin):
+            for id in runs.waiting():
+                runs.amend(id, paused=False)
         self._small_run(self._newcomer)
         before, began, times = len(runs.waiting()), time.monotonic(), []
         with self._cpu_seconds() as used:
@@ -216,6 +229,7 @@ def main() -> None:
         trial.history.add(PAGE_LENGTH, PAGE_LENGTH, 0)
         note("new", trial.measure(arguments.seconds))
         trial.history.add(arguments.runs, arguments.observations, arguments.queued)
+        note("upgrade", {"seconds": timed(trial.history.await_rest)})
         note("old", trial.measure(arguments.seconds))
         note("long_queue", trial.drain_queue(arguments.seconds))
     note("ratios", {name: found["old"][name] / new for name, new in found["new"].items()})

@@ -103,6 +103,19 @@ def test_two_senders_share_a_day_on_a_site_that_is_there_already(tmp_path: Path)
     assert refused.returncode and b"WRONG" in refused.stderr
 
 
+def test_a_history_is_indexed_and_its_queue_then_moves(namespaces: None) -> None:
+    found = figures_of(
+        "history", "--runs=200 --observations=60 --queued=80 --repeats=1 --seconds=1"
+    )
+    assert found["ratios"].keys() == found["new"].keys() >= {"submit_seconds", "cores_at_rest"}
+    assert found["long_queue"]["runs_per_second"] > 0
+
+
+def test_small_runs_and_uploads_outlast_a_lost_leader_at_the_peak(namespaces: None) -> None:
+    found = figures_of("peak_faults", "leader-killed --nodes=3 --seconds=10")["leader-killed"]
+    assert found["uploads"] > 0 and found["runs_p99_seconds"] >= found["runs_median_seconds"]
+
+
 def test_a_row_of_each_kind_beside_other_programs_is_right() -> None:
     rows = ["dirty", "joined", "cleaned-cube", "solve"]
     data = {"size": 128, "antennas": 24, "channels": 4, "dumps": 12}
