@@ -191,6 +191,18 @@ def test_no_object_that_a_run_uses_is_deleted_even_if_the_index_has_lost_it(site
     assert not list(site.store.keys(place))
 
 
+def test_nor_is_a_result_that_a_queued_run_reads(site):
+    site.runs.cancel(site.submit("parent").id)
+    site.submit("branch", needs=["runs/parent/"])
+    bring_index_up_to_date(site.runs)
+    site.catalog.commit({}, {}, list(site.catalog.versions(f"{ROWS}users/")))
+    site.deletion.delete_run("parent", CLUSTER)
+    for is_needed in (True, False):
+        site.deletion.empty("runs/parent/")
+        assert bool(list(site.store.keys("runs/parent/"))) == is_needed
+        site.runs.cancel("branch")
+
+
 @pytest.mark.parametrize("harm", ["a row", "a summary", "junk", "the totals", "an unmarked record"])
 def test_a_scrub_finds_a_wrong_index_and_has_it_built_again(site, harm):
     run = site.runs.cancel(site.submit("run").id)

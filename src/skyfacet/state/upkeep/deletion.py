@@ -51,7 +51,11 @@ class Deletion:
         self._catalog = marking(catalog)
         self._store = store
         self._runs = Runs(catalog, store)
-        self._index, self._users = Index(self._runs), RecordedUsers(catalog)
+        self._index = Index(self._runs)
+        self._in_queue, self._ever = (
+            RecordedUsers(catalog, "queue/"),
+            RecordedUsers(catalog, "runs/"),
+        )
 
     def delete_run(self, id: str, by: User) -> None:
         def attempt() -> Change:
@@ -93,8 +97,9 @@ class Deletion:
         them.
         """
         if entry := self._catalog.get(f"trash/{place}"):
+            users = self._ever if place.startswith("observations/") else self._in_queue
             if _was_said_to_be_unused(place, entry.value) and (
-                user := self._users.any_of(place, entry.version)
+                user := users.any_of(place, entry.version)
             ):
                 log.error("%s is kept for run %s, which the index overlooked", place, user)
                 return

@@ -4,6 +4,7 @@ import threading
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from itertools import islice
+from typing import Literal
 
 from skyfacet.catalog import MAX_KEYS, Catalog
 from skyfacet.errors import UnreadableError
@@ -31,8 +32,9 @@ class RecordedUsers:
     Safe to share between threads.
     """
 
-    def __init__(self, catalog: Catalog) -> None:
-        self._catalog, self._lock = catalog, threading.Lock()
+    def __init__(self, catalog: Catalog, among: Literal["runs/", "queue/"]) -> None:
+        """Look among all runs, or only the unfinished, whose tickets change if their needs do."""
+        self._catalog, self._among, self._lock = catalog, among, threading.Lock()
         self._folders: dict[str, set[str]] = {}  # by the id of each run that uses any
         self._read_to = 0  # no record has been overlooked that had this version or less
 
@@ -50,8 +52,8 @@ class RecordedUsers:
         return next((id for id, folders in self._folders.items() if place in folders), None)
 
     def _read(self) -> None:
-        trash, records = self._catalog.versions("trash/"), self._catalog.versions("runs/")
-        versions = {key.removeprefix("runs/"): version for key, version in records.items()}
+        trash, records = self._catalog.versions("trash/"), self._catalog.versions(self._among)
+        versions = {key.removeprefix(self._among): version for key, version in records.items()}
         changed = (id for id, version in versions.items() if version > self._read_to)
         folders = {id: each for id, each in self._folders.items() if id in versions}
         for id, run, ticket in records_of(self._catalog, changed):
