@@ -5,7 +5,7 @@ The leader does it, though any process safely could.
 
 import asyncio
 import logging
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 from functools import partial
 from typing import Any
 
@@ -23,6 +23,9 @@ log = logging.getLogger(__name__)
 
 SWEEP_SECONDS = 5.0
 """The delay before deleting an ended run's leftovers, by when its writes and reads are over."""
+
+SWEEPS_AT_ONCE = 4
+"""A sweep mostly waits for the store and the catalog, and one at a time falls behind."""
 
 IDLE_UPLOAD_SECONDS = 3600.0
 """An upload of a model that sends no tile for so long, or up to twice that, is given up. So is a
@@ -52,10 +55,9 @@ async def _sweep(find: Callable[[], list[str]], clear: Callable[[str], None]) ->
     """Repeatedly find things to delete and clear them, so that one which fails holds up
     no other.
     """
-    while True:
-        found = await retry_until_available(find)
-        await asyncio.sleep(SWEEP_SECONDS)
-        for each in found:
+
+    async def clear_in_turn(things: Iterator[str]) -> None:
+        for each in things:
             try:
                 await asyncio.to_thread(clear, each)
             except NotFoundError:
@@ -64,6 +66,11 @@ async def _sweep(find: Callable[[], list[str]], clear: Callable[[str], None]) ->
                 log.warning("%s will be swept later: %s", each, error)
             except Exception:
                 log.exception("%s was not swept", each)
+
+    while True:
+        found = await retry_until_available(find)
+        await asyncio.sleep(SWEEP_SECONDS)
+        await asyncio.gather(*map(clear_in_turn, [iter(found)] * min(len(found), SWEEPS_AT_ONCE)))
 
 
 async def _collect_idle(collect: Callable[[dict[str, int]], dict[str, int]]) -> None:
