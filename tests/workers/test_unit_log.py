@@ -14,9 +14,9 @@ import numpy as np
 import psutil
 import pytest
 
+from skyfacet.data.sparse import SparseFloats
 from skyfacet.operations import Density, ResidualAndSolve
 from skyfacet.operations.contributions import Gridding
-from skyfacet.operations.refine.slow_sums import SparseFloats
 from skyfacet.planning.shards import WHOLE_FACET, Shards
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.science.calibration import Calibration, Refinement

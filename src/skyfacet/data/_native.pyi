@@ -15,3 +15,11 @@ def sum_by_channel(
 
     Also returns the least of those weights that is above 0, or 0 if none is.
     """
+
+def add_present(
+    present: NDArray[np.uint8],
+    values: NDArray[np.float64],
+    sums: NDArray[np.float64],
+    rows: NDArray[np.int64],
+) -> None:
+    """Add the values in turn to those of `sums[rows]` whose bits are set in `present`."""

@@ -6,31 +6,12 @@ it has added to, which are few if it has few of the channels or of the antennas.
 """
 
 from itertools import pairwise
-from typing import NamedTuple, Self
-
-import numpy as np
-from numpy.typing import NDArray
 
 from skyfacet.science.calibration import GainSolveSetup, Refinement
-from skyfacet.science.calibration.gains.chain import BandpassBins, Floats
+from skyfacet.science.calibration.gains.chain import BandpassBins
 
 FEW_GAINS = 2**16
 """A bandpass with no more gains is summed by the last facet, which then waits for no other."""
-
-
-class SparseFloats(NamedTuple):
-    """Some numbers, without those that are zero."""
-
-    present: NDArray[np.uint8]  # a bit for each
-    values: Floats
-
-    @classmethod
-    def of(cls, numbers: Floats) -> Self:
-        present = numbers != 0
-        return cls(np.packbits(present), numbers[present])
-
-    def add_to(self, sums: Floats) -> None:
-        sums[np.unpackbits(self.present, count=len(sums)).view(bool)] += self.values
 
 
 def shares_slow_sums(settings: Refinement, solving: GainSolveSetup) -> bool:

@@ -5,10 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from skyfacet.data.sparse import SparseFloats
 from skyfacet.operations.base import Job, Visibilities
 from skyfacet.operations.refine.chain import ChainRefinement
 from skyfacet.operations.refine.screen_sums import screens_by_facet, unit_screen_sums
-from skyfacet.operations.refine.slow_sums import SparseFloats, shares_of
+from skyfacet.operations.refine.slow_sums import shares_of
 from skyfacet.science.calibration import (
     GainSolveSetup,
     Span,

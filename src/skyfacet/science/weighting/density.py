@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.sparse import SparseFloats
 from skyfacet.science.weighting import Weighting
 from skyfacet.science.weighting._native import PATCH, add_weights
 from skyfacet.science.weighting.weight_grid import WeightGrid, selected_weights
@@ -20,12 +21,10 @@ class SparsePatches(NamedTuple):
     """`DensityPatches` without their empty cells."""
 
     places: NDArray[np.intp]
-    present: NDArray[np.uint8]  # a bit for each [patch, cell]
-    sums: NDArray[np.float64]  # of those that are present
+    sums: SparseFloats
 
     def add_to(self, shard: NDArray[np.float64]) -> None:
-        patch, cell = np.divmod(np.flatnonzero(np.unpackbits(self.present).view(bool)), PATCH**2)
-        shard.reshape(-1)[self.places[patch] * PATCH**2 + cell] += self.sums
+        self.sums.add_to(shard.reshape(-1, PATCH**2), self.places)
 
 
 class DensityPatches(NamedTuple):
@@ -39,10 +38,9 @@ class DensityPatches(NamedTuple):
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Travel as `SparsePatches` if most cells are empty, as between a large array's tracks."""
-        present = self.sums != 0
-        if 2 * np.count_nonzero(present) > present.size:
+        if 2 * np.count_nonzero(self.sums != 0) > self.sums.size:
             return DensityPatches, tuple(self)
-        return SparsePatches, (self.places, np.packbits(present), self.sums[present])
+        return SparsePatches, (self.places, SparseFloats.of(self.sums))
 
 
 class DensityUnit:

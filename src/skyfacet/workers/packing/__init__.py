@@ -1,7 +1,8 @@
 """Sending contributions in no more bits than their pass needs.
 
 A contribution is rounded to multiples of one step, so its faint margins and the places that a unit
-has not reached take few bits or none. The facet's window and the kernel magnify that rounding at a
+has not reached take few bits or none. A model has no faint places, but a unit needs only a box of
+each contribution exactly: see `reach`. The facet's window and the kernel magnify the rounding at a
 facet's corners, most of all at the image's, and the more so the fewer facets there are.
 See journal/fewer-bytes.md.
 """
@@ -15,8 +16,9 @@ from numpy.typing import NDArray
 
 from skyfacet.operations.base import Job
 from skyfacet.operations.contributions import Pack, Stack, as_doubles
-from skyfacet.transform import Layout
+from skyfacet.transform import Layout, Subgrid
 from skyfacet.workers.packing import _native
+from skyfacet.workers.packing.reach import ReachedBins
 
 _SHARE_OF_TOLERANCE = 0.2
 """What rounding may add to a coarse pass's error, of which the kernel takes up to two thirds."""
@@ -30,7 +32,10 @@ _MOST_BITS = 48
 _BITS_ABOVE_RMS = 5
 """With the sign and a block's width, no contribution's values take more than this on average."""
 
+_ROUGHEST = 1 / 16
 _POINTS = 96  # across a padded facet
+
+_reach_of = lru_cache(maxsize=16)(ReachedBins)
 
 
 @dataclass(frozen=True)
@@ -50,13 +55,18 @@ class PackedStack:
         return values
 
 
-def packer(job: Job) -> Pack:
-    """Return what a job's contributions go through before they are sent."""
+def packer(job: Job, of_model: bool = False) -> Pack:
+    """Return what a job's contributions, to the facets or from its model, go through when sent."""
     steps = _relative_steps(job.layout) if job.packs else ()
+    reach = _reach_of(job.layout) if steps and of_model else None
 
-    def pack(facets: Sequence[int], stack: NDArray[np.complex128]) -> Stack:
-        pairs = zip(stack.view(np.float64), facets, strict=True)
-        return PackedStack(stack.shape[1:], [_native.pack(own, steps[at]) for own, at in pairs])
+    def pack(subgrid: Subgrid, facets: Sequence[int], stack: NDArray[np.complex128]) -> Stack:
+        packed = []
+        for own, facet in zip(stack.view(np.float64), facets, strict=True):
+            box = reach.box(subgrid, facet) if reach else None
+            rough = min(steps[facet] * reach.slack, _ROUGHEST) if reach else 0.0
+            packed.append(_native.pack(own, steps[facet], box, rough))
+        return PackedStack(stack.shape[1:], packed)
 
     return pack if steps else as_doubles
 
