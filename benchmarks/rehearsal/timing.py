@@ -110,7 +110,7 @@ class _FaintModel:
         """Its time includes the hosts' packing, which so counts among the cores' work."""
         one, received = np.resize(_FAINT_NOISE, (1, subgrid.y.bins, subgrid.x.bins)), []
         for facet in range(self.layout.facet_count):
-            self.nbytes += (sent := self.pack(subgrid, [facet], one)).nbytes
+            self.nbytes += (sent := self.pack([facet], one)).nbytes
             received.append(sent[0])
         return join_contributions(self.layout, subgrid, received)
 
@@ -208,7 +208,7 @@ class _Sampler:
     def _run(self, members: list[ChunkOrPart]) -> tuple[_TimedUnit, float, tuple[Any, ...], int]:
         """Return the unit, its seconds, its terms for the facets, and the bytes to write."""
         job, operation = self._job, self._operation
-        chunks, model = list(map(self._source.chunk, members)), _FaintModel(job.layout, packer(job, of_model=True))
+        chunks, model = list(map(self._source.chunk, members)), _FaintModel(job.layout, packer(job))
         unit = _TimedUnit(
             job=job,
             store=self._store,

@@ -45,7 +45,7 @@ def test_no_value_moves_by_over_half_a_step_in_any_width(count, scale):
     for bits in range(60):
         back, size = through(values, 2.0**-bits)
         assert np.abs(back - values).max() <= 0.5 * rms * 2.0**-bits + 3e-16 * largest
-        assert size <= 32 + count * (bits + 5) / 8
+        assert size <= 24 + count * (bits + 5) / 8
 
 
 def test_empty_stretches_take_next_to_nothing():
@@ -56,16 +56,6 @@ def test_empty_stretches_take_next_to_nothing():
 @pytest.mark.parametrize("bad", [np.nan, np.inf, -np.inf, 1e200])
 def test_a_value_that_is_not_finite_is_never_hidden(bad):
     assert np.isnan(through(np.r_[np.zeros(40), bad, np.ones(40)], 1e-9)[0]).all()
-
-
-@pytest.mark.parametrize("box", [(0, 9, 0, 100), (2, 5, 6, 38), (8, 9, 98, 100), (0, 9, 0, 2)])
-def test_only_values_outside_the_box_are_rounded_roughly(box):
-    values, back = np.random.default_rng(1).normal(size=(9, 100)), np.empty((9, 100))
-    _native.unpack(_native.pack(values, 1e-12, box, 1 / 16), back)
-    errors = np.abs(back - values)
-    inside = errors[slice(*box[:2]), slice(*box[2:])]
-    assert inside.max() < 1e-12 and errors.max() < 0.04
-    assert np.count_nonzero(errors < 1e-12) <= inside.size + 64 * len(inside)
 
 
 def test_bytes_that_are_cut_short_are_refused():
@@ -81,8 +71,7 @@ def predicted(layout: Layout, samples: Samples, model: np.ndarray, pack: Pack) -
     unit = Unit(layout, [samples.chunk().sampling], "predict")
 
     def image(subgrid):
-        stack = np.array([each.extract([subgrid])[0] for each in facets])
-        sent = pack(subgrid, range(len(facets)), stack)
+        sent = pack(range(len(facets)), np.array([each.extract([subgrid])[0] for each in facets]))
         assert sent.nbytes <= share * len(facets) * layout.contribution_bytes(subgrid)
         return join_contributions(layout, subgrid, [sent[each] for each in range(len(facets))])
 
@@ -98,10 +87,7 @@ def imaged(layout: Layout, samples: Samples, pack: Pack) -> np.ndarray:
             cut_contributions(layout, *e, [index]) for e in zip(unit.subgrids, images, strict=True)
         )
         facet = FacetAccumulator(layout, index, 99)
-        facet.add(
-            unit.subgrids,
-            [pack(own, [index], cut)[0] for own, cut in zip(unit.subgrids, cuts, strict=True)],
-        )
+        facet.add(unit.subgrids, [pack([index], each)[0] for each in cuts])
         out[layout.facet_region(index)] = facet.finish(1.0, float)
     return out
 
@@ -120,29 +106,8 @@ def test_packing_adds_little_to_a_kernels_error(degrees, depth, facets, toleranc
     for y, x in (0, 1), (383, 382), (2 * layout.facet_size, 3 * layout.facet_size - 1):
         model = np.zeros((384, 384))
         model[y, x] = 1
-        packs = packer(job_of(layout), of_model=True), as_doubles
-        both = (predicted(layout, samples, model, each) for each in packs)
+        both = (predicted(layout, samples, model, each) for each in (pack, as_doubles))
         assert reference.error(*both) < allowed + 9e-8  # which is their last digit
-
-
-@pytest.mark.parametrize("tolerance", [0, max(COARSE_KERNELS)])
-@pytest.mark.parametrize("side", [-1, 1])
-def test_samples_far_from_their_plane_need_only_a_box_of_each_facets_bins(side, tolerance):
-    samples = Samples.scattered(geometry(384, 20), 2000, band(1), reach=0.3, w_depth=40)
-    layout = samples.plan(PlanOptions(facets=64)).layout
-    layout = replace(layout, plane_slabs=layout.high[2] - layout.low[2] + 1).coarsened(tolerance)
-    heights = samples.uvw[:, 2] * np.sign(samples.uvw[:, 1])  # as the transform mirrors them
-    samples = replace(samples, uvw=samples.uvw[np.argsort(side * heights)[:150]])
-    in_boxes, whole, shares = packer(job_of(layout), of_model=True), packer(job_of(layout)), []
-
-    def measured(*arguments):
-        shares.append((sent := in_boxes(*arguments)).nbytes / whole(*arguments).nbytes)
-        return sent
-
-    model = np.zeros((384, 384))
-    model[::47, ::47] = model[-1, -1] = 1
-    both = (predicted(layout, samples, model, each) for each in (measured, as_doubles))
-    assert reference.error(*both) < (0.2 * tolerance or 1e-7) and np.mean(shares) < 0.7
 
 
 def test_doubles_are_sent_on_one_machine_and_for_a_result_that_cancels():

@@ -26,11 +26,11 @@ class Stack(Protocol):
     def __getitem__(self, place: int, /) -> NDArray[np.complex128]: ...
 
 
-Pack = Callable[[Subgrid, Sequence[int], NDArray[np.complex128]], Stack]
-"""Gives these facets' [facet, ky, kx] contributions to a subgrid the form that is sent."""
+Pack = Callable[[Sequence[int], NDArray[np.complex128]], Stack]
+"""Gives these facets' [facet, ky, kx] contributions the form in which they are sent."""
 
 
-def as_doubles(subgrid: Subgrid, facets: Sequence[int], stack: NDArray[np.complex128]) -> Stack:
+def as_doubles(facets: Sequence[int], stack: NDArray[np.complex128]) -> Stack:
     return stack
 
 
@@ -106,7 +106,7 @@ class Gridding:
         for index in own[start:]:
             subgrids.append(self.subgrids[index])
             stack = cut_contributions(self.layout, subgrids[-1], self.images[index], facets)
-            stacks.append(pack(subgrids[-1], facets, stack))
+            stacks.append(pack(facets, stack))
             if (size := size + stacks[-1].nbytes) >= message_bytes:
                 break
         last = start + len(subgrids) == len(own)

@@ -81,8 +81,6 @@ class Subgrid:
     y: FourierBinRange
     x: FourierBinRange
     image_plane: int = 0  # the sub-band that it is gridded into, or the model's term that it holds
-    extent: tuple[float, ...] = field(default=(), compare=False)
-    """The ends of its samples in cells along y and x, and in slabs above its plane."""
 
 
 @dataclass(frozen=True)
@@ -307,9 +305,7 @@ class Layout(Faceting):
         y, x = (
             self.fourier_bin_range(t.start * TILE, t.stop * TILE, reach) for t in (tiles_v, tiles_u)
         )
-        ends = (each * TILE for t in (tiles_v, tiles_u) for each in (t.start, t.stop))
-        below = self.plane_height(plane) + 0.5
-        return Subgrid(plane, y, x, 0, (*ends, slabs.start - below, slabs.stop - below))
+        return Subgrid(plane, y, x)
 
     def spectrum_bins(self, axis: int) -> range:
         """Return the bins of a facet's spectrum, along u (0) or v (1), that the observation can

@@ -432,8 +432,7 @@ class FacetWorker(WorkerActor[_State]):
                     model.extract([subgrids[i] for i in own], [out[i][index] for i in own])
         own_job = self._state(job).job
         numbers = [each.facet % own_job.layout.facet_count for each in facets]
-        pack = packer(own_job, of_model=True)
-        return [pack(each, numbers, own) for each, own in zip(subgrids, out, strict=True)]
+        return list(map(partial(packer(own_job), numbers), out))
 
 
 def _resident(facets: dict[FacetIncarnation, T], incarnation: FacetIncarnation) -> T:

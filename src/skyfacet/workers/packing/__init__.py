@@ -1,8 +1,7 @@
 """Sending contributions in no more bits than their pass needs.
 
 A contribution is rounded to multiples of one step, so its faint margins and the places that a unit
-has not reached take few bits or none. A model has no faint places, but a unit needs only a box of
-each contribution exactly: see `reach`. The facet's window and the kernel magnify the rounding at a
+has not reached take few bits or none. The facet's window and the kernel magnify that rounding at a
 facet's corners, most of all at the image's, and the more so the fewer facets there are.
 See journal/fewer-bytes.md.
 """
@@ -16,9 +15,8 @@ from numpy.typing import NDArray
 
 from skyfacet.operations.base import Job
 from skyfacet.operations.contributions import Pack, Stack, as_doubles
-from skyfacet.transform import Layout, Subgrid
+from skyfacet.transform import Layout
 from skyfacet.workers.packing import _native
-from skyfacet.workers.packing.reach import ReachedBins
 
 _SHARE_OF_TOLERANCE = 0.2
 """What rounding may add to a coarse pass's error, of which the kernel takes up to two thirds."""
@@ -26,16 +24,13 @@ _SHARE_OF_TOLERANCE = 0.2
 _SHARE_OF_KERNEL = 0.1
 """The same for an exact pass, as a share of its kernel's own error along one axis."""
 
-_MOST_BITS = 48
+_MOST_BITS = 49
 """A pass that needs more below its contributions' rms would save too little, and sends doubles."""
 
 _BITS_ABOVE_RMS = 5
 """With the sign and a block's width, no contribution's values take more than this on average."""
 
-_ROUGHEST = 1 / 16
 _POINTS = 96  # across a padded facet
-
-_reach_of = lru_cache(maxsize=16)(ReachedBins)
 
 
 @dataclass(frozen=True)
@@ -55,18 +50,13 @@ class PackedStack:
         return values
 
 
-def packer(job: Job, of_model: bool = False) -> Pack:
-    """Return what a job's contributions, to the facets or from its model, go through when sent."""
+def packer(job: Job) -> Pack:
+    """Return what a job's contributions go through before they are sent."""
     steps = _relative_steps(job.layout) if job.packs else ()
-    reach = _reach_of(job.layout) if steps and of_model else None
 
-    def pack(subgrid: Subgrid, facets: Sequence[int], stack: NDArray[np.complex128]) -> Stack:
-        packed = []
-        for own, facet in zip(stack.view(np.float64), facets, strict=True):
-            box = reach.box(subgrid, facet) if reach else None
-            rough = min(steps[facet] * reach.slack, _ROUGHEST) if reach else 0.0
-            packed.append(_native.pack(own, steps[facet], box, rough))
-        return PackedStack(stack.shape[1:], packed)
+    def pack(facets: Sequence[int], stack: NDArray[np.complex128]) -> Stack:
+        pairs = zip(stack.view(np.float64), facets, strict=True)
+        return PackedStack(stack.shape[1:], [_native.pack(own, steps[at]) for own, at in pairs])
 
     return pack if steps else as_doubles
 
@@ -84,15 +74,14 @@ def _relative_steps(layout: Layout) -> tuple[float, ...]:
         return ()
     allowed = _SHARE_OF_TOLERANCE * layout.tolerance
     allowed = allowed or _SHARE_OF_KERNEL * layout.kernel.worst_relative_error
-    steps = allowed / _magnifications(layout).ravel()
+    steps = allowed / 2 / _magnifications(layout).ravel()
     return tuple(steps.tolist()) if -np.log2(steps).mean() <= _MOST_BITS else ()
 
 
 def _magnifications(layout: Layout) -> NDArray[np.float64]:
     """Return how much more a contribution holds of a facet's usual pixel than of its worst corner.
 
-    That times the relative step bounds the error, since the worst of many is four times their rms,
-    and that is the step over the root of 12. The result is [row, column].
+    The error is within twice that times the relative step. The result is [row, column].
     """
     count, size = layout.facets_per_axis, layout.facet_size
     margin, starts = layout.margin_quanta * _POINTS // layout.padded_quanta, np.arange(count) * size

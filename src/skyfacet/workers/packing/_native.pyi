@@ -3,19 +3,11 @@
 import numpy as np
 from numpy.typing import NDArray
 
-def pack(
-    values: NDArray[np.float64],
-    fineness: float,
-    box: tuple[int, int, int, int] | None = None,
-    roughness: float = 0.0,
-) -> NDArray[np.uint8]:
+def pack(values: NDArray[np.float64], fineness: float) -> NDArray[np.uint8]:
     """Round values to multiples of a step, which is `fineness` times their rms.
 
     Each 32 in a row take as many bits as their largest needs. No step is below 2^-54 of the largest
     of all. If any value is not finite, or its square is not, all become NaN.
-
-    A `box` of [row, column] values is its first row, the row after its last, and the same for
-    columns. Those 32 that lie wholly outside it are rounded to `roughness` times the rms.
     """
 
 def unpack(packed: NDArray[np.uint8], values: NDArray[np.float64]) -> None:
