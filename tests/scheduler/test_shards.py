@@ -190,11 +190,13 @@ def test_copies_of_the_model_spread_its_units_over_the_nodes(nodes: int, copies:
     resources = WorkerResources(8 * nodes, nodes, 4 * GIB, 16 * GIB)
     assert memory.term_copies(64, duties, resources, 5 * GIB, 2 * GIB) == copies
     shards = Shards(64, sub_bands=6, terms=3, copies=copies)
-    demand = FacetMemoryDemand(5 * GIB, 2 * GIB, range(shards.count), {}, by_plane=True)
+    demand = FacetMemoryDemand(5 * GIB, 2 * GIB, shards.dealing_order, {}, by_plane=True)
     workers = [Worker(str(number), str(number), 16 * GIB) for number in range(nodes)]
     homes = assign_facets_to_workers(demand, (), workers)
     assert sorted(each for own in homes.values() for each in own) == list(range(shards.count))
     assert max(sum(each in shards.serving for each in own) for own in homes.values()) == 1
+    mains_alone = sum(len(own) == 1 and own[0] < 64 for own in homes.values())
+    assert mains_alone == {330: 0, 500: 64, 1000: 40}[nodes]
     small = FacetMemoryDemand(GIB // 8, 0, range(16), {})
     for worker in assign_facets_to_workers(small, [demand.housed(homes)], workers):
         assert not any(each in shards.serving for each in homes.get(worker, ()))

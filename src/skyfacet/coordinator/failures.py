@@ -123,13 +123,13 @@ class FailureWatch:
     def rest_left(self, id: str) -> float:
         return self.table.rest_left(id, self._clock.now())
 
-    def facet_order(self, id: str, count: int) -> Sequence[int]:
+    def facet_order(self, id: str, usual: Sequence[int]) -> Sequence[int]:
         """Return the order in which to place a run's facets.
 
         It differs in each try, so that a deadly facet meets other nodes even if all are needed.
         """
         tries = len(self.table.rows(Work(id, Part.WORKERS)).counted)
-        return random.Random(tries).sample(range(count), count) if tries else range(count)
+        return random.Random(tries).sample(usual, len(usual)) if tries else usual
 
     def must_run_alone(self, id: str) -> bool:
         entry, is_quarantined = self._queue.entries[id], self.table.is_quarantined

@@ -236,7 +236,7 @@ class StepRunner:
         """
         plan = self._runs.plan_header(run)
         shards = shards_of(run.step, plan, self._runs.store)
-        facets = self._watch.facet_order(run.id, shards.count)
+        facets = self._watch.facet_order(run.id, shards.dealing_order)
         sizes, by_plane = (plan.facet_bytes, plan.overhead_bytes), plan.shards_per_facet > 1
         spare = spare_copies(shards, set(facets))
         demand = FacetMemoryDemand(*sizes, facets, {}, by_plane=by_plane, spare=spare)

@@ -60,6 +60,15 @@ class Shards:
         """Those that serve the model, if the pass has one."""
         return range(self.summing if self.terms else 0, self.count)
 
+    @property
+    def dealing_order(self) -> list[int]:
+        """The order in which to place them. The first and the last share workers, if any must.
+
+        A main shard pulls from every unit, so it is kept from that.
+        """
+        mains = min(self.facets, self.summing)
+        return [*range(mains, self.summing), *range(mains), *range(self.summing, self.count)]
+
     def serving_unit(self, unit: int) -> range:
         """Return the copy of the model that is this unit's first choice."""
         each = len(self.serving) // self.copies
