@@ -15,11 +15,12 @@ from typing import Any
 from unittest.mock import patch
 
 from skyfacet.admission import sampling
-from skyfacet.coordinator import queue_watch
+from skyfacet.coordinator import passes, queue_watch
 from skyfacet.coordinator.passes import map as map_pass
 from skyfacet.scheduler import invert
 from skyfacet.scheduler.links import SlowLinkDetector
 from skyfacet.store.hedged import HedgedStore
+from skyfacet.workers import packing
 from tests.faults.inside.bugs import BUGS, skip_reading_back
 from tests.simulation.cluster import Cluster, LogToTrace
 from tests.simulation.commands import Commander, weaken
@@ -57,6 +58,7 @@ class Episode:
     vast: bool = False  # runs are accepted by a sample, and workers plan them and check predicts
     upgrades: bool = False  # nodes keep changing their build
     parcels: bool = False  # offers wait for a tick, as among many hosts
+    packed: bool = False  # contributions are sent as between machines, however little that saves
 
 
 @dataclass(frozen=True)
@@ -88,6 +90,8 @@ def play(episode: Episode) -> Outcome:
         queue_watch.SHORT_QUEUE, queue_watch.NEXT_RUNS = 0, 1
     if episode.parcels:
         invert.FEW_HOSTS = 0
+    if episode.packed:
+        passes.router_of, packing._MOST_BITS = bool, 64
     if episode.unconfirmed:
         _believe_the_first_put(lambda key: kind_of_object(key) == episode.unconfirmed)
     if episode.late_commands:

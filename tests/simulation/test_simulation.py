@@ -162,6 +162,11 @@ def test_a_bug_of_shards_is_caught(bug: str, evidence: str) -> None:
     assert outcome.returncode == 1
 
 
+def test_faults_among_packed_contributions_break_no_promise() -> None:
+    outcome = simulate("--seed", 7352, "--faults", 1000, "--by-kind", "nothing", "--packed")
+    assert outcome.returncode == 0, outcome.stdout
+
+
 def test_faults_among_parcels_break_no_promise() -> None:
     outcome = simulate("--seed", 73, "--faults", 1000, "--by-kind", "nothing", "--parcels")
     assert outcome.returncode == 0, outcome.stdout + outcome.stderr
