@@ -14,6 +14,7 @@ from skyfacet.science.calibration.refinement.newton import (
     weighted_mean,
 )
 from skyfacet.science.calibration.solving.shrinkage import times
+from skyfacet.science.calibration.solving.stacks import inverted
 
 _MIN_REST = 0.02  # of a direction's precision: a fainter rest of the sky may be mostly artefacts
 _REMNANT = 3e-4  # likewise: what the points of a direction leave of its source
@@ -77,7 +78,7 @@ def _common_change(
         total += shares[..., None] * its
         pulls += shares * times(its, own - weighted_mean(own, its, free))
     present, combined = total[..., 0, 0] > 0, np.zeros_like(rest)
-    combined[present] = times(np.linalg.inv(total[present]), pulls[present])
+    combined[present] = times(inverted(total[present]), pulls[present])
     return combined + mean_of_model(asked, precisions, inside, free) * present[..., None]
 
 

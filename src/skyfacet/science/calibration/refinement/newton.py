@@ -15,6 +15,7 @@ from skyfacet.science.calibration.gains.chain import (
 from skyfacet.science.calibration.solving import antenna_sums as columns
 from skyfacet.science.calibration.solving.overlaps import directions_in_matrix, overshoot
 from skyfacet.science.calibration.solving.shrinkage import times
+from skyfacet.science.calibration.solving.stacks import inverted
 
 _FEW_ANTENNAS = 13
 """On so few, any two parts of the sky overlap by chance, and shorter steps only leave more of the
@@ -96,7 +97,7 @@ def newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> Step:
     normal[..., rows, others] = normal[..., others, rows] = sums[..., columns.POWER]
     normal += np.diag([0, _RIDGE, _RIDGE]) * power[..., None, None]
     linear = np.zeros_like(cross)
-    linear[present] = times(np.linalg.inv(normal[present]), cross[present])
+    linear[present] = times(inverted(normal[present]), cross[present])
 
     used = present & trusted if (present & trusted).any() else present
     squares = sums[present, columns.POWER_SQUARES]
@@ -145,7 +146,7 @@ def as_logarithm(step: Step, basis: Floats) -> Complex:
     change = step.linear.copy()
     large = (np.abs(change).sum(axis=-1) > 0.02) & (step.precisions[..., 0, 0] > 0)
     gram = basis @ basis.T / basis.shape[1]
-    variances = (np.linalg.inv(step.precisions[large]) * gram).sum(axis=(1, 2))
+    variances = (inverted(step.precisions[large]) * gram).sum(axis=(1, 2))
     ratios = 1 + change[large] @ basis
     phases = np.unwrap(np.angle(ratios))
     phases -= math.tau * np.rint(phases[:, basis.shape[1] // 2, None] / math.tau)

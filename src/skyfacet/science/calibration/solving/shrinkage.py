@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data import linear
+from skyfacet.science.calibration.solving.stacks import inverted, solved
 
 _SCALE_RATIO = 6  # between the lengths of one average and the next
 _MIN_VARIANCE = 1.0  # relative to the noise: a spread must double the scatter to be believed
@@ -56,7 +57,7 @@ def times(matrices: NDArray, vectors: NDArray) -> NDArray:
 
 def _filtered(spread: Floats, precisions: Floats, pulls: Floats) -> Floats:
     matrices = np.eye(pulls.shape[-1]) + spread @ precisions
-    return np.linalg.solve(matrices, times(spread, pulls)[..., None])[..., 0]
+    return solved(matrices, times(spread, pulls)[..., None])[..., 0]
 
 
 def _significant_spread(precisions: Floats, pulls: Floats) -> Floats:
@@ -68,7 +69,8 @@ def _significant_spread(precisions: Floats, pulls: Floats) -> Floats:
     used, terms = precisions[..., 0, 0] > 0, pulls.shape[-1]
     precisions, pulls, count = precisions[used], pulls[used], int(used.sum())
     whiten = np.linalg.inv(np.linalg.cholesky(precisions.mean(axis=0)))
-    limits = np.linalg.inv(whiten @ precisions @ whiten.T + np.eye(terms))
+    whitened = precisions.reshape(count, -1) @ np.kron(whiten, whiten).T
+    limits = inverted(whitened.reshape(precisions.shape) + np.eye(terms))
     shares, values = np.eye(terms) - limits, times(limits, pulls @ whiten.T)
     excess = values.T @ values - (shares @ limits).sum(axis=0)
     flat = shares.reshape(count, -1)
