@@ -37,6 +37,7 @@ TIDY_AFTER = 1.0
 stopped."""
 
 _MOST_UNTIDY = 4.0  # seconds
+_HARMLESS_SHARE = 0.08  # of a worker's cap, which plans leave free, and which garbage may take
 
 
 class WorkerActor(ABC, Generic[State]):
@@ -54,7 +55,7 @@ class WorkerActor(ABC, Generic[State]):
         self._jobs: dict[str, State] = {}
         self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
         self._jobs_lock = threading.Lock()
-        self._last_end, self._tidied = object(), -math.inf
+        self._last_end, self._tidied, self._cap = object(), -math.inf, memory
         self._coordinators = 0  # that have introduced themselves
 
     @served_by_thread_pool("control")
@@ -172,7 +173,8 @@ class WorkerActor(ABC, Generic[State]):
         if end is not self._last_end and time.monotonic() < self._tidied + _MOST_UNTIDY:
             return
         self._tidied = time.monotonic()
-        gc.collect()
+        if not self._jobs or allocator.peak_memory() > _HARMLESS_SHARE * self._cap:
+            gc.collect()  # or else the end of the job in hand leads to one
         self._return_memory()
 
     def _return_memory(self) -> None:
