@@ -25,7 +25,7 @@ from skyfacet.operations.density import (
     gain_table,
     open_weigher,
 )
-from skyfacet.operations.shapes import Accumulator, Facet, Reduce
+from skyfacet.operations.shapes import Accumulator, Facet, Reduce, each_plane
 from skyfacet.operations.surveyed import surveyed_sky
 from skyfacet.operations.unit import Unit
 from skyfacet.planning.memory import MIB
@@ -361,14 +361,18 @@ class ImageSums:
             return (write(pixels),), pixels
         bands = imaged_bands(self._invert.band_edges, tally.band_sums)
         whole, tiles = np.zeros(self._bands[0].shape), list[Ref | None]()
-        for sums, band, share in zip(self._bands, bands, weight_shares(bands), strict=True):
-            if not band.weight:
-                tiles.append(None)
-                continue
-            pixels = self._invert.completed(self._facet, 1 + len(tiles), sums.finish(band.weight))
-            tiles.append(write(pixels, 1 + len(tiles)))
-            for total, row in zip(whole, pixels, strict=True):
-                total += share * row
+
+        def written(band: int) -> tuple[Ref | None, Pixels]:
+            if not (weight := bands[band].weight):
+                return None, np.empty(0)
+            pixels = self._invert.completed(self._facet, 1 + band, self._bands[band].finish(weight))
+            return write(pixels, 1 + band), pixels
+
+        planes = each_plane(self._facet, written, range(len(bands)))
+        for share, (tile, pixels) in zip(weight_shares(bands), planes, strict=True):
+            tiles.append(tile)
+            for rows in (slice(first, first + 32) for first in range(0, len(pixels), 32)):
+                whole[rows] += share * pixels[rows]
         return (write(whole), *tiles), whole
 
     def _shards_parts(self) -> list[SubBandPart]:

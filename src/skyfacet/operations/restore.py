@@ -14,7 +14,7 @@ from skyfacet.data.spectra import weight_shares, weighted_bands
 from skyfacet.operations.base import Input, Job, PassResults, Result
 from skyfacet.operations.invert import fitted_beam
 from skyfacet.operations.minor_cycle import in_child
-from skyfacet.operations.shapes import Facet
+from skyfacet.operations.shapes import Facet, is_small
 from skyfacet.operations.survey import (
     CleaningInputs,
     FacetBoxes,
@@ -48,6 +48,7 @@ from skyfacet.state.chunks.sources import whole_source
 from skyfacet.state.gains import open_gains
 from skyfacet.state.records import Observation
 from skyfacet.store import Ref, Store
+from skyfacet.system.threads import side_by_side
 
 _MOST_TIMES = 512  # at which a subtracted source's gains are read
 
@@ -137,7 +138,7 @@ class Restore(ResidualOperation):
     ) -> tuple[list[Ref | None], Ref]:
         materials, pixel = state.materials, facet.job.layout.image.pixel
         noise, least = orders
-        side_by_side = facet.job.slots > 1 and facet.job.layout.image.size > LARGEST_CORE
+        in_processes = facet.job.slots > 1 and facet.job.layout.image.size > LARGEST_CORE
         points = list(_points_to_list(materials, facet.job.layout.image))
 
         def restore(scene: BoxImages) -> tuple[list[Pixels], bytes]:
@@ -154,7 +155,7 @@ class Restore(ResidualOperation):
             )
             find = partial(find_sources, flat, pixels, noise, indices, materials.beam, pixel, least)
             # It is mostly Python, so threads would take turns.
-            found = in_child(facet, find, math.inf) if side_by_side else find()
+            found = in_child(facet, find, math.inf) if in_processes else find()
             return cores, _seen_sources(found, facet.job.layout.image).tobytes()
 
         planes, rows = np.empty((1 + bool(materials.joined), *state.model.shape), np.float32), []
@@ -164,8 +165,11 @@ class Restore(ResidualOperation):
         tiles: list[Ref | None] = [facet.write_tile(planes[0])]
         if materials.joined:
             tiles += [None] * len(materials.residual.sub_bands)
-            for band, plane in enumerate(materials.joined):
-                tiles[plane] = facet.write_tile(_restored_sub_band(state, band, pixel))
+            bands = range(len(materials.joined))
+            for some in [bands] if is_small(facet) else (bands[n : n + 1] for n in bands):
+                written = side_by_side(facet.write_tile, _restored_sub_bands(state, some, pixel))
+                for band, tile in zip(some, written, strict=True):
+                    tiles[materials.joined[band]] = tile
             tiles.append(facet.write_tile(planes[1], blanks=True))
         return tiles, facet.write("sources", *rows)
 
@@ -265,16 +269,17 @@ def _points_to_list(materials: CleaningInputs, image: ImageGeometry) -> Iterator
             yield *place, fluxes[-1]
 
 
-def _restored_sub_band(state: FacetBoxes, band: int, pixel: float) -> Pixels:
-    beam = state.materials.band_beams[band] or state.materials.beam
+def _restored_sub_bands(state: FacetBoxes, bands: range, pixel: float) -> Pixels:
+    """Return some of a facet's restored sub-bands, as [band, y, x]."""
 
-    def restore(scene: BoxImages) -> Pixels:
+    def restore(scene: BoxImages, band: int) -> Pixels:
         assert isinstance(scene, JoinedBoxImages)
+        beam = state.materials.band_beams[band] or state.materials.beam
         pixels = restore_sub_band(scene, band, beam, pixel)
         state.add_far_wings(scene, beam, pixels, band)
         return pixels[scene.box.inner].copy()
 
-    image = np.empty_like(state.model)
-    for place, pixels in state.map_boxes(restore):
-        image[place] = pixels
-    return image
+    images = np.empty((len(bands), *state.model.shape), np.float32)
+    for place, cores in state.map_boxes(lambda scene: side_by_side(partial(restore, scene), bands)):
+        images[:, *place] = cores
+    return images

@@ -27,11 +27,14 @@ from skyfacet.science.calibration.gains.corrupting import Corruption
 from skyfacet.state.artifacts import ArtifactKind, Receipt, StoredImage
 from skyfacet.state.images import Region
 from skyfacet.store import Bytes, Ref, Store
+from skyfacet.system.threads import side_by_side
 from skyfacet.transform import Layout
 from skyfacet.transform.facets import Spread
 
 T = TypeVar("T")
 U = TypeVar("U")
+
+_SMALL_FACET = 512  # pixels, so that a plane takes 1 MiB, or 4 with its margin
 
 
 class Facet(Protocol):
@@ -77,6 +80,20 @@ class Facet(Protocol):
 
     def wanted(self) -> bool:
         """Return whether the coordinator still waits for this facet."""
+
+
+def is_small(facet: Facet) -> bool:
+    """Return whether all a facet's planes may be in work at once, for the little that they take."""
+    return facet.job.layout.facet_size <= _SMALL_FACET
+
+
+def each_plane(facet: Facet, work: Callable[[T], U], planes: Iterable[T]) -> Iterable[U]:
+    """Read, finish or write some planes of a facet: all at once if they are small, or else in turn.
+
+    A small one's time is mostly that of waiting for the store or a peer. `work` must not call
+    `Facet.map`, whose threads it may be using.
+    """
+    return side_by_side(work, planes) if is_small(facet) else map(work, planes)
 
 
 class Accumulator(Protocol):

@@ -13,7 +13,7 @@ from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import TaylorTerms, weighted_bands
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Dataset, Input, Job, PassResults
-from skyfacet.operations.shapes import Facet, PerFacet
+from skyfacet.operations.shapes import Facet, PerFacet, each_plane
 from skyfacet.science.calibration.gains.directions import SubtractedTransient, Transient
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.calibration.sources.patches import cosines_of
@@ -33,6 +33,7 @@ from skyfacet.science.transients.strips import strip_pixels
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store
+from skyfacet.system.threads import at_once
 
 T = TypeVar("T")
 
@@ -94,8 +95,11 @@ class FacetBoxes:
             mask = seen if mask is None else seen & mask
         residual, spectra = self._read(materials.residual, "residual"), materials.spectra
         residuals = np.empty((len(materials.joined), *residual.shape), np.float32)
-        for own, plane in zip(residuals, materials.joined, strict=True):
-            own[...] = self._read(materials.residual, "residual", plane)
+
+        def read(band: int) -> None:
+            residuals[band] = self._read(materials.residual, "residual", materials.joined[band])
+
+        list(each_plane(facet, read, range(len(residuals))))
         self._residuals = residual, residuals
         terms = self._read_terms(lambda plane: self._read(materials.model, "model", plane))
         model = mix(spectra.in_whole_band, terms) if spectra else terms[0]
@@ -204,7 +208,7 @@ class FacetBoxes:
         if spectra is None:
             return read(0)[None]
         planes = model.term_planes if model else range(1)
-        given = np.array(list(map(read, planes)))
+        given = np.array(list(each_plane(self._facet, read, planes)))
         form = (model and model.terms) or replace(spectra.terms, count=1)
         if form == spectra.terms:
             return given
@@ -258,9 +262,12 @@ class ResidualOperation(PerFacet):
 
     def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
         def measure(scene: BoxImages) -> ResidualStatistics:
-            core = own.restored(scene)[scene.box.inner]
+            found, core = at_once(
+                lambda: scene.survey(self.cleaning.negative),
+                lambda: own.restored(scene)[scene.box.inner],
+            )
             return replace(
-                scene.survey(self.cleaning.negative),
+                found,
                 brightest=float(core.max()),
                 faintest=float(core.min()),
                 restored_noise=scene.restored_noise(core),

@@ -80,7 +80,7 @@ class _Facet:
         """
         size = max(1, coarser * BLOCK_POINTS // self._layout.facet_size // 8) * 8  # whole vectors
         blocks = (slice(first, min(first + size, lines)) for first in range(0, lines, size))
-        list(self._spread(step, blocks))
+        list(self._spread(step, blocks) if lines > size else map(step, blocks))
 
     def _w_screen(self, plane: int, columns: slice) -> _native.Screen:
         height = self._layout.plane_height(plane)

@@ -12,7 +12,7 @@ r, the PSF P and the smallest Gaussian G, by conjugate gradients.
 
 import math
 from collections.abc import Callable, Iterator
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 import scipy
@@ -23,6 +23,7 @@ from skyfacet.science.deconvolution.clark import JoinedPsf, Mask
 from skyfacet.science.deconvolution.filters import median_near
 from skyfacet.science.deconvolution.fourier import Spectrum, fast_size, pixels_of, spectrum_of
 from skyfacet.science.deconvolution.minor_cycles import Pixels, dilate, robust_deviation
+from skyfacet.system.threads import at_once, side_by_side
 
 _WIDTH = math.sqrt(2 * HALF_POWER)  # of a Gaussian at half maximum, in standard deviations
 _COMPACT = 5.0  # sigmas above its background, from which a peak is a source of its own
@@ -91,17 +92,21 @@ class _Fit:
         points = np.ix_(*scale.points_in(shape))
         self._area = math.pi / HALF_POWER * psf.beam**2  # pixels
         self._psfs, self._residual = scale.crop(psf.spectra), scale.crop(residual)
+        self.fluxes = np.zeros((len(model), points[0].size, points[1].size), np.float32)
         self._allowed = True if mask is None else ~dilate(~mask)[points]
 
-        model = scipy.ndimage.gaussian_filter(model, psf.beam / _WIDTH, axes=(1, 2))
-        restored = psf.scales[0].heights(residual[:1], shape)[0] + self._area * model[0]
+        smoothing = (partial(scipy.ndimage.gaussian_filter, e, psf.beam / _WIDTH) for e in model)
+        *planes, left = at_once(*smoothing, lambda: psf.scales[0].heights(residual[:1], shape)[0])
+        restored = left + self._area * planes[0]
         background = median_near(restored[points], _BACKGROUND // 2)
         y, x = (np.rint(np.arange(side) / self._step).astype(np.intp) for side in shape)
         background = background.take(y, 0, mode="clip").take(x, 1, mode="clip")
         compact = dilate(np.abs(restored - background) > _COMPACT * noise)
-        self._image = self._on_grid(np.where(compact, background, restored))
-        self.fluxes = np.zeros((len(model), points[0].size, points[1].size), np.float32)
-        self._faint = self._step**2 * self._pixels(self._on_grid(model * ~compact))  # Jy
+        self._image, *faint = at_once(
+            lambda: self._on_grid(np.where(compact, background, restored)),
+            *(lambda own=own: self._pixels(self._on_grid(own * ~compact)) for own in planes),
+        )
+        self._faint = self._step**2 * np.array(faint)  # Jy
 
     @property
     def misfit(self) -> float:
@@ -113,13 +118,14 @@ class _Fit:
 
         The PSF must be known between any two points of a source, and the box must hold all of it.
         """
-        emission, diffuse = np.zeros((2, *self.fluxes.shape[1:]), bool)
-        for place, scale in enumerate(self._psf.scales[1 : 1 + _SCALES]):
-            smooth = self._smoothed(scale.width)
+
+        def seen(width: float) -> Mask:
+            smooth = self._smoothed(width)
             sigmas = smooth / (robust_deviation(smooth) or math.inf)
-            seen = scipy.ndimage.binary_propagation(sigmas > _DETECTION, mask=sigmas > _OUTLINE)
-            emission |= seen
-            diffuse |= seen & bool(place)
+            return scipy.ndimage.binary_propagation(sigmas > _DETECTION, mask=sigmas > _OUTLINE)
+
+        masks = np.array(side_by_side(seen, [e.width for e in self._psf.scales[1 : 1 + _SCALES]]))
+        emission, diffuse = (np.logical_or.reduce(each) for each in (masks, masks[1:]))
         return emission, [each for each in self._islands(emission) if (each & diffuse).any()]
 
     def _islands(self, emission: Mask) -> Iterator[Mask]:
@@ -143,8 +149,12 @@ class _Fit:
         would wander, and widen the outline, and so wander further in the next round.
         """
         y, x = np.nonzero(outline)
-        wanted = self._scale.image(self._residual * self._scale.taper)[:, y, x].astype(float)
-        sigmas = self._smoothed(2 * self._scale.width)[y, x] / (self.misfit or math.inf)
+        wanted, smooth, misfit = at_once(
+            lambda: self._scale.image(self._residual * self._scale.taper)[:, y, x].astype(float),
+            lambda: self._smoothed(2 * self._scale.width)[y, x],
+            lambda: self.misfit,
+        )
+        sigmas = smooth / (misfit or math.inf)
         pull = self._ridge[0] * (_FAINT / np.maximum(sigmas, _FAINTEST)) ** 2
         wanted -= pull * (self._faint + self.fluxes)[:, y, x]
         ridge = self._ridge + pull

@@ -33,6 +33,7 @@ from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.science.deconvolution.spectral_index import FAINTEST_INDEX, spectral_indices
 from skyfacet.science.deconvolution.subpixel import FAINTEST, bright_patches
 from skyfacet.science.noise_map import CELL_BEAMS, local_noise
+from skyfacet.system.threads import side_by_side
 
 _REACH = 3  # widths of the beam, where it is 1e-11
 _PRODUCTS_PER_PIXEL = 100  # of a direct convolution, which then takes as long as one by FFTs
@@ -287,15 +288,18 @@ def index_map(
     is_usual = widths <= _ODD_BEAM * np.median(widths)
     beam = common_beam(compress(peaks, is_usual))
     is_close = _near_several_sources(scene.model, restoring, beam, pixel, noise)[bright]
-    terms = np.array([_convolved(each, beam, pixel)[bright] for each in scene.terms])
+    terms = np.array(side_by_side(lambda each: _convolved(each, beam, pixel)[bright], scene.terms))
     if is_close.any():
-        sharper = [_convolved(each, restoring, pixel)[bright] for each in scene.terms]
+        sharper = side_by_side(lambda each: _convolved(each, restoring, pixel)[bright], scene.terms)
         terms = np.where(is_close, sharper, terms)
-    brightness = spectra.in_bands @ terms
-    for band, (residual, own) in enumerate(zip(scene.residuals, peaks, strict=True)):
+
+    def left_in(band: int) -> Pixels:
+        residual, own = scene.residuals[band], peaks[band]
         rest = smoothed(residual, own, beam, pixel) if is_usual[band] else residual.copy()
         add_wings(beam, rest, band)
-        brightness[band] += rest[bright]
+        return np.asarray(rest[bright])
+
+    brightness = spectra.in_bands @ terms + side_by_side(left_in, range(len(peaks)))
     # The primary beam's correction repeats this fit, with the restored pixel's signal to noise.
     noises = noise * (spectra.shares @ brightness) / restored[bright]
     count, fit = math.ceil(len(noises) / _FITS_AT_ONCE), (spectra.shares, spectra.terms.reference)
