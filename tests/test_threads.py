@@ -2,8 +2,10 @@
 
 import threading
 import time
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 from skyfacet.system.threads import helped_by, side_by_side
@@ -35,6 +37,18 @@ def test_a_busy_pool_is_not_waited_for() -> None:
         assert side_by_side(abs, [-1, -2, -3]) == [1, 2, 3]
         is_done.set()
     assert other.result()
+
+
+def test_a_busy_pool_keeps_nothing_of_the_work_that_it_was_offered() -> None:
+    is_done, arrays = threading.Event(), [np.zeros(1) for _ in range(4)]
+    references = list(map(weakref.ref, arrays))
+    with ThreadPoolExecutor(1) as threads, helped_by(threads):
+        threads.submit(is_done.wait, 60)
+        side_by_side(arrays.pop().__add__, arrays)
+        arrays.clear()
+        kept = [each for each in references if each() is not None]
+        is_done.set()
+    assert not kept
 
 
 @pytest.mark.parametrize("failing", [0, 1])

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, wait
 from contextlib import contextmanager
 from contextvars import ContextVar, copy_context
+from functools import partial
 from typing import TypeVar
 
 T = TypeVar("T")
@@ -36,12 +37,19 @@ def side_by_side(work: Callable[[T], U], items: Iterable[T]) -> list[U]:
     items, threads = list(items), _HELPERS.get()
     if threads is None or len(items) < 2:
         return list(map(work, items))
-    offers = {n: threads.submit(copy_context().run, work, items[n]) for n in range(1, len(items))}
+    # A cancelled offer stays in a busy pool's queue, so it must let go of the work's arrays.
+    tasks = [partial(work, each) for each in items]
+
+    def do(number: int) -> U:
+        return tasks[number]()
+
+    offers = {n: threads.submit(copy_context().run, do, n) for n in range(1, len(items))}
     try:
         own = {0: work(items[0])}
         own |= {n: work(items[n]) for n in reversed(offers) if offers[n].cancel()}
     finally:
         wait([each for each in offers.values() if not each.cancel()])
+        tasks.clear()
     return [own[n] if n in own else offers[n].result() for n in range(len(items))]
 
 
