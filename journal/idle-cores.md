@@ -1,0 +1,57 @@
+# Idle cores in a self-calibration
+
+**The problem.** On four nodes of eight cores, the mid-size run took 64 s and kept 13 cores busy, and M87 took 24 s on little more than one.
+`python -m benchmarks.selfcal_steps` printed every step's seconds, and showed where the cores stood idle at 2838dfd4.
+
+| mid-size, s | | cores at work |
+|---|---|---|
+| nine passes over all the data | 22.5 | 27 |
+| eleven thinned passes | 9.0 | 5 |
+| finishing nine solves, the survey and the test of the outliers | 17.5 | 1 or 2 |
+| finishing the other passes | 3.0 | 4 |
+| minor cycles and restoring | 7.7 | 4 |
+| loading, and between steps | 4.1 | |
+
+One node of 32 cores took 105 s, since all its facets share one interpreter, and the image is then cleaned as one box.
+
+**The roofline.** The run's 780 s of CPU would take 24 s on 32 cores. Its 36 steps also have a floor, of about 0.07 s between two of them and 0.1 s for the tiles that each must make durable.
+
+## Threads, and what they cannot do
+
+`system.threads.side_by_side` offers some items to a pool, and the caller does whatever no thread has begun. So it can nest, and never waits for a busy pool.
+The caller cuts the work in a fixed way, and so the results have the same bits on any number of cores.
+A minor cycle borrows its own job's idle box threads, for each of which the plan has memory already. A fit or a search borrows up to seven more. Gridders have no helpers.
+
+| other way | why not |
+|---|---|
+| searches in child processes | not tried: the sample is 50 MB to pickle, and each child needs memory of its own |
+| fits beside the next minor cycle | not tried: a run would need two steps at once |
+| threads within a block's fit of the gains | tried, and removed. It took 0.32 s for 0.35, since it is thousands of short calls |
+| searching on another facet than the last, which waits for the bandpass's sums | not built: it changes the checkpoints of unfinished runs |
+
+## Each change by itself
+
+These are from replays of single steps on a crowded machine, unless they say 32 cores.
+
+| change | gain |
+|---|---|
+| A unit's least length counts all its sets of subgrids. A plan's seconds are for one set, and this run has four | 31 thinned units for 6, with 27% more planned work. On 32 cores such a pass streams for 0.4 to 0.75 s, from 0.6 to 1.1 |
+| A point's fit is one native sum for each step | 8 ms a fit, from 24 |
+| Coarse images have a w-stacking of their own, with no plan | on one core nothing for a large sample, and 35 ms for 74 on M87. Six threads share the planes |
+| The images of lines and flares use the cleaning's FFT, and threads | 0.12 s for 0.21, for 48 channels on one core |
+| The outliers' bins are searched side by side, ahead of their turn | on 32 cores, with the three rows above, their test finishes in 1.4 s for 2.3, and the survey in 1.8 for 2.5 |
+| A patch's fit has its own derivatives | 14 ms for 30, with places that agree to 2e-7 pixels in the median |
+| A facet's local maxima are found in large strips | 0.02 s for 0.22, on M87 |
+| `scipy.stats` is not imported for a median | 1.3 s of M87's survey |
+| Stacks of 3 x 3 systems are solved natively | a block's fit takes 0.35 s for 0.45. LAPACK's calls had also been slower in four threads than in one |
+| A busy worker that holds little does not collect garbage | each collection held the interpreter for 25 to 70 ms, in nearly every step |
+| A small facet's planes are read, finished and written side by side | not timed by itself |
+
+## What the tests taught
+
+Two tests of small arrays are decided by the last digits, and each undid a change.
+
+- `np.vecdot` in place of `einsum` in a sweep's dot products made `Case.random(907026)` keep false gains. The `einsum` stays.
+- A coarse image that is right to 0.5% moves a fit's start, and so its result by 1e-5. On `Case.random(903520)`, draw 1, that led to fluxes 76% off for 58%.
+  With the earlier code, moving the start by 0.003 pixels gave errors of 52 to 162 sigmas in 13 tries, so that case has no steady answer. Images of up to 512 pixels now have a kernel that is right to 1e-4, which costs them little.
+- A hand-written Levenberg-Marquardt fit of the patches was four times as fast again, and fitted as well (a mean misfit of 3.5% for both). But it failed that same case in 8 of 14 such tries, where SciPy's failed in 1 of 19, so SciPy's stays.
