@@ -87,7 +87,7 @@ The profile is flat: no function is more than a seventh of a tower. In merging, 
 
 ## Weighed, and not built
 
-- **Folding the outer layers back** by extrapolation would remove most of the margin. But the error of predicting a layer falls by only 0.74 for each layer used, and 2e-4 is needed.
+- **Folding the outer layers back** by extrapolation would remove most of the margin. But the error of predicting a layer falls by only 0.74 for each layer used, and 2e-4 is needed. That was the wrong question, and it was [later built](thin-lattices.md).
 - **An oversampling of 3** allows 16 and 14 taps in place of 20 and 16, and rounds a third less. By a count of its multiply-adds it is as fast, so it is where to find accuracy if that is ever needed.
 - **One store for all of a model's terms**, summed as they are taken from the nodes, would triple a spectral batch.
 

@@ -33,3 +33,55 @@ The planner orders a unit's chunks so if they overlap less in slope than in radi
 ## The model's room
 
 A unit kept room for a bound on three terms' images. That is 50 to 1,000 MB, beside 400 to 1,250 for samples. The true images are smaller, a single batch keeps none, and a PSF has no model. Samples now take what is left.
+
+## What each gains
+
+These are the towers alone, in nanoseconds for each visibility and term, on the same four units of the true plan. Each pair ran side by side on a crowded Emerald Rapids, once, so allow 5%. The load differed between pairs.
+
+| change | exact kernel | a delta's, at 1e-5 |
+|---|---|---|
+| folding, with the batches that the smaller volume allows | 15.1 to 13.0 | 8.9 to 7.4 |
+| slices, after folding | 13.0 to 12.3 | 7.4 to 6.9 |
+| any number of steps in a tile for far rays, and not a multiple of four | 1 to 4% | 2% |
+| looking up 32 rays' pages together | merging by 14% in degridding, and 22% in gridding | |
+| writing a degridded volume past the cache | that copy by 56%, which is 4% of a tower | |
+| a radix of 14 | FFTs of 1,120 points by 11%, and those of 784 and 896 by nothing. With AVX2, 896 lost 16% | |
+| **all of those, in degridding and in gridding** | **16.2 to 11.6, and 17.5 to 13.4** | **10.4 to 7.4, and 11.0 to 7.9** |
+| all, in degridding with AVX2 | 21.6 to 14.7 | |
+
+Merging had spent half of its time on one instruction, the first that touched each ray. We take that for the walk of a virtual machine's two page tables, since the ray's second line did not wait, though a small test of random reads did not show it.
+
+**Sparse data gain little.** Four thinned units fell from 32.8 to 30.5 ns. All the towers of `standin` on 32 gridders took 80.5 s for 82.4, where the planner said 82.4 and 85.0.
+So its costs were not fitted again. It only no longer charges a lattice for layers, and counts 14 nodes of margin in w for 24, which was reasoned and not measured.
+
+**At the true size** we predicted a source in the corner of 65,536 pixels, and compared 2e7 visibilities of real units with the formula.
+
+| worst error, and rms | before | now |
+|---|---|---|
+| exact, with AVX-512 | 3.6e-7, 9.2e-8 | 3.8e-7, 9.4e-8 |
+| exact, another unit with AVX2 | 3.5e-7, 9.2e-8 | 3.4e-7, 8.5e-8 |
+| a tolerance of 1e-5 | 6.5e-6, 2.3e-6 | 6.2e-6, 1.9e-6 |
+
+A facet's grid correction is 1.4 to 2 times as fast, by a series for narrow fields and by taking its factors along. A model's visibilities are checked for overflow only if its images are bright enough, which saves 0.5 ns.
+
+## Tried, and not kept
+
+| | result |
+|---|---|
+| towers of 480 or 1,280 cells for 768 | within 10% either way, by the unit |
+| `standin` with 2, 3 or 5 w-planes, and narrower towers | 5 to 22% slower, as the planner foresaw |
+| pricing a spread step at 32 ns, patches of 6,000 nodes, or a delta with nine taps along w or a finer lattice | the same, or up to 5% slower |
+| 18% of the store for the volume, and not 30% | 6% slower |
+| copying facets' lines by whole vectors, on rows that are skewed against the cache (57dd60fc0) | no gain. The copies take 2.6 times as long as the FFTs, but wait for memory |
+| the sweep's exponential in two short loops, with the next row's bandpass fetched ahead | 0 to 2% of the sweep |
+
+## Weighed, and not built
+
+- **Single precision.** Rounding in an FFT is white along all three axes, so the corner magnifies it by all three tapers, and the facets' window magnifies it again. A gentler taper needs 1.7 times the cells, which is all that the lanes would gain. It would serve only tolerances above about 5e-4, which two of the true run's passes have. So contributions stay in double precision.
+- **A coarser grid for degridding.** Only the image of the data needs an oversampling of 1.75. At 1.5, with nine taps along w, towers were 10 to 21% quicker before folding. Re-expanded about a unit's own frequency, the higher terms could be coarser still. But the rays' steps would then not divide the tiles.
+- **Halving the layers between the two FFTs.** In one row of the image, n - 1 has half its range. The filter costs as much as it saves.
+
+## What is left
+
+A unit is still transformed at about eight times the volume of its own data. Its rays are as long as it is, its FFTs have margins of 330 cells, and a slice has 7 layers of margin and 5 of tilt.
+Only larger batches cure that. With room for a whole unit, four units' towers were a quarter to a half quicker. A gridder of 4 GB has at most 1.4 for samples, so the next step is one unit for each node, with its towers shared among threads.
