@@ -19,6 +19,7 @@ from skyfacet.operations.base import Job, Visibilities
 from skyfacet.operations.contributions import Gridding
 from skyfacet.state.chunks.sources import ChunkSource
 from skyfacet.store import Store
+from skyfacet.system import allocator
 from skyfacet.transform import Subgrid, Workspace
 from skyfacet.transform.direct import add_sources
 from skyfacet.transform.sub_bands import SubBandUnit
@@ -89,7 +90,12 @@ class Unit(_AnyUnit):
     def _transform(self) -> transform.Unit | SubBandUnit:
         job, has_model = self.job, self.model_images is not None
         common = self.workspace, job.sample_bytes, self.check, job.terms, job.model_bytes
-        if self.band_edges:
-            return SubBandUnit(job.layout, self.samplings, self.band_edges, has_model, *common)
         direction: Literal["both", "invert"] = "both" if has_model else "invert"
-        return transform.Unit(job.layout, self.samplings, direction, *common)
+        unit = (
+            SubBandUnit(job.layout, self.samplings, self.band_edges, has_model, *common)
+            if self.band_edges
+            else transform.Unit(job.layout, self.samplings, direction, *common)
+        )
+        if job.model_bytes and unit.store_bytes > job.sample_bytes:
+            allocator.return_memory()  # the heap may still hold an earlier unit's model
+        return unit

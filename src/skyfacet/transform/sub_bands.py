@@ -43,6 +43,7 @@ class SubBandUnit:
     Attributes:
         model: The unit that degrids the model, if `predicts`.
         subgrids: The subgrids that the samples fill, each with its sub-band as `image_plane`.
+        store_bytes: How much of the workspace's buffer for samples it takes.
         tally: What `invert` has counted, with each sub-band's sums of weights.
     """
 
@@ -85,6 +86,7 @@ class SubBandUnit:
             workspace = workspace.beyond(unit.store_bytes)
             memory -= min(share, unit.store_bytes)
             del sizes[band]
+        self.store_bytes = sum(e.store_bytes for e in {self.model, *self._units.values()} if e)
         self.subgrids: list[Subgrid] = [
             replace(subgrid, image_plane=band)
             for band, unit in self._units.items()
