@@ -54,3 +54,5 @@ The cells have the error over the thermal noise, and in brackets the reads. The 
 
 We first blamed the rule for ending, since those runs stopped while their residuals were falling. But one round on a sample with holes does the harm by itself, and later rounds take it out only slowly.
 A run that has kept such rounds therefore ends only after two stalls.
+
+The rule for ending was at fault too, on [a sky of points](bugs/a-repair-swings-the-sky.md). It took a peak of 12 sigmas to be stuck, while the rms fell by a fifth in each round, and the image was 6% noisier for it. A large array that solves in every read no longer does that.

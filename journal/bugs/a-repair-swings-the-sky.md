@@ -18,13 +18,13 @@ The residual then fell to the noise, which ended the repairs while the gains sti
 **Fix.** There are no repairs. Gains and model now settle together on [a wider sample](../wider-sample.md), by the ordinary damped steps. If that sample or the read shows that the first sample had large holes, as on these skies, nothing is cleaned deeply, and the cycle solves in every read.
 Going back is the ordinary cycle's, and restores the gains with the model. A repair's did not.
 
-The figures are the rms of the restored image away from the sources, over the true thermal noise, and in brackets the noise that the run reports. Each is one run.
+The figures are the rms of the restored image away from the sources, over the true thermal noise, and in brackets the noise that the run reports. Each is one run, and the last two rows are from before the last change to the rule for ending.
 
 | seed | directions | 513317c5 | now | reads |
 |---|---|---|---|---|
 | 2027301000 | 0 | 1.07 (1.03) | 1.07 (1.06) | 8.5, now 7.9 |
-| 2027302000 | 0 | 0.97 (0.87) | 0.99 (1.01) | 10.5, now 8.9 |
-| 2027301001 | 2 | 0.94 (0.85) | 0.95 (0.91) | 14.5, now 8.0 |
+| 2027302000 | 0 | 0.97 (0.87) | 0.98 (1.00) | 10.5, now 8.9 |
+| 2027301001 | 2 | 0.94 (0.85) | 0.95 (0.92) | 14.5, now 9.0 |
 | 2027302001 | 2 | 1.13 (0.99), with a warning | 1.06 (1.17) | 9.4, now 10.9 |
 
 The reported noise is a median over a few hundred beams, of which the sources' neighbourhoods are a large part.

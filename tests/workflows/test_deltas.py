@@ -198,6 +198,14 @@ def test_diffuse_flux_that_is_laid_bare_or_is_still_falling_gets_another_round(r
     assert (state.operation.floor is None) == goes_on
 
 
+def test_a_peak_is_not_taken_to_be_stuck_while_the_rms_is_falling():
+    state = begun().until("model-2-2", **CALM).end(**CALM | {"rms": 30})
+    for name, rms in ("model-2-3", 3), ("model-2-4", 1.4):
+        state = state.until(name, **CALM).end(**CALM | {"rms": rms, "peak": 14})
+    floor = state.end(**CALM).operation.floor
+    assert floor.is_reached(1, 4, 256**2) and not floor.is_reached(1, 12, 256**2)
+
+
 def test_only_the_first_sample_moves_the_sky():
     solves = [e for e in ended(begun(), rms=1.5).history.outcomes if "gains" in e.operation.makes]
     assert {each.data for each in solves} == {THIN, WIDER, WHOLE}

@@ -1,6 +1,7 @@
 """Cleaning while the gains change: the PSFs and densities that they need, and the reads left."""
 
 import math
+import sys
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
@@ -177,7 +178,11 @@ class Imager(Cleaner[Attempt]):
         New gains can undo what one more round gains, so a cycle that solves then needs two stalls.
         Thinned cycles do not, since one on all the data follows and must stall too.
         """
-        if len(rounds) < 2 or (attempt.sample and not self._has_widened(attempt)):
+        may_count = not attempt.sample or self._has_widened(attempt)
+        return may_count and self._was_falling(attempt, rounds)
+
+    def _was_falling(self, attempt: Attempt, rounds: list[StepOutcome]) -> bool:
+        if len(rounds) < 2:
             return False
         before, last = (each.statistics["rms"] for each in rounds[-2:])
         return AT_THE_NOISE * (self.thermal_noise(attempt) or math.inf) < last < DEEP_GAIN * before
@@ -262,6 +267,8 @@ class Imager(Cleaner[Attempt]):
         thermal = self.thermal_noise(candidate) if self.settings.thinned else None
         # A peak that is harmless if it will not fall is then harmless in any case.
         peak = 0.0 if not solves and self.is_finishing(candidate) else found["peak"]
+        if candidate.is_deepening and not has_read_once and self._was_falling(candidate, rounds):
+            peak = sys.float_info.max  # no peak counts as stuck while the rms is falling
         return NoiseFloor(found["noise"], peak, deep, thermal or 0)
 
     # Weights that leave out what the gains flag
