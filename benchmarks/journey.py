@@ -1,4 +1,4 @@
-"""What each leg of a byte's journey costs a real site: a push, an invert, a predict and a fetch.
+"""What each leg of a byte's journey costs a real site: a push, inverts, a predict and a fetch.
 
 Seven machines in network namespaces each have an OSD of Ceph, an API with TLS and workers. Each
 pushes its share of `wedge` to its own API, and one client outside fetches the prediction. Both
@@ -12,7 +12,7 @@ import subprocess
 import numpy as np
 
 from benchmarks import setting, site
-from benchmarks.checks import PredictCheck, SpotCheck, dense_model, require_right
+from benchmarks.checks import PredictCheck, RepeatedCheck, SpotCheck, dense_model, require_right
 from benchmarks.commands import SKYFACET
 from benchmarks.cycle import Cycle
 from benchmarks.meter import Meter
@@ -56,18 +56,23 @@ def measure(cluster: site.Site, recipe: SimulationRecipe) -> dict[str, object]:
         push(cluster, cycle)
     with meter.leg("invert", count):
         inverted, _ = cycle.invert()
+    with meter.leg("invert_again", count):  # from the nodes' caches, if they have any
+        again, _ = cycle.invert()
     with meter.leg("predict", count):
         predicted, _ = cycle.predict(stored)
     with meter.leg("fetch", count):
         fetched = [chunk.visibilities for chunk in client.visibilities(predicted.id)]
 
     plan = cycle.plan()
-    for run in (inverted, predicted):
+    for run in (inverted, again, predicted):
         cycle.require_exact_counts(run, int(plan["facets"]))
     if sum(map(np.size, fetched)) != count:
         raise SystemExit("WRONG: the fetch lacks some visibilities.")
+    images = RepeatedCheck(
+        SpotCheck(recipe, int(plan["facet_pixels"])), cycle.simulation.image.size
+    )
     errors = (
-        SpotCheck(recipe, int(plan["facet_pixels"])).error(cycle.image(inverted)),
+        *(images.error(cycle.image(run)) for run in (inverted, again)),
         PredictCheck(recipe, model, every_chunk=True).error(fetched.__getitem__),
     )
     error = require_right("the image or the prediction", max(errors))
