@@ -10,6 +10,7 @@ import json
 import os
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from functools import partial
 from itertools import product
 from pathlib import Path
@@ -17,7 +18,7 @@ from pathlib import Path
 import numpy as np
 from astropy.io import fits
 
-from benchmarks import setting
+from benchmarks import setting, site
 from benchmarks.checks import PredictCheck, dense_model, require_right
 from benchmarks.cycle import Cycle
 from skyfacet.api.schemas import ImageInfo
@@ -26,6 +27,7 @@ from skyfacet.data.planes import PlaneProduct
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.state.images import padded
 from skyfacet.store import checksum
+from tests.faults import sandbox
 
 FEW = {"antennas": 16, "channels": 256, "dumps": 2, "size": 1024, "field": 0.2}
 """Of `standin`: enough to fill the images, whose pixels are the work."""
@@ -35,11 +37,11 @@ MANY = {"antennas": 100, "channels": 1600, "dumps": 8, "size": 1024}
 
 def timed(work: Callable[[], object], size: float) -> dict[str, float]:
     os.sync()
-    began, cpu = time.monotonic(), time.process_time()
+    began, cpu = time.monotonic(), sum(os.times()[:4])
     work()
     return {
         "gb_per_second": round(size / 1e9 / (time.monotonic() - began), 3),
-        "client_cpu_s_per_gb": round((time.process_time() - cpu) / size * 1e9, 2),
+        "client_cpu_s_per_gb": round((sum(os.times()[:4]) - cpu) / size * 1e9, 2),
     }
 
 
@@ -117,6 +119,14 @@ if __name__ == "__main__":
     parser.add_argument("--size", type=int, default=16384, help="of the image, in pixels")
     parser.add_argument("--plane-size", type=int, default=2048, help="of the cube's planes")
     parser.add_argument("--planes", type=int, default=64)
+    parser.add_argument("--tls", action="store_true", help="start a site, as `journey` does")
+    parser.set_defaults(gridder_memory="1500MiB", facet_memory="8GiB")
     arguments = parser.parse_args()
-    with setting.scratch(arguments) as folder, setting.service(arguments) as client:
+    if arguments.tls:
+        sandbox.enter()
+    with setting.scratch(arguments) as folder, ExitStack() as stack:
+        if arguments.tls:
+            client = stack.enter_context(site.running(arguments)).client
+        else:
+            client = stack.enter_context(setting.service(arguments))
         print(json.dumps(measure(client, folder, arguments)))

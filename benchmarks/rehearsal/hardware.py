@@ -38,7 +38,7 @@ class Hardware:
     cached_cost: float = 0.3e-9  # to read from a node's cache, or to fill it
     cache_hits: float = 0.92  # when data are read again
     ingest_cost: float = 29e-9
-    export_cost: float = 4.6e-9  # of the one client, which writes one file after another
+    export_cost: float = 1.7e-9  # of the one client, a file at a time: journal/exports.md
     exchange_cost: float = 1e-9  # at each end of a call between workers: journal/streams.md
     exchange_threads: float = 1.7  # among which a facet worker shares that, since it needs no GIL
 

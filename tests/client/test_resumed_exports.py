@@ -1,21 +1,26 @@
 """A large export goes on after a cut, and trusts nothing in its draft that it has not checked."""
 
 import fcntl
+import signal
+import subprocess
+import sys
 from dataclasses import replace
 
 import numpy as np
+import psutil
 import pytest
 from astropy.io import fits
 
-from skyfacet.client import Client
+from skyfacet.client import Client, tile_writers
 from skyfacet.client.results import RemoteImage
 from skyfacet.data.planes import AxisCell, PlaneAxes
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.errors import BadInputError, UnavailableError
+from skyfacet.errors import BadInputError, DamagedError, UnavailableError
 from skyfacet.formats import pixel_file
 from skyfacet.formats.fits_cube import FitsCube
 from skyfacet.formats.output import MODEL
 from skyfacet.state.runs import Runs
+from tests.support.clusters import await_end
 from tests.support.images import name_as_result, store_image
 from tests.support.service import TOKEN, running_service
 
@@ -161,3 +166,83 @@ def test_a_cube_goes_on_with_the_tiles_that_each_plane_lacks(client, path):
             write(plane, image.tiles(), None)
     assert client.fetched == {4, 5, 6, 7, 8}
     np.testing.assert_array_equal(fits.getdata(path)[0], [PIXELS, -PIXELS])
+
+
+@pytest.fixture
+def in_processes(monkeypatch):
+    """Have two other processes write any export. They fetch past `Cut`, which so sees the rest."""
+    monkeypatch.setattr(tile_writers.TileWriters, "count_for", lambda *_: 2)
+
+
+def writers_of(parent: int | None = None) -> list[psutil.Process]:
+    children = psutil.Process(parent).children()
+    living = (each for each in children if each.status() != psutil.STATUS_ZOMBIE)
+    return [each for each in living if tile_writers.__name__ in each.cmdline()]
+
+
+@pytest.mark.parametrize("run", ["made", "oblong"])
+def test_other_processes_write_the_same_file_and_end_with_it(client, path, run, request):
+    client.attempt(run, alone := path.with_name("alone.fits"))
+    request.getfixturevalue("in_processes")
+    assert not client.attempt(run, path) and not writers_of()
+    assert path.read_bytes() == alone.read_bytes()
+
+
+def test_the_caller_writes_what_killed_processes_have_left(client, path, in_processes):
+    def kill_all(done: int, total: int) -> None:
+        for each in writers_of():
+            each.kill()
+
+    client.fetched, client.cut = set(), TILES
+    client.export_image("made", path, kill_all)
+    assert client.fetched and len(client.fetched) < TILES
+    np.testing.assert_array_equal(fits.getdata(path)[0, 0], PIXELS)
+
+
+def test_an_interrupted_export_stops_its_processes_and_goes_on(client, path, in_processes):
+    def interrupt(done: int, total: int) -> None:
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        client.export_image("made", path, interrupt)
+    assert not writers_of() and not path.exists()
+    totals = set()
+    client.export_image("made", path, lambda _, total: totals.add(total))
+    assert all(total < TILES for total in totals)
+    np.testing.assert_array_equal(fits.getdata(path)[0, 0], PIXELS)
+
+
+def test_a_tile_that_another_process_finds_wrong_fails_the_export(client, path, in_processes):
+    image = RemoteImage(client, "made")
+    image.info.tiles[5] = image.info.tiles[4]
+    with tile_writers.TileWriters(client) as writers, pytest.raises(DamagedError, match="Tile 5"):
+        image.write(path, image.tiles(writers=writers), image.label())
+    assert not path.exists()
+
+
+def test_a_disk_that_refuses_another_process_fails_the_export(client, path, in_processes):
+    def limit_files(done: int, total: int) -> None:
+        for each in writers_of():
+            each.rlimit(psutil.RLIMIT_FSIZE, (1, 1))
+
+    with pytest.raises(BadInputError, match="free space"):
+        client.export_image("made", path, limit_files)
+    assert not list(path.parent.iterdir()) and not writers_of()
+
+
+def test_the_processes_of_a_killed_export_die_even_if_they_are_paused(client, path):
+    script = f"""
+import time
+from skyfacet.client import Client, tile_writers
+tile_writers.TileWriters.count_for = lambda *_: 2
+wait = lambda *_: print(flush=True) or time.sleep(600)
+Client({client.connection.locate().urls[0]!r}, {TOKEN!r}).export_image("made", {str(path)!r}, wait)
+"""
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as export:
+        export.stdout.readline()
+        writers = writers_of(export.pid)
+        for each in writers:
+            each.send_signal(signal.SIGSTOP)
+        export.kill()
+    assert writers and not path.exists()
+    await_end(writers)

@@ -283,9 +283,11 @@ class Client(Jobs):
         It appears only whole.
         """
         from skyfacet.client.results import RemoteImage
+        from skyfacet.client.tile_writers import TileWriters
 
         image = RemoteImage(self, run, product)
-        image.write(path, image.tiles(progress), image.label())
+        with TileWriters(self) as writers:
+            image.write(path, image.tiles(progress, writers=writers), image.label())
 
     def export(
         self,

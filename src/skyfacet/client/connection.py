@@ -123,7 +123,7 @@ class Connection:
     ) -> None:
         self.locate = locate
         self.patience = patience
-        self._transport = transport
+        self.transport = transport
         self._clients: dict[tuple[bool, bool], httpx.Client] = {}
         """By whether they speak TLS, and whether they are for large bodies."""
         self._lock = threading.Lock()
@@ -372,11 +372,11 @@ class Connection:
         Only TLS pays the 50 ms of loading trusted certificates.
         """
         secure = not url.startswith("http://")
-        kind = secure, bulk and not self._transport
+        kind = secure, bulk and not self.transport
         with self._lock:
             if kind not in self._clients:
                 tls = _tls_context() if secure else None
-                transport = BulkTransport(tls) if kind[1] else self._transport
+                transport = BulkTransport(tls) if kind[1] else self.transport
                 client = httpx.Client(transport=transport, verify=tls or False, trust_env=False)
                 self._clients[kind] = client
             return self._clients[kind]

@@ -20,6 +20,7 @@ from skyfacet.api.schemas import SPECTRUM_PLANES, RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import Progress, in_threads
 from skyfacet.client.results import RemoteImage
+from skyfacet.client.tile_writers import TileWriters
 from skyfacet.client.wording import split_name
 from skyfacet.data.planes import PlaneNames, PlaneProduct
 from skyfacet.errors import (
@@ -178,11 +179,12 @@ def export_planes(
         place = (
             path if is_alone and name == products[0] else path.with_name(f"{stem}-{name}{suffix}")
         )
-        tiles = image.tiles(files=names.count * len(products))
+        tiles = image.tiles(files=names.count * len(products), writers=processes)
         image.write(place, tiles, image.label(status, axes()))
         return place
 
-    return sorted(_write_as_finished(api, status, products, names.has_means, write, progress))
+    with TileWriters(api) as processes:
+        return sorted(_write_as_finished(api, status, products, names.has_means, write, progress))
 
 
 def cube_paths(path: Path, products: Sequence[str]) -> dict[str, Path]:
@@ -218,12 +220,12 @@ def export_cube(
             if which.product not in writers:
                 cube = described_cube(status, which.product, image.info, axes)
                 writers[which.product] = files.enter_context(writing(cube, paths[which.product]))
-        pieces: Iterable[Piece] = image.tiles()
+        pieces: Iterable[Piece] = image.tiles(files=names.count * len(products), writers=processes)
         if image.lacks_data():
             pieces = ((y, x, np.full_like(pixels, np.nan)) for y, x, pixels in pieces)
         writers[which.product](which.plane, pieces, image.info.beam)
 
-    with ExitStack() as files:
+    with ExitStack() as files, TileWriters(api) as processes:
         _write_as_finished(api, status, products, False, write, progress)
     return list(paths.values())
 

@@ -2,7 +2,8 @@
 
 import math
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
+from contextlib import closing
 from dataclasses import asdict
 from functools import partial
 from itertools import accumulate, chain, islice, pairwise, product
@@ -23,11 +24,13 @@ from skyfacet.api.schemas import (
 from skyfacet.client.api import Api
 from skyfacet.client.inputs import h5parms_of_run, protect_h5parms
 from skyfacet.client.parallel import Progress, in_threads, reporting
+from skyfacet.client.tile_writers import StoredTile, TileWriters
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.merging import SourceFile
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.errors import BadInputError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Part, Piece, Place, Tiles, image_format
+from skyfacet.formats.pixel_file import PlaneOfFile
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.gains.chain import BandpassBins
 from skyfacet.science.calibration.gains.gain_table import (
@@ -39,7 +42,6 @@ from skyfacet.science.calibration.gains.gain_table import (
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.state.images import Overlap, overlaps
 from skyfacet.state.images.pyramids import SIDE, digest_of
-from skyfacet.store import checksum
 
 if TYPE_CHECKING:
     import xarray
@@ -89,13 +91,11 @@ class RemoteImage:
 
     def tile(self, row: int, column: int) -> NDArray[np.floating]:
         """Download and check one tile of the image, padded with zeros beyond the image's edge."""
-        index, side = row * self.tiles_per_side + column, self.info.tile
-        if self.info.tiles[index] is None:
-            return np.zeros((side, side), self._dtype)
-        data = self._api.tile(self._run, index, self.product)
-        if checksum(data) != self.info.tiles[index]:
-            raise DamagedError(f"Tile {index} does not match the manifest: verify run {self._run}.")
-        return np.frombuffer(data, self._dtype).reshape(side, side)
+        return self._stored_tile(row, column).fetch(self._api)
+
+    def _stored_tile(self, row: int, column: int) -> StoredTile:
+        info, index = self.info, row * self.tiles_per_side + column
+        return StoredTile(self._run, self.product, index, info.tiles[index], info.tile, info.dtype)
 
     def pieces(self, part: Part | None = None) -> Iterator[tuple[int, int, NDArray[np.floating]]]:
         """Download every tile of the image's square, and yield each as (y, x, pixels).
@@ -115,8 +115,13 @@ class RemoteImage:
         places = product(overlaps(rows, side), overlaps(columns, side))
         return in_threads(piece, places, self._parallel_transfers(side))
 
-    def tiles(self, progress: Progress | None = None, files: int = 1) -> Tiles:
-        """Describe the tiles of the image's square, for a writer that may need only some."""
+    def tiles(
+        self, progress: Progress | None = None, files: int = 1, writers: TileWriters | None = None
+    ) -> Tiles:
+        """Describe the tiles of the image's square, for a writer that may need only some.
+
+        The `writers` are used if the export, which has so many `files` or planes, is large.
+        """
         side, starts = self.info.tile, range(0, self.info.geometry.size, self.info.tile)
 
         def piece(place: Place) -> Piece:
@@ -128,8 +133,16 @@ class RemoteImage:
             pieces = in_threads(piece, places, self._parallel_transfers(side))
             return reporting(pieces, len(places), progress)
 
+        def write(places: Sequence[Place], target: PlaneOfFile) -> Generator[Place, None, None]:
+            assert writers
+            tiles = (((y, x), self._stored_tile(y // side, x // side)) for y, x in places)
+            with closing(writers.write(tiles, target, count)) as written:
+                yield from reporting(written, len(places), progress)
+
         checksums = dict(zip(product(starts, starts), self.info.tiles, strict=True))
-        return Tiles(side, checksums, fetch, files)
+        tile_bytes = side**2 * self._dtype.itemsize
+        count = writers.count_for(files * len(checksums) * tile_bytes, tile_bytes) if writers else 0
+        return Tiles(side, checksums, fetch, files, write if count else None)
 
     def pieces_of_terms(self) -> Iterator[tuple[int, int, NDArray[np.floating]]]:
         """Download every tile of a model with a spectrum, as (y, x, pixels[term, y, x])."""

@@ -7,18 +7,21 @@ import os
 import re
 import shutil
 import stat
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.errors import BadInputError, require_zarr_extra
+
+if TYPE_CHECKING:
+    from skyfacet.formats.pixel_file import PlaneOfFile
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +45,8 @@ class Tiles:
     """Of each tile's little-endian pixels, padded with zeros. None stands for only zeros."""
     fetch: Callable[[Sequence[Place]], Iterable[Piece]]
     files: int = 1  # of this size in the same export
+    write: "Callable[[Sequence[Place], PlaneOfFile], Generator[Place, None, None]] | None" = None
+    """Has other processes write tiles, and yields those that they did. Closing it stops them."""
 
     def __iter__(self) -> Iterator[Piece]:
         return iter(self.fetch(list(self.checksums)))
@@ -214,6 +219,14 @@ def make_durable(paths: Iterable[Path]) -> None:
             os.close(descriptor)
 
 
+def within(window: Part, piece: Piece) -> Piece:
+    """Cut a piece of an image's square to a window, and give its place there. It may be empty."""
+    (rows, columns), (y, x, padded) = window, piece
+    top, left = max(y, rows.start), max(x, columns.start)
+    pixels = padded[top - y : max(0, rows.stop - y), left - x : max(0, columns.stop - x)]
+    return top - rows.start, left - columns.start, pixels
+
+
 def checked_pieces(
     geometry: ImageGeometry, pieces: Iterable[Piece], part: Part | None = None, kept: int = 0
 ) -> Iterator[Piece]:
@@ -226,11 +239,10 @@ def checked_pieces(
     for y, x, padded in pieces:
         if not (0 <= y < size and 0 <= x < size):
             raise ValueError(f"A piece at ({y}, {x}) lies outside an image of {size} pixels.")
-        top, left = max(y, rows.start), max(x, columns.start)
-        pixels = padded[top - y : max(0, rows.stop - y), left - x : max(0, columns.stop - x)]
+        top, left, pixels = within((rows, columns), (y, x, padded))
         if pixels.size:
             count += pixels.size
-            yield top - rows.start, left - columns.start, pixels
+            yield top, left, pixels
     if count != (wanted := math.prod(each.stop - each.start for each in (rows, columns))):
         raise ValueError(f"The pieces hold {count} pixels, but the image has {wanted}.")
 

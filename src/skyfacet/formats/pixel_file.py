@@ -7,8 +7,9 @@ the file have its checksum, which is so whatever a crash or a power cut has left
 import ctypes
 import math
 import os
+from collections import deque
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,7 +18,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.formats.output import Part, Piece, Place, Tiles, atomic_output, checked_pieces
+from skyfacet.formats.output import Part, Piece, Place, Tiles, atomic_output, checked_pieces, within
 
 RECORD_BYTES = 2880
 
@@ -57,6 +58,37 @@ class PixelLayout:
         height, width = self.sides
         return len(self.head) + ((plane * height + y) * width + x) * np.dtype(self.dtype).itemsize
 
+    def runs(self, block: NDArray, plane: int, y: int, x: int) -> Iterator[tuple[memoryview, int]]:
+        """Yield the bytes of [y, x] pixels that are together in the file, and where they start."""
+        data = block.reshape(-1).view(np.uint8).data
+        start, row_bytes = self.offset(plane, y, x), self.sides[1] * block.itemsize
+        size = len(data) if block.shape[1] == self.sides[1] else len(data) // len(block)
+        for row, at in enumerate(range(0, len(data), size)):
+            yield data[at : at + size], start + row * row_bytes
+
+
+@dataclass(frozen=True)
+class PlaneOfFile:
+    """One plane of an open file. Another process can write it too, given the descriptor."""
+
+    descriptor: int
+    layout: PixelLayout
+    plane: int
+
+    def write(self, piece: Piece) -> None:
+        """Write what the window has of a piece of the image's square."""
+        deque(self.write_by_rows(*within(self.layout.window, piece)), maxlen=0)
+
+    def write_by_rows(self, y: int, x: int, pixels: NDArray) -> Iterator[int]:
+        """Write pixels at a place in the window, and yield the row that follows each few."""
+        stored = np.dtype(self.layout.dtype).newbyteorder(">")
+        step = max(1, _BLOCK_BYTES // max(pixels.shape[1] * stored.itemsize, 1))
+        for top in range(0, len(pixels) if pixels.size else 0, step):
+            block = pixels[top : top + step].astype(stored, order="C")
+            for run, start in self.layout.runs(block, self.plane, y + top, x):
+                write_at(self.descriptor, run, start)
+            yield y + top + len(block)
+
 
 class PixelFile:
     """An open file of a `PixelLayout`. Threads may share it, if each has its own planes."""
@@ -70,19 +102,34 @@ class PixelFile:
     def fill(self, plane: int, pieces: Iterable[Piece]) -> None:
         """Write a plane from pieces that cover it once. Of `Tiles`, only those that it lacks."""
         layout, kept, flushed = self._layout, 0, 0
-        if self.has_head and isinstance(pieces, Tiles):
-            done = {place for place in pieces.checksums if self.holds(plane, pieces, place)}
+        target = PlaneOfFile(self._descriptor, layout, plane)
+        if isinstance(pieces, Tiles):
+            done = {
+                each
+                for each in pieces.checksums
+                if self.has_head and self.holds(plane, pieces, each)
+            }
+            done |= self._written_by_others(pieces, done, target)
             kept = sum(math.prod(map(len, self._span(place, pieces.side))) for place in done)
             pieces = pieces.fetch([place for place in pieces.checksums if place not in done])
         for y, x, pixels in checked_pieces(layout.geometry, pieces, layout.part, kept):
-            is_last_in_rows = x + pixels.shape[1] == layout.sides[1]
-            step = max(1, _BLOCK_BYTES // (pixels.shape[1] * self._stored.itemsize))
-            for top in range(0, len(pixels), step):
-                block = pixels[top : top + step].astype(self._stored, order="C")
-                for run, start in self._runs(block, plane, y + top, x):
-                    write_at(self._descriptor, run, start)
-                if is_last_in_rows:
-                    flushed = self._start_flushing(plane, flushed, y + top + len(block))
+            for stop in target.write_by_rows(y, x, pixels):
+                if x + pixels.shape[1] == layout.sides[1]:
+                    flushed = self._start_flushing(plane, flushed, stop)
+
+    def _written_by_others(self, tiles: Tiles, done: set[Place], target: PlaneOfFile) -> set[Place]:
+        """Have any other processes write the tiles that are not done, and return those they did."""
+        written, flushed, (rows, columns) = set[Place](), 0, self._layout.window
+        if tiles.write:
+            with closing(
+                tiles.write([e for e in tiles.checksums if e not in done], target)
+            ) as places:
+                for y, x in places:
+                    written.add((y, x))
+                    if x < columns.stop <= x + tiles.side and y + tiles.side > rows.start:
+                        stop = min(y + tiles.side, rows.stop) - rows.start
+                        flushed = self._start_flushing(target.plane, flushed, stop)
+        return written
 
     def holds(self, plane: int, tiles: Tiles, place: Place) -> bool:
         """Tell whether the file has a tile's very pixels. Any outside the window must be zeros."""
@@ -95,7 +142,7 @@ class PixelFile:
             if columns and (held := range(max(top, rows.start), min(own.stop, rows.stop))):
                 found = np.empty((len(held), len(columns)), self._stored)
                 y, x = held.start - window[0].start, columns.start - window[1].start
-                for run, start in self._runs(found, plane, y, x):
+                for run, start in self._layout.runs(found, plane, y, x):
                     if os.preadv(self._descriptor, [run], start) < len(run):
                         return False
                 block[held.start - top :, columns.start - place[1] :][
@@ -118,14 +165,6 @@ class PixelFile:
             range(max(start, own.start), min(start + side, own.stop))
             for start, own in zip(place, self._layout.window, strict=True)
         )
-
-    def _runs(self, block: NDArray, plane: int, y: int, x: int) -> Iterator[tuple[memoryview, int]]:
-        """Yield the bytes of [y, x] pixels that are together in the file, and where they start."""
-        layout, data = self._layout, block.reshape(-1).view(np.uint8).data
-        start, row_bytes = layout.offset(plane, y, x), layout.sides[1] * block.itemsize
-        size = len(data) if block.shape[1] == layout.sides[1] else len(data) // len(block)
-        for row, at in enumerate(range(0, len(data), size)):
-            yield data[at : at + size], start + row * row_bytes
 
     def _start_flushing(self, plane: int, first: int, stop: int) -> int:
         """Have the disk begin on these rows if they are many, and return the first that is left.
