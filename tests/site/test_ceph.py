@@ -15,8 +15,7 @@ import pytest
 
 from skyfacet.errors import UnavailableError
 from skyfacet.site import ceph_keys, ceph_watch
-from skyfacet.site.ceph_admission import Admission
-from skyfacet.site.ceph_site import CephSite, bucket_name, pool_sizes
+from skyfacet.site.ceph_site import bucket_name
 from skyfacet.site.ceph_watch import outlier
 from skyfacet.state.backends import open_store
 from skyfacet.store import Ref, Store, find_damage, write
@@ -328,25 +327,3 @@ def test_a_machine_whose_link_is_full_must_be_slow_for_much_longer(
         traffic.report()
         prober.round()
     assert (fenced, now - since, admin.writes) == ([3], rounds, 1)
-
-
-@pytest.mark.parametrize(
-    ("osds", "racks", "best"), [(20, 0, "3"), (21, 0, "4+2"), (42, 6, "3"), (42, 7, "4+2")]
-)
-def test_a_large_site_with_a_spare_gets_the_code_by_default(osds, racks, best):
-    names = [f"machine{number}" for number in range(osds)]
-    rack_of = {name: f"r{number % racks}" for number, name in enumerate(names)} if racks else {}
-    assert CephSite(names[:5], names, 10, racks=rack_of).best_redundancy == best
-
-
-@pytest.mark.parametrize(("first", "later"), [("3", "2+2"), ("2+2", "3")])
-def test_an_unstated_redundancy_stays_that_of_the_first_pool(tmp_path, monkeypatch, first, later):
-    monkeypatch.setattr(CephSite, "best_redundancy", first)
-    with Ceph(tmp_path, osds=4) as ceph:
-        sizes = pool_sizes(ceph.admin)
-        monkeypatch.setattr(CephSite, "best_redundancy", later)  # as when the site has grown
-        ceph.site.prepare(ceph.keys)
-        assert ceph.site.settled(ceph.admin).redundancy == first
-        assert pool_sizes(ceph.admin) == sizes
-        admission = Admission(ceph.site, ceph.site.osds[0], ceph.admin, 0, None)
-        assert admission._data_parts == (2 if "+" in first else 0)

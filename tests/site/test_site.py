@@ -35,9 +35,7 @@ def test_a_file_that_names_seaweedfs_is_told_to_copy_the_store(tmp_path):
 @pytest.mark.parametrize("redundancy", ["1", "2", "4+1", "4+2", "6", "three"])
 def test_redundancy_that_is_unsafe_or_needs_more_machines_is_refused(tmp_path, redundancy):
     file = tmp_path / "site.toml"
-    file.write_text(
-        EXAMPLE.read_text().replace('# redundancy = "3"', f'redundancy = "{redundancy}"')
-    )
+    file.write_text(EXAMPLE.read_text().replace('redundancy = "3"', f'redundancy = "{redundancy}"'))
     with pytest.raises(BadInputError, match="redundancy"):
         Site.read(file)
 

@@ -80,13 +80,7 @@ class Admission:
         self._last_awaited: set[int] = set()
         self._summoned: set[int] = set()
         self._is_behind = False  # it has let another go first
-
-    @property
-    def _data_parts(self) -> int:
-        """Those of the pool's code, or 0 if it has copies or has not been made."""
-        self._site = self._site.settled(self._admin)
-        parts, is_coded, _ = self._site.redundancy.partition("+")
-        return int(parts) if is_coded else 0
+        self._data_parts = int(site.redundancy.partition("+")[0]) if "+" in site.redundancy else 0
 
     def begin(self, is_held: bool) -> None:
         """Call this before the daemon starts."""

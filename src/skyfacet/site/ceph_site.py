@@ -1,6 +1,5 @@
 """The `[ceph]` table of a site's file: which machine runs which of Ceph's daemons."""
 
-import copy
 import json
 import math
 import platform
@@ -35,8 +34,6 @@ VOTING_STATES = "leader", "peon"
 
 WAITS = "skyfacet/waits/"
 """In the monitors' own keys: what the OSD of each machine waits for, while it is held."""
-
-_COPIES, _CODE, _MOST_OSDS_WITH_COPIES = "3", "4+2", 20
 
 _CLEAN = {"active", "clean"}
 _HARMLESS = {"scrubbing", "deep", "repair", "remapped", "snaptrim", "snaptrim_wait"}
@@ -82,8 +79,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     monitors: list[str]
     osds: list[str]
     disk_gb: float
-    redundancy: str = ""
-    """Empty if the file leaves it to `settled`. Until then it counts as three copies."""
+    redundancy: str = "3"
     pool: str = "skyfacet"
     # Encrypts data on the network. It is off for its cost: a prototype took about a quarter more
     # processor time, and this code was not timed. Turn it on if strangers can read or alter the
@@ -99,7 +95,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if not self.monitors:
             raise ValueError("Name at least one monitor")
-        if not re.fullmatch(r"|[3-9]|([2-9]|1\d)\+[2-4]", self.redundancy):
+        if not re.fullmatch(r"[3-9]|([2-9]|1\d)\+[2-4]", self.redundancy):
             raise ValueError('Give `redundancy` as 3 or more copies ("3"), or as a code ("4+2")')
         if len(set(self.osds)) < self.width:
             raise ValueError(f"Name at least {self.width} osds for that redundancy")
@@ -109,7 +105,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def width(self) -> int:
         """The number of machines that hold a part of each object."""
-        return sum(map(int, (self.redundancy or _COPIES).split("+")))
+        return sum(map(int, self.redundancy.split("+")))
 
     @property
     def places(self) -> int:
@@ -132,32 +128,8 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def index_copies(self) -> int:
         """The number of copies on which an entry of the index, or a small object, must be."""
-        copies, _, parity = (self.redundancy or _COPIES).partition("+")
+        copies, _, parity = self.redundancy.partition("+")
         return max(int(parity) + 1 if parity else int(copies), SAFE_COPIES)
-
-    def settled(self, admin: Connection) -> "CephSite":
-        """Return the table with the redundancy that its pool has, if it states none.
-
-        It stays empty while there is no pool. So a site that grows keeps what it began with.
-        """
-        if self.redundancy:
-            return self
-        pools = admin.monitor_command("osd pool ls", detail="detail")
-        if not (pool := next((each for each in pools if each["pool_name"] == self.pool), None)):
-            return self
-        redundancy = str(max(pool["size"], int(_COPIES)))
-        if name := pool["erasure_code_profile"]:
-            code = admin.monitor_command("osd erasure-code-profile get", name=name)
-            redundancy = f"{code['k']}+{code['m']}"
-        settled = copy.copy(self)  # unchecked, since the site may have shrunk
-        msgspec.structs.force_setattr(settled, "redundancy", redundancy)
-        return settled
-
-    @property
-    def best_redundancy(self) -> str:
-        """That of a new pool, if none is stated. See journal/checking-uploads.md."""
-        has_spare = self.places > sum(map(int, _CODE.split("+")))
-        return _CODE if len(set(self.osds)) > _MOST_OSDS_WITH_COPIES and has_spare else _COPIES
 
     def lack_of_a_spare(self) -> str:
         """A sentence if the site cannot write while a machine or rack is away. Otherwise empty."""
@@ -226,12 +198,6 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Make the racks, the two pools and the nodes' user, or bring them up to date."""
         admin = _wait_for(lambda: self._take_charge(keys), "Ceph's monitors have no quorum")
         _use_sound_keys(admin, keys)
-        site = _wait_for(lambda: self.settled(admin), "Ceph's monitors have no quorum")
-        if not site.redundancy:
-            site = msgspec.structs.replace(self, redundancy=self.best_redundancy)
-        site._make_pools(admin, keys)
-
-    def _make_pools(self, admin: Connection, keys: Keys) -> None:
         # Ceph refuses a pool with far more placement groups than the OSDs that it has can take.
         enough = max(self.width, math.ceil(len(self.osds) / 2))
         _wait_for(
@@ -331,8 +297,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         with suppress(OSError):
             admin = self.connect(keys, 5)
             admin.close_when_unused()
-            found = [(site := self.settled(admin)).lack_of_a_spare()]
-            if pool_sizes(admin).get(ceph.index_pool(self.pool), math.inf) < site.index_size:
+            if pool_sizes(admin).get(ceph.index_pool(self.pool), math.inf) < self.index_size:
                 found.append("The store's index has no spare copy: run `skyfacet site prepare`.")
             cipher = _cipher_of_tickets(admin)
             if cipher and not (cipher == "aes256k" and ceph_keys.is_node_key_sound(keys)):
