@@ -31,7 +31,7 @@ from skyfacet.client.parallel import in_pool, process_pool
 from tests.faults import sandbox
 
 DATA = {"antennas": 520, "channels": 64, "dumps": 4, "size": 512, "bandwidth": 0.32}
-DATA |= {"sources": 60, "extended": 2, "diffuse": 0, "dynamic_range": 1000}
+DATA |= {"sources": 60, "extended": 2, "diffuse": 0, "bright": 5, "dynamic_range": 10**4}
 DATA |= {"gain_phase": 25, "gain_amplitude": 0.08}
 """Of `faint`: 3.5e7 visibilities, from an array that is self-calibrated as large ones are."""
 

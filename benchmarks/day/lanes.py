@@ -149,7 +149,12 @@ def _process(client: Sender, lane: Lane, name: str) -> Products:
         calibrated = client.selfcal(name, image, weighting=BRIGGS).id
         client.wait(followed)
         note("first image")
-        client.wait(calibrated)
+        for warning in client.wait(calibrated).warnings:
+            print(f"{name}: {warning}", flush=True)
+        try:
+            client.gains_info(calibrated)
+        except NotFoundError:
+            raise SystemExit(f"WRONG: {name} has no gains, and was only cleaned.") from None
         note("selfcal")
         predicted = client.wait(client.predict(name, calibrated).id).id
         note("predict")
