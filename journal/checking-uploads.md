@@ -57,18 +57,61 @@ The primary of a stripe takes the CRC32C of what it receives, and keeps it in it
 The last row is the price. It needs a fault in the memory of a storage machine, within milliseconds of a write, so those machines should have ECC. It was run only on Ceph 16.2.15.
 Every earlier test of a spoilt write passes unchanged, but those write plain bytes, which are still read back. `tests/store/test_ceph_digests.py` spoils uploads.
 
+## With the read-back: what is left to remove
+
+Seven APIs with TLS and seven OSDs with 4+2 shared four cores of a crowded Xeon. Each machine sent prepared chunks of 2.1e5 visibilities to its own API, and three were read back and compared after each push.
+Other work changed the same code's cost by up to 60% from one minute to the next, so versions took turns on one site, on different ports.
+
+| where the CPU time went, by `perf` | the API | the OSDs |
+|---|---|---|
+| copies in the kernel, and the network | 18% | 40% |
+| copies and clearing in the process | 17% | 3% |
+| decryption | 13% | |
+| checksums: XXH3, and Ceph's CRC32C | 8% and 4% | 17% |
+| Python and NumPy | 30% | |
+
+The API hashes each byte four times: the body for the sender, each chunk and each section for the chunk table, and the read-back. Each serves a promise. We count about ten passes of CRC32C in the OSDs, which are Ceph's own.
+Memory is slow on this machine, so every pass over bytes that have left the cache costs 0.15 to 0.25 s for a GB of visibilities.
+
+| CPU s/GB | before | after | how it was measured |
+|---|---|---|---|
+| the API, with the four changes below | 5.6, 5.5 | 4.8 to 5.3 | two and five pushes, in the quiet half of four turns |
+| the sender, with the transport of large downloads | 2.6, 3.1 | 2.4, 2.3 | two pushes each, including the start of its processes |
+| the OSDs with blobs of 1 MiB for 64 KiB, over the sender's time | 3.3, 3.4, 3.2 | 3.1, 3.1, 3.3 | three turns; the gain is within the scatter |
+
+The event loop now decrypts into the upload's buffer, which saves two copies of three. That buffer is not cleared first. Finite values are proved by one native sum, and the sub-bands of the same rows share their bounds. These four were not timed apart.
+
+**So the site's push is about 7% cheaper, and the aim of 0.6 of 513317c5's is missed.** That release took 23 to 26 here while the machine was busiest. Scaled by the sender's time, which was then the same code, it had 1.2 times the cost of our starting point, so we are at about 0.75 of it.
+**`benchmarks.journey` does not confirm even that.** On 14 cores of a starved host it gave 56 and 42 for the release's code, and 60 and 45 for ours, which had a second site beside it. None of those runs reached its checks in the time allowed.
+Its senders generate their data on the site's cores, at twice the site's cost, and it subtracts an idle rate that was taken on a quiet machine. It should prepare its chunks first. On four cores it gave 20.5 before these changes, where prepared chunks took 12.
+
+| tried | gain |
+|---|---|
+| reading back in parts of exactly 4 MiB, or in one part | none, and the first was a tenth worse in the OSDs in one trial |
+| requests of 33 MB for 25 | 3%, which is within the scatter. Those of 66 MB gained nothing, and those of 13 MB cost a tenth more |
+| no cache of reads in the OSDs, no logs in their memory, and no history of requests | none that showed |
+
+What is left is mostly the bytes' own trips, and a coded read-back makes two. Only [fewer bytes](rounded-chunks.md) would change it much.
+
+An OSD's sparse file never shrinks, and Ceph takes fresh blocks before freed ones. Pushing and deleting 1 GB at a time filled 60 GB of a shared disk, so give a trial site a small `disk_gb`.
+On the starved host, seven senders that opened one name together kept voiding each other's fences, and in the first turn no push began within 105 s. That was not traced further.
+
 ## Three copies against 4+2
 
-These are bytes a visibility from `benchmarks.journey`, with the nodes' caches, after the changes. The run with three copies had half the data, so its CPU times have more that is fixed.
+These are bytes a visibility from `benchmarks.journey --set dumps=4`, in the runs above, whose answers were not checked. Its chunks are small, and a coded pool reads whole rows of 256 KiB. With twice the dumps, a coded read took 23 on the wire and not 29.
 
-| | three copies: CPU s/GB | wire | disks | 4+2: CPU s/GB | wire | disks |
-|---|---|---|---|---|---|---|
-| push | 16.7 | 24.4 | 37.2 | 13.5 | 14.8 | 19.1 |
-| first invert, which fills the caches | 18.3 | 15.0 | 28.7 | 16.8 | 22.9 | 27.4 |
-| predict | 16.6 | 10.1 | 14.3 | 15.0 | 10.4 | 8.2 |
-| fetch | 3.3 | 5.1 | 2.2 | 3.5 | 7.3 | 2.0 |
-| all | 54.9 | 54.6 | 82.4 | 48.8 | 55.4 | 56.7 |
+| on the wire, and on the disks | push | first read | later read | a push and three reads |
+|---|---|---|---|---|
+| three copies, no caches | 25, 50 | 15, 16 | 14, 16 | 68, 98 |
+| three copies, with caches | 25, 50 | 15, 29 | about 4, 15 | about 48, 109 |
+| 4+2, no caches | 26, 31 | 29, 17 | 29, 17 | 114, 65 |
+| 4+2, with caches | 26, 31 | 30, 29 | 4, 15 | 64, 90 |
 
-So the code takes 0.69 of the disks' bytes, and half of their room, for the same traffic. Filling the caches is about 12 of the invert's bytes. Runs without them (`--no-cache`) were not made.
-**The default is still three copies.** `benchmarks.day` was not run on both, nor with faults, and four cores could not show a limit that is the disks'.
-A default that depends on a site's size would also change under a site that grows, whose pools cannot. It would have to be written down when the site is made.
+The second row's run never began. Its first read is from an earlier run, and its later read is taken from the last row.
+
+A node of the true site has a disk of 1 GB/s, and 0.63 GB/s of its rack's uplink. By the busier of the two, the four rows take 109, 109, 181 and 102 ns of a node for each visibility.
+So the code with caches wins by 6%, and needs half the room. But the passes' exchange uses the links too, and a day on eight separate machines with 4+2 and no caches filled its links of 200 MB/s while half of the cores were idle.
+
+**Three copies, with caches, stay the default at every size.** A site can never change its pool, and that margin is too thin to choose for it. The code without caches is the worst choice. Faults were not part of this comparison.
+
+The other design is COMMIT. Over 20 OSDs with a spare got 4+2 unless the site's file said otherwise, and from then on the pool itself settled the matter, so that a site could grow.

@@ -26,13 +26,34 @@ Requests follow the chunks' order and not the plan's units, since exports need t
 | and the disk kept busy meanwhile (7748452a8) | 0.44, 1.8 | 0.41, 2.3 | 0.26, 3.1 | 0.30, 3.3 |
 | the same, at the best of two in a quieter minute | 0.59, 1.6 | 0.67, 2.2 | 0.39, 2.8 | 0.40, 2.8 |
 
-The first three rows took turns once. A plain write and sync ran at 0.8 to 1.1 GB/s. **That is about twice as fast, and the aim of four times is missed.** It was not timed on 32 cores, so the rehearsal still charges 4.6 s a GB.
+The first three rows took turns once. A plain write and sync ran at 0.8 to 1.1 GB/s. **That is about twice as fast, and the aim of four times is missed.**
 
 httpx's transport parses and copies every 16 to 64 KB in Python, under the GIL. The standard library's `http.client` reads a whole answer into one buffer, so large downloads use that, behind httpx's interface.
 Small pages then cost more to fault in than to fill: huge ones took the client from 2.3 s/GB to 1.6.
 
-With TLS, Python's `ssl` still gives up the GIL for each record of 16 KB, so more threads gain little. Several processes are the next step, and were not built.
-They must be started without importing the user's script again, which today's exports do not demand a guard for. An image of few tiles also waits for its first whole tile before it writes anything.
+### Several processes
+
+With TLS, Python's `ssl` still gives up the GIL for each record of 16 KB, and one thread wrote every tile. From 4 GiB, up to eight processes now each fetch a tile and write it into the draft.
+An image of 32,768 pixels in 16 tiles came from a folder in memory, with TLS. The client and two APIs shared four cores of a crowded Xeon, and took turns. One file of the processes was checked tile by tile.
+
+| | GB/s | the client's CPU s/GB |
+|---|---|---|
+| threads | 0.32, 0.47, 0.44 | 2.5 |
+| four processes | 0.49, 0.58, 0.63 | 3.0 |
+| a plain write and sync | 0.99 | 0.4 |
+
+**That is 1.3 to 1.5 times as fast, and about 2.9 times the first table's start, so the aim of four times is still missed.** These cores can do little more, and it was not timed on 32, nor for a cube.
+The rehearsal now charges the median, 1.7 s a GB, which makes the true export about 8 minutes for the aim of 6.
+
+| option | verdict |
+|---|---|
+| `multiprocessing` | It imports the user's script again, which exports have never demanded a guard for. Ours start as a module, and get the file's descriptor through a socket |
+| processes that only download, into shared memory | It would leave one thread to write everything. Not built |
+| strips of rows, written past the page cache | It would also spare a small export its wait for the first whole tile, but needs a route that reads unchecked ranges. Not built |
+| processes for every export | They take about half a second to start. The threshold of 4 GiB is by that arithmetic |
+
+A writer that outlived its export could spoil the draft of the next. So the kernel kills them with their parent, even if they are paused, and a failed call kills its own and waits for them.
+If one dies, the caller writes the rest itself. A client that has its own `transport` uses none.
 
 ## Going on after a cut
 

@@ -138,6 +138,9 @@ Stokes I fell only from 0.47 s to 0.35, under a profiler. Cutting rows into chun
 A command now forks a sender for every 4e6 visibilities, where it took one for 1e7, which suits spawning. On 32 cores a set of 6.4e7 had six senders, and kept under four cores busy. The gain was not timed there.
 A sender with one process now prefers its own machine's API, as its subprocesses did.
 
+With uploads sent from the sender's own memory and [read straight into the API's](checking-uploads.md#with-the-read-back-what-is-left-to-remove), that set took 2.6, 2.4, 2.3 and 2.5 s on four cores, in turn with 513317c5's 3.8, 3.4, 3.1 and 3.3.
+That is 1.3 to 1.5 times as fast, so those changes gained nothing that shows here. The set was in memory, and the observations were not imaged.
+
 | tried or considered | verdict |
 |---|---|
 | a lone sender that reads its next batch while it uploads | Built, and dropped. After a bad chunk or Ctrl-C, what had been accepted depended on a race, which two tests forbid. It serves only small sets |

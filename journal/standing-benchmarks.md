@@ -35,6 +35,15 @@ Its last finished pass was the full one that solves:
 `exchange` and `journey` failed in all nine runs, within 7 s. They named three voters, and a new site of five machines or more is refused unless it has five.
 We had tried them only on fewer machines. They now name five.
 
+## The day on separate machines
+
+**The figures of `day` above are of an almost empty sky.** Its preset has no bright sources unless asked, so its brightest had 10 sigma. On eight machines every self-calibration gave up its gains and only cleaned, and the check of the noise still passed.
+The sky now has five bright sources, and a run without gains stops the day. One observation at a time then took 53 s on four cores with a folder as the store, which is 1.3 MB/s a core. Of that, 39 s were the self-calibration and 5 the ingest.
+So this day measures the fixed costs of a small self-calibration far more than the stream. It has not been run on Ceph with the new sky, nor beside 513317c5.
+
+Several senders share each observation by dumps, and meet through empty ingests, so they need nothing but the service. Each takes its share of the direct sums.
+Briggs weights of all the data fit on no one machine, so the true sky's noise comes from 1.2e8 visibilities at most. That makes it a little low, and the check stricter.
+
 ## Small runs on a crowded machine
 
 These had 4 to 6 cores, and only guided the sizes.
