@@ -10,6 +10,7 @@ from astropy.wcs import WCS
 
 from skyfacet import reference
 from skyfacet.api.commands import is_command
+from skyfacet.client.tile_writers import TileWriters
 from skyfacet.data.planes import AxisCell, PlaneAxes
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.errors import BadInputError
@@ -45,6 +46,17 @@ def test_a_cube_has_true_frequencies_a_rest_frequency_and_each_beam(cluster, cli
     frame = client._request("GET", f"/runs/{run}/cube-frame").json()
     whole = (tmp_path / "a-cube-image.fits").read_bytes()
     assert whole == frame["header"].encode() + planes.tobytes() + b64decode(frame["tables"])
+
+
+@pytest.mark.parametrize("export", ["export_cube", "export_planes"])
+def test_other_processes_write_the_same_planes(client, tmp_path, monkeypatch, export):
+    run = client.wait(client.invert("sky", IMAGE, channels_out=5, cube=True).id).id
+    alone = getattr(client, export)(run, tmp_path / "a.fits", ["image", "psf"])
+    monkeypatch.setattr(TileWriters, "count_for", lambda *_: 2)
+    monkeypatch.setattr(client, "tile", None)  # so that this process can fetch none
+    shared = getattr(client, export)(run, tmp_path / "b.fits", ["image", "psf"])
+    assert len(alone) > 1
+    assert [each.read_bytes() for each in shared] == [each.read_bytes() for each in alone]
 
 
 def test_cleaned_snapshots_are_five_files_and_may_have_one_beam(cluster, client, tmp_path):
@@ -104,7 +116,7 @@ def test_a_cube_that_no_file_could_hold_is_refused_and_another_is_planned(
 ):
     before, shell = len(client.runs()), Shell(cluster.home, tmp_path)
     with pytest.raises(BadInputError, match="not evenly spaced"):
-        client.invert("sky", IMAGE, channels_out=7, cube=True)
+        client.invert("sky", IMAGE, channels_out=5, cube=True)
     with pytest.raises(BadInputError, match="one axis"):
         client.invert("sky", IMAGE, channels_out=2, intervals_out=2, cube=True)
     (tmp_path / "a-cube-psf.zarr").mkdir()
