@@ -114,4 +114,4 @@ So the code with caches wins by 6%, and needs half the room. But the passes' exc
 
 **Three copies, with caches, stay the default at every size.** A site can never change its pool, and that margin is too thin to choose for it. The code without caches is the worst choice. Faults were not part of this comparison.
 
-The other design is COMMIT. Over 20 OSDs with a spare got 4+2 unless the site's file said otherwise, and from then on the pool itself settled the matter, so that a site could grow.
+The other design is 7062bd612. Over 20 OSDs with a spare got 4+2 unless the site's file said otherwise, and from then on the pool itself settled the matter, so that a site could grow.
