@@ -20,13 +20,14 @@ One node of 32 cores took 105 s, since all its facets share one interpreter, and
 
 `system.threads.side_by_side` offers some items to a pool, and the caller does whatever no thread has begun. So it can nest, and never waits for a busy pool.
 The caller cuts the work in a fixed way, and so the results have the same bits on any number of cores.
-A minor cycle borrows its own job's idle box threads, for each of which the plan has memory already. A fit or a search borrows up to seven more. Gridders have no helpers.
+A facet of one box borrows its job's idle box threads, for each of which the plan has memory already. The first version [leaked](bugs/offers-keep-their-arrays.md). A fit or a search borrows up to seven more. Gridders have no helpers.
 
 | other way | why not |
 |---|---|
 | searches in child processes | not tried: the sample is 50 MB to pickle, and each child needs memory of its own |
 | fits beside the next minor cycle | not tried: a run would need two steps at once |
 | threads within a block's fit of the gains | tried, and removed. It took 0.32 s for 0.35, since it is thousands of short calls |
+| a switch interval of 0.5 ms for the interpreter | one run each way on 32 cores showed no gain: M87 took 21 s for 18, and the host spoilt the mid-size pair |
 | searching on another facet than the last, which waits for the bandpass's sums | not built: it changes the checkpoints of unfinished runs |
 
 ## Each change by itself
@@ -46,6 +47,23 @@ These are from replays of single steps on a crowded machine, unless they say 32 
 | Stacks of 3 x 3 systems are solved natively | a block's fit takes 0.35 s for 0.45. LAPACK's calls had also been slower in four threads than in one |
 | A busy worker that holds little does not collect garbage | each collection held the interpreter for 25 to 70 ms, in nearly every step |
 | A small facet's planes are read, finished and written side by side | not timed by itself |
+
+## Whole runs on 32 cores
+
+Each is one run on a fresh VM, with the same seed. The mid-size run also gained by [its new schedule](deltas.md) and by faster kernels, which removed more than these changes did.
+
+| s | 2838dfd4 | with the units, the searches and the threads | with all the changes |
+|---|---|---|---|
+| mid-size | 64.2 | 50.8 | 45.7 with the shorter switch interval; 66.6 without, on a host that withheld 547 s |
+| of which finishing | 20.5 | 15.1 | 14.0 |
+| of which minor cycles | 6.4 | 8.4 | 7.5 |
+| M87 | 24.0 | 19.2 | 18.4 |
+
+M87's residual and flux kept their five printed digits. Replays of a minor cycle, a solve, the outliers' test and restoring gave the same bits with five helpers as with none. The minor cycle's model had the same bits as at 2838dfd4 too.
+
+**The aims, of a third and a half of the release's time, were missed.** The minor cycles gained nothing that shows: their rounds differ under the new schedule, and a box is mostly short NumPy calls.
+A solve that searches still finishes in 1.2 s, in three parts that wait for each other. The last units are pulled for 0.25 s, the first facet fits the gains for 0.45, and only then does the last facet begin its 0.5 s of searches.
+Those could begin as soon as that facet has every unit. M87 spends a third of its time in the sweeps of boxes whose margins are eight times their cores, and most of the rest on the fixed costs of 52 steps.
 
 ## What the tests taught
 
