@@ -20,7 +20,15 @@ One node of 32 cores took 105 s, since all its facets share one interpreter, and
 
 `system.threads.side_by_side` offers some items to a pool, and the caller does whatever no thread has begun. So it can nest, and never waits for a busy pool.
 The caller cuts the work in a fixed way, and so the results have the same bits on any number of cores.
-A facet of one box borrows its job's idle box threads, for each of which the plan has memory already. The first version [leaked](bugs/offers-keep-their-arrays.md). A fit or a search borrows up to seven more. Gridders have no helpers.
+A facet of one box borrows its job's idle box threads, for each of which the plan has memory already. The first version [leaked](bugs/offers-keep-their-arrays.md). Gridders have no helpers.
+
+A search has two helpers. It had seven when the runs below were timed, which passed the 400 MiB that a plan has for it. What the change costs in time was not measured. More helpers would need a larger plan, and small workers would then be refused.
+
+| peak MiB, beyond the sample | no helpers | two | three | seven |
+|---|---|---|---|---|
+| the survey | 146 | 310 | 467 | 606 |
+| the test of the outliers | 72 | 232 | 324 | 654 |
+| a solve's searches | 205 | 257 | 277 | 411 |
 
 | other way | why not |
 |---|---|
@@ -38,7 +46,7 @@ These are from replays of single steps on a crowded machine, unless they say 32 
 |---|---|
 | A unit's least length counts all its sets of subgrids. A plan's seconds are for one set, and this run has four | 31 thinned units for 6, with 27% more planned work. On 32 cores such a pass streams for 0.4 to 0.75 s, from 0.6 to 1.1 |
 | A point's fit is one native sum for each step | 8 ms a fit, from 24 |
-| Coarse images have a w-stacking of their own, with no plan | on one core nothing for a large sample, and 35 ms for 74 on M87. Six threads share the planes |
+| Coarse images have a w-stacking of their own, with no plan | on one core nothing for a large sample, and 35 ms for 74 on M87. Threads share the planes |
 | The images of lines and flares use the cleaning's FFT, and threads | 0.12 s for 0.21, for 48 channels on one core |
 | The outliers' bins are searched side by side, ahead of their turn | on 32 cores, with the three rows above, their test finishes in 1.4 s for 2.3, and the survey in 1.8 for 2.5 |
 | A patch's fit has its own derivatives | 14 ms for 30, with places that agree to 2e-7 pixels in the median |
@@ -50,7 +58,7 @@ These are from replays of single steps on a crowded machine, unless they say 32 
 
 ## Whole runs on 32 cores
 
-Each is one run on a fresh VM, with the same seed. The mid-size run also gained by [its new schedule](deltas.md) and by faster kernels, which removed more than these changes did.
+Each is one run on a fresh VM, with the same seed. The mid-size run also gained by [its new schedule](deltas.md) and by faster kernels, and those gains were not told apart from these.
 
 | s | 2838dfd4 | with the units, the searches and the threads | with all the changes |
 |---|---|---|---|
@@ -63,7 +71,7 @@ M87's residual and flux kept their five printed digits. Replays of a minor cycle
 
 **The aims, of a third and a half of the release's time, were missed.** The minor cycles gained nothing that shows: their rounds differ under the new schedule, and a box is mostly short NumPy calls.
 A solve that searches still finishes in 1.2 s, in three parts that wait for each other. The last units are pulled for 0.25 s, the first facet fits the gains for 0.45, and only then does the last facet begin its 0.5 s of searches.
-Those could begin as soon as that facet has every unit. M87 spends a third of its time in the sweeps of boxes whose margins are eight times their cores, and most of the rest on the fixed costs of 52 steps.
+Those could begin as soon as that facet has every unit. M87 spends a third of its time in the sweeps of boxes whose margins are eight times their cores, and about as much on passes that each last a fifth of a second.
 
 ## What the tests taught
 

@@ -26,7 +26,8 @@ IO_BYTES = 128 * MIB
 """The memory that a gridder may hold in chunks that are being read or written."""
 
 FOLD_THREADS = 8
-FINISHING_THREADS = 8  # that may share a fit or a search
+FINISHING_THREADS = 3
+"""That may share a search. Each takes 80 MiB, and `SearchingMemory` has room for no more."""
 """The number of threads that share a facet worker's FFTs."""
 
 MAX_SCRATCH = 640 * MIB
