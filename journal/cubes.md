@@ -89,8 +89,26 @@ The step takes three times its roofline. We guessed that lent gridders were to b
 Nine planes in ten had ended by 7.6 hours. But 96 must wait for a second round, and those that did were mostly of the lowest frequencies, which have 1.3 times the mean of rows, where the highest have 0.8.
 Many also began hours after the first gridders were free. The last one took 13 hours, by the rehearsal's assumed spread of speeds.
 
-Nothing was done about it yet. In the order of their likely gain: give each plane its own cost, so that the largest go first; share a plane's loads among gridders; take middle major cycles on a sample of the rows; keep sorted loads on the node's disk;
-the separable w-kernel; and leave chunks off the grid unread. All were estimated only by this table.
+### From 19.7 hours to 5.9
+
+Each row is one rehearsal with a newly sampled plane, on a crowded Xeon. The aim was 3 hours, and 5 microseconds a row.
+
+| | hours | `pieces` | `planes`, and its roofline | microseconds a row | reads | fixed seconds |
+|---|---|---|---|---|---|---|
+| as above | 19.7 | 0.99 | 18.7, 5.8 | 23.2 | 10 | 1,240 |
+| [steering](steered-planes.md), faster minor cycles, and the next two changes | 6.3 | 1.00 | 5.3, 2.7 | 10.1 | 6 | 464 |
+| the third change too | 5.9 | 0.98 | 4.9, 2.4 | 9.8 | 4 | 466 |
+
+- **No long unit queues behind another at the end of a pass.** We had meant to give each plane its own cost, but the largest already came first. While any small run was active, a gridder was given two planes at once, and the second waited for hours.
+  The step took 3.2 times its roofline, and takes 2.0. That change was not rehearsed by itself.
+- **Of a chunk that is off the grid, only the weights and coordinates are read,** since each plane counts those. The scatter reads 5.8 bytes a visibility in place of 12.2. But the rehearsal shows no gain, and still says that disks are the limit. We did not find out why.
+- **The density is summed while the samples are first counted, and the dirty image is gridded beside the PSF.** The sampled plane's peak stayed at 3.0 GiB.
+
+We had taken sorting for half of a row's time. A profile gave 0.3 microseconds for each read, and 1.2 for each transform of its four channels. So the transforms are now most of it, and [one grid](one-grid.md) is no faster for each sample.
+A plane needs two residuals, because a wide field's shear spoils the estimate of the last rounds.
+
+Half of the step is still its tail, since a plane has one core: the largest has 1.3 times the mean of rows, and may fall to a slow machine. Sharing a plane's loads among a node's idle cores was not built.
+Nor were middle major cycles on a sample of the rows, or sorted loads on the node's disk. The slowest 1% of small runs took 2.5 s in the first of these rehearsals and 5.4 in the second, among under 200.
 
 ## What `plan` says
 

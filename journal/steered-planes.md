@@ -62,5 +62,4 @@ Another draw of the noise moves that error by 1.4% rms. So steering leaves the i
 
 **What it costs.** Only a pass measures the thermal noise, so rounds before the first one do without it, as for data that give none.
 
-**Not done.** The PSF and the dirty image are still two passes. A plane still has one core, its own plan, and the towers' kernel, and the scatter still reads chunks that are off the grid.
-In a dirty plane of 0.65 s, the towers took 0.24, bounding the error 0.08, sorting 0.07, the facets 0.06, planning 0.05 and cutting the chunks 0.04.
+Later, small planes got [a transform of their own](one-grid.md), and the true cube's came down to [four reads](cubes.md#from-197-hours-to-59).
