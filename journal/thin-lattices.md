@@ -49,6 +49,14 @@ These are the towers alone, in nanoseconds for each visibility and term, on the 
 | **all of those, in degridding and in gridding** | **16.2 to 11.6, and 17.5 to 13.4** | **10.4 to 7.4, and 11.0 to 7.9** |
 | all, in degridding with AVX2 | 21.6 to 14.7 | |
 
+**Those four units flatter it.** On all eight, degridding fell from 13.2 ns to 10.6, and on eight that were drawn from the new plan, from 13.3 to 10.9. That is 1.23 times, and leaves out the model's room, which was not timed by itself.
+The whole operations ran side by side too, each on eight units of its own plan.
+
+| ns | 2838dfd47: towers | all | now: towers | all |
+|---|---|---|---|---|
+| the exact read | 50.1 | 82.5 | 39.8 | 71.8 |
+| a delta | 31.3 | 44.7 | 26.0 | 40.1 |
+
 Merging had spent half of its time on one instruction, the first that touched each ray. We take that for the walk of a virtual machine's two page tables, since the ray's second line did not wait, though a small test of random reads did not show it.
 
 **Sparse data gain little.** Four thinned units fell from 32.8 to 30.5 ns. All the towers of `standin` on 32 gridders took 80.5 s for 82.4, where the planner said 82.4 and 85.0.

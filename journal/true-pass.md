@@ -40,3 +40,6 @@ These are nanoseconds for each visibility, from `--units 8` on three cores of a 
 
 That is 1.8 times as fast, where the aim was twice. The benchmark printed 371, for the three deltas that its schedule then had.
 The recorded statistics give its last thinned passes a tolerance of 2e-4 or 1e-5, so they gain less than [the coarsest kernel does](coarse-kernels.md). Side by side, the exact pass took 141 and 98 ns.
+
+With [thin lattices](thin-lattices.md) and a schedule of one delta, the whole run takes 206 ns. That is one run at 77280fb9a on four cores, with screens turned off. Its density took 4.0 ns, its PSF 20, its exact read 73 and its delta 41. The thinned and the wider passes add up to 64.
+The machine was quieter: the code whose read and delta had taken 102 and 55 now took 83 and 45. So that code's whole run would now be about 260, and not 316.
