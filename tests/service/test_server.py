@@ -89,7 +89,7 @@ def test_each_reports_the_requests_that_all_have_answered(api):
     for number, process in enumerate(processes):
         signal_all(set(processes) - {process}, signal.SIGSTOP)
         with Client(url, TOKEN) as client:
-            client.runs()
+            client.runs(recent=True)
             found = samples(client.connection.request("GET", "/metrics?scope=api").text)
         assert found["api_requests_total", "GET /runs", "200"] == number + 1
         signal_all(processes, signal.SIGCONT)
