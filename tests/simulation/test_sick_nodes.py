@@ -105,6 +105,21 @@ def test_a_sick_node_fails_no_run_and_is_set_aside(
     play(one_node_is_sick, nodes, sickness, kind, leads)
 
 
+def two_nodes_are_sick(desk: Desk, other: str, place: int) -> None:
+    """The second fails its probes too, whenever it is asked whether the store itself is well."""
+    first, second = desk.leader, desk.followers[place]
+    desk.sickness.strike(first, "cannot write")
+    desk.sickness.strike(second, other)
+    desk.completed(desk.submit("invert", "run", facets=4))
+    assert desk.set_aside.keys() <= {first, second} and desk.leader != first
+
+
+@pytest.mark.parametrize("other", ["misreads", "cannot write"])
+@pytest.mark.parametrize("place", [0, 1])
+def test_a_second_sick_node_does_not_shield_a_leader_that_cannot_write(other, place) -> None:
+    play(two_nodes_are_sick, 5, other, place)
+
+
 def writes_go_unprobed(desk: Desk) -> None:
     writes_are_not_probed()
     desk.sickness.strike(desk.followers[0], "cannot write")

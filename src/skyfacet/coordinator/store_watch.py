@@ -22,7 +22,9 @@ log = logging.getLogger(__name__)
 
 PROBE_SECONDS = 5.0
 FAILED_PROBES = 4
-"""A node is set aside once it has failed so many probes in a row, each of which another passed."""
+"""A node that keeps failing its probes is set aside once others have passed so many more than they
+have failed. They take turns, so a rule of so many in a row would let a second sick node shield it.
+"""
 
 RELAPSE_SECONDS = 3600.0
 """A probe is as large as the write that failed, only if the node has passed one within this time.
@@ -68,15 +70,16 @@ class StoreWatch:
 
     async def _examine(self, node: str) -> None:
         failures, sick = 0, self._table.nodes.cannot_use_store
+        turns = count(next(self._turns))  # its own, so that it meets every peer
         with suppress(WorkerLostError):  # its next failure begins another examination
             await asyncio.sleep(PROBE_SECONDS)  # most failures pass by themselves
             relapsed = self._now() < self._cleared.get(node, -math.inf) + RELAPSE_SECONDS
             while error := await self._probe(node, size := relapsed * self._examined[node]):
                 passed = False
                 with suppress(WorkerLostError):
-                    peer = self._peer({node, *sick})
+                    peer = self._peer({node, *sick}, next(turns))
                     passed = peer is not None and not await self._probe(peer.node, size)
-                failures = failures + 1 if passed else 0
+                failures = failures + 1 if passed else max(failures - 1, 0)
                 if failures >= FAILED_PROBES and node not in sick:
                     sick[node] = f"It cannot use the store, though others can. {error}"
                     log.warning("Setting %s aside: %s", node, sick[node])
@@ -94,10 +97,10 @@ class StoreWatch:
         seconds = CALL_SECONDS + 2 * size / SLOWEST_READ
         return await self._fleet.command(worker, seconds, WorkerActor.probe_store, node, size)
 
-    def _peer(self, unwanted: Collection[str]) -> Worker | None:
-        """Return a facet worker on any other node, and not always the same one."""
+    def _peer(self, unwanted: Collection[str], turn: int) -> Worker | None:
+        """Return a facet worker on any other node, and another at the next turn."""
         peers = sorted(each for each in self._fleet.facet_workers if each.node not in unwanted)
-        return peers[next(self._turns) % len(peers)] if peers else None
+        return peers[turn % len(peers)] if peers else None
 
     async def confirm_damage(self, ref: Ref, node: str, can_wait: bool = False) -> bool | None:
         """Return whether other nodes too find an object damaged, or None if too few can tell.
@@ -108,7 +111,7 @@ class StoreWatch:
         rows = Rows([Row(read, node, Outcome.ERROR, self._now())])
         while verdict(rows, quorum := self._table.quorum(self._now())) is not Verdict.FAULTY:
             agreeing = rows.agreeing_nodes
-            peer = self._peer(quorum.able - quorum.wanted(agreeing) | agreeing)
+            peer = self._peer(quorum.able - quorum.wanted(agreeing) | agreeing, next(self._turns))
             if peer is None:
                 return None
             seconds = CALL_SECONDS + ref.size / SLOWEST_READ
