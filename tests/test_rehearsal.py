@@ -41,6 +41,14 @@ def test_the_command_takes_a_run_to_its_end_and_prints_json(kind, stage):
     assert figures["retired_workers"] == 0
 
 
+def test_a_rehearsal_behind_an_ionosphere_reaches_its_end():
+    command = [sys.executable, "-m", "benchmarks.rehearsal", "selfcal", "--nodes=2", "--cores=2"]
+    command += [*TINY, "--screens", "--small-every=0"]
+    lines = subprocess.check_output(command, cwd=Path(__file__).parents[1], text=True).splitlines()
+    assert any(line.startswith("residual-final-0") for line in lines)  # as screens begin again
+    assert json.loads(lines[-1])["hours"] > 0
+
+
 def test_the_true_passes_are_timed_by_kind_and_added_up():
     command = [sys.executable, "-m", "benchmarks.true_pass", "--units=1", "--cores=1", *TINY]
     lines = subprocess.check_output(command, cwd=Path(__file__).parents[1], text=True).splitlines()

@@ -39,6 +39,7 @@ def parse() -> argparse.Namespace:
     add("--slowness", type=float, default=1, metavar="TIMES", help="of their cores, against these")
     add("--spread", type=float, default=Hardware.spread, metavar="SHARE", help="of nodes' speeds")
     add("--repair", action="store_true", help="a large array must read its data 3 times more")
+    add("--screens", action="store_true", help="self-calibrate behind an ionosphere")
     add("--no-suspects", action="store_true", help="omit the read that looks for a suspected line")
     add(
         "--small-every",
@@ -123,6 +124,7 @@ def main(arguments: argparse.Namespace) -> None:
         on_step=report.print_step,
         faulty_stages=arguments.faults,
         repairs=arguments.repair,
+        screens=arguments.screens,
         suspects=not arguments.no_suspects,
     )
     director = CubeDirector if arguments.kind == "cube" else Director

@@ -57,6 +57,7 @@ class Settings:
     on_step: Callable[[StepEstimate], None] = lambda _: None
     faulty_stages: Collection[str] = ()  # the first step of each suffers every kind of fault
     repairs: bool = False  # whether a large array must solve on all the data, and read them again
+    screens: bool = False  # whether it is behind an ionosphere
     suspects: bool = True  # whether its last solve suspects a line, which costs one more pass
 
 
@@ -86,6 +87,7 @@ class _Kind(NamedTuple):
     plan: str
     has_gains: bool
     has_directions: bool
+    screens: float | None  # as the last solve had it: 0 if it only listed their sky
     is_cached: bool
 
 
@@ -116,6 +118,7 @@ class Director:
         self._estimates: dict[_Kind, StepEstimate] = {}
         self._read: set[tuple[str, bool]] = set()  # the data in the caches, and if whole
         self._directions = 0.0
+        self._screens: float | None = None
         self._idle: Reading  # over some time in which there was nothing to do
         self._last_beat = math.inf
         self._step_began: Reading
@@ -245,7 +248,7 @@ class Director:
             return workload
         found = Counter(self._statistics(workload))
         if not step.reads_data:
-            recorded = results.recording()
+            recorded = results.recording(self._settings.screens)
             seconds = found["load_seconds"] + found["stream_seconds"] + found["finish_seconds"]
             larger = plan.layout.facet_size**2 / recorded["pixels"] * recorded["cores"] / plan.slots
             return replace(workload, finishing_seconds=seconds * larger * hardware.slowness)
@@ -259,7 +262,7 @@ class Director:
     def _statistics(self, workload: Workload) -> dict[str, float]:
         is_large = workload.step.plan in self._large.submission.documents
         replays = is_large and self._large.submission.run.kind == "selfcal"
-        found = self._settings.suspects, self._settings.repairs
+        found = self._settings.suspects, self._settings.repairs, self._settings.screens
         return results.recorded_like(workload.step, *found) if replays else {}
 
     def _kind_of(self, step: Step) -> _Kind:
@@ -268,7 +271,8 @@ class Director:
         has_gains = bool(step.operation.get("gains"))
         has_directions = has_gains and step.reads_visibilities and self._directions > 0
         is_cached = step.reads_data and bool(held & self._read)
-        return _Kind(operation, step.plan.key, has_gains, has_directions, is_cached)
+        screens = self._screens if has_gains and step.reads_visibilities else None
+        return _Kind(operation, step.plan.key, has_gains, has_directions, screens, is_cached)
 
     def _on_commit(self, put: Mapping[str, bytes]) -> None:
         for run in (decode(Run, value) for key, value in put.items() if key.startswith("runs/")):
@@ -297,6 +301,7 @@ class Director:
         if step.kind == "restored":
             self._outcome.export_seconds = workload.export_seconds
         self._directions = self._statistics(workload).get("directions", self._directions)
+        self._screens = self._statistics(workload).get("screens", self._screens)
         if step.reads_data:
             self._read.add((step.observation.id, step.reads_visibilities))
 

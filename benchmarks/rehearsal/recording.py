@@ -2,6 +2,8 @@
 
 Run it again whenever the workflow gets a new kind of step, or decides by a new statistic. It takes
 about three minutes on four cores, and saves nothing unless the image meets every aim of quality.
+With `--screens` it takes twice as long, and saves its verdict whatever that is, since that run's
+bright points have rings.
 """
 
 import json
@@ -9,11 +11,12 @@ import sys
 
 from benchmarks import setting
 from benchmarks.rehearsal.observation import BRIGGS
-from benchmarks.rehearsal.results import RECORDING
+from benchmarks.rehearsal.results import recording_path
+from skyfacet.client import Client
 from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.state.chunks.sources import simulation_of
 from skyfacet.state.records import SimulationSpec
-from tests.support.true_sky import TrueSky
+from tests.support.true_sky import FlatSky, TrueSky
 
 RECIPE = SimulationSpec(
     "dishes",
@@ -21,26 +24,46 @@ RECIPE = SimulationSpec(
     {"antennas": 2000, "channels": 128, "dumps": 1, "size": 1024, "bandwidth": 0.32}
     | {"sources": 26, "extended": 2, "diffuse": 1},
 )
+SCREENED = SimulationSpec(
+    "karoo",
+    502,
+    {"antennas": 600, "channels": 256, "dumps": 2, "size": 1024, "field": 3.3, "sources": 100}
+    | {"noise": 0.5, "gain_phase": 25, "gain_amplitude": 0.08, "ionosphere": 13},
+)
+"""Like the true run's sky, and unlike the other, it has many sources that each antenna sees."""
+
+
+def true_sky(client: Client, recipe: SimulationSpec) -> TrueSky:
+    if (simulation := simulation_of(recipe)).field:
+        return TrueSky(simulation, BRIGGS)
+    options = recipe.options | {"sources": 0}
+    client.simulate(recipe.preset, "noise", seed=recipe.seed, options=options, streamed=True)
+    noise = client.wait(client.invert("noise", simulation.image, weighting=BRIGGS).id)
+    return FlatSky(simulation, float(client.image(noise.id).std(dtype=float)))
 
 
 def main() -> None:
     parser = setting.cluster_parser(__doc__)
     parser.set_defaults(nodes=1)
-    arguments, simulation = parser.parse_args(), simulation_of(RECIPE)
+    parser.add_argument("--screens", action="store_true", help="behind an ionosphere")
+    recipe = SCREENED if (arguments := parser.parse_args()).screens else RECIPE
+    simulation = simulation_of(recipe)
     strategy = Strategy(max_reads=6.9)  # so it is thinned and judged as large data are
     with setting.scratch(arguments) as home, setting.local_service(arguments, home) as client:
-        client.simulate(RECIPE.preset, "night", seed=RECIPE.seed, options=RECIPE.options)
+        client.simulate(
+            recipe.preset, "night", seed=recipe.seed, options=recipe.options, streamed=False
+        )
         run = client.selfcal("night", simulation.image, weighting=BRIGGS, strategy=strategy)
         run = client.wait(run.id)
         image, beam = client.image(run.id), client.manifest(run.id).image.beam
-    verdict = TrueSky(simulation, BRIGGS).judge(image, beam)
+        verdict = true_sky(client, recipe).judge(image, beam, refracted=arguments.screens)
     print(f"{len(run.steps)} steps in {run.seconds:.0f} s: {verdict}", *run.warnings, sep="\n")
-    if verdict.misses:
+    if verdict.misses and not arguments.screens:
         sys.exit("The recording is left as it was.")
     steps = [step.model_dump(include={"name", "kind", "thin", "statistics"}) for step in run.steps]
     about = {"verdict": str(verdict), "pixels": image.size, "cores": setting.local_cores(arguments)}
     text = json.dumps(about | {"steps": steps}).replace(' {"name"', '\n{"name"')
-    RECORDING.write_text(text + "\n")
+    recording_path(arguments.screens).write_text(text + "\n")
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ import json
 import math
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -19,8 +20,17 @@ from skyfacet.operations.contrast import Contrast
 from skyfacet.operations.shapes import PerFacet
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
 from skyfacet.science.calibration.gains.chain import FAST_TERMS, BandpassBins
-from skyfacet.science.calibration.gains.directions import Chain, Direction, PointSource, UsualLevels
+from skyfacet.science.calibration.gains.directions import (
+    Chain,
+    Direction,
+    PointSource,
+    Screen,
+    UsualLevels,
+)
 from skyfacet.science.calibration.gains.gain_table import chain_dtype
+from skyfacet.science.calibration.screens.modes import MODES
+from skyfacet.science.calibration.screens.sky import MOST_PIXELS, ranks_of
+from skyfacet.science.calibration.screens.taps import pieces_of
 from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.science.transients.faint_lines import as_figures
 from skyfacet.science.weighting.weight_grid import WeightGrid
@@ -29,25 +39,31 @@ from skyfacet.state.gains import TILE_BYTES
 from skyfacet.state.records import Step
 from skyfacet.store import Ref, Store, checksum, write
 
-RECORDING = Path(__file__).with_name("recording.json")
 _SUSPECT_WIDTH = 1.003  # the ratio of the highest frequency to the lowest
 
 
+def recording_path(screens: bool) -> Path:
+    return Path(__file__).with_name("recording-screens.json" if screens else "recording.json")
+
+
 @cache
-def recording() -> dict[str, Any]:
-    return json.loads(RECORDING.read_text())
+def recording(screens: bool = False) -> dict[str, Any]:
+    return json.loads(recording_path(screens).read_text())
 
 
-def recorded_like(step: Step, suspects: bool = False, repairs: bool = False) -> dict[str, float]:
+def recorded_like(
+    step: Step, suspects: bool = False, repairs: bool = False, screens: bool = False
+) -> dict[str, float]:
     """Return the statistics of the recorded step of this name, or else of the last one like it.
 
     That run read all the data once. With `repairs`, the read is noisier than the wider sample, and
     three more follow, which is the fewest that real galaxies took. With `suspects`, each solve
-    finds a few channels too loud, as it does in most runs with interference.
+    finds a few channels too loud, as it does in most runs with interference. With `screens`, it is
+    another run's, which was behind an ionosphere.
     """
     if step.kind == Contrast.KIND:
         return {"highest": 1.0, "spread": 1.0}
-    alike = [each for each in recording()["steps"] if each["kind"] == step.kind]
+    alike = [each for each in recording(screens)["steps"] if each["kind"] == step.kind]
     if not alike:
         raise LookupError(f"The recording has no step like {step.name}: make it again.")
 
@@ -59,7 +75,7 @@ def recorded_like(step: Step, suspects: bool = False, repairs: bool = False) -> 
 
     found = max(reversed(alike), key=likeness)["statistics"]
     if "gains" in step.makes and not step.thin:
-        solves = (each["statistics"] for each in recording()["steps"][::-1])
+        solves = (each["statistics"] for each in recording(screens)["steps"][::-1])
         found = next(each for each in solves if "change" in each) | found
     if step.kind == "model" and not step.thin:
         first = next(place for place, each in enumerate(alike) if not each["thin"])
@@ -133,7 +149,11 @@ def chain_of_gains(
     places = image.size * image.pixel * random.uniform(-0.5, 0.5, (count, 2))
     directions = tuple(
         Direction(
-            f"source-{n}", l, m, (PointSource(l, m, (1e-3, 0, 0)),), ((0, 0),) * (n >= outside)
+            f"{'outside' if n < outside else 'source'}-{n}",
+            l,
+            m,
+            (PointSource(l, m, (1e-3, 0, 0)),),
+            ((0, 0),) * (n >= outside),
         )
         for n, (l, m) in enumerate(places.tolist())
     )
@@ -148,4 +168,24 @@ def chain_of_gains(
     offsets = ((0.0,) * FAST_TERMS,) * (count + 1)
     chain = Chain(directions, tuple(range(1, count + 1)), offsets, 1.0, levels=levels)
     summary = GainSummary(solving.intervals.solutions, 0, 1.0, 1.0, 0.0, 0.0, 1.0)
-    return StoredGains(solving, summary, (*tiles, bandpass), chain=chain)
+    gains = StoredGains(solving, summary, (*tiles, bandpass), chain=chain)
+    if "screens" not in statistics:
+        return gains
+    return _with_screens(gains, image, store, is_solved=bool(statistics["screens"]))
+
+
+def _with_screens(
+    gains: StoredGains, image: ImageGeometry, store: Store, is_solved: bool
+) -> StoredGains:
+    """List as many pixels as screens may have, in sources of 16."""
+    assert gains.chain
+    random, intervals = np.random.default_rng(0), gains.solving.intervals
+    corners = random.integers(0, image.size - 4, (MOST_PIXELS // 16, 1, 2))
+    places = (corners + np.indices((4, 4)).reshape(2, -1).T).reshape(-1, 2)
+    pixels = np.c_[places, random.normal(0, 1e-4, (len(places), 3))].astype("<f4")
+    row = random.normal(0, 0.02, (len(intervals.antennas), MODES)).astype("<f4")
+    solved = (_stored(store, row),) * len(intervals) * is_solved
+    pieces = pieces_of(gains.solving.channels, intervals.bands[0])
+    screen = Screen(image, pieces, 3, int(ranks_of(pixels).min()), 1.0, 1, len(solved))
+    chain, tiles = replace(gains.chain, screen=screen), (_stored(store, pixels), *solved)
+    return replace(gains, chain=chain, screen_tiles=tiles)

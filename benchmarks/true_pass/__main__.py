@@ -43,6 +43,7 @@ def parse() -> argparse.Namespace:
     add("--units", type=int, default=12, help="to draw from each plan")
     add("--cores", type=int, default=usable_cores(), help="each may take several GiB")
     add("--only", action="append", metavar="KIND", help="such as `thin ResidualAndSolve`")
+    add("--screens", action="store_true", help="behind an ionosphere")
     add("--suspects", action="store_true", help="count the read that looks for a suspected line")
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change `karoo`")
     add("--seed", type=int, default=1)
@@ -80,7 +81,7 @@ def main(arguments: argparse.Namespace) -> None:
         write(store, ref.key, document)
 
     last, steps, reads = {}, Counter[str](), Counter[str]()
-    for step, plan in passes_of(submission.run, store, arguments.suspects):
+    for step, plan in passes_of(submission.run, store, arguments.suspects, arguments.screens):
         kind = stage_of(step)
         if step.thin and last.get("thin Psf", (step,))[0].plan != step.plan:
             kind = kind.replace("thin", "wider")

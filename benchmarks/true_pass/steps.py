@@ -27,7 +27,7 @@ class DrawnUnit:
     samplings: list[Sampling]
 
 
-def passes_of(run: Run, store: Store, suspects: bool) -> Iterator[tuple[Step, Plan]]:
+def passes_of(run: Run, store: Store, suspects: bool, screens: bool) -> Iterator[tuple[Step, Plan]]:
     """Take the real workflow to its end, and yield each step that reads the data, with its plan.
 
     It decides by a recorded run's statistics, as in the rehearsal: see `results.recorded_like`.
@@ -37,7 +37,7 @@ def passes_of(run: Run, store: Store, suspects: bool) -> Iterator[tuple[Step, Pl
         step = agenda.steps[-1]
         if step.plan not in plans:
             plans[step.plan] = Plan.decode(read(store, step.plan))
-        plan, statistics = plans[step.plan], results.recorded_like(step, suspects)
+        plan, statistics = plans[step.plan], results.recorded_like(step, suspects, screens=screens)
         if step.reads_data:
             yield step, plan
         made = results.stand_in_manifest(job_of(step, plan, store), store, statistics)
