@@ -56,3 +56,55 @@ We first blamed the rule for ending, since those runs stopped while their residu
 A run that has kept such rounds therefore ends only after two stalls.
 
 The rule for ending was at fault too, on [a sky of points](bugs/a-repair-swings-the-sky.md). It took a peak of 12 sigmas to be stuck, while the rms fell by a fifth in each round, and the image was 6% noisier for it. A large array that solves in every read no longer does that.
+
+## Beside the release
+
+These are the skies that read their data once. Each ran once in one process, with 1e7 to 4e7 visibilities and up to 10% interference. The first ten were run while the rules were being chosen, and not again after the last changes, which concern runs that read again. The last three are a fair trial.
+A cell has the error over the thermal noise, the error of the faint sources' sum, and the reads, which include the dirty image's.
+
+| seed | antennas | 513317c5 | now |
+|---|---|---|---|
+| 8101 | 600 | 1.04, none, 5.6 | 1.04, none, 3.4 |
+| 8103 | 400 | 0.98, -3.1%, 5.8 | 1.01, -5.4%, 3.6 |
+| 8104 | 700 | 1.78, none, 6.6 | 1.73, none, 3.1 |
+| 8106, `stations` | 450 | 1.00, -1.8%, 6.6 | 1.00, -1.9%, 3.7 |
+| 8108 | 1,000 | 1.01, +0.1%, 5.6 | 1.01, -0.4%, 2.9 |
+| 8109 | 530 | 1.00, none, 4.6 | 1.00, none, 3.2 |
+| 8112 | 640 | 1.01, -19.9%, 5.6 | 1.02, -20.4%, 3.3 |
+| 8116 | 600 | 1.04, +2.5%, 4.3 | 1.04, +0.1%, 3.1 |
+| 8117 | 900 | 1.01, +0.9%, 5.4 | 1.03, -0.3%, 2.6 |
+| 8118 | 520 | 1.00, -0.6%, 5.6 | 1.01, -0.6%, 3.4 |
+| 8131 | 560 | 1.00, +1.8%, 4.7 | 1.00, +0.8%, 3.0 |
+| 8132 | 420 | 1.01, +1.2%, 10.1 | 1.02, +0.8%, 4.1 |
+| 8133 | 800 | 1.05, -1.0%, 5.8 | 1.07, -2.0%, 3.2 |
+
+**Faint sums are 0.9% lower than the release's on average, and none is higher.** [Deeper cleaning](faint-fluxes.md) is known to do that. To see whether the sample adds to it, we ran three skies with all the data as their wider sample.
+The sample changed their sums by -2.4%, -0.4% and +1.7%, which shows no bias but could hide one of that size. It raised their errors by 0.02, 0.01 and 0.06.
+
+Two skies with a Gaussian of 20 pixels had 100% and 103% of its flux in the model, where the release had 87% and 97%. Two with a flare and one with a variable source were no worse. One with a faint line was found to have it, but its noise was 1.07 for 1.01.
+
+**One sky is worse.** `dishes` 8111 has 300 antennas and `--max-reads 6`, and had an error of 1.65 for 1.44. All of the excess is in rings around its brightest source, which the two runs left a tenth of a pixel apart, and which both restore badly. Another seed had 2.05 for 2.31. Neither was run with the final rules.
+At first its wider passes also took every spare read, so they now leave three.
+
+**Not mended.** Under a limit on reads, the gains of `galaxy` 8110 are given up on the thin sample, as in the release, and its error is 8.0.
+
+## The true run
+
+This is one rehearsal of 500 nodes, with no screens and no small runs. It came to 2.57 hours, of which the export took 0.35. A faster export has since made that 0.13, and the whole 2.3.
+
+| steps | count | estimated seconds | what limits them |
+|---|---|---|---|
+| planning | | 235 | one core |
+| densities | 2 | 1,321 | disks |
+| thin passes, with their PSF, survey and outliers | 9 | 815 | cores, and the model's hosts |
+| wider passes, with their PSF and the suspects | 4 | 754 | cores and disks |
+| rounds and restoring | 12 | 842 | the hosts |
+| the PSF | 1 | 507 | disks |
+| the read, with its shares | 1 | 2,638 | disks |
+| the delta | 1 | 857 | cores. Another rehearsal gave 693 |
+
+A read that also solves takes 1,581 s from the nodes' caches. A run that must read again has two of those and another read, but no delta, which makes about 3.6 hours. That last read and its test of suspects were not rehearsed, and count as 1,581 and 500 s.
+The decisions are those of a recorded sky of 26 sources. A million will need more rounds, and a trial with screens had to read again.
+
+**The roofline** is 1.7 hours, and the disks alone need 1.5. The weights are read four times besides the read, so the next gains are there. Giving the samples densities of their own would spare one of those, which is about 300 s after their own cost. That was not built.
+A delta could not take the coarsest kernel even with its whole allowance, since the recorded change is 0.4% of the dirty image's rms.
