@@ -4,6 +4,7 @@ import asyncio
 import time
 from dataclasses import replace
 
+from skyfacet.client import display
 from skyfacet.coordinator import steps
 from skyfacet.coordinator.passes.report import Pace
 from skyfacet.coordinator.steps import StepRunner
@@ -77,15 +78,15 @@ def a_resumed_run_waits(desk: Desk) -> None:
     runs.catalog.commit({}, drains)
     time.sleep(5)
     runs.amend(id, paused=False)
-    assert (desk.status(id).state, desk.status(id).paused) == ("queued", False)
+    assert (display.state(desk.status(id)), desk.status(id).state) == ("waiting", "running")
     time.sleep(5)
-    assert (desk.status(id).state, code_of(desk, id)) == ("queued", "nodes")
+    assert (display.state(desk.status(id)), code_of(desk, id)) == ("waiting", "nodes")
     runs.catalog.commit({}, {}, list(drains))
-    desk.wait(lambda: desk.status(id).state == "running")
+    desk.wait(lambda: display.state(desk.status(id)) == "running")
     assert desk.completed(id).waiting is None
 
 
-def test_a_resumed_run_is_queued_until_it_starts_again():
+def test_a_resumed_run_is_shown_as_waiting_until_it_starts_again():
     play(a_resumed_run_waits, 1)
 
 

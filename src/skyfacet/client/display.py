@@ -31,6 +31,7 @@ _CYCLE_COLUMNS = {
 }
 
 _REDOING = "redoing lost work"
+_WITHOUT_A_PLACE = "turn", "owner_limit", "memory", "nodes"
 
 
 def aside(sentence: str) -> None:
@@ -151,6 +152,9 @@ def time_text(unix_time: float) -> str:
 
 
 def state(status: RunStatus) -> str:
+    """Name a run's state. In JSON it never goes back, so one that has lost its place is running."""
+    if status.state == "running" and status.waiting and status.waiting.code in _WITHOUT_A_PLACE:
+        return "waiting"
     return "paused" if status.paused else status.state
 
 

@@ -106,7 +106,7 @@ def run_status(
         "planes": run.agenda.planes,
         "gain_tables": [step.name for step in run.finished_with("gains")],
         "chief_gains": run.agenda.aliases.get("gains"),
-        "state": "queued" if waiting and (run.paused or run.resumed) else run.state,
+        "state": "queued" if run.paused else run.state,
     }
     # The two times come from two nodes' clocks, which may disagree.
     if run.state == "complete" and run.finished is not None and run.finished > run.submitted:

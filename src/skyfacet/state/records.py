@@ -386,7 +386,6 @@ class Run:
     state: RunState = "queued"
     priority: Priority = "normal"
     paused: bool = False
-    resumed: bool = False  # it was at rest then, and has not started again
     stored_bytes: int = 0  # what its results count for against a quota, from submission on
     receipts: int = 0  # that it may put in the catalog, or has left there; likewise
     progress: float = 0.0  # committed work only; 1 only when complete
@@ -420,14 +419,11 @@ class Run:
 
     @property
     def shown_state(self) -> ShownState:
-        """The state that users see. A resumed run is queued until it starts again."""
-        if self.paused:
-            return "paused"
-        return "queued" if self.resumed and self.state == "running" else self.state
+        return "paused" if self.paused else self.state
 
     def is_at_work(self, live: "LivePassProgress | None") -> bool:
         """Return whether a pass is under way. One that has just begun has said nothing yet."""
-        return live.is_under_way if live else self.state == "running" and not self.resumed
+        return live.is_under_way if live else self.state == "running"
 
     @property
     def steps(self) -> tuple[Step, ...]:

@@ -307,8 +307,6 @@ class Runs(RunResults):
             if run.state not in ACTIVE:
                 raise ConflictError(f"Run {id} can no longer be changed: it is {run.state}.")
             if entry := self.catalog.get(f"queue/{id}"):
-                if run.paused and wishes.get("paused") is False:
-                    run = replace(run, resumed=not run.is_at_work(self.live(id)))
                 run, ticket = replace(run, **wishes), replace(decode_ticket(entry), **wishes)
                 put = catalog_changes_for(run)[0] | {f"queue/{id}": encode(ticket)}
                 if self.catalog.commit({f"runs/{id}": version}, put) is not None:

@@ -75,8 +75,7 @@ ADMINS_RESERVE = 0.5
 
 MAX_WARNINGS = 100
 
-_PLACE_IN_QUEUE = "state", "priority", "paused", "resumed"
-_KEPT_ON_BEGINNING_AGAIN = "submitted", "started", "progress", *_PLACE_IN_QUEUE
+_KEPT_ON_BEGINNING_AGAIN = "submitted", "started", "state", "priority", "paused", "progress"
 _TAKEN_WITH_A_BATCH = "workflow", "observation", "provenance", "dishes"
 _BEGUN_AGAIN = "Skyfacet was upgraded, so this run has begun again."
 _OUTLIVED = "The backup lacks objects that this run had since deleted, so it has begun again."
@@ -142,7 +141,7 @@ class FencedRun:
 
         def change(run: Run) -> Run:
             started = replace(run, state="running", started=run.started or time.time())
-            return run if run.paused else replace(started, resumed=False)
+            return run if run.paused else started
 
         live = self._runs.live(self.run.id)
         begun = partial(self._runs.changed_ticket, self.run.id, only_waits=False)
@@ -268,7 +267,7 @@ class FencedRun:
 
         def change(run: Run) -> Run:
             stored = max(run.stored_bytes, agenda.held_bytes)
-            run = replace(run, agenda=agenda, checkpoints={}, held=None, resumed=False)
+            run = replace(run, agenda=agenda, checkpoints={}, held=None)
             run = replace(run, lost_progress=0.0, stored_bytes=stored, lacks_scratch=lacks_scratch)
             run = _with_warnings(run, agenda.warnings)
             if not is_last:
