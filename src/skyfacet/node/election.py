@@ -37,7 +37,9 @@ SLOW_LATENESS, PROMPT_LATENESS = 0.02, 0.005
 """A node whose threads usually wake so many seconds late is slow. The second is prompt."""
 
 SLOW_SECONDS, SLOW_SECONDS_PER_NODE = 3.0, 0.02
-"""How long a slow leader stays on, which grows as an election's cost does."""
+"""How long a slow leader stays on, which grows as an election's cost does.
+
+See journal/slow-leader.md."""
 
 _LONGEST_STEP = 2 * STEP_SECONDS
 
