@@ -134,15 +134,18 @@ The processors waited for the host's for 311 s in the first and 188 s in the sec
 
 **On that machine a host paid 3.3 to 3.7 ns a byte**, and a caller 1.0, by `benchmarks.calls`. A host served 1.33 GB/s over 64 connections, and 0.66 over 4,000. A call took 0.30 to 0.55 ms, and a first contact about 2 ms of wall time.
 So the rehearsal's 1 ns and its 0.8 ms for a handshake hold only for the three cores on which they were measured, and **its estimates may be too hopeful**.
-We have not found the cause. Eight threads truly ran at once there, and `SSL_MODE_RELEASE_BUFFERS` calls `malloc` and `free` for each record in a process with one arena, so that is the first suspect.
+
+**The cause was BBR, which we thought we had replaced.** We first suspected an allocation for each record, or fresh pages. But a profile on that kind of machine had a third of both ends' time in arming timers and in their interrupts, and a call graph here led to `tcp_write_xmit`.
+An accepted socket begins with its listener's congestion control, and keeps BBR's pacing after it is given CUBIC. In a virtual machine each timer costs an exit to the host. The router's listener now has CUBIC before any connection is made.
+On four cores of the Xeon, in one pair of runs, a host's cost fell from 0.97 ns a byte to 0.53 and a caller's from 0.54 to 0.40, and a host served 2.5 GB/s for 1.7. **The EPYC was not timed again**, so the rehearsal still charges 1 ns.
+Its cipher alone takes about 0.25 ns at each end, for lack of AVX-512. Gathering records into larger writes was designed and not built, since the real machines' hosts were [bound by their links](fewer-bytes.md).
 
 On one quiet node of 32 cores, two inverts of a quarter of `standin` took 3.75 and 4.04 s with streams, against 3.73 and 3.61 without. Two predicts took 4.96 and 4.55 s, against 4.22 and 4.54.
 That is one alternation, in which the streams' run waited five times as long for the host's processors, so a loss of up to 8% is neither shown nor ruled out.
 
 ## What is left
 
-- **The host's cost for a byte on many cores**, as above.
-- **The model's bytes.** A thinned residual sends 19 TB of model, which is most of a host's link. Neighbouring units need much the same subgrids, so a node should fetch them once. That was not built.
+- **The model's bytes.** A thinned residual sent 19 TB of model, which [packing](fewer-bytes.md) has since halved. Neighbouring units need much the same subgrids, so a node should fetch them once. That was not built.
 - The 26 TB of sums for gains were left alone, since the usual schedule no longer solves on all the data.
 - A standby that kept connections to the workers would spare a new leader its handshakes.
 - The coordinator's ticks still walk all workers and shards, four times a second.
