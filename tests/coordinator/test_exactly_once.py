@@ -116,9 +116,9 @@ class DoubtfulCatalog:
 class Epoch:
     """A coordinator with its workers. Those that it has given up carry on as zombies."""
 
-    def __init__(self, runs: Runs) -> None:
+    def __init__(self, runs: Runs, catalog: DoubtfulCatalog) -> None:
         self.runs = runs
-        self.fenced = FencedRun(runs, runs.get("run"), new_epoch(runs.catalog.real))
+        self.fenced = FencedRun(runs, runs.get("run"), new_epoch(catalog.real))
         self.now = 0.0
         self.names = count()
         self.gridders = [self.worker() for _ in range(2)]
@@ -273,7 +273,7 @@ class ExactlyOnce(RuleBasedStateMachine):
         self.runs = Runs(self.catalog, self.store)
         observation = observe(self.catalog, self.store, RECIPE)
         self.seen = self.runs.submit(one_pass("run", observation, PLAN, checkpoint_seconds=0.1))
-        self.epochs = [Epoch(self.runs)]
+        self.epochs = [Epoch(self.runs, self.catalog)]
         self.damaged: set[str] = set()
         self.destroyed = False  # every copy of some checkpoint
 
@@ -295,7 +295,7 @@ class ExactlyOnce(RuleBasedStateMachine):
     @precondition(lambda self: len(self.epochs) < 4 and self.epochs[-1].now > 1)
     @rule()
     def change_leader(self) -> None:
-        self.epochs.append(Epoch(self.runs))
+        self.epochs.append(Epoch(self.runs, self.catalog))
 
     @rule(pick=picks)
     def lose_worker(self, pick: int) -> None:
