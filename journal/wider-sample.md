@@ -83,7 +83,7 @@ The sample changed their sums by -2.4%, -0.4% and +1.7%, which shows no bias but
 
 Two skies with a Gaussian of 20 pixels had 100% and 103% of its flux in the model, where the release had 87% and 97%. Two with a flare and one with a variable source were no worse. One with a faint line was found to have it, but its noise was 1.07 for 1.01.
 
-**One sky is worse.** `dishes` 8111 has 300 antennas and `--max-reads 6`, and had an error of 1.65 for 1.44. All of the excess is in rings around its brightest source, which the two runs left a tenth of a pixel apart, and which both restore badly. Another seed had 2.05 for 2.31. Neither was run with the final rules.
+**One sky was worse at first.** `dishes` 8111 has 300 antennas and `--max-reads 6`, and had an error of 1.65 for 1.44. All of the excess is in rings around its brightest source, which the two runs left a tenth of a pixel apart, and which both restore badly. Another seed had 2.05 for 2.31. With the final rules the first has 1.38.
 At first its wider passes also took every spare read, so they now leave three.
 
 **Not mended.** Under a limit on reads, the gains of `galaxy` 8110 are given up on the thin sample, as in the release, and its error is 8.0.
