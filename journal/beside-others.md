@@ -43,7 +43,7 @@ We changed nothing in dirty planes. During the cube's 0.64 even the ingest took 
 `--timeline` prints the seconds before, in and after a run, those of each kind of step, and the busy cores in each half second.
 Each figure is one run. Those on 32 cores used seed 4101 both times, with `--scale 4` for the planes. The second of them shared its host, and its cube and snapshots waited 205 core seconds for it.
 
-| row | 32 cores, before | 32 cores, at 034c61d8e | 4 cores, at 9d4e25609, with a new seed | aim |
+| row | 32 cores, before | 32 cores, after | 4 cores, at 9d4e25609, with a new seed | aim |
 |---|---|---|---|---|
 | points | 0.74 | 1.17 | 2.0 | 1.5 |
 | cube | (15.8 s, without the ingest) | 1.35 (13.1 s) | 2.9 | 2 |
@@ -53,6 +53,9 @@ Each figure is one run. Those on 32 cores used seed 4101 both times, with `--sca
 | solve | 0.53 | | 0.73 | 1 |
 
 The changes were [larger boxes and fewer turns at the interpreter's lock](fast-minor-cycles.md#many-cores), [one grid](one-grid.md), and [sharing the sums](direct-sums.md#sharing-the-sums). All our answers passed their checks.
+
+A last run on 32 cores, at 05826bc68 and with new seeds, waited 60 to 410 core seconds for its host in each call. It gave 2.3 for `points`, 0.55 for `predict-2000` and 0.49 for `solve`.
+Our own time for `points` was the same, 17.7 s, and WSClean took 40 s in place of 22, so that is no gain of ours. `cleaned-cube --scale 3` gave 1.4, with 10 of its 28 s spent on files after the run. Its time ran out before its answer was checked.
 
 On 32 cores, what is left is mostly not arithmetic.
 
