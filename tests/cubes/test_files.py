@@ -116,7 +116,7 @@ def test_a_cube_that_no_file_could_hold_is_refused_and_another_is_planned(
 ):
     before, shell = len(client.runs()), Shell(cluster.home, tmp_path)
     with pytest.raises(BadInputError, match="not evenly spaced"):
-        client.invert("sky", IMAGE, channels_out=5, cube=True)
+        client.invert("sky", IMAGE, channels_out=7, cube=True)
     with pytest.raises(BadInputError, match="one axis"):
         client.invert("sky", IMAGE, channels_out=2, intervals_out=2, cube=True)
     (tmp_path / "a-cube-psf.zarr").mkdir()
