@@ -137,7 +137,8 @@ So the rehearsal's 1 ns and its 0.8 ms for a handshake hold only for the three c
 
 **The cause was BBR, which we thought we had replaced.** We first suspected an allocation for each record, or fresh pages. But a profile on that kind of machine had a third of both ends' time in arming timers and in their interrupts, and a call graph here led to `tcp_write_xmit`.
 An accepted socket begins with its listener's congestion control, and keeps BBR's pacing after it is given CUBIC. In a virtual machine each timer costs an exit to the host. The router's listener now has CUBIC before any connection is made.
-On four cores of the Xeon, in one pair of runs, a host's cost fell from 0.97 ns a byte to 0.53 and a caller's from 0.54 to 0.40, and a host served 2.5 GB/s for 1.7. **The EPYC was not timed again**, so the rehearsal still charges 1 ns.
+On four cores of the Xeon, in one pair of runs, a host's cost fell from 0.97 ns a byte to 0.53 and a caller's from 0.54 to 0.40, and a host served 2.5 GB/s for 1.7. On 32 cores of an EPYC, two runs then gave a host 1.12 and 1.19 ns, a caller 0.77 and 0.86, and 1.85 and 1.62 GB/s. Two runs on another such VM just before the change gave a host 2.9 and 3.1 ns.
+One run with 4,000 connections gave 1.32 ns, 0.95 ns and 1.47 GB/s. So the host still misses the aim of 0.8 ns. The rehearsal's 1 ns is unchanged, and is about the mean of the two ends.
 Its cipher alone takes about 0.25 ns at each end, for lack of AVX-512. Gathering records into larger writes was designed and not built, since the real machines' hosts were [bound by their links](fewer-bytes.md).
 
 On one quiet node of 32 cores, two inverts of a quarter of `standin` took 3.75 and 4.04 s with streams, against 3.73 and 3.61 without. Two predicts took 4.96 and 4.55 s, against 4.22 and 4.54.
