@@ -21,3 +21,11 @@ That gives 1,160 s, but knows nothing of screens. We add five more cycles on the
 | each thinned residual that solves | 28 to 30 |
 | the same on the wider sample | 48 |
 | the whole PSF, the read and a delta | 99, 299, 178 |
+
+## The first run failed
+
+It failed in its fourth round of minor cycles, after 540 s, because facet workers passed their cap of 8.5 GiB. Their plan had 5.3 GB.
+[Work that is shared among idle threads](idle-cores.md) was an hour old. An offer that no thread took stayed in the busy pool's queue, and held its arrays until the round ended.
+No test had large enough boxes to notice. On one machine, four facets of 2,400 pixels then showed it in 40 s: 11.4 GB, where the code of the day before took 3.8. That trial should have come before the machines.
+
+The run had also warned that its gridders of 2 GiB had no room for screens. Both were mended, and the machines were borrowed again, with the same estimate.
