@@ -317,6 +317,39 @@ def test_a_marker_that_was_held_up_does_not_take_the_catalog_for_restored(
     assert not mounted.mark()
 
 
+@pytest.mark.parametrize("was_restored", [False, True])
+def test_the_marks_that_rivals_leave_do_not_pass_for_a_restore(
+    tmp_path, catalog, monkeypatch, was_restored
+):
+    def with_rivals(*arguments):
+        """Each rival writes its mark while the earlier ones' commits are on their way."""
+        if rivals:
+            with suppress(UnavailableError):
+                rivals.pop().mark()
+        if next(commits) < 3:
+            raise UnavailableError("The commit was lost, so its mark is never deleted.")
+        return commit(*arguments)
+
+    first, later, *rivals = (open_cluster_store(str(tmp_path / "s"), catalog) for _ in range(5))
+    if was_restored:
+        first.mark()
+        backup = catalog.get("store/mark").value
+        for _ in range(4):
+            later.mark()
+        catalog.commit({}, {"store/mark": backup})
+    else:
+        for each in first, later, *rivals:
+            each.check()
+        catalog.commit({}, {}, ["store/mark"])  # as when a cluster is founded
+    commit, commits = catalog.commit, count()
+    with monkeypatch.context() as racing:
+        racing.setattr(Users, "revoke_all", lambda _: None)
+        racing.setattr(catalog, "commit", with_rivals)
+        assert first.mark(lasting=True)
+    monkeypatch.setattr(Runs, "warn_of_restore", lambda _: pytest.fail("It was not restored."))
+    assert later.mark(lasting=True)
+
+
 def test_of_two_copies_that_are_marked_at_once_only_one_counts(tmp_path, catalog, monkeypatch):
     def overtaken(*_):
         monkeypatch.undo()

@@ -325,6 +325,8 @@ class IdentifiedStore:
         marks = _marks_in(entry)
         number = _number_of(marks[0]) if marks else 0
         has_latest = bool(marks) and exists(self._store, marks[0])
+        # It draws level with a higher mark. If rivals outbid each other, a loser's mark that is
+        # not deleted would later pass for a sign that the catalog had been restored.
         is_restored = False
         is_ruled_out = is_recent or (self._has_ruled_out_restore and kind != _LASTING)
         if not (has_latest and is_ruled_out):
@@ -332,12 +334,12 @@ class IdentifiedStore:
                 if self._catalog.get(_MARK) != entry:
                     return False
                 Runs(self._catalog, self).warn_of_restore()
-                number, is_restored = self._highest_mark(), True
+                number, is_restored = self._highest_mark() - 1, True
             elif marks and not (has_latest or trust):
                 self._require_current(needs_catalog=True)
                 return False
             elif not has_latest:
-                number = max(number, self._highest_mark())
+                number = max(number, self._highest_mark() - 1)
         place = self.place() if self.place else ""
         if place != self._known_place and marks and not trust:
             self._require_same_folder(self._catalog, place, _version_of(entry))
