@@ -7,7 +7,7 @@ and what we guessed wrong.
 |---|---|
 | **Bugs** | [one page each](bugs/README.md) |
 | **Since 513317c5** | [the new packages and format 6](format-6.md), [five seams](seams.md), [the native build](native-build.md), [the suite's schedule](suite-schedule.md), [one page of limits](limits.md), [a review of the fixes](review-of-wrong-answers.md), [a review of format 6](review-of-format-6.md), [what the rehearsal left out](true-pass.md), [the standing benchmarks](standing-benchmarks.md), [upgrading to 513317c5](upgrading-to-513317c5.md) |
-| **Speed, since 513317c5** | [calls over streams](streams.md), [one read and then deltas](deltas.md), [a wider sample in place of repairs](wider-sample.md), [coarse kernels](coarse-kernels.md), [one store for a model's terms](one-store.md), [directions by a carrier](carrier.md), [finishing a step](finishing-steps.md), [a predict's fixed seconds](predicts-fixed-seconds.md), [writing columns](writing-columns.md), [what an upload costs](checking-uploads.md), [the way out](exports.md), [rounded chunks](rounded-chunks.md), [fast minor cycles](fast-minor-cycles.md), [steered planes](steered-planes.md), [beside other programs](beside-others.md), [screens](screens.md), [a review of streams and writes](review-of-streams-and-writes.md), [one of deltas and kernels](review-of-deltas-and-kernels.md), [the promises with streams](promises-with-streams.md), [the figures beside the release](speed-since-513317c5.md) |
+| **Speed, since 513317c5** | [calls over streams](streams.md), [one read and then deltas](deltas.md), [a wider sample in place of repairs](wider-sample.md), [coarse kernels](coarse-kernels.md), [one store for a model's terms](one-store.md), [directions by a carrier](carrier.md), [finishing a step](finishing-steps.md), [a predict's fixed seconds](predicts-fixed-seconds.md), [writing columns](writing-columns.md), [what an upload costs](checking-uploads.md), [the way out](exports.md), [rounded chunks](rounded-chunks.md), [fast minor cycles](fast-minor-cycles.md), [steered planes](steered-planes.md), [beside other programs](beside-others.md), [screens](screens.md), [a review of streams and writes](review-of-streams-and-writes.md), [one of deltas and kernels](review-of-deltas-and-kernels.md), [the promises with streams](promises-with-streams.md), [fewer bytes between machines](fewer-bytes.md), [thin lattices](thin-lattices.md), [idle cores](idle-cores.md), [faint fluxes](faint-fluxes.md), [one grid for a small plane](one-grid.md), [screens on vast images](screens-on-long-rays.md), [an index of history](history.md), [a slow leader](slow-leader.md), [the figures beside the release](speed-since-513317c5.md) |
 | **Since 61a1122a** | [format 5](format-5.md), [a run's description](run-description.md), [checked predicts](checked-predicts.md), [one admission](one-admission.md), [the site's quorum](quorum-of-the-site.md), [mixed disks](mixed-disks.md), [one account of the room](one-account.md), [late campaigns](late-campaigns.md), [self-calibration beside the releases](selfcal-beside-the-releases.md), [models in a frame](models-in-a-frame.md), [sources that gains subtract](sources-that-gains-subtract.md), [changing skies](changing-skies.md), [what the fixes cost](cost-of-the-fixes.md) |
 | **The transform** | [padding and window](padding-and-window.md), [precision](precision.md), [the error budget](accuracy-budget.md), [w-planes](w-planes.md) |
 | **Its speed** | [the baseline](baseline.md), [rows in single precision](rows.md), [towers](towers.md), [sparse towers and crowded tiles](sparse-towers.md), [the kernel's width](kernel-width.md), [condensing](condensing.md), [gridding along rays](rays.md), [the inner loops, and a ninth tap](inner-loops.md), [a lattice that is never stored](swept-lattice.md), [units](units.md), [units in polar terms](polar-units.md), [every run behind the figures of 111f88ec](figures-at-111f88ec.md), [whole runs against it](against-111f88ec.md), [beside the releases, ducc0 and WSClean](beside-the-releases.md), [removed benchmarks](removed-benchmarks.md) |
@@ -23,5 +23,5 @@ and what we guessed wrong.
 | **Words** | [docstrings and names that a stranger can read](plain-words.md), [the earlier changelog](changes-before-format-4.md) |
 | **Storage** | [catalogs](catalog-backends.md), [restarting and restoring etcd](etcd-restarts.md), [chunks](chunk-storage.md), [the stored form](stored-form.md), [regrouping](regrouping.md), [SeaweedFS](seaweedfs.md), [Ceph](ceph.md), [the nodes' caches, and small receipts](chunk-cache.md), [racks](racks.md), [five voters](five-voters.md), [releases of etcd and Ceph](server-releases.md), [whole writes](whole-writes.md), [generations of restores](generations.md), [format 4](format-4.md), [room and intents](room-and-intents.md), [one commit for an upload](one-commit-an-upload.md), [compact weights](compact-weights.md) |
 | **Data in and out** | [reading Measurement Sets](measurement-set-blocks.md), [gathering rows](gathering-rows.md), [many senders](many-senders.md), [ingest requests](ingest-requests.md), [ingest on many cores](ingest-on-many-cores.md), [times, antennas and MSv4](rows-times-and-antennas.md), [selections and sub-bands](selection.md), [writing MODEL_DATA](model-column-swap.md), [corrected data, weights and flags](corrected-data.md), [killing exports](export-trial.md), [H5parms, source lists and UVFITS](other-programs.md), [shifting the phase centre, and rectangles](phase-shift.md), [the simulator](simulator-speed.md), [input in time order](time-order.md), [`karoo`'s chunks before that](karoo-chunks.md), [exports of one column](one-column-exports.md), [cut-outs and the catalogue's errors](delivery.md), [overlapping data](overlapping-data.md), [ordinary files](ordinary-files.md), [dumps](dumps.md), [full links](full-links.md), [following an ingest](following.md) |
-| **At scale** | [the large runs on true input](large-runs.md), [from 4 to 64 machines](four-to-sixty-four-machines.md), [why a predict on five machines was slow](writing-to-a-busy-store.md), [those before it](scaling-before-time-order.md), [65,536 pixels, 64 nodes and 500](scaling.md), [reading from S3](reading-from-s3.md), [slow checkpoints](slow-checkpoints.md), [the coordinator's load](coordinator-load.md), [completing runs on 500 machines](five-hundred-machines.md), [the tail of their passes](tail-on-500-machines.md), [memory after facets move](memory-after-moves.md), [accepting the true run](accepting-the-true-run.md), [units of one sub-band](units-of-one-sub-band.md), [planning on workers](planning-on-workers.md), [pacing the coordinator](pacing.md), [the rehearsal](rehearsal.md), [shards](shards.md), [faults in the true run, and upgrades](uptime.md), [a self-calibration on 32 machines](selfcal-on-32-machines.md), [what it keeps, and its progress](what-a-run-keeps.md), [a thousand nodes](a-thousand-nodes.md) |
+| **At scale** | [the large runs on true input](large-runs.md), [from 4 to 64 machines](four-to-sixty-four-machines.md), [why a predict on five machines was slow](writing-to-a-busy-store.md), [those before it](scaling-before-time-order.md), [65,536 pixels, 64 nodes and 500](scaling.md), [reading from S3](reading-from-s3.md), [slow checkpoints](slow-checkpoints.md), [the coordinator's load](coordinator-load.md), [completing runs on 500 machines](five-hundred-machines.md), [the tail of their passes](tail-on-500-machines.md), [memory after facets move](memory-after-moves.md), [accepting the true run](accepting-the-true-run.md), [units of one sub-band](units-of-one-sub-band.md), [planning on workers](planning-on-workers.md), [pacing the coordinator](pacing.md), [the rehearsal](rehearsal.md), [shards](shards.md), [faults in the true run, and upgrades](uptime.md), [a self-calibration on 32 machines](selfcal-on-32-machines.md), [what it keeps, and its progress](what-a-run-keeps.md), [a thousand nodes](a-thousand-nodes.md), [the streams on separate machines](streams-on-separate-machines.md), [a day on them](a-day-on-separate-machines.md), [a run behind a screen](selfcal-behind-a-screen-on-32-machines.md) |
 | **Faults** | [campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [what faults cost](recovery-and-overload.md), [the audit](audit.md), [the promises, checked again](promises-audit.md), [earlier audits](earlier-audits.md), [one driver for real faults](one-fault-driver.md), [campaigns in the simulation](simulation-campaigns.md), [a review of the fault tests](review-of-the-fault-tests.md), [tests that were replaced](replaced-tests.md), [loose ends](loose-ends.md), [bad records and wrong stores](bad-records-and-wrong-stores.md), [what may be deleted](what-may-be-deleted.md) |

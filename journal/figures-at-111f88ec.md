@@ -494,3 +494,29 @@ Every answer was checked. Each median lies within the earlier commit's range. Th
 | generating and ingesting | 21.95, 19.26, 16.85 | 18.18, 16.96, 19.55 |
 | invert | 11.02, 13.46, 10.70 | 11.10, 11.88, 12.27 |
 | predict | 13.00, 16.04, 10.34 | 11.72, 10.77, 10.78 |
+
+## Later cut from the guide
+
+### Generated data
+
+These runs of `benchmarks.at_scale` generated `karoo` as it streamed, so they test no store.
+
+| machines | pixels | visibilities | pass | seconds | gridders busy |
+|---|---|---|---|---|---|
+| 33 of 8 cores | 65,536 | 1.0e12 | invert | 333 | 91% |
+| | | | invert with Briggs weights, checked at one pixel only | 547 | 76% |
+| | | | predict, whose chunks were not stored | 368 | 90% |
+| 500, nearly all of one core | 16,384 | 3.3e12 | three inverts in a row | 185 to 206 | 71 to 79% |
+
+A default self-calibration of 1.0e11 generated visibilities, with 2,000 antennas, 1,000 sources and 8,192 pixels, took 55 minutes on 28 machines of 8 cores, of which five were lost meanwhile.
+Its error was 1.01 times the thermal noise. [The journal](selfcal-on-32-machines.md) has its steps, beside the rehearsal's.
+
+    python -m benchmarks.large_selfcal karoo --set size=8192 --set channels=2000 --set dumps=26
+
+### A thousand nodes
+
+A cluster of 1,027 nodes and 8,096 workers was packed onto 90 machines, without Ray's TLS, to measure the load on the leader and the catalog. In single runs, every worker was up after 92 s.
+During a pass the coordinator used 0.9 cores, Ray's head 1.6, and each member of etcd up to 1.3. When the leader was frozen, the pass went on after 40 s.
+Those calls still went through Ray, and waited for its new head. [Today's](../docs/architecture.md#calls) have not been run at this size.
+
+Give each leader of such a site 8 cores and 16 GiB, and each member of etcd 4 cores. [The journal](a-thousand-nodes.md) has the commands and the worse runs.

@@ -79,3 +79,13 @@ The run was accepted in 1.1 s and planned in 129 s, and its estimate is 2.74 hou
 
 - Replacing the whole process's monotonic clock hung the pool of processes that time the units. Only the coordinator's clock and its event loop are virtual now.
 - Small runs seemed to wait 312 s in every solve. Their facets had gone to a node that the large run had just left, whose stand-in went on pulling for the facet that it had dropped. A real worker does not.
+
+## What faults added, before calls went over streams
+
+| estimated seconds added, on 500 nodes of 8 cores | a machine | the leader | a rack of 40 |
+|---|---|---|---|
+| `ResidualAndSolve` | 14 | 1 to 21 | 80 |
+| `"thin ResidualAndSolve"` | 14 | 12 | 7 to 36 |
+| `MinorCycle` | 13 | 8 | 15 |
+
+Each is [uncertain by 10 to 20 s](uptime.md#estimates). A machine that fails every hour adds about 0.4%. That table has not been made again with today's cheaper calls and passes.

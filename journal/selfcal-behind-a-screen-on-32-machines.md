@@ -28,4 +28,29 @@ It failed in its fourth round of minor cycles, after 540 s, because facet worker
 [Work that is shared among idle threads](idle-cores.md) was an hour old. An offer that no thread took stayed in the busy pool's queue, and held its arrays until the round ended.
 No test had large enough boxes to notice. On one machine, four facets of 2,400 pixels then showed it in 40 s: 11.4 GB, where the code of the day before took 3.8. That trial should have come before the machines.
 
-The run had also warned that its gridders of 2 GiB had no room for screens. Both were mended, and the machines were borrowed again, with the same estimate.
+The run had also warned that its gridders of 2 GiB had no room for screens. We took both for mended, and borrowed the machines again, with the same estimate.
+
+## The second run was stopped
+
+**The question is not answered.** At 0eba9c98 the facet workers stayed under 3.9 GB. But the run again said that it had no memory for screens, and we read that only after 20 minutes.
+We had checked its admission with the rehearsal's stand-in for stored data, which gave no such warning. The run could then show nothing about screens, so we stopped it after its thinned cycles, at 1,173 s.
+
+These machines were also starved. By then half of them had lost more processor time to other tenants than they had used, and the worst lost five of its eight cores.
+
+| seconds | estimate | first run | second run |
+|---|---|---|---|
+| density | 13 | 20 | 35 |
+| thinned PSF; dirty image | 17; 17 | 33; 43 | 55; 69 |
+| a round of minor cycles | 16 | 21 to 42 | 47 to 75 |
+| thinned solve | 14 | 38 | 45 |
+| a thinned residual that solves | 28 to 30 | 54 to 68 | 84 to 118 |
+| of which finishing | | 19 to 27 | 34 to 42 |
+
+So even the first run took over twice the estimate, for which we had dropped the rehearsal's allowance for slow cores after [one good day](streams-on-separate-machines.md).
+[Packing](fewer-bytes.md) had lowered a host's traffic from 190 to about 70 MB/s, and the links were no longer full. Gridders were still only 11 to 33% busy.
+A third of each imaging pass was its finishing, in which 9.7 GB of tiles go to Ceph and are read back. We suspect that the slowest OSD sets that time, and did not test it.
+
+**Four machines of one rack were destroyed** in the third thinned residual. They held OSDs and facets, but no voter. That pass replayed 33 units and took 112 s, as long as its neighbours, and the run went on with 28 machines.
+Both runs printed the same residuals and phases as far as the first got. No image was judged.
+
+The two runs held their machines for 167 core-hours. Next time, read the run's warnings before its first pass, and see how much time the machines lose before trusting a figure.

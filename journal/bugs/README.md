@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 605 bugs, 548 are fixed, 11 went with their feature, 2 were none, 32 leave a stated limit, 8 are only partly fixed, and 4 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 612 bugs, 558 are fixed, 11 went with their feature, 2 were none, 32 leave a stated limit, 7 are only partly fixed, and 2 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -656,3 +656,9 @@ Of 605 bugs, 548 are fixed, 11 went with their feature, 2 were none, 32 leave a 
 | [A test asked Ceph's monitors once, while they might be electing a leader](test-asks-monitors-during-an-election.md) | fixed |
 | [A test gave the API half a second to notice 64 closed connections](test-races-the-return-of-upload-room.md) | fixed |
 | [A repair swung the sky to and fro](a-repair-swings-the-sky.md) | fixed |
+| [A test of a silent head raced the leader's patience](a-test-races-the-leaders-patience.md) | fixed |
+| [A slow trend hid a faint flare](a-trend-hides-a-flare.md) | fixed |
+| [A deep multiscale clean erred more on extended sources than the release](multiscale-left-noise-under-gaussians.md) | fixed |
+| [Work that a busy pool was offered kept its arrays](offers-keep-their-arrays.md) | fixed |
+| [One sick node shielded another that could not write](one-sick-node-shields-another.md) | fixed |
+| [Marks that rivals left passed for a restore](rivals-marks-pass-for-a-restore.md) | fixed |

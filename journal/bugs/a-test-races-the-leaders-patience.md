@@ -1,6 +1,6 @@
 # A test of a silent head raced the leader's patience
 
-State: the test is replaced. The product is unchanged.
+State: fixed, by replacing the test. The product is unchanged.
 
 Found by: one failure of `test_a_pass_goes_on_before_the_new_head_answers` in a full run of the suite. That run's logs were not kept, so the cause below is the only one that we could bring about, and is not proved to be that run's.
 

@@ -1,5 +1,7 @@
 # A slow trend hid a faint flare
 
+State: fixed.
+
 ## How it showed
 
 [A review](../review-of-deltas-and-kernels.md) saw a flare of 0.02 Jy on the brightest source of seed 9202 lose a quarter of its flux, with no warning. No pass of that run had a coarse kernel.

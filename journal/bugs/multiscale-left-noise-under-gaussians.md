@@ -1,5 +1,7 @@
 # A deep multiscale clean erred more on extended sources than the release
 
+State: fixed.
+
 **What was wrong.** Under a dense PSF, `--multiscale` in one band had moved from radler to our Clark's method. With `--auto-mask 5 --auto-threshold 1`, its image's error from the true sky
 was higher on all of twelve images of six skies: by 0.3 to 3.4% over the whole image, and by 4 to 9% on the sources. Other draws of the noise move those figures by about 1% and 2%. With `--auto-threshold 3` alone, the two were alike.
 
