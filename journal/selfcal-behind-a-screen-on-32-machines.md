@@ -35,7 +35,7 @@ The run had also warned that its gridders of 2 GiB had no room for screens. We t
 **The question is not answered.** At 0eba9c98 the facet workers stayed under 3.9 GB. But the run again said that it had no memory for screens, and we read that only after 20 minutes.
 We had checked its admission with the rehearsal's stand-in for stored data, which gave no such warning. The run could then show nothing about screens, so we stopped it after its thinned cycles, at 1,173 s.
 
-These machines were also starved. By then half of them had lost more processor time to other tenants than they had used, and the worst lost five of its eight cores.
+These machines were also starved. After seven minutes nearly half of them had lost more processor time to other tenants than they had used, and the worst lost five of its eight cores.
 
 | seconds | estimate | first run | second run |
 |---|---|---|---|
