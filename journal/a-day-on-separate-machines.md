@@ -19,3 +19,8 @@ At 7d1b3980 we stopped it after 500 s, when no observation had yet been deleted.
   [Such links](streams-on-separate-machines.md) carry about 290 with nothing else to do. So a byte of visibilities crosses a link about eight times: to its API, to its parts, back to be checked, and again for the invert.
 - The disks of 10 GB were too small. Each self-calibration kept 3.3 GB free for itself, and small uploads waited for room.
 - A busy OSD was twice fenced for being slow, for under 20 s.
+
+## The second try
+
+The sky is now bright, and the benchmark fails if a run keeps no gains. Each machine gets a cache of 5 GiB and an OSD of 12 GB, and sends 0.4 GB of each of three observations at once.
+One machine's node and OSD are killed in the second round, while its sender goes on. The estimate, again made beforehand, is 8 MB/s: 50 s to ingest, 90 to self-calibrate, and 20 for the rest.

@@ -33,7 +33,7 @@ The run had also warned that its gridders of 2 GiB had no room for screens. We t
 ## The second run was stopped
 
 **The question is not answered.** At 0eba9c98 the facet workers stayed under 3.9 GB. But the run again said that it had no memory for screens, and we read that only after 20 minutes.
-We had checked its admission with the rehearsal's stand-in for stored data, which gave no such warning. The run could then show nothing about screens, so we stopped it after its thinned cycles, at 1,173 s.
+We had checked its admission with the rehearsal's stand-in for stored data, which gave no such warning. With generated chunks, screens need gridders of 2,571 MiB. The run could then show nothing about screens, so we stopped it after its thinned cycles, at 1,173 s.
 
 These machines were also starved. After seven minutes nearly half of them had lost more processor time to other tenants than they had used, and the worst lost five of its eight cores.
 
@@ -53,4 +53,4 @@ A third of each imaging pass was its finishing, in which 9.7 GB of tiles go to C
 **Four machines of one rack were destroyed** in the third thinned residual. They held OSDs and facets, but no voter. That pass replayed 33 units and took 112 s, as long as its neighbours, and the run went on with 28 machines.
 Both runs printed the same residuals and phases as far as the first got. No image was judged.
 
-The two runs held their machines for 167 core-hours. Next time, read the run's warnings before its first pass, and see how much time the machines lose before trusting a figure.
+The two runs held their machines for 167 core-hours. Next time, give the gridders 2.6 GiB, read the run's warnings before its first pass, and see how much time the machines lose before trusting a figure.
