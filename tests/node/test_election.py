@@ -9,6 +9,7 @@ from skyfacet.node.election import (
     GIVE_WAY_SECONDS,
     HEAD_START_SECONDS,
     LEASE_SECONDS,
+    RECOVERED_SECONDS,
     RELUCTANT_SECONDS,
     Election,
     LeaderRecords,
@@ -73,6 +74,16 @@ def test_a_leader_gives_way_once_it_has_been_slow_for_as_long_as_an_election_tak
         assert world.leaders() == ["a"]
     world.run("ab", 1, a=slow)
     assert world.leaders() == ["b"]
+
+
+def test_terms_grow_if_it_is_leading_that_makes_a_node_slow(world):
+    slow = LeadershipFitness(slow_among=4)
+    world.run("ab", 600, a=slow, b=slow)
+    assert world.view.leader.epoch <= 16
+    [leader] = world.leaders()
+    world.run("ab", RECOVERED_SECONDS + 1)
+    world.run("ab", 5, **{leader: slow})
+    assert world.leaders() == ["b" if leader == "a" else "a"]
 
 
 def test_a_leader_that_renews_keeps_its_fence(world):

@@ -41,6 +41,9 @@ SLOW_SECONDS, SLOW_SECONDS_PER_NODE = 3.0, 0.02
 
 See journal/slow-leader.md."""
 
+RECOVERED_SECONDS = 600.0
+"""That time doubles whenever the node has been too slow, until it has led so long without."""
+
 _LONGEST_STEP = 2 * STEP_SECONDS
 
 
@@ -105,6 +108,7 @@ class Election:
         self._last: tuple[LeaderRecords, float] | None = None
         self._silence = 0.0
         self._unfit_for = self._slow_for = 0.0
+        self._slow_terms, self._prompt_for = 0, 0.0
         self._tolerance = GIVE_WAY_SECONDS
         self._gave_way_in: int | None = None
 
@@ -160,8 +164,7 @@ class Election:
             self._unfit_for += elapsed
         else:
             self._unfit_for, self._tolerance = 0.0, GIVE_WAY_SECONDS
-        self._slow_for = self._slow_for + elapsed if health.slow_among else 0.0
-        is_slow = self._slow_for >= SLOW_SECONDS + SLOW_SECONDS_PER_NODE * health.slow_among
+        is_slow = self._has_been_slow_too_long(elapsed, health.slow_among)
         if self._unfit_for >= self._tolerance or is_slow or health.relieved_fence == view.fence:
             # If no node is fit, terms must grow until one is long enough to get work done.
             self._tolerance *= 2
@@ -175,6 +178,17 @@ class Election:
         return LeadershipProposal(
             view, lease, view.leader if health.spent_fence == view.fence else None
         )
+
+    def _has_been_slow_too_long(self, elapsed: float, nodes: int) -> bool:
+        """It may be leading that makes any node slow, and then terms must grow."""
+        self._slow_for = self._slow_for + elapsed if nodes else 0.0
+        self._prompt_for = 0.0 if nodes else self._prompt_for + elapsed
+        if self._prompt_for >= RECOVERED_SECONDS:
+            self._slow_terms = 0
+        patience = (SLOW_SECONDS + SLOW_SECONDS_PER_NODE * nodes) * 2**self._slow_terms
+        is_over = self._slow_for >= patience
+        self._slow_terms += is_over
+        return is_over
 
     def _is_own_remnant(self, view: LeaderRecords, just_started: bool) -> bool:
         """Return whether the recorded leader is this node before a restart, or in its last epoch.
