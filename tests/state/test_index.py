@@ -4,6 +4,7 @@ import random
 from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
+from itertools import count
 
 import pytest
 
@@ -201,6 +202,23 @@ def test_nor_is_a_result_that_a_queued_run_reads(site):
         site.deletion.empty("runs/parent/")
         assert bool(list(site.store.keys("runs/parent/"))) == is_needed
         site.runs.cancel("branch")
+
+
+@pytest.mark.parametrize("reads_before", range(4))
+def test_a_deletion_is_refused_though_the_index_is_cleared_while_it_reads(site, reads_before):
+    site.submit("run")
+    bring_index_up_to_date(site.runs)
+    reads = count()
+
+    def clear() -> None:
+        if next(reads) == reads_before:
+            discard(site.catalog)
+            IndexKeeper(site.runs, {}).records_to_build_from()
+
+    site.deletion = Deletion(Interrupted(site.catalog, clear), site.store)
+    with pytest.raises(ConflictError, match="Run run needs"):
+        site.delete_observation()
+    assert next(reads) > reads_before
 
 
 @pytest.mark.parametrize("harm", ["a row", "a summary", "junk", "the totals", "an unmarked record"])

@@ -1,6 +1,7 @@
 """The index: each owner's totals, the lists of runs and observations, and each folder's users.
 
 index/head/totals        Head      the sums of all the summaries, by owner
+index/head/cleared       (empty)   rewritten whenever the rows are cleared, to be built afresh
 index/head/changed/KEY   (empty)   the record at KEY may differ from its summary: see `changes`
 index/summaries/KEY      Summary   of that record, as the totals and the rows have it
 index/rows/...           (text)    the rows of all the summaries
@@ -17,7 +18,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 
-from skyfacet.catalog import MAX_KEYS, Catalog, Entry
+from skyfacet.catalog import ABSENT, MAX_KEYS, Catalog, Entry
 from skyfacet.errors import NotFoundError, UnreadableError
 from skyfacet.state.changes import MARKS
 from skyfacet.state.images.models import Models
@@ -35,7 +36,7 @@ from skyfacet.state.records import decode
 from skyfacet.state.runs import Runs
 from skyfacet.state.space.charges import tiles_bytes
 
-HEAD, SUMMARIES = "index/head/totals", "index/summaries/"
+HEAD, CLEARED, SUMMARIES = "index/head/totals", "index/head/cleared", "index/summaries/"
 
 Totals = Counter[str]
 """One owner's sums. `store`, `catalog` and `receipts` are the bytes that they are charged, and
@@ -98,23 +99,27 @@ class Index:
         """
         runs, known = self._runs, self._known
         entries = runs.catalog.scan("index/head/")
-        head = head_in(entries.pop(HEAD, None))
+        head, cleared = head_in(entries.pop(HEAD, None)), entries.pop(CLEARED, None)
         if not (head and head.is_built):
             keys = (
                 [f"runs/{id}" for id in runs.waiting()] if of_queue else every_record(runs.catalog)
             )
-            return View(runs, None, dict(summaries_of(runs, keys)))
+            return View(runs, None, dict(summaries_of(runs, keys)), {})
         marks = {key.removeprefix(MARKS): entry.version for key, entry in entries.items()}
         fresh = {key: known[key, mark] for key, mark in marks.items() if (key, mark) in known}
         fresh |= summaries_of(runs, [key for key in marks if key not in fresh])
         self._known = {(key, mark): fresh[key] for key, mark in marks.items()}
-        return View(runs, head, fresh)
+        return View(runs, head, fresh, {CLEARED: cleared.version if cleared else ABSENT})
 
 
 class View:
     """The index, with the present summaries of the things that it has yet to catch up with."""
 
-    def __init__(self, runs: Runs, head: Head | None, fresh: dict[str, Summary | None]) -> None:
+    def __init__(
+        self, runs: Runs, head: Head | None, fresh: dict[str, Summary | None], basis: dict[str, int]
+    ) -> None:
+        self.basis = basis
+        """The versions that a commit must expect, if it relies on no row having been missing."""
         self._runs, self._catalog, self._head, self._fresh = runs, runs.catalog, head, fresh
 
     @cached_property

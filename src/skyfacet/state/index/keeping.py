@@ -9,7 +9,7 @@ from collections.abc import Iterator, Mapping
 from skyfacet.catalog import ABSENT, MAX_KEYS, Catalog, Prefix
 from skyfacet.errors import UnreadableError
 from skyfacet.state.changes import MARKS
-from skyfacet.state.index import HEAD, SUMMARIES, Head, every_record, head_in, totals_after
+from skyfacet.state.index import CLEARED, HEAD, SUMMARIES, Head, every_record, head_in, totals_after
 from skyfacet.state.index.summaries import ROWS, Summary, summaries_of
 from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import Runs
@@ -37,7 +37,9 @@ class IndexKeeper:
         """
         while not (head := head_in(entry := self._catalog.get(HEAD))):
             old = [Prefix(SUMMARIES), Prefix(ROWS), Prefix("recent/")]  # formats 2 to 5 had that
-            if not self._commit(entry.version if entry else ABSENT, Head(), {}, {}, old):
+            if not self._commit(
+                entry.version if entry else ABSENT, Head(), {}, {CLEARED: b""}, old
+            ):
                 return []
         return None if head.is_built else every_record(self._catalog)
 

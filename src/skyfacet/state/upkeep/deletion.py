@@ -160,12 +160,15 @@ class Deletion:
             tiles = filter(None, decode(StoredImage, record).tiles)
             delete_many(self._store, (tile.key for tile in tiles))
 
-    def _require_unused(self, place: str, what: str) -> None:
-        for id, run, ticket in records_of(self._catalog, self._index.view().possible_users(place)):
+    def _require_unused(self, place: str, what: str) -> dict[str, int]:
+        """Return what the deletion must expect, since the index may be cleared while it is read."""
+        view = self._index.view()
+        for id, run, ticket in records_of(self._catalog, view.possible_users(place)):
             if place in folders_in_use(run, None):
                 raise ConflictError(f"Run {id} predicts for {what}: delete that run first.")
             if ticket and (ticket.needs is None or place in folders_in_use(run, ticket)):
                 raise ConflictError(f"Run {id} needs {what}: wait for it, or cancel it.")
+        return view.basis
 
     def _delete(self, place: str, key: str, what: str, attempt: Callable[[], Change]) -> None:
         """Move a record to the trash in one commit, unless a queued run needs what it describes.
@@ -180,11 +183,11 @@ class Deletion:
                 if self._catalog.get(f"deleted/{place}"):  # an earlier attempt has just arrived
                     return
                 raise
-            self._require_unused(place, what)
+            basis = self._require_unused(place, what)
             record = self._catalog.get(key)
             trash = {f"trash/{place}": record.value if record else b""}
             self._catalog.commit(
-                {**expect, use_key(place): used.version if used else ABSENT},
+                {**expect, **basis, use_key(place): used.version if used else ABSENT},
                 put | trash | dict.fromkeys([f"deleted/{place}", "deletions"], b""),
                 delete,
             )
