@@ -91,7 +91,7 @@ the noise and keeps its first sources needs no more proof. Any other also cleans
 | the sources were compared | both images were measured, which `--max-reads` may prevent | |
 | the gains settle | one of the last two solves changes them by under 0.25 radians | at most one source was found outside |
 | the sky stays in place | it shifts by under a tenth of a beam, and the phases are under 67 degrees, or 34 if sidelobes are high | the delays, the Earth's turning or a `--model` bear the gains out |
-| the residual falls | by 2%. Beside slight gains, cleaning alone leaves out interference too | the deepest negative has halved, clear errors had dimmed the sky, or at the noise it was 10% below cleaning alone after as many rounds |
+| the residual falls | by 2%. Beside slight gains or weak amplitudes, cleaning alone leaves out interference too | the deepest negative has halved, clear errors had dimmed the sky, or at the noise it was 10% below cleaning alone after as many rounds |
 | it falls in as few rounds | by 10% if later rounds lower it as much again | phase errors clearly exceed 10 degrees, or the run reached the noise 10% below cleaning alone |
 | no source is invented | under 3% of the brightness is in sources that have doubled | the residual has halved |
 | no line or flare is absorbed | beside one that the survey missed, the residual is half that of cleaning alone without any interference | the errors are clear, and the cycles reached the noise |

@@ -30,4 +30,21 @@ It has no errors, but kept amplitudes of 1.4%, because its residual lacked the i
 
 Slight gains are now held against a clean that leaves interference out too, as gains beside a line already were. The seed keeps no gains, and ends at 1.60, in 39 reads for 28. A run with a limit on reads goes without that clean, whose first step took one from 3 reads to 3.25. With limits of 30 and 100 reads, this seed came to no harm.
 
-**Tests.** `tests/science/test_small_arrays.py`.
+## Weak amplitudes passed for large errors
+
+Later, changes that only altered rounding made seed 907026 keep false gains, with fluxes 21% off where cleaning alone has 13.7%. Scaling its interference by a few millionths did so in seven of eight tries.
+Its amplitudes end at 5.4% on one side of that edge, with a significance of only 2.1. From 5% they counted as large, so cleaning alone kept its interference, and the gains seemed to have more than halved the residual. That also excused their loss of flux.
+
+Where outliers are rejected, amplitudes that are not clearly significant now count as slight, whatever their size. The limit is the one that early amplitudes already had to meet.
+On both sides of the edge the seed now keeps no gains, and ends at 1.17 sigmas and 6.8%, in 32 reads for 24. These are 14 other draws of its noise and interference, numbers 11 to 24.
+
+| | mean error, sigmas | mean error of fluxes | worst | keeps gains | harms |
+|---|---|---|---|---|---|
+| 513317c5 | 1.69 | 15.3% | 27.3% | 7 | 0 |
+| before the change | 1.51 | 12.3% | 18.8% | 7 | 1 |
+| after it | 1.46 | 11.6% | 18.8% | 6 | 1 |
+
+The harm is draw 11, the only one in draws 1 to 28. It keeps no gains, but its fluxes are 17.4% off without the interference and 9.5% with it, where 513317c5 had 12.0% and 10.2%.
+Slight false gains are still often kept, since on five antennas the residuals of two cleans differ by more than the 2% that gains must show.
+
+**Tests.** `tests/science/test_small_arrays.py`, and `tests/workflows/test_comparison.py` for the weak amplitudes.

@@ -419,6 +419,17 @@ def test_slight_gains_are_not_kept_for_rejecting_interference_under_a_limit_on_r
     assert "gains" not in state.run.agenda.aliases and reads(state) <= limit
 
 
+@pytest.mark.parametrize(("size", "sigmas", "kept"), [(0.04, 2, 0), (0.06, 2, 0), (0.06, 9, 1)])
+def test_weak_amplitudes_of_any_size_are_not_kept_for_rejecting_interference(size, sigmas, kept):
+    state = begun("whole")
+    gains = {"amplitudes_applied": 1, "amplitude_rms": size, "amplitude_significance": sigmas}
+    while not state.over:
+        is_noisy = UNCALIBRATED in state.operation.inputs.get("residual", "")
+        found = {"rejected_fraction": 0.01, "outliers_noise": 3, "rms": 3 if is_noisy else 1}
+        state = end(state, phase_rms=3, **gains | found)
+    assert ("gains" in state.run.agenda.aliases) == kept
+
+
 def test_a_sample_is_not_judged_just_as_one_round_has_overshot():
     state, levels = begun("firm limit", max_reads=None), {"3-1": 9, "3-2": 3, "3-3": 4}
     while not state.over:

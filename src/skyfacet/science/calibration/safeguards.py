@@ -140,6 +140,12 @@ def errors_are_large(solve: Figures) -> bool:
     return bool(phases or amplitudes)
 
 
+def without_weak_amplitudes(solve: Figures) -> Figures:
+    """Return the figures of these gains, less any amplitudes that may be the model's own errors."""
+    are_weak = solve.get("amplitude_significance", 0) < CLEAR_AMPLITUDES
+    return {**solve, "amplitudes_applied": 0} if are_weak else solve
+
+
 def phases_look_random(solve: Figures) -> bool:
     """Return whether these gains may be following a source that is far from the model's.
 

@@ -224,6 +224,8 @@ def _with_flagged_rival(imager: Imager, attempt: Attempt) -> Attempt:
 
 def _needs_fair_rival(imager: Imager, attempt: Attempt) -> bool:
     solve = figures_of_gains(imager, attempt)
+    if solve and _has_outliers(attempt):  # whose rejection would vouch for weak amplitudes
+        solve = safeguards.without_weak_amplitudes(solve)
     is_slight = solve and not safeguards.errors_are_large(solve)
     return not attempt.survey and bool(is_slight or _sky_may_vary(imager, attempt))
 
@@ -232,9 +234,12 @@ def _lacks_fair_rival(imager: Imager, attempt: Attempt) -> bool:
     """Return whether the limit on reads has kept cleaning alone from leaving out interference."""
     if not (alone := attempt.alone) or any(each.series == FLAGGED for each in alone.steps):
         return False
-    has_outliers = attempt.residual.statistics.get("rejected_fraction", 0) > 2 * FEW_OUTLIERS
     has_reads = imager.may_compare(alone.residual.data, _PASSES_WITHOUT_INTERFERENCE)
-    return has_outliers and not has_reads and _needs_fair_rival(imager, attempt)
+    return _has_outliers(attempt) and not has_reads and _needs_fair_rival(imager, attempt)
+
+
+def _has_outliers(attempt: Attempt) -> bool:
+    return attempt.residual.statistics.get("rejected_fraction", 0) > 2 * FEW_OUTLIERS
 
 
 def _alone_at_its_end(imager: Imager, attempt: Attempt) -> Figures:
