@@ -23,7 +23,7 @@ It waits until a record has been still for half a second, so the marks of busy r
 A reader lists the marks, sums up those few things from their own records, and takes the rest from the index. **So the index is never stale, and a slow or lost leader costs only time.**
 With no index at all, every record counts as marked. That one rule serves a new home, a catalog of an earlier format, and a repair.
 
-**Upgrades.** The index is first built by a leader of format 6. By then the format's key has been raised, and [every commit of the last release expects the old one](format-5.md), so none of its nodes can write an unmarked change.
+**Upgrades.** The index is first built by a leader of format 6. By then the format's key has been raised, and [every commit of the last release's API expects the old one](format-5.md), so no command can write an unmarked change. [A woken sweeper still can](review-of-the-index-and-uploads.md#what-was-found).
 Building can be interrupted anywhere, since it is the ordinary update applied to every record. Until it ends, quotas and deletions read all the records, as they used to. A backup holds the index with the records, as of one moment.
 
 **The check.** `skyfacet scrub` compares the index with the records, and discards it if they differ. The simulation's judge counts each owner's usage from the records after every commit, and demands the same from the index. A planted commit with no mark is caught.

@@ -12,6 +12,7 @@ The coordinator's own delay was passed over, since a busy coordinator is late on
 The supervisor sleeps for 0.13 s. By arithmetic, a sleep of 0.1 s falls into step with a CPU quota's period, and then always wakes on time.
 
 **It stays on for 3 s, and 1 s more for each 50 nodes**, because an election stopped 1,000 nodes for 40 s. Without Redis there is no standby, and it stays.
+That time doubles whenever a node has given way, until it has led for ten minutes without being slow. [An independent review](review-of-the-index-and-uploads.md) found that the lead could otherwise pass round for ever.
 This finds a quota, or a virtual machine that is often not run. It does not find a processor that is merely slow, or one that other programs crowd, since a thread that wakes goes first.
 
 **Each standby keeps a spare process** that has done the coordinator's imports, and has opened nothing. It takes 105 MiB. It is started after 10 s as a standby, so that neither a start nor a recovery pays for it.
