@@ -234,6 +234,8 @@ class Pass(ABC, Generic[S, O]):
         adopted = job.facets
         for incarnation in adopted.values():
             self.schedule.adopt(incarnation)
+        lost = set(range(self.schedule.plan.shard_count)) - adopted.keys()
+        self._own_room.note_lost(("facet", each) for each in lost)
         self._spawn_task(self._await_ledgers(adopted.values()))
         for worker, holding in job.holdings.items():
             self.schedule.actions.extend(

@@ -5,7 +5,7 @@ spare for it. Otherwise the pass ends, since orphans can be freed only between p
 """
 
 import asyncio
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -53,6 +53,10 @@ class PassRoom:
         self._held_bytes, self._not_held = held_bytes, not_held
         self._begun, self._checking = set[Hashable](), asyncio.Lock()
         self.has_repeated = False
+
+    def note_lost(self, works: Iterable[Hashable]) -> None:
+        """Note work that an earlier coordinator may have tried, and which was not adopted."""
+        self._begun.update(works)
 
     async def before_try(self, work: Hashable) -> None:
         """Call this before each try at some work that stores objects."""
