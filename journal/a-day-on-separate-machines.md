@@ -24,3 +24,21 @@ At 7d1b3980 we stopped it after 500 s, when no observation had yet been deleted.
 
 The sky is now bright, and the benchmark fails if a run keeps no gains. Each machine gets a cache of 5 GiB and an OSD of 12 GB, and sends 0.4 GB of each of three observations at once.
 One machine's node and OSD are killed in the second round, while its sender goes on. The estimate, again made beforehand, is 8 MB/s: 50 s to ingest, 90 to self-calibrate, and 20 for the rest.
+
+**It sustained 3.7 MB/s for each of the eight machines, where the aim is 40.** That is one run of 544e7726, with `--at-once 3 --rounds 2 --set channels=192`: six observations of 3.3 GB in 675 s.
+Every answer was checked. The worst error was 2.7e-7, and the images were within 1.01 times the noise.
+
+| seconds from the first byte | first round | second, in whose self-calibration the machine was lost |
+|---|---|---|
+| ingested | 75 to 77 | 60 to 72 |
+| first image | 85 to 99 | 83 to 104 |
+| self-calibrated | 257 to 259 | 341 to 347 |
+| predicted, exported and deleted | 292 to 298 | 375 to 381 |
+
+- **The estimate was twice too hopeful.** A self-calibration took 180 s, not 90. The machines spent 1,017 CPU seconds a GB in all, of which gridders had about half during the one sample that we took.
+- The ingest by itself ran at 16 to 21 MB/s for each machine. So even that misses the aim on these links.
+- The lost machine cost about 85 s, and no answer. The benchmark divides by the nodes that are left, and so prints 4.2.
+- The slowest 1% of 334 small runs took 13 s, and of 1,442 uploads 5.1 s.
+
+The three observations went in step, so ingests and self-calibrations hardly overlapped. And a miniature's self-calibration costs far more for each visibility than the true one's.
+We did not go on to 32 machines. They could only show whether a rate that is ten times too low stays level.
