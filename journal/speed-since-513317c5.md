@@ -2,11 +2,45 @@
 
 **The question.** The new kernels, deltas, streams and cleaning were timed in parts, on a few cores of a crowded machine. What do whole runs gain on 32 quiet cores?
 
-**The answer.** Predicts are 1.5 to 1.8 times as fast, and a mid-size self-calibration 1.2 times. The calibrated pass gained 1.15 times in the one quiet pair of runs. An invert of `standin` gains a tenth, and one of `wedge` nothing beyond the scatter.
-The self-calibration uses as much CPU time as before, and reads its data once more.
+**The answer.** At e84a6fb6, a mid-size self-calibration is 1.65 to 1.8 times as fast as the release's, with 14 to 25% less CPU time. Predicts are 1.6 to 1.7 times as fast. Plain inverts gain little or nothing.
+At the earlier ea7638f7, the self-calibration had gained 1.2 times, and the calibrated pass 1.15 times in the one quiet pair of runs.
 
 Each comparison had a fresh VM with 32 AMD EPYC processors and AVX2. The two commits took turns for three rounds, the older first, with no warm-up, and both used each round's new seed.
-Every run is here, and every run that ended passed its check. "Waiting" is how long the VM's processors waited for the host's, summed over a round. [The guide](../docs/performance.md) has the commands.
+Every run is here. Every run that ended passed its check, except that one sky missed the aim for artefacts under both commits. "Waiting" is how long the VM's processors waited for the host's, summed over a round. [The guide](../docs/performance.md) has the commands.
+
+## A mid-size self-calibration, at e84a6fb6
+
+The seeds were 12571899 to 12571901. CPU time is that of the whole VM from submit to complete, with the judge's preparation on one core.
+Waiting is for the whole round, which includes the plain passes below. In brackets is the time that the VM counted as stolen from submit to complete.
+
+| seed ends in | commit | waiting, s | seconds | CPU, s | reads | reads of weights | streaming, s | finishing, s | model, s | the rest, s | error over noise | worst artefact, sigmas | bright, faint and diffuse flux, % |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 899 | 513317c5 | 152 (8) | 85 | 967 | 5.39 | 4.04 | 35.5 | 30.9 | 13.1 | 5.4 | 1.04 | 72 | +0.1, -1.3, +0.1 |
+| | e84a6fb6 | 5 (2) | 44 | 640 | 3.10 | 5.29 | 19.2 | 13.8 | 6.8 | 3.9 | 1.04 | 72 | +0.1, -1.1, +0.1 |
+| 900 | 513317c5 | 4 (1) | 71 | 747 | 4.37 | 4.04 | 30.5 | 25.7 | 10.1 | 4.6 | 1.01 | 17 | +0.4, -2.8, -0.3 |
+| | e84a6fb6 | 2 (0) | 43 | 646 | 3.08 | 5.29 | 19.5 | 13.0 | 6.7 | 3.7 | 1.01 | 20 | +0.3, -2.1, -0.2 |
+| 901 | 513317c5 | 3 (1) | 76 | 839 | 4.37 | 4.04 | 32.3 | 27.3 | 11.5 | 4.9 | 1.01 | 14 | +0.3, +2.2, -1.0 |
+| | e84a6fb6 | 4 (1) | 43 | 628 | 3.08 | 5.29 | 18.9 | 12.5 | 7.4 | 3.7 | 1.01 | 10 | +0.3, +0.4, -0.8 |
+
+The quiet rounds give 1.65 and 1.77 times. The first gives 1.93, but there the release had a busier host, and it also read the data once more.
+Streaming gains from [the wider sample](wider-sample.md), and finishing from [the use of idle cores](idle-cores.md). The weights alone are read more often than before, and on average only 15 of the 32 cores are busy.
+
+**The first sky misses the aim for artefacts under both commits,** with 72 sigma. We did not trace it. The other four runs met every aim of `true_sky.py`.
+
+## A plain invert and predict, at e84a6fb6
+
+These were in the same rounds. During them the VM counted 6, 3 and 2 s as stolen under 513317c5, and 1, 2 and 3 s under e84a6fb6. Errors are in units of 1e-7.
+
+| seconds | 513317c5 | e84a6fb6 | ratio of the medians | errors at 513317c5 | at e84a6fb6 |
+|---|---|---|---|---|---|
+| `wedge`, generating and ingesting | 12.90, 11.92, 11.19 | 11.11, 10.91, 11.01 | 1.08 | | |
+| `wedge`, invert | 1.50, 1.20, 1.30 | 1.17, 1.26, 1.26 | 1.03 | 0.4, 0.5, 0.7 | 0.4, 0.3, 0.3 |
+| `wedge`, predict | 2.86, 3.31, 3.47 | 1.93, 1.97, 2.14 | 1.68 | 1.7, 1.8, 1.7 | 1.6, 1.7, 1.6 |
+| `standin`, generating and ingesting | 8.44, 8.48, 8.58 | 7.77, 7.91, 8.11 | 1.07 | | |
+| `standin`, invert | 3.10, 3.28, 3.17 | 2.95, 3.13, 2.80 | 1.07 | 0.3, 0.3, 0.4 | 0.4, 0.3, 0.3 |
+| `standin`, predict | 4.33, 4.36, 4.57 | 2.62, 2.74, 2.79 | 1.59 | 1.7, 2.0, 1.5 | 1.8, 2.0, 1.5 |
+
+`wedge`'s invert is within the release's range, and was the slower in the second round. None of these has gained since ea7638f7, although [the towers changed](thin-lattices.md).
 
 ## A plain invert and predict, at ea7638f7
 
@@ -66,6 +100,7 @@ The other runs took 169 to 244 s. We do not know whether the self-calibration or
 
 ## Not timed
 
+The full calibrated pass and M87 were not timed at e84a6fb6, for lack of time.
 `benchmarks.exchange` did not fit in the time. Its only comparison is [one pair of runs](streams.md#real-passes) on a crowded host, with just the transport changed.
 No push was timed after [the read-back was restored](checking-uploads.md), so the figures of 13.5 CPU s/GB, and of 14.8 and 19.1 bytes a visibility, describe no present code.
 
