@@ -1,16 +1,21 @@
 """The checker can fail: it catches a real cluster with a bug against each promise."""
 
+import re
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from skyfacet import reference
+from skyfacet.catalog.memory import MemoryCatalog
+from skyfacet.state.runs import Runs
+from skyfacet.store.memory import MemoryStore
 from tests.faults.campaign import Campaign
 from tests.faults.checker import TOLERANCE, progress_never_falls, runs_end_as_they_should
 from tests.faults.clusters import Setup
 from tests.faults.data import Shape, observe
 from tests.faults.history import Damage, Exchange, History
+from tests.faults.inside.hooks import STEPS, describe_commit
 from tests.faults.load import Users
 from tests.faults.record import Record
 
@@ -101,3 +106,11 @@ def test_progress_is_withheld_exactly_while_damaged_work_is_redone(
     if damaged:
         history.add(Damage(1, 1, "runs/run/checkpoints/0", "flipped"))
     assert (not list(progress_never_falls(Record(history)))) == allowed
+
+
+def test_a_trap_knows_the_commit_of_a_checkpoint_as_the_service_makes_it(monkeypatch) -> None:
+    """A trap whose pattern no longer matches is never sprung, and few campaigns would notice."""
+    catalog, lines = MemoryCatalog(), list[str]()
+    monkeypatch.setattr(catalog, "commit", lambda *change: lines.append(describe_commit(*change)))
+    Runs(catalog, MemoryStore()).catalog.commit({}, {"runs/a": b'{"checkpoints":{"0":{}}}'})
+    assert re.match(STEPS["checkpoint-commit"], *lines)

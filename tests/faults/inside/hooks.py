@@ -153,7 +153,9 @@ def describe_commit(expect: object, put: Mapping[str, bytes], delete: Iterable[s
         return next((name for name, text in _MARKS.items() if text in value), "")
 
     changes = [f"+{key}:{mark(value)}" for key, value in put.items()]
-    return " ".join(["commit", *changes, *(f"-{key}" for key in delete)])
+    changes += [f"-{key}" for key in delete]
+    # The index's keys ride along with many commits, and would hide which step each one is.
+    return " ".join(["commit", *(each for each in changes if not each.startswith("index/", 1))])
 
 
 def _spring(control: Path, moment: str, steps: list[str]) -> None:
