@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 614 bugs, 560 are fixed, 11 went with their feature, 2 were none, 32 leave a stated limit, 7 are only partly fixed, and 2 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 615 bugs, 560 are fixed, 11 went with their feature, 2 were none, 32 leave a stated limit, 7 are only partly fixed, and 3 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -664,3 +664,4 @@ Of 614 bugs, 560 are fixed, 11 went with their feature, 2 were none, 32 leave a 
 | [Marks that rivals left passed for a restore](rivals-marks-pass-for-a-restore.md) | fixed |
 | [An adopted pass wrote lost facets again while it was still checking its room](an-adopted-pass-outruns-its-check.md) | fixed |
 | [The trap at a checkpoint's commit never sprang](a-trap-that-never-sprang.md) | fixed |
+| [A cube counts fewer samples off the grid than a plain invert](a-cube-counts-fewer-off-the-grid.md) | open |
