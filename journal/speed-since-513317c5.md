@@ -6,7 +6,7 @@
 At the earlier ea7638f7, the self-calibration had gained 1.2 times, and the calibrated pass 1.15 times in the one quiet pair of runs.
 
 Each comparison had a fresh VM with 32 AMD EPYC processors and AVX2. The two commits took turns for three rounds, the older first, with no warm-up, and both used each round's new seed.
-Every run is here. Every run that ended passed its check, except that one sky missed the aim for artefacts under both commits. "Waiting" is how long the VM's processors waited for the host's, summed over a round. [The guide](../docs/performance.md) has the commands.
+Every run is here. Every run that ended by itself passed its check, except that one sky missed the aim for artefacts under both commits. "Waiting" is how long the VM's processors waited for the host's, summed over a round. [The guide](../docs/performance.md) has the commands.
 
 ## A mid-size self-calibration, at e84a6fb6
 
@@ -41,6 +41,24 @@ These were in the same rounds. During them the VM counted 6, 3 and 2 s as stolen
 | `standin`, predict | 4.33, 4.36, 4.57 | 2.62, 2.74, 2.79 | 1.59 | 1.7, 2.0, 1.5 | 1.8, 2.0, 1.5 |
 
 `wedge`'s invert is within the release's range, and was the slower in the second round. None of these has gained since ea7638f7, although [the towers changed](thin-lattices.md).
+
+## A sixth of the calibrated pass, at 6ba3c183
+
+    python -m benchmarks.calibrated_pass --set dumps=1 --set channels=2000 --set size=2048
+
+There was time only for 1.4e8 visibilities, and for 72 s a run. That limit was too short, and **only two of the six runs were checked**. ed3e8ad1 stood in for the release.
+
+| seed | commit | waiting, s | the pass, s | of which fixed | gridders busy | the pass before, s | all steps, s | error |
+|---|---|---|---|---|---|---|---|---|
+| 586638983 | ed3e8ad1 | 7 | 2.52 | | | 3.48 | 37.4 | stopped before its check ended |
+| | 6ba3c183 | 6 | 1.72 | 0.47 | 51% | 3.24 | 25.4 | 6.6e-8 |
+| 586638984 | ed3e8ad1 | 1 | 2.25 | | | 3.45 | 34.4 | stopped before its check ended |
+| | 6ba3c183 | 1 | 1.59 | 0.42 | 54% | 2.66 | 22.9 | 7.4e-8 |
+| 586638985 | ed3e8ad1 | 2 | stopped | | | | | |
+| | 6ba3c183 | 1 | stopped | | | | | |
+
+In two pairs the pass was 1.4 to 1.5 times as fast, and all the steps 1.5 times. Fixed costs weigh more at this size, so that says little about the full one.
+**On the third seed neither commit printed its steps within the limit,** although both kept 20 cores or more busy on average. So the slow part came before the check. One seed in three was slow at ea7638f7 too, and neither case has been traced.
 
 ## A plain invert and predict, at ea7638f7
 
