@@ -24,6 +24,7 @@ from skyfacet.admission.submission import (
 )
 from skyfacet.admission.workflows.clean import NO_ROOM_FOR_SPECTRA
 from skyfacet.api.schemas import NewInvert, NewPredict, NewRun, NewSelfcal, RunOptions
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -161,7 +162,8 @@ def _build_for(context: AdmissionContext, run: Run, new: NewRun, cluster: Cluste
             slow = build(is_accepted=True)
         except TooLittleMemoryError:
             raise refusal from None
-        return replace(slow, run=replace(slow.run, warnings=(*slow.run.warnings, str(refusal))))
+        warnings = *slow.run.warnings, RunWarning("slow", str(refusal))
+        return replace(slow, run=replace(slow.run, warnings=warnings))
 
 
 def _any_cluster(context: AdmissionContext, run: Run) -> Cluster:

@@ -39,6 +39,7 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.catalog import Change
 from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, capacity
 from skyfacet.planning.parts import (
@@ -69,9 +70,10 @@ QUEUE_RETRY_SECONDS = 5.0
 _MANY_PARTS = 1000
 _MAX_REPLANS = 4
 
-_CUT_CHUNKS = (
+_CUT_CHUNKS = RunWarning(
+    "slow",
     "Some chunks span so much of the uv plane that each pass reads them many times: "
-    "`skyfacet regroup` makes a copy of the observation that is quicker to image."
+    "`skyfacet regroup` makes a copy of the observation that is quicker to image.",
 )
 _GIB = 2**30
 

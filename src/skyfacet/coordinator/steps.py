@@ -30,6 +30,7 @@ from skyfacet.coordinator.run_queue import (
     RunQueue,
 )
 from skyfacet.coordinator.staffing import Staffing
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import (
     MissingObjectError,
     NotFoundError,
@@ -151,8 +152,8 @@ class StepRunner:
             elif is_outlived:
                 await self._give_up_steps(fenced, entry)
             elif isinstance(error, LostUnitsError):
-                discard = fenced.discard_receipts
-                await retry_until_available(discard, error.units, error.share, str(error))
+                discard, why = fenced.discard_receipts, RunWarning("work_redone", str(error))
+                await retry_until_available(discard, error.units, error.share, why)
             else:
                 raise
         except Exception as error:
@@ -256,9 +257,10 @@ class StepRunner:
     async def _await_missing_input(self, fenced: FencedRun, lost: MissingObjectError) -> None:
         """Keep a run suspended, with its checkpoints, while the store lacks one of its inputs."""
         key = lost.key
-        warning = (
+        warning = RunWarning(
+            "input_lost",
             f"The store has lost {key}, so the run was suspended with its saved work: "
-            "it resumes by itself once that object is restored or sent again."
+            "it resumes by itself once that object is restored or sent again.",
         )
         log.warning("Run %s: %s", fenced.run.id, warning, extra={"run": fenced.run.id})
         with suppress(RunEndedError, StepEndedError):

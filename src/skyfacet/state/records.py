@@ -52,6 +52,7 @@ from skyfacet.data.planes import PlaneNames
 from skyfacet.data.rejection import Rejection
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Direction, Pointing
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError, UnreadableError
 from skyfacet.state.artifacts import ArtifactKind
 from skyfacet.state.cluster.rules import own_rules
@@ -326,7 +327,7 @@ class Agenda:
     discarded: tuple[str, ...] = ()  # steps that diverged, or did not improve the image
     expired: tuple[str, ...] = ()  # steps whose images are kept no longer
     aliases: dict[str, str] = field(default_factory=dict)  # such as `model`, for the latest one
-    warnings: tuple[str, ...] = ()
+    warnings: tuple[RunWarning, ...] = ()
     held_bytes: int = 0  # what the finished steps count for against a quota
     abandoned: AbandonedSteps = AbandonedSteps()
     planes: PlaneNames | None = None  # if the run makes a cube
@@ -393,7 +394,7 @@ class Run:
     started: float | None = None
     finished: float | None = None
     error: str | None = None
-    warnings: tuple[str, ...] = ()
+    warnings: tuple[RunWarning, ...] = ()
     lost_progress: float = 0.0  # the part of `progress` whose saved work must be done again
     statistics: dict[str, float] = field(default_factory=dict)  # timings and peak memory, of `step`
     off_grid: int | None = None  # from the manifest, so that a status never needs the store
@@ -627,8 +628,8 @@ def encode(record: object) -> bytes:
     therefore decoded once here, so that nothing is ever stored that would fail each of its readers.
     """
     try:
-        data = msgspec.json.encode(record, enc_hook=_fraction_to_text)
-        msgspec.json.decode(data, type=type(record), dec_hook=_fraction_from_text)
+        data = msgspec.json.encode(record, enc_hook=_to_json)
+        msgspec.json.decode(data, type=type(record), dec_hook=_from_json)
     except (msgspec.MsgspecError, ValueError) as error:
         raise BadInputError(
             f"A value is not finite or not valid, so it cannot be stored ({error}): "
@@ -640,7 +641,7 @@ def encode(record: object) -> bytes:
 def decode(kind: type[T], data: Bytes) -> T:
     """Decode a record of this type, or raise `UnreadableError`."""
     try:
-        return msgspec.json.decode(data, type=kind, dec_hook=_fraction_from_text)
+        return msgspec.json.decode(data, type=kind, dec_hook=_from_json)
     except (msgspec.MsgspecError, ValueError) as error:
         raise UnreadableError(
             f"A stored record cannot be read ({error}): use the version of Skyfacet that wrote "
@@ -669,14 +670,16 @@ def _report_unreadable(key: str, version: int, reason: str) -> None:
     log.error("Skipping version %d of %s in the catalog. %s", version, key, reason)
 
 
-def _fraction_to_text(value: object) -> str:
+def _to_json(value: object) -> str | tuple[str, str]:
+    if isinstance(value, RunWarning):
+        return value.stored
     if not isinstance(value, Fraction):
         raise NotImplementedError(type(value))
     return str(value)
 
 
-def _fraction_from_text(kind: type, text: Any) -> Fraction:
-    return Fraction(text)
+def _from_json(kind: type, stored: Any) -> Fraction | RunWarning:
+    return RunWarning.from_stored(stored) if kind is RunWarning else Fraction(stored)
 
 
 def derived_id(data: bytes) -> str:

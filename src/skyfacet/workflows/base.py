@@ -16,6 +16,7 @@ from typing import Any, Self
 
 from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneNames
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import ConflictError
 from skyfacet.operations import Average, Invert, describe
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Operation
@@ -116,7 +117,7 @@ class StepHistory:
 
     def __init__(self, records: Sequence[Step]) -> None:
         self.outcomes: list[StepOutcome] = []
-        self.warnings: list[str] = []
+        self.warnings: list[RunWarning] = []
         self._records = records
 
     def run(
@@ -155,8 +156,11 @@ class StepHistory:
     def warn_of_accuracy(self, result: str, reached: float) -> None:
         """Tell the user that a result misses the accuracy that was asked for."""
         self.warnings.append(
-            f"{result} is so much smaller than its input that its relative error may be "
-            f"{reached:.0e}, even with the finest kernel that the cluster has room for."
+            RunWarning(
+                "accuracy_missed",
+                f"{result} is so much smaller than its input that its relative error may be "
+                f"{reached:.0e}, even with the finest kernel that the cluster has room for.",
+            )
         )
 
     @property

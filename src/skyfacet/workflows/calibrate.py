@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
+from skyfacet.data.warnings import RunWarning
 from skyfacet.operations import ResidualAndSolve, Solve
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.operations.solve import Solver
@@ -47,8 +48,9 @@ class Calibrate(Workflow):
             last = replace(last, precision=self.data.precision, min_uv=self.min_uv)
         solve = history.run("image" if self.residual else "gains", last, self.data)
         if solve.finished and not has_enough_unflagged_gains(solve.statistics):
-            advice = (
-                f"Try longer intervals or a better model: {describe_flagging(solve.statistics)}."
+            advice = RunWarning(
+                "gains_flagged",
+                f"Try longer intervals or a better model: {describe_flagging(solve.statistics)}.",
             )
             history.warnings.append(advice)
 

@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 from itertools import takewhile
 from typing import Self
 
+from skyfacet.data.warnings import RunWarning
 from skyfacet.operations import Invert, MinorCycle, Solve
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.science.deconvolution import Cleaning
@@ -24,7 +25,7 @@ class Candidate:
     outliers: float = 0.0  # their threshold, as for `Invert`
     survey: Input | None = None  # likewise
     spared: Input | None = None  # likewise
-    warnings: tuple[str, ...] = ()
+    warnings: tuple[RunWarning, ...] = ()
 
     def then(self, step: StepOutcome) -> Self:
         model = step.result if step.kind == "model" else self.model
@@ -40,7 +41,7 @@ class Candidate:
         first = tuple(takewhile(lambda each: not each.series, self.steps))
         return replace(self, steps=first, model=None, gains=None)
 
-    def warn(self, warning: str) -> Self:
+    def warn(self, warning: RunWarning) -> Self:
         return replace(self, warnings=(*self.warnings, warning))
 
     @property

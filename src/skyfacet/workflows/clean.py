@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import Any, Generic, TypeVar
 
+from skyfacet.data.warnings import RunWarning
 from skyfacet.operations import (
     Delta,
     Density,
@@ -45,9 +46,10 @@ OVERSHOT = 1.25
 cycles had reached that. They only estimate the residual, by a PSF that is cut off or sheared."""
 
 _BEFORE_EXTENDING = "unextended-image"
-_CONFUSED = (
+_CONFUSED = RunWarning(
+    "confused",
     "Sources fill the image, so the automatic thresholds took them for noise, and nothing was "
-    "cleaned. Narrow the beam with --weight briggs:0, or use a larger --size."
+    "cleaned. Narrow the beam with --weight briggs:0, or use a larger --size.",
 )
 
 C = TypeVar("C", bound=Candidate)
@@ -453,13 +455,22 @@ def _with_any_shortfall(finished: C) -> C:
     if not cleaning.has_threshold or found.get("nothing_to_gain"):
         return finished
     if found.get("out_of_iterations"):
-        return finished.warn("The iterations ran out above the threshold: raise --niter.")
+        return finished.warn(
+            RunWarning(
+                "out_of_iterations", "The iterations ran out above the threshold: raise --niter."
+            )
+        )
     if found["converged"] and not _claims_threshold(last):
         return finished
     left = finished.last.statistics  # an automatic threshold has fallen since that round began
     is_above = left["peak"] > _allowed_peak(last, left["noise"])
     if is_above and len(finished.rounds_like(last)) >= cleaning.nmiter:
-        return finished.warn("The major cycles ran out above the threshold: raise --nmiter.")
+        return finished.warn(
+            RunWarning(
+                "out_of_major_cycles",
+                "The major cycles ran out above the threshold: raise --nmiter.",
+            )
+        )
     return finished
 
 
@@ -485,5 +496,7 @@ def _allowed_peak(round: StepOutcome, noise: float) -> float:
 
 
 def _without_diverged(candidate: C, round: StepOutcome) -> C:
-    warning = f"Cleaning diverged at {round.name}, which is left out: try a lower --mgain."
+    warning = RunWarning(
+        "diverged", f"Cleaning diverged at {round.name}, which is left out: try a lower --mgain."
+    )
     return candidate.before(round).warn(warning)

@@ -16,6 +16,7 @@ import numpy as np
 from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneNames, PlaneProduct
 from skyfacet.data.sky import Beam, Direction, ImageGeometry, Pointing
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError, MissingObjectError
 from skyfacet.operations import OPERATIONS
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, PassResults, Result
@@ -394,8 +395,11 @@ class Mosaic(Workflow):
         history.run("planes", ListTiles(units=self.names.count, tiles=tiles, **common), self.planes)
         if beams.finished and beams.statistics.get("coarse_planes"):
             history.warnings.append(
-                f"A restoring beam is under {_SAMPLED:g} pixels wide, so peaks may be too low by "
-                "over 1%: give the runs and the mosaic a finer --scale."
+                RunWarning(
+                    "beam_undersampled",
+                    f"A restoring beam is under {_SAMPLED:g} pixels wide, so peaks may be too low "
+                    "by over 1%: give the runs and the mosaic a finer --scale.",
+                )
             )
 
     def aliases(self, history: StepHistory) -> dict[str, str]:

@@ -19,6 +19,7 @@ from skyfacet.admission.inputs import InvertInputs
 from skyfacet.admission.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.data.chunks import footprints
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Precision
 from skyfacet.operations.cleaning_memory import for_cleaning
@@ -39,13 +40,15 @@ _BATCHES_SHARE = 0.98  # of the run's progress; the rest is for their mean
 _IMAGES_OF_A_CLEAN = 5  # the dirty one, the PSF, the model, the residual and the restored one
 _PLANE_PIXEL_BYTES = 12  # the least that a gridder needs: a plane's sums, and its image
 
-_NO_ROOM = (
+_NO_ROOM = RunWarning(
+    "waits_for_seal",
     "The store lacks room for batches beside the rest of the ingest, so this run waits for the "
-    "seal, and then goes on by itself."
+    "seal, and then goes on by itself.",
 )
-_WAITS = (
+_WAITS = RunWarning(
+    "waits_for_seal",
     "Only a plain dirty image with natural weights is made in batches, so this run waits for the "
-    "seal, and then goes on by itself."
+    "seal, and then goes on by itself.",
 )
 
 

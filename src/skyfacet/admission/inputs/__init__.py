@@ -20,6 +20,7 @@ from skyfacet.data.sky import (
     same_centre,
     separation,
 )
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.science.calibration import Span
 from skyfacet.state.chunks.sources import ChunkSource
@@ -123,19 +124,25 @@ class InvertInputs:
         thin = view.thinned(bands, most)
         return ImageData(thin.observation, thin, thin.picks)
 
-    def _cautions(self, context: AdmissionContext) -> Iterator[str]:
+    def _cautions(self, context: AdmissionContext) -> Iterator[RunWarning]:
         request, selection = self._request, self._request.selection
         if {"Q", "U"}.intersection(self.stokes) and not request.parang:
             yield (
-                "Q and U are in the frame that the data have. That is the feeds', which turns on "
-                "the sky: give --parang, unless you have corrected for the parallactic angle, as "
-                "CASA's applycal does with parang=True."
+                RunWarning(
+                    "feed_frame",
+                    "Q and U are in the frame that the data have. That is the feeds', which turns "
+                    "on the sky: give --parang, unless you have corrected for the parallactic "
+                    "angle, as CASA's applycal does with parang=True.",
+                )
             )
         is_spectral = self._has_sub_bands or selection.channels or selection.frequencies
         if request.subtract and is_spectral and not _left_lines_out(context, request.subtract):
             yield (
-                "If the subtracted model was fitted to channels that have a spectral line, it "
-                "takes a part of that line away too: fit it with --line-channels."
+                RunWarning(
+                    "line_in_model",
+                    "If the subtracted model was fitted to channels that have a spectral line, it "
+                    "takes a part of that line away too: fit it with --line-channels.",
+                )
             )
 
     def _require_one_centre(self) -> None:

@@ -17,6 +17,7 @@ from skyfacet.admission.workflows.builder import WorkflowBuilder
 from skyfacet.api.schemas import NewInvert
 from skyfacet.data.planes import SPECTRAL_FRAMES, Alignment, AxisCell, PlaneAxes
 from skyfacet.data.selection import Selection
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError
 
 _SAME_STEP = 1.01
@@ -41,9 +42,12 @@ def aligned(builder: WorkflowBuilder, new: NewInvert, axes: PlaneAxes) -> PlaneA
         channels = _channels_of(builder, night)
         if lost := sum(not low <= hertz * night.middle <= high for hertz in channels):
             builder.warnings.append(
-                f"The planes span the band of the first night of {first.name}, so channels beyond "
-                f"it are left out, such as {lost:,} of the {len(channels):,} in "
-                f"{'a later night of ' * (night.name == first.name)}{night.name}."
+                RunWarning(
+                    "channels_left_out",
+                    f"The planes span the band of the first night of {first.name}, so channels "
+                    f"beyond it are left out, such as {lost:,} of the {len(channels):,} in "
+                    f"{'a later night of ' * (night.name == first.name)}{night.name}.",
+                )
             )
             break
     return replace(axes, bands=bands, alignment=alignment)

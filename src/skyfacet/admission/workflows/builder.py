@@ -36,6 +36,7 @@ from skyfacet.data.sky import (
     same_centre,
     separation,
 )
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.operations.base import Dataset, Input, Precision
 from skyfacet.operations.density import WeighingMemory
@@ -132,7 +133,7 @@ class WorkflowBuilder:
         self.documents = RunDocuments(run)
         self.fingerprints: dict[str, str] = {}
         """The checksums of the model and the gains, for the run's provenance."""
-        self.warnings: list[str] = []
+        self.warnings: list[RunWarning] = []
         self.context, self.planner = context, planner
 
     def dataset(
@@ -222,8 +223,11 @@ class WorkflowBuilder:
         self.fingerprints[f"model {id}"] = checksum(encode(tiles))
         if model.unit != "Jy/pixel":
             self.warnings.append(
-                "The model is a dirty image in Jy/beam, whose pixels are taken as Jy/pixel: "
-                "for the sky's visibilities, name a run that has cleaned."
+                RunWarning(
+                    "dirty_model",
+                    "The model is a dirty image in Jy/beam, whose pixels are taken as Jy/pixel: "
+                    "for the sky's visibilities, name a run that has cleaned.",
+                )
             )
         return model
 

@@ -10,6 +10,7 @@ from skyfacet.api.schemas import (
     NewInvert,
     NewSelfcal,
 )
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Input
 from skyfacet.operations.cleaning_memory import for_cleaning
@@ -21,9 +22,10 @@ from skyfacet.science.power_laws import span_with_lines
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.workflows import Clean, deltas
 
-NO_ROOM_FOR_SPECTRA = (
+NO_ROOM_FOR_SPECTRA = RunWarning(
+    "flat_spectrum",
     "The model has a flat spectrum, since the cluster lacks the memory for sub-bands. Bright "
-    "sources may be ringed: give the workers more memory, or try --spectral-terms 2."
+    "sources may be ringed: give the workers more memory, or try --spectral-terms 2.",
 )
 
 

@@ -22,6 +22,7 @@ from skyfacet.data.doppler import MOST_PLANES_OF_A_SAMPLE
 from skyfacet.data.ordering import channel_blocks
 from skyfacet.data.planes import PlaneAxes, PlaneNames
 from skyfacet.data.sky import Direction, ImageGeometry, Stokes, same_centre
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError
 from skyfacet.operations import ScatterPlanes
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Precision
@@ -56,9 +57,10 @@ _SMOOTHING_SECONDS = 5e-8  # a pixel
 _FITTING_SECONDS, _BENDING_SECONDS = 1e-5, 5e-5  # a pixel, and more for an order that can bend
 _FIT_PIXEL_BYTES = 8  # for each term, and for the few images that are worked on
 _STRIP_PIXELS = 2**17
-_LACKS_THE_MODEL = (
+_LACKS_THE_MODEL = RunWarning(
+    "model_left_out",
     "The restored image lacks the subtracted model, which is never put back: to go on cleaning "
-    "from a model, give --continue."
+    "from a model, give --continue.",
 )
 
 

@@ -16,6 +16,7 @@ from skyfacet.admission.workflows.subtracted_sources import heed_subtracted_sour
 from skyfacet.api.schemas import NewDynspec, NewInvert
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Precision
 from skyfacet.planning import ExtraPassWork
@@ -70,8 +71,11 @@ def _finest(
     with suppress(BadInputError):
         return plan(replace(duties, finer_accuracy=finest))
     builder.warnings.append(
-        "The cluster has no room for the finest kernel. If the model's own spectra at these places "
-        "are far below its usual sidelobes, the error may be more than 1e-6 of them."
+        RunWarning(
+            "accuracy_missed",
+            "The cluster has no room for the finest kernel. If the model's own spectra at these "
+            "places are far below its usual sidelobes, the error may be more than 1e-6 of them.",
+        )
     )
     for kernel in others:
         with suppress(BadInputError):

@@ -27,6 +27,7 @@ from skyfacet.data.sky import (
     fewest_bits,
     separation,
 )
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.planning import WorkerResources, task_plan
@@ -249,8 +250,11 @@ def _require_one_frame_of_feeds(builder: WorkflowBuilder, found: list[_Imaged]) 
                     "elsewhere and give it to neither."
                 )
     builder.warnings.append(
-        f"The data of run {others[0].id} cannot be given --parang, so their Stokes {stokes} is "
-        "taken to be in the sky's frame already: if it is not, correct them elsewhere."
+        RunWarning(
+            "feed_frame",
+            f"The data of run {others[0].id} cannot be given --parang, so their Stokes {stokes} is "
+            "taken to be in the sky's frame already: if it is not, correct them elsewhere.",
+        )
     )
 
 

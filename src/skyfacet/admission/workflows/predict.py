@@ -11,13 +11,17 @@ from skyfacet.api.schemas import (
 from skyfacet.data.listed import cost_in_points
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import same_centre
+from skyfacet.data.warnings import RunWarning
 from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.planning import ExtraPassWork
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.chunks.views import View
 from skyfacet.workflows import Prediction
 
-_WITH_SCREENS = "The gains have screens, whose effect may differ from a direct sum by 2% of itself."
+_WITH_SCREENS = RunWarning(
+    "screens_approximate",
+    "The gains have screens, whose effect may differ from a direct sum by 2% of itself.",
+)
 
 
 def data_and_model(builder: WorkflowBuilder, new: NewPredict) -> tuple[ImageData, StoredImage]:

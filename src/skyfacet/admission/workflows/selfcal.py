@@ -23,6 +23,7 @@ from skyfacet.api.schemas import (
     NewSelfcal,
 )
 from skyfacet.data.contents import MAX_DUMPS
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Dataset
 from skyfacet.operations.invert import CorrectingMemory
@@ -60,9 +61,10 @@ from skyfacet.workflows.selfcal.settings import FULL_READS
 
 T = TypeVar("T")
 
-NO_ROOM_FOR_SCREENS = (
+NO_ROOM_FOR_SCREENS = RunWarning(
+    "no_screens",
     "This run cannot look for screens, since the cluster lacks the memory. Behind an ionosphere, "
-    "give the workers more."
+    "give the workers more.",
 )
 MIN_MAJOR_CYCLES_TO_THIN = 4
 _VERY_WIDE_FIELD = 0.35

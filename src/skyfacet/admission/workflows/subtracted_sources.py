@@ -18,6 +18,7 @@ from skyfacet.admission.workflows.builder import WorkflowBuilder
 from skyfacet.api.schemas import NewInvert
 from skyfacet.data.directions import direction_at, direction_cosines
 from skyfacet.data.sky import Direction, separation
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.planning import Plan
 from skyfacet.reporting.description import describe
@@ -59,14 +60,20 @@ def heed_subtracted_sources(
         start = f"The gains of run {new.gains} subtract the source {each.name}"
         if places or new.subtract:
             builder.warnings.append(
-                f"{start}, so the {'spectra' if places else 'images'} lack "
-                f"{'its steady flux' if keeps_changes else 'it and its changes'}: to keep it, name "
-                "gains that were solved with it inside their image."
+                RunWarning(
+                    "source_subtracted",
+                    f"{start}, so the {'spectra' if places else 'images'} lack "
+                    f"{'its steady flux' if keeps_changes else 'it and its changes'}: to keep it, "
+                    "name gains that were solved with it inside their image.",
+                )
             )
         else:
             builder.warnings.append(
-                f"{start}, which is within this image. Only a restored image and its catalogue "
-                "have it."
+                RunWarning(
+                    "source_subtracted",
+                    f"{start}, which is within this image. Only a restored image and its catalogue "
+                    "have it.",
+                )
             )
 
 

@@ -22,6 +22,7 @@ from skyfacet.coordinator.passes.report import Pace, PassProgressReport
 from skyfacet.coordinator.passes.room import Endings, PassRoom
 from skyfacet.coordinator.store_watch import STORE_WATCH, StoreWatch
 from skyfacet.data.parts import ChunkOrPart
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import (
     BadInputError,
     DamagedError,
@@ -503,7 +504,9 @@ class Pass(ABC, Generic[S, O]):
             first_failed = self._suspects.setdefault(str(error), self._now())
             if self._now() - first_failed >= SUSPECT_SECONDS:
                 self._suspects = None
-                self._spawn_task(self._warn(f"The run has had to wait. {error}"))
+                self._spawn_task(
+                    self._warn(RunWarning("input_lost", f"The run has had to wait. {error}"))
+                )
 
     async def _write_at_end(self, write: Callable[[Any], T], argument: object) -> T:
         """Repeat one of the coordinator's own writes until it succeeds, or orphans end the pass."""
@@ -515,7 +518,7 @@ class Pass(ABC, Generic[S, O]):
                 if error.unwritten_bytes:
                     await self._own_room.require(error.unwritten_bytes)
 
-    async def _warn(self, warning: str) -> None:
+    async def _warn(self, warning: RunWarning) -> None:
         async with self._committing:
             await retry_until_available(self._fenced.warn, warning)
 

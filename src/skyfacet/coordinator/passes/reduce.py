@@ -22,6 +22,7 @@ from skyfacet.coordinator.passes.base import (
     PassContext,
     retry_until_available,
 )
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import DamagedError, StoreFullError, SuspectObjectError, UnavailableError
 from skyfacet.operations.base import Dataset, Job, PassResults
 from skyfacet.operations.shapes import Reduce
@@ -68,9 +69,10 @@ ROOM_POLL_SECONDS = 2.0
 SAVE_ATTEMPTS = 5
 """How often the saving of a finished facet may fail, other than by an outage of the store."""
 
-_NO_ROOM = (
+_NO_ROOM = RunWarning(
+    "store_full",
     "The store is nearly full, so checkpoints were skipped to leave room for the result: "
-    "free some space, or a fault will cost more work."
+    "free some space, or a fault will cost more work.",
 )
 
 

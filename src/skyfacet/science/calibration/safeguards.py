@@ -13,6 +13,7 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
+from skyfacet.data.warnings import RunWarning
 from skyfacet.science.calibration import GainSummary
 from skyfacet.science.calibration.solving.centring import FARTHEST, MAX_SHIFT
 from skyfacet.science.deconvolution import SIDELOBE_MARGIN
@@ -320,7 +321,9 @@ def outliers_matter(outliers: Figures, noise: float) -> bool:
     return outliers["outliers_noise"] > math.sqrt(1 - AT_THE_NOISE**-2) * noise
 
 
-def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = False) -> str | None:
+def thermal_warning(
+    image: Figures, residual: Figures, out_of_reads: bool = False
+) -> RunWarning | None:
     """Return a warning that says why, if the image is well above the thermal noise.
 
     Args:
@@ -358,13 +361,14 @@ def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = Fals
             "The excess is spread over the image, as it is from sky outside the image, sources too "
             "faint to clean, or errors of single baselines: try a larger --size or a --min-uv"
         )
-    return (
+    return RunWarning(
+        "above_noise",
         f"The {what} is {level / thermal:.1f} times the thermal noise of {thermal:.3g} Jy/beam, "
-        f"and the deepest negative peak is {negative:.3g} Jy/beam. {reason}."
+        f"and the deepest negative peak is {negative:.3g} Jy/beam. {reason}.",
     )
 
 
-def scattering_warning(solves: Sequence[Figures], has_gains: bool = True) -> str | None:
+def scattering_warning(solves: Sequence[Figures], has_gains: bool = True) -> RunWarning | None:
     """Return a warning if the last of these solves to measure it found the sources smeared.
 
     Args:
@@ -379,6 +383,6 @@ def scattering_warning(solves: Sequence[Figures], has_gains: bool = True) -> str
         f"{PEAKS_ARE_LOW} Those without gains of their own are smeared, and have lost about "
         f"{lost:.0%} of their peaks: name those that matter with --regions."
     )
-    if has_gains:
-        return warning
-    return f"{warning} The image has no gains, so errors that they all share lower them further."
+    if not has_gains:
+        warning += " The image has no gains, so errors that they all share lower them further."
+    return RunWarning("smeared", warning)

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Change, Entry, get_all
 from skyfacet.data.run_inputs import named_inputs
 from skyfacet.data.sky import Pointing
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -344,7 +345,7 @@ class Runs(RunResults):
                 while run.state in ACTIVE and not knows_of_restore(run):
                     warned = replace(
                         run,
-                        warnings=(*run.warnings, f"The {what} {_RESTORED}"),
+                        warnings=(*run.warnings, RunWarning("restored", f"The {what} {_RESTORED}")),
                         progress=NEARLY_COMPLETE,
                         lost_progress=NEARLY_COMPLETE - run.saved_progress,
                     )

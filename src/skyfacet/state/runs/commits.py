@@ -23,6 +23,7 @@ from dataclasses import replace
 from functools import partial
 
 from skyfacet.catalog import ABSENT, MAX_KEYS, Catalog, Change, Prefix, is_nearly_full
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -79,13 +80,17 @@ _KEPT_ON_BEGINNING_AGAIN = "submitted", "started", "state", "priority", "paused"
 _TAKEN_WITH_A_BATCH = "workflow", "observation", "provenance", "dishes"
 _BEGUN_AGAIN = "Skyfacet was upgraded, so this run has begun again."
 _OUTLIVED = "The backup lacks objects that this run had since deleted, so it has begun again."
-_OLD_CHECKPOINTS = (
+_OLD_CHECKPOINTS = RunWarning(
+    "work_redone",
     "Some checkpoints cannot be read, so work may be redone. The run has probably deleted them "
-    "since the backup, but `skyfacet scrub` shows whether the store has damaged anything."
+    "since the backup, but `skyfacet scrub` shows whether the store has damaged anything.",
 )
 _BATCHES_DROPPED = "The ingest needed the room of this run's batches, so the run has begun again."
 _PRODUCTS_KEPT = f" Each product that it had finished is kept as {EARLIER}NAME."
-_NO_ROOM = "The catalog was nearly full, so the run had to wait for room: delete old predictions."
+_NO_ROOM = RunWarning(
+    "catalog_full",
+    "The catalog was nearly full, so the run had to wait for room: delete old predictions.",
+)
 
 
 class DeposedError(Exception):
@@ -184,7 +189,9 @@ class FencedRun:
             if others := tuple(ref for ref in named.copies if ref != damaged):
                 checkpoints[facet] = replace(named, copies=others)
             remedy = "its other copy is used" if others else "its work is redone"
-            warning = f"The store has damaged the checkpoint {damaged.key}, so {remedy}."
+            warning = RunWarning(
+                "work_redone", f"The store has damaged the checkpoint {damaged.key}, so {remedy}."
+            )
             warning = _OLD_CHECKPOINTS if knows_of_restore(run) else warning
             return _with_checkpoints(_with_warnings(run, [warning]), checkpoints, facet_count)
 
@@ -217,7 +224,7 @@ class FencedRun:
 
         self._commit(change, new)
 
-    def discard_receipts(self, units: Sequence[int], share: float, warning: str) -> None:
+    def discard_receipts(self, units: Sequence[int], share: float, warning: RunWarning) -> None:
         """Have units done again whose results nobody has seen. `share` of the pass is left."""
         keys = [receipt_key(self.run.id, self.run.step.name, unit) for unit in units]
 
@@ -383,7 +390,7 @@ class FencedRun:
             )
             why = _BEGUN_AGAIN + _PRODUCTS_KEPT * (not drops_parts)
             why = _BATCHES_DROPPED if before.drops_batches else why
-            notice = [_OUTLIVED if before.lacks_objects else why] * bool(
+            notice = [RunWarning("begun_again", _OUTLIVED if before.lacks_objects else why)] * bool(
                 run.started and (before.must_begin_again or before.is_unchecked)
             )
             return _with_saved_share(_with_warnings(run, [*notice, *new.warnings]), 0)
@@ -424,7 +431,7 @@ class FencedRun:
         ticket = partial(self._runs.changed_ticket, new.id, effort=submission.ticket.effort)
         self._commit(change, ends_wait=True, also=ticket)
 
-    def warn(self, warning: str) -> None:
+    def warn(self, warning: RunWarning) -> None:
         """Add a sentence to the run's warnings, unless it is there already."""
         self._commit(lambda run: _with_warnings(run, [warning]))
 
@@ -483,7 +490,7 @@ class FencedRun:
             new = {key: value for key, value in new.items() if catalog.get(key) is None}
 
 
-def _with_warnings(run: Run, warnings: Iterable[str]) -> Run:
+def _with_warnings(run: Run, warnings: Iterable[RunWarning]) -> Run:
     return replace(run, warnings=tuple(dict.fromkeys((*run.warnings, *warnings)))[-MAX_WARNINGS:])
 
 

@@ -7,6 +7,7 @@ from typing import Any
 
 from skyfacet.data.planes import PlaneNames, PlaneProduct
 from skyfacet.data.sky import Beam, Stokes
+from skyfacet.data.warnings import RunWarning
 from skyfacet.operations import OPERATIONS, ScatterPlanes
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.planning.faceting import FINE_KERNELS, accuracy_on_offer
@@ -37,9 +38,16 @@ TRIES = 3
 _FINER = "finer-"
 _NOT_YET = Beam(1.0, 1.0, 0.0)  # for a forecast
 _SHORTFALLS = {
-    "niter": "The iterations ran out above the threshold in {}: raise --niter.",
-    "nmiter": "The major cycles ran out above the threshold in {}: raise --nmiter.",
-    "mgain": "Cleaning diverged in {}, and that major cycle is left out: try a lower --mgain.",
+    "niter": RunWarning(
+        "out_of_iterations", "The iterations ran out above the threshold in {}: raise --niter."
+    ),
+    "nmiter": RunWarning(
+        "out_of_major_cycles", "The major cycles ran out above the threshold in {}: raise --nmiter."
+    ),
+    "mgain": RunWarning(
+        "diverged",
+        "Cleaning diverged in {}, and that major cycle is left out: try a lower --mgain.",
+    ),
 }
 
 
@@ -129,7 +137,11 @@ class Scattering(Workflow):
                 scatter = replace(scatter, doubles=True)
             if rounded < made.statistics["missing_planes"]:
                 losses += 1
-                history.warnings.append("The store lost some scratch, so the data are read again.")
+                history.warnings.append(
+                    RunWarning(
+                        "work_redone", "The store lost some scratch, so the data are read again."
+                    )
+                )
         return tries
 
 
@@ -231,13 +243,17 @@ class Cube(Scattering):
         return history.run("lines", lines, fit.subtracting)
 
     def _warn(self, history: StepHistory, tries: list[StepOutcome], last: StepOutcome) -> None:
-        for option, sentence in _SHORTFALLS.items():
+        for option, warning in _SHORTFALLS.items():
             if planes := round(sum(each.statistics.get(f"{option}_planes", 0) for each in tries)):
-                history.warnings.append(sentence.format(f"{planes} of {self.names.count} planes"))
+                sentence = warning.format(f"{planes} of {self.names.count} planes")
+                history.warnings.append(RunWarning(warning.code, sentence))
         if reached := max(each.statistics["missed_accuracy"] for each in tries):
             history.warn_of_accuracy("Some plane", reached)
         elif reached := last.statistics["missed_accuracy"]:
             history.warnings.append(
-                f"The mean of the sub-bands is so faint that it may be wrong by {reached:.0e} of "
-                "its own peak."
+                RunWarning(
+                    "accuracy_missed",
+                    f"The mean of the sub-bands is so faint that it may be wrong by {reached:.0e} "
+                    "of its own peak.",
+                )
             )

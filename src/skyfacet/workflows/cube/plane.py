@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally, footprints
 from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError
 from skyfacet.operations import Density, Invert, MinorCycle, Psf, Restore, describe
 from skyfacet.operations.base import (
@@ -175,7 +176,7 @@ def make_plane(
     job: Job,
     means: InProcess,
     work: PlaneWork,
-) -> tuple[PlaneRecord, list[str]]:
+) -> tuple[PlaneRecord, list[RunWarning]]:
     """Image a plane, and return its record and any warnings. Its tiles are in `work`.
 
     Args:

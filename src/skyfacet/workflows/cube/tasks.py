@@ -16,6 +16,7 @@ from skyfacet.data.amplitudes import ImageError
 from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.sky import Beam, Stokes
+from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError, ConflictError, DamagedError, SuspectObjectError
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, PassResults, Result
 from skyfacet.operations.density import NOTHING_TO_IMAGE
@@ -274,7 +275,7 @@ class ImagePlanes(FromPieces, _ImageTasks):
         remedies = (name for name in REMEDIES if any(f"--{name}" in each for each in warnings))
         return self._store_plane(unit, work, record, *remedies, *["resumed"] * work.is_resumed)
 
-    def _make(self, unit: RewriteUnit, work: PlaneWork) -> tuple[PlaneRecord, list[str]]:
+    def _make(self, unit: RewriteUnit, work: PlaneWork) -> tuple[PlaneRecord, list[RunWarning]]:
         """Make the plane, from smaller chunks if need be.
 
         The run has room for the smallest, unless the very list of them outgrows its share.
@@ -289,7 +290,7 @@ class ImagePlanes(FromPieces, _ImageTasks):
 
     def _make_from_chunks(
         self, unit: RewriteUnit, work: PlaneWork, fineness: float
-    ) -> tuple[PlaneRecord, list[str]]:
+    ) -> tuple[PlaneRecord, list[RunWarning]]:
         precision = replace(self.recipe.precision, of_rounded=self._has_rounded_pieces(unit))
         recipe, plane = replace(self.recipe, precision=precision), unit.index
         remainders = work.remainders if recipe.precision.keeps_remainder else None

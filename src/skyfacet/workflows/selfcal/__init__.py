@@ -20,6 +20,7 @@
 
 from dataclasses import dataclass
 
+from skyfacet.data.warnings import RunWarning
 from skyfacet.science.calibration.safeguards import scattering_warning, thermal_warning
 from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.workflows.base import StepHistory, StepOutcome
@@ -36,18 +37,21 @@ from skyfacet.workflows.selfcal.storage import expire_old_images, reserved_bytes
 
 __all__ = ["SelfCalibrate", "SelfcalStage"]
 
-_CUT_SHORT = (
+_CUT_SHORT = RunWarning(
+    "out_of_reads",
     "The limit on reads ended cleaning before it had converged, so faint diffuse sources may lack "
-    "a part of their flux. If those matter, raise --max-reads."
+    "a part of their flux. If those matter, raise --max-reads.",
 )
-_FILLED = (
+_FILLED = RunWarning(
+    "filled",
     "Sources fill the image, so it has no empty sky in which to measure its noise. Errors that the "
     "model and the gains have absorbed between them may be many times the noise that is given. "
-    "If the image is only a few beams wide, use a lower robustness, or a larger --size."
+    "If the image is only a few beams wide, use a lower robustness, or a larger --size.",
 )
-_DIMMED_FLARE = (
+_DIMMED_FLARE = RunWarning(
+    "flare_dimmed",
     "The sky may have a faint flare, and the limit on reads left too few to keep it out of the "
-    "gains. If its flux matters, raise --max-reads."
+    "gains. If its flux matters, raise --max-reads.",
 )
 
 

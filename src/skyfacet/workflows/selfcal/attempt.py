@@ -5,6 +5,7 @@ from enum import Enum, auto
 from itertools import takewhile
 from typing import NamedTuple, Self
 
+from skyfacet.data.warnings import RunWarning
 from skyfacet.operations import MinorCycle, ResidualAndSolve, Solve
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.science.calibration import Span
@@ -137,12 +138,18 @@ class Attempt(Candidate):
         kept = f"the gains of {gains.step}" if gains else "no gains"
         if self.last.data.thin:
             return replace(back, sample=None).warn(
-                f"Thinning stopped in cycle {series}, because {cause}. "
-                f"Self-calibration goes on from {good.name}, with {kept} and all the data."
+                RunWarning(
+                    "thinning_stopped",
+                    f"Thinning stopped in cycle {series}, because {cause}. "
+                    f"Self-calibration goes on from {good.name}, with {kept} and all the data.",
+                )
             )
         return replace(back, stages=(), first_cycle=FirstCycle.OVER, in_cycle=False).warn(
-            f"Self-calibration stopped in cycle {series}, because {cause}. The final "
-            f"clean goes on from {good.name}, with {kept}: try {remedy}."
+            RunWarning(
+                "cycles_stopped",
+                f"Self-calibration stopped in cycle {series}, because {cause}. The final "
+                f"clean goes on from {good.name}, with {kept}: try {remedy}.",
+            )
         )
 
     def without_gains(self, reason: str) -> "Attempt":
@@ -150,9 +157,10 @@ class Attempt(Candidate):
         alone = self.alone
         assert alone
         less = ", less the bright sources outside it" if self.outside else ""
-        verdict = (
+        verdict = RunWarning(
+            "no_gains",
             f"Self-calibration has left the data as they are, because {reason}. "
-            f"The image is that of cleaning alone{less}."
+            f"The image is that of cleaning alone{less}.",
         )
         return replace(
             self,

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any
 
+from skyfacet.data.warnings import RunWarning
 from skyfacet.operations import Invert, MeasureOutliers, Residual
 from skyfacet.operations.base import Dataset
 from skyfacet.science.calibration import judge, safeguards
@@ -24,19 +25,24 @@ from skyfacet.workflows.selfcal.cycles import DEEP_GAIN, SHALLOW_GAIN
 from skyfacet.workflows.selfcal.imaging import CORRECTED_DIRTY, UNREJECTED, Imager
 
 _FIRST_IMAGE = "first-image"
-SKY_AMONG_OUTLIERS = (
+SKY_AMONG_OUTLIERS = RunWarning(
+    "sky_among_outliers",
     "Some outliers are sky, as those of a spectral line, a flare or a spell of bad ionosphere are. "
-    "They stay in the image, which has that source's mean, with artefacts around it."
+    "They stay in the image, which has that source's mean, with artefacts around it.",
 )
-FLARE_IN_DOUBT = (
+FLARE_IN_DOUBT = RunWarning(
+    "burst_kept",
     "The data cannot tell whether a short burst is a flare or interference, so it stays in the "
-    "image. If it is interference, flag its times."
+    "image. If it is interference, flag its times.",
 )
-BURST_LEFT_OUT = (
+BURST_LEFT_OUT = RunWarning(
+    "burst_left_out",
     "A short burst may be a flare, but is likelier to be interference, so it is left out of the "
-    "image. If it is a flare, give --outliers 0."
+    "image. If it is a flare, give --outliers 0.",
 )
-_INTERFERENCE = "Outliers, such as interference makes, are left out of that image."
+_INTERFERENCE = RunWarning(
+    "outliers_left_out", "Outliers, such as interference makes, are left out of that image."
+)
 _NO_STEP = 1e-6
 _PASSES_WITHOUT_INTERFERENCE = 3  # one measures it, and then a round needs two residuals
 

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from skyfacet.data.contents import HIGHEST_FREQUENCY
+from skyfacet.data.warnings import RunWarning
 from skyfacet.operations import Invert
 from skyfacet.operations.base import Dataset, Operation
 from skyfacet.operations.contrast import Contrast
@@ -23,9 +24,10 @@ from skyfacet.workflows.forecast import label_of
 from skyfacet.workflows.selfcal.attempt import Attempt
 from skyfacet.workflows.selfcal.imaging import Imager
 
-HAS_FAINT_LINES = (
+HAS_FAINT_LINES = RunWarning(
+    "faint_lines",
     "The sky seems to have faint spectral lines. The image and the model have their mean flux, "
-    f"so --subtract takes the product {CONTINUUM}, which was fitted without their channels."
+    f"so --subtract takes the product {CONTINUUM}, which was fitted without their channels.",
 )
 _ROUNDS = 2  # each of which reads the data once
 _TRIALS = 2  # reads, that tell whether some channels hold a line

@@ -6,6 +6,7 @@ subtracted too, but join neither the gains nor the model image. Restoring draws 
 
 from dataclasses import replace
 
+from skyfacet.data.warnings import RunWarning
 from skyfacet.operations import AddSources, Invert, SkySurvey, Solve
 from skyfacet.science.calibration.safeguards import (
     CLEAR_SIGNIFICANCE,
@@ -22,14 +23,16 @@ from skyfacet.workflows.selfcal.settings import (
     SelfcalStage,
 )
 
-HAS_TRANSIENTS = (
+HAS_TRANSIENTS = RunWarning(
+    "transient",
     "The sky seems to have a spectral line or a flare. The image and the catalogue have that "
-    "source's mean flux, but the model and the residual leave it out."
+    "source's mean flux, but the model and the residual leave it out.",
 )
-HAS_STRIP = (
+HAS_STRIP = RunWarning(
+    "flare_unplaced",
     "The sky seems to have a flare that the baselines can place only on a strip. The image has "
     "that strip, which may be fainter than the flare. The model, the residual and the catalogue "
-    "leave it out."
+    "leave it out.",
 )
 
 
