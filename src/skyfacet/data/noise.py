@@ -48,6 +48,7 @@ class NoiseSums:
     samples: int = 0
     outliers: float = 0.0  # of those, each by the share that it lost
     visibilities: int = 0  # that the chunks count for in a tally
+    flagged: float = 0.0  # of the `samples`, as they are stored; estimated from some rows
 
     def __add__(self, other: Self) -> "NoiseSums":
         return NoiseSums(
@@ -58,4 +59,5 @@ class NoiseSums:
             self.samples + other.samples,
             self.outliers + other.outliers,
             self.visibilities + other.visibilities,
+            self.flagged + other.flagged,
         )

@@ -106,6 +106,7 @@ def thermal_noise_of(gathered: PassResults, bounds: NoiseBounds | None = None) -
         return {}  # the pass went on from a checkpoint of an older version, which lacks the sums
     thermal = image_noise(sums, weight_sum, bounds) if weight_sum else None
     rejected = {"rejected_fraction": sums.outliers / sums.samples} if sums.outliers else {}
+    rejected |= {"flagged_samples_fraction": sums.flagged / sums.samples} if sums.flagged else {}
     scatter = image_noise(sums, weight_sum) if bounds and thermal else None  # without the bounds
     noises = {"thermal_noise": thermal, "scatter": scatter}
     return rejected | {name: each for name, each in noises.items() if each}

@@ -42,6 +42,7 @@ from skyfacet.science.deconvolution.restoring import (
     restore_sub_band,
     with_points,
 )
+from skyfacet.science.image_checks import ImageChecks
 from skyfacet.science.noise_map import LEAST_NOISE, CleaningDepth, least_noise
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.chunks.sources import whole_source
@@ -135,13 +136,13 @@ class Restore(ResidualOperation):
 
     def finish(
         self, facet: Facet, state: FacetBoxes, orders: tuple[float, float]
-    ) -> tuple[list[Ref | None], Ref]:
+    ) -> tuple[list[Ref | None], Ref, ImageChecks]:
         materials, pixel = state.materials, facet.job.layout.image.pixel
-        noise, least = orders
+        (noise, least), image, checks = orders, facet.job.layout.image, []
         in_processes = facet.job.slots > 1 and facet.job.layout.image.size > LARGEST_CORE
         points = list(_points_to_list(materials, facet.job.layout.image))
 
-        def restore(scene: BoxImages) -> tuple[list[Pixels], bytes]:
+        def restore(scene: BoxImages) -> tuple[list[Pixels], bytes, ImageChecks]:
             pixels, indices = state.restored(scene), None
             add_wings = partial(state.add_far_wings, scene)
             add_wings(materials.beam, pixels)
@@ -156,12 +157,14 @@ class Restore(ResidualOperation):
             find = partial(find_sources, flat, pixels, noise, indices, materials.beam, pixel, least)
             # It is mostly Python, so threads would take turns.
             found = in_child(facet, find, math.inf) if in_processes else find()
-            return cores, _seen_sources(found, facet.job.layout.image).tobytes()
+            found, seen = _seen_sources(found, image), _seen_part(scene, image)
+            return cores, found.tobytes(), ImageChecks.of(pixels, seen, found, noise, scene.beam**2)
 
         planes, rows = np.empty((1 + bool(materials.joined), *state.model.shape), np.float32), []
-        for place, (cores, found) in state.map_boxes(restore):
+        for place, (cores, found, checked) in state.map_boxes(restore):
             planes[:, *place] = cores
             rows.append(found)
+            checks.append(checked)
         tiles: list[Ref | None] = [facet.write_tile(planes[0])]
         if materials.joined:
             tiles += [None] * len(materials.residual.sub_bands)
@@ -171,10 +174,10 @@ class Restore(ResidualOperation):
                 for band, tile in zip(some, written, strict=True):
                     tiles[materials.joined[band]] = tile
             tiles.append(facet.write_tile(planes[1], blanks=True))
-        return tiles, facet.write("sources", *rows)
+        return tiles, facet.write("sources", *rows), ImageChecks.total(checks)
 
     def result(self, gathered: PassResults) -> Result:
-        tiles, sources = zip(*gathered.parts, strict=True)
+        tiles, sources, checks = zip(*gathered.parts, strict=True)
         materials = gathered.materials
         beams = dict(zip(materials.joined, materials.band_beams, strict=True))
         bands = enumerate(materials.residual.sub_bands, 1)
@@ -188,6 +191,7 @@ class Restore(ResidualOperation):
         )
         noise = self._noise(gathered.job, gathered.reports)
         statistics = residual_statistics(gathered.job, gathered.reports, noise)
+        statistics |= ImageChecks.total(checks).statistics
         statistics[LEAST_NOISE] = self.decide(gathered.job, materials, gathered.reports)[1]
         if self.gains and restored_noise(box_statistics(gathered.reports)) == math.inf:
             statistics["is_filled"] = 1.0

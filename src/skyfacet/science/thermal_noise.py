@@ -116,11 +116,13 @@ def _sums_of_neighbourhood(
     weights = data_weights[rows].astype(np.float64) * used
     variances, factor = _safe_divide(imaging**2, weights), row_count / len(rows)
     totals = float(variances.sum()) * factor, float(imaging.sum()) * factor
+    stored = data_weights[rows]
+    flagged = (1 - int(np.count_nonzero(stored)) / stored.size) * row_count * channels
     chance = min(
         max(MEASURED_NEIGHBOURHOODS * chunk.visibilities.size / visibilities, _LEAST_CHANCE), 1
     )
     if sampling.lot >= chance:
-        return NoiseSums(Scatter(), Scatter(), *totals)
+        return NoiseSums(Scatter(), Scatter(), *totals, flagged=flagged)
 
     residuals = np.where(used, chunk.visibilities[rows], 0).astype(complex)
     cells = np.outer(uv @ [1, 1j], waves * image.size)
@@ -141,6 +143,7 @@ def _sums_of_neighbourhood(
         _histogram(scales, importance / (1 + (steps / _CLOSE) ** 4)),
         _histogram(scales, importance / (1 + (steps / _CLOSEST) ** 4)),
         *totals,
+        flagged=flagged,
     )
 
 
