@@ -302,7 +302,7 @@ class Director:
             self._outcome.export_seconds = workload.export_seconds
         self._directions = self._statistics(workload).get("directions", self._directions)
         self._screens = self._statistics(workload).get("screens", self._screens)
-        if step.reads_data:
+        if step.reads_data and workload.fills_cache:
             self._read.add((step.observation.id, step.reads_visibilities))
 
     def _reading(self) -> Reading:

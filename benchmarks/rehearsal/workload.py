@@ -121,7 +121,8 @@ class Workload:
         costs, hardware, facets = self.costs, self.hardware, self.whole.layout.facet_count
         size = visibilities / self.whole.visibilities
         read, written = visibilities * self._bytes_read_of_each, size * costs.written_bytes
-        fetched = read * hardware.is_remote * (1 - self.is_cached * hardware.cache_hits)
+        cached = read if self.is_cached else visibilities * self._cached_weight_bytes
+        fetched = hardware.is_remote * (read - cached * hardware.cache_hits)
         shares, kind = visibilities * SHARES_BYTES * (costs != PassCosts()), self.step.operation
         written += shares * (kind["type"] == ResidualWithShares.__name__)
         if kind.get("shares"):  # a delta reads them from the store
@@ -132,7 +133,8 @@ class Workload:
             share * costs.sent_bytes / facets,
         )
         terms = (size * costs.term_bytes + costs.slow_bytes) / facets
-        overhead = (read + fetched) * hardware.cached_cost + fetched * hardware.fetch_cost
+        kept = fetched * self.fills_cache
+        overhead = (read + kept) * hardware.cached_cost + fetched * hardware.fetch_cost
         overhead += written * hardware.write_cost
         hosts = min(facets, hardware.nodes)
         calls = math.ceil(model * facets / batch_bytes(self.whole.credit_bytes, hosts))
@@ -155,8 +157,17 @@ class Workload:
             terms,
             sub_bands,
             written,
-            fetched,
+            kept,
         )
+
+    @cached_property
+    def fills_cache(self) -> bool:
+        return operation_of(self.step).FILLS_CACHE
+
+    @cached_property
+    def _cached_weight_bytes(self) -> float:
+        """For each visibility. A read that fills no cache follows a PSF of the same data."""
+        return 0.0 if self.fills_cache else max(self._bytes_read_of_each - VISIBILITY_BYTES, 0)
 
     @cached_property
     def _bytes_read_of_each(self) -> float:

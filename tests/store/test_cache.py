@@ -177,6 +177,19 @@ def test_a_reader_says_how_much_it_could_not_keep(tmp_path: Path) -> None:
         assert reader.take_counts()["uncached_bytes"] == uncached
 
 
+def test_a_reader_that_fills_no_cache_still_takes_what_is_there(tmp_path: Path) -> None:
+    store, key = MemoryStore(), "observations/a/chunks/0"
+    sections, shared = [b"weights", b"visibilities"], ChunkCache(CacheFolder(tmp_path, None), 2)
+    store.put(key, *sections)
+    ranges = [(len(each), checksum(each)) for each in sections]
+    CountingReader(shared)(store, key, 0, ranges[:1])
+    reader = CountingReader(shared, fills=False)
+    assert list(map(bytes, reader(store, key, 0, ranges))) == sections
+    counts = {"cache_read_bytes": 7, "store_read_bytes": 12, "uncached_bytes": 12}
+    assert reader.take_counts() == counts
+    assert len(entries(tmp_path)) == 1
+
+
 def test_room_is_taken_in_lots_and_what_is_left_is_given_back(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

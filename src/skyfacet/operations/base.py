@@ -183,6 +183,8 @@ class Operation(ABC):
     MAKES: ClassVar[tuple[ArtifactKind, ...]] = ("image",)
     CACHED_AS: ClassVar[CachedAs | None] = None
     """The cached tile, if any, that this operation's image replaces."""
+    FILLS_CACHE: ClassVar[bool] = True
+    """Whether nodes keep the chunks that it reads, which takes their disks as long as the read."""
 
     @property
     def kind(self) -> str:

@@ -41,6 +41,8 @@ from skyfacet.store import Ref, Store
 class ResidualWithShares(Residual):
     """Make a residual image, and store what its outliers have lost, so that deltas can follow."""
 
+    FILLS_CACHE = False  # deltas need only the weights, which the PSF has left there
+
     def result_bytes(self, data: Dataset) -> int:
         shares = BYTES_PER_VISIBILITY * data.observation.accepted.visibilities
         return super().result_bytes(data) + round(shares)

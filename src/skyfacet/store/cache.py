@@ -107,9 +107,13 @@ class ChunkCache:
 
 
 class CountingReader:
-    """Reads ranges through a cache if there is one, and counts where their bytes came from."""
+    """Reads ranges through a cache if there is one, and counts where their bytes came from.
 
-    def __init__(self, cache: ChunkCache | None) -> None:
+    Unless it `fills` the cache, it only takes what is there.
+    """
+
+    def __init__(self, cache: ChunkCache | None, fills: bool = True) -> None:
+        self._filled = cache if fills else None
         self._cache, self._lock, self._counts = cache, threading.Lock(), Counter[str]()
 
     def __call__(
@@ -128,8 +132,9 @@ class CountingReader:
                 read_ranges(store, key, starts[span.start], ranges[span]), span.start
             )
             stored = sum(sizes[span])
+        filled = self._filled
         for place in missing:
-            if not (cache and cache.add(key, starts[place], found[place], ranges[place][1])):
+            if not (filled and filled.add(key, starts[place], found[place], ranges[place][1])):
                 uncached += sizes[place]
         with self._lock:
             self._counts["uncached_bytes"] += uncached
@@ -139,7 +144,7 @@ class CountingReader:
     def take_counts(self) -> dict[str, int]:
         """Return the bytes that have been read since the last call, by their origin.
 
-        `uncached_bytes` are those that came from the store and could not be kept.
+        `uncached_bytes` are those that came from the store and were not kept.
         """
         with self._lock:
             counts, self._counts = self._counts, Counter()
