@@ -89,6 +89,18 @@ def test_the_forecast_allows_for_a_peak_of_the_spectrum_that_no_probe_is_near():
     assert choice.error.peak > 0.2 * blob.sum() / 2
 
 
+@pytest.mark.parametrize(("in_nulls", "is_fine"), [(1, False), (12, True)])
+def test_a_residual_takes_a_fine_kernel_for_many_probes_in_nulls_but_not_for_one(in_nulls, is_fine):
+    image, model = ImageGeometry(256, 1e-5), np.zeros((256, 256))
+    model[128, [28, 228]] = 1
+    # Twelve short baselines stand for few samples, and the next ones for very many.
+    turns = np.r_[np.arange(1, 13) / 100, np.arange(1, 49) + 0.48 * (np.arange(48) < in_nulls)]
+    points, counts = np.outer(turns / 200 / image.pixel, [1, 0, 0]), np.repeat([1, 1e6], [12, 48])
+    probes = Probes(image, points, np.ones(60), counts, np.arange(60), False)
+    choice = probes.kernel_for(probes.sums(model, 0, 0), 1e-6, is_imaged=True)
+    assert (choice.planned < 3e-7) == is_fine
+
+
 def test_a_predict_that_its_forecast_misjudges_is_caught_by_its_own_result():
     assert error_of_a_model(*in_the_nulls()) <= 1e-6
 

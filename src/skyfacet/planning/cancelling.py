@@ -264,16 +264,20 @@ class Probes:
 
         Flags, gains, weights, uv limits and sub-bands can each take away those that see the model.
         Where short baselines see little of it, their image cancels by that factor once more.
+
+        One probe may stand for nearly all the samples within a radius, and lie in a null. So a
+        ratio over a part of the probes is believed only if it holds without any such leader too.
         """
         outwards = np.argsort(np.hypot(*self.points[:, :2].T))
         outwards = outwards[self.counts[outwards] > 0]
-        above, below = (
-            np.cumsum((self.counts * each**2)[np.array([outwards, outwards[::-1]])], axis=1)
-            for each in (sizes, own)
-        )
-        ratios = np.divide(above, below, out=np.zeros_like(above), where=below > 0)
-        ratios[0] **= 2
-        return math.sqrt(ratios[:, min(_FEWEST_PROBES, len(outwards) - 1) :].max())
+        worst = 0.0
+        for order, power in ((outwards, 1.0), (outwards[::-1], 0.5)):
+            parts = np.tri(len(order))[min(_FEWEST_PROBES, len(order) - 1) :] * self.counts[order]
+            weights = np.array([parts, [*map(_without_leaders, parts[:-1]), parts[-1]]])
+            above, below = (weights @ each[order] ** 2 for each in (sizes, own))
+            ratios = np.divide(above, below, out=np.zeros_like(above), where=below > 0)
+            worst = max(worst, float(ratios.min(axis=0).max()) ** power)
+        return worst
 
     def _fringes(self, axis: int, offsets: NDArray[np.floating[Any]]) -> NDArray[np.complex128]:
         """Return [pixel, probe] phasors along one axis.
@@ -301,6 +305,12 @@ def _sample_at(
         for at, each in ((row, profile.rows), (channel, profile.channels))
     )
     return row, channel, float(profile.rows.mean())
+
+
+def _without_leaders(counts: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Lower the greatest counts until none is over one part in `_FEWEST_PROBES` of their sum."""
+    without_greatest = np.sort(counts).cumsum()[::-1][:_FEWEST_PROBES]
+    return np.minimum(counts, (without_greatest / np.arange(_FEWEST_PROBES, 0, -1)).min())
 
 
 def _are_scarce(weights: list[float]) -> bool:
