@@ -16,6 +16,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 import typer
+from numpy.typing import NDArray
 
 INTERVAL = 0.5  # seconds between samples
 _SAMPLES_FOR_A_LOOK = 10  # for new processes
@@ -25,10 +26,15 @@ USES = ("computing", "sending", "disk", "stolen", "idle")
 Sending is all else that is busy: the kernel, any tunnel, and a little for the service itself.
 """
 COLUMNS = ("time", *USES, "sent_mb", "written_mb")
-_DONE = 0.98
-"""A machine has finished a phase once it has done this share of its computing in it."""
+_LONG_PAUSE = 5  # seconds between steps, which then get a row
+_MOMENTS = 1000
+_DONE = 0.95
+"""A machine has finished a phase once it has done this share of its work in it."""
+_MB_FOR_A_SECOND = 20
+"""Work is computing and sending. A machine's link carries about this much for each of its cores."""
+_LATENESS = 0.7  # seconds by which a step's end is seen after it
 _LEAST_WORK = 0.02
-"""A machine that computes less than this share of the busiest one takes no part in a phase."""
+"""A machine that does less than this share of the busiest one takes no part in a phase."""
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, help=__doc__)
 
@@ -81,10 +87,13 @@ def phases(steps: list[dict]) -> Iterator[Phase]:
     """Cut the steps that `benchmarks.large_selfcal` recorded into streaming and finishing."""
     start = steps[0]["time"]
     for step in steps[1:]:
-        figures, end = step["statistics"], step["time"]
+        figures, end = step["statistics"], step["time"] - _LATENESS
+        whole = sum(figures.get(f"{part}_seconds", 0) for part in ("load", "stream", "finish"))
+        if end - whole > start + _LONG_PAUSE:
+            yield Phase(f"before {step['name']}", start, end - whole, {})
+            start = end - whole
         if figures.get("gridded_visibilities") and end > start:
             turn = max(start, end - figures["finish_seconds"])
-            whole = sum(figures[f"{part}_seconds"] for part in ("load", "stream", "finish"))
             waits = {
                 what: figures[f"gridder_awaiting_{what}_fraction"] * whole / max(turn - start, 1)
                 for what in ("facets", "store")
@@ -99,16 +108,19 @@ def phases(steps: list[dict]) -> Iterator[Phase]:
 class Machine:
     def __init__(self, path: Path) -> None:
         self._totals = np.genfromtxt(path, delimiter=",", names=True, invalid_raise=False)
+        self._work = self._totals["computing"] + self._totals["sent_mb"] / _MB_FOR_A_SECOND
+        rates = np.diff(self._work) / np.diff(self._totals["time"])
+        self._at_rest = np.quantile(rates, 0.2)  # idle workers still answer, and Ceph probes
+
+    def work(self, phase: Phase) -> NDArray[np.float64]:
+        """Return the work that it has done for a phase, at `_MOMENTS` through it."""
+        seconds = np.linspace(0, phase.end - phase.start, _MOMENTS)
+        used = np.interp(phase.start + seconds, self._totals["time"], self._work)
+        return used - used[0] - self._at_rest * seconds
 
     def used(self, column: str, start: float, end: float) -> float:
         before, after = np.interp([start, end], self._totals["time"], self._totals[column])
         return after - before
-
-    def finished(self, phase: Phase) -> float:
-        """Return the seconds into the phase at which this machine had done its part."""
-        times = np.linspace(phase.start, phase.end, 1000)
-        done = np.interp(times, self._totals["time"], self._totals["computing"])
-        return times[np.argmax(done - done[0] >= _DONE * (done[-1] - done[0]))] - phase.start
 
 
 def account(phase: Phase, machines: list[Machine]) -> dict[str, float]:
@@ -116,9 +128,11 @@ def account(phase: Phase, machines: list[Machine]) -> dict[str, float]:
 
     The last tenth's work is given as a multiple of the median machine's.
     """
-    work = np.array([each.used("computing", phase.start, phase.end) for each in machines])
+    done = np.array([each.work(phase) for each in machines])
+    work = np.maximum(done[:, -1], 0)
     taking_part = np.flatnonzero(work >= _LEAST_WORK * work.max())
-    ends = np.array([machines[each].finished(phase) for each in taking_part])
+    moments = np.argmax(done >= _DONE * work[:, None], axis=1)[taking_part]
+    ends = moments / (_MOMENTS - 1) * (phase.end - phase.start)
     half, most, last = np.quantile(ends, [0.5, 0.9, 1])
     until = phase.start + max(most, INTERVAL)
     used = {use: sum(each.used(use, phase.start, until) for each in machines) for use in COLUMNS}
