@@ -13,6 +13,7 @@ from losoto.h5parm import h5parm
 from skyfacet import reference
 from skyfacet.client import Calibration, Client, Refinement, Selection
 from skyfacet.client.models import Model
+from skyfacet.data.directions import direction_at
 from skyfacet.data.sky import SPEED_OF_LIGHT, STOKES
 from skyfacet.formats.ms import write_simulation
 from skyfacet.formats.recordings import open_chunked_file
@@ -105,7 +106,9 @@ def test_dp3_applies_our_h5parm_as_we_do(shell, solved):
         assert reference.error(*(fits.getdata(shell.folder / name) for name in pair)) < 1e-6
     said = fits.getval(shell.folder / "by-file.fits", "H5PARM1")
     assert said == "ours.h5:sol000,amplitude000,phase000,POINTING"
-    assert "as data are ingested" in shell.refusal(f"invert failing {IMAGE} --gains ours.h5")
+    shell.run(f"invert failing {IMAGE} --gains ours.h5 -o uploaded.fits")
+    pair = (fits.getdata(shell.folder / name) for name in ("uploaded.fits", "by-run.fits"))
+    assert reference.error(*pair) < 1e-6
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
@@ -372,6 +375,35 @@ def test_we_apply_dp3s_gains_for_each_feed_as_it_does(shell, solved):
         weights = main.getcol("WEIGHT_SPECTRUM")
         main.putcol("WEIGHT_SPECTRUM", weights * np.random.default_rng(0).uniform(1, 1.2, 4))
     assert_we_apply_it_as_dp3_does(shell, "theirs.h5", *BOTH, ms="unlike.ms")
+
+
+def test_we_predict_through_all_the_directions_that_dp3_solved_for_as_it_does(shell):
+    ms, places = copy(shell, "patches.ms"), PIXEL * np.array([(40, 30), (-45, 20), (5, -50)])
+    lines = ["FORMAT = Name, Type, Patch, Ra, Dec, I"]
+    for n, (l, m) in enumerate(places):
+        ra, dec = direction_at(l, m, SIMULATION.pointing.direction)
+        lines += [
+            f", , P{n}, {ra!r}rad, {dec!r}rad",
+            f"s{n}, POINT, P{n}, {ra!r}rad, {dec!r}rad, 1",
+        ]
+    (shell.folder / "patches.txt").write_text("\n".join(lines) + "\n")
+    solving = "type=ddecal", "mode=scalar", "sourcedb=patches.txt", "h5parm=dd.h5", "solint=3"
+    dp3(
+        shell.folder,
+        f"msin={ms}",
+        "msout=",
+        "steps=[s]",
+        *(f"s.{e}" for e in (*solving, "nchan=4")),
+    )
+    applying = [
+        "parmdb=dd.h5",
+        "correction=amplitude000",
+        *(each.removeprefix("apply.") for each in BOTH),
+    ]
+    steps = "p.type=h5parmpredict", "p.sourcedb=patches.txt", *(f"p.applycal.{e}" for e in applying)
+    dp3(shell.folder, f"msin={ms}", "msout=", "msout.datacolumn=BY_DP3", "steps=[p]", *steps)
+    shell.run(f"predict sky --model patches.txt --gains dd.h5 --to-ms {ms}")
+    assert reference.error(column(ms, "MODEL_DATA"), column(ms, "BY_DP3")) < 1e-6
 
 
 @pytest.mark.parametrize("nudge", [-1, 0, 1])

@@ -202,6 +202,7 @@ def test_a_killed_clients_command_that_a_proxy_delivers_late_cannot_follow_a_rea
 CREATIONS = {
     "PUT /runs/{id}",
     "PUT /models/{model}",
+    "PUT /models/{model}/gains",
     "PUT /observations/{name}",
     "PUT /observations/{name}/streamed",
 }

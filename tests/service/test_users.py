@@ -13,12 +13,13 @@ import pytest
 from skyfacet.admission import submission as admission
 from skyfacet.admission.following import room as following_room
 from skyfacet.admission.submission import submit
-from skyfacet.api.schemas import BusyError, NewDelivery, NewInvert, NewModel, NewSelfcal
+from skyfacet.api.schemas import BusyError, NewDelivery, NewGains, NewInvert, NewModel, NewSelfcal
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model, upload_model
 from skyfacet.coordinator.granting import _extend_grant
 from skyfacet.data.merging import FileSetDescription, SourceFile
+from skyfacet.data.solutions import SolutionAxes
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -78,6 +79,8 @@ def test_nobody_but_an_admin_changes_what_is_anothers(service):
     ann.add_tile("begun", IMAGE.size, "float32", [pixels])
     tiles = {"tile": IMAGE.size, "dtype": "float32", "tiles": [checksum(pixels)]}
     new_model = NewModel(geometry=IMAGE, pointing=SIMULATION.pointing, **tiles)
+    axes = SolutionAxes(((0.0, 0.0),), (0.0, 1.0), (1.0, 2.0), ("A",))
+    new_gains = NewGains(axes=axes, tile=tiles["tile"], tiles=[None])
     token = ann.users.tokens("ann")[0].id
     before = service.contents()
     attacks = {
@@ -105,6 +108,7 @@ def test_nobody_but_an_admin_changes_what_is_anothers(service):
             "begun", IMAGE.size, "float32", [pixels]
         ),
         "PUT /models/{model}": lambda: bob.commit_model("begun", new_model),
+        "PUT /models/{model}/gains": lambda: bob.commit_gains("begun", new_gains),
         "DELETE /models/{model}": lambda: bob.delete_model(model),
         "PUT /nodes/{name}/drain": lambda: bob.drain("node0", force=True),
         "DELETE /nodes/{name}/drain": lambda: bob.undrain("node0"),

@@ -7,7 +7,9 @@ FENCE_HEADER = "Skyfacet-Fence"
 
 FENCES_PATH = "/fences"
 
-_CREATION_PATH = re.compile(r"/(runs|models|observations)/[^/]+|/observations/[^/]+/streamed")
+_CREATION_PATH = re.compile(
+    r"/(runs|models|observations)/[^/]+|/observations/[^/]+/streamed|/models/[^/]+/gains"
+)
 _INGEST_PATH = re.compile(r"/observations/[^/]+/(seal|senders/[^/]+)")
 _UPLOAD_PATH = re.compile(r"/observations/[^/]+/chunks(/[^/]+)?|/models/[^/]+/tiles")
 _QUESTION_PATH = re.compile(rf"/plans(/[^/]+)?|/runs/[^/]+/verify|{FENCES_PATH}")

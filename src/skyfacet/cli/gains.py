@@ -1,5 +1,6 @@
 """The options that name gains, and the files that a table of them is written to."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated
@@ -7,7 +8,9 @@ from typing import Annotated
 import msgspec
 import typer
 
+from skyfacet.cli.files import files_among
 from skyfacet.client import Client
+from skyfacet.client.inputs import is_h5parm
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Direction, check_direction
 from skyfacet.errors import BadInputError
@@ -15,9 +18,7 @@ from skyfacet.science.calibration import SkyCircle
 
 Applied = Annotated[
     str | None,
-    typer.Option(
-        "--gains", metavar="RUN", help="Correct by this run's gains, or a file by GAINS.h5."
-    ),
+    typer.Option("--gains", metavar="RUN", help="Correct by this run's gains, or by GAINS.h5."),
 ]
 Table = Annotated[
     Path | None,
@@ -98,6 +99,16 @@ def regions_in(
     from skyfacet.formats.regions import read_regions
 
     return read_regions(path, centre, pointing.frame)
+
+
+def for_ingest(applied: str | None, names: Sequence[str]) -> str | None:
+    """Return a job's gains if they are one direction of an H5parm, and its data are all files."""
+    if not (applied and is_h5parm(applied)):
+        return None
+    from skyfacet.formats.h5parm.sampling import has_many_directions
+
+    is_whole_field = not has_many_directions(applied)
+    return applied if is_whole_field and len(files_among(names)) == len(names) else None
 
 
 def check_outputs(table: Path | None, plot: Path | None) -> None:

@@ -136,7 +136,7 @@ def invert(
     start = None if continue_from is None else model_named(continue_from)
     window = None if mask is None else model_named(mask, "mask")
     sizing.check(size, scale)
-    h5parm = applied if applied and "." in applied else None  # no run's id has a dot
+    h5parm = gains.for_ingest(applied, names)
     read = stokes_read(stokes, parang)
     names = files.observation_names(
         names, column, field, read, h5parm, selection=selection, weights=weights_from
@@ -225,7 +225,9 @@ def predict(
     ] = None,
     applied: Annotated[
         str | None,
-        typer.Option("--gains", metavar="RUN", help="Give them the errors that this run corrects."),
+        typer.Option(
+            "--gains", metavar="RUN", help="Give them the errors of this run, or GAINS.h5."
+        ),
     ] = None,
     centre: Centred,
     column: files.Column = None,
@@ -242,8 +244,7 @@ def predict(
     outputs.require_a_set(to_ms, to_column)
     if to_ms:
         require_waiting(detach, "--to-ms")
-    if applied and "." in applied:  # no run's id has a dot
-        raise BadInputError("A predict takes no file of gains: give --gains the id of a run.")
+    gains.for_ingest(applied, [name])  # which refuses a bad file before any work
     sky = model_named(model)
     if stokes is not None:
         stokes = one_stokes(stokes)

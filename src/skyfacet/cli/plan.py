@@ -9,7 +9,7 @@ import typer
 
 from skyfacet.api.schemas import NewInvert, NewSelfcal, PlanRequest, SelfcalPlanRequest
 from skyfacet.cli import cleaning, files, jobs, outputs, selecting, settings, sizing
-from skyfacet.cli.gains import Regions, regions_in
+from skyfacet.cli.gains import Regions, for_ingest, regions_in
 from skyfacet.cli.runs import Json
 from skyfacet.cli.selfcal import Count, Each, Origin, Start, cycles_asked, parent_and_its_data
 from skyfacet.cli.service import connect_with_workers
@@ -123,7 +123,7 @@ def plan(
         if text is not None
     }
     sizing.check(size, scale)
-    h5parm = gains if gains and "." in gains else None
+    h5parm = for_ingest(gains, names)
     parent, its_data = parent_and_its_data(origin)
     names = files.observation_names(
         names,
@@ -164,7 +164,9 @@ def plan(
             "stokes": [] if stokes is None else list(stokes_in(stokes)),
             "parang": parang,
             "weighting": weighting,
-            "gains": None if h5parm else gains,
+            "gains": uploads.enter_context(
+                client.gains_uploader(members, None if h5parm else gains, selection, keep=False)
+            ),
             "pointing": aim,
             "options": options,
         }

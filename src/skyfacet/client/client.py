@@ -507,6 +507,11 @@ class Client(Jobs):
             raise ConflictError(f"Run {run} is {status.state}: name one that is complete.")
         corrected.check_kind(status, residual, write_flags or bool(copy_to))
         made = status.description
+        if made.has_uploaded_gains:
+            raise BadInputError(
+                f"Run {run} corrected each direction of an H5parm by itself, so it has no one set "
+                f"of corrected data: for its model's, use `predict --model {run} --gains FILE.h5`."
+            )
         solved, calibrated = made.gains, made.is_calibrated
         if not (calibrated or residual):
             raise BadInputError(

@@ -48,6 +48,11 @@ def h5parms_of_run(api: Api, run: RunStatus) -> list[Path]:
     return h5parms_of(api.pinned(run.observations), (each.name for each in run.observations))
 
 
+def is_h5parm(gains: str | Path | None) -> bool:
+    """Tell a file of gains from the id of a run or an upload, which has no dot."""
+    return isinstance(gains, Path) or "." in (gains or "")
+
+
 def file_named(text: str) -> Path | None:
     """Return the file that an option names, perhaps with choices after a colon, if it exists."""
     for each in filter(None, (text, text.rpartition(":")[0])):

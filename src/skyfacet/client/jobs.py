@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import replace
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from pydantic import ValidationError
@@ -26,6 +27,7 @@ from skyfacet.api.schemas import (
     RunStatus,
 )
 from skyfacet.client.api import Api, new_id
+from skyfacet.client.inputs import is_h5parm
 from skyfacet.data.contents import band_centre_and_width
 from skyfacet.data.planes import SpectralFrame
 from skyfacet.data.selection import EVERYTHING, Selection
@@ -142,7 +144,7 @@ class Jobs(Api):
         weighting: Weighting = NATURAL,
         psf: bool = False,
         subtract: AnyModel | None = None,
-        gains: str | None = None,
+        gains: str | Path | None = None,
         cleaning: Cleaning | None = None,
         mask: AnyModel | None = None,
         continue_from: AnyModel | None = None,
@@ -154,7 +156,7 @@ class Jobs(Api):
 
         With `psf` it makes that product too. `subtract` is a model, or the id of a complete invert
         run, to take from the data first; `progress` follows its upload. `gains` is a run whose
-        gains correct the data. Several observations are imaged together. `channels_out`,
+        gains correct the data, or an H5parm. Several observations make one image. `channels_out`,
         `intervals_out`, or `stokes` such as "IQUV", gives products for each. With `cleaning`,
         `image` is the restored image, and there are `dirty`, `psf`, `model` and `residual` too.
         A clean goes on from the model `continue_from` and restores it, but never what `subtract`
@@ -170,16 +172,20 @@ class Jobs(Api):
         if parang:
             self.find(names, stokes_read(stokes, parang))  # which says if Q or U is missing
         name, *combined = (each.name for each in self.find(names, stokes))
-        with self.model_uploader(
-            [name, *combined],
-            options,
-            progress,
-            image,
-            selection,
-            weighting,
-            may_sum=continue_from is None,
-            follow=follow,
-        ) as stored:
+        with (
+            self.gains_uploader([name, *combined], gains, selection) as applied,
+            self.model_uploader(
+                [name, *combined],
+                options,
+                progress,
+                image,
+                selection,
+                weighting,
+                may_sum=continue_from is None,
+                follow=follow,
+                prefers_sum=is_h5parm(gains),
+            ) as stored,
+        ):
             new = NewInvert(
                 owner=self.owner,
                 observation=name,
@@ -191,7 +197,7 @@ class Jobs(Api):
                 continue_from=None if continue_from is None else stored(continue_from),
                 cleaning=cleaning,
                 mask=None if mask is None else stored(mask),
-                gains=gains,
+                gains=applied,
                 combined=combined,
                 selection=selection,
                 channels_out=channels_out,
@@ -314,7 +320,7 @@ class Jobs(Api):
         centre: Direction | None = None,
         as_subtracted: bool = False,
         needed: Selection | None = None,
-        gains: str | None = None,
+        gains: str | Path | None = None,
     ) -> RunStatus:
         """Queue a run that predicts a model, which may be the id of a complete invert run.
 
@@ -322,7 +328,7 @@ class Jobs(Api):
         are always for the observation's own phase centre. `as_subtracted` takes a model's id as
         `subtract` does: about its own centre, and for a run that has a continuum, as that. With
         `needed`, its planes need only reach the channels that this selects. `gains` names a run
-        whose errors the visibilities are given, as the inverse of its correction.
+        whose errors the visibilities are given, as the inverse of its correction, or an H5parm.
 
         A predict is of one Stokes parameter: the observation's, or else `stokes`. A source list
         that has Q, U or V is refused for an observation of Stokes I, unless `stokes` is given.
@@ -334,9 +340,19 @@ class Jobs(Api):
             name = self.find(name, one_stokes(stokes))[0].name
         elif isinstance(model, SourceList) and self.observation(name).pointing.stokes == "I":
             model.require_unpolarised()
-        with self.model_uploader(
-            [name], options, progress, None, Selection(centre=centre), flagged=True, may_sum=True
-        ) as stored:
+        with (
+            self.gains_uploader([name], gains, needed or EVERYTHING) as applied,
+            self.model_uploader(
+                [name],
+                options,
+                progress,
+                None,
+                Selection(centre=centre),
+                flagged=True,
+                may_sum=True,
+                prefers_sum=is_h5parm(gains),
+            ) as stored,
+        ):
             new = NewPredict(
                 owner=self.owner,
                 observation=name,
@@ -344,7 +360,7 @@ class Jobs(Api):
                 centre=centre,
                 as_subtracted=as_subtracted,
                 needed=needed,
-                gains=gains,
+                gains=applied,
                 options=options,
             )
             return self._queue(new)
@@ -480,6 +496,20 @@ class Jobs(Api):
                     return found
         raise NotFoundError(f"There is no Stokes {stokes} of {name}: ingest it with --stokes.")
 
+    def gains_uploader(
+        self,
+        names: Sequence[str],
+        gains: str | Path | None,
+        selection: Selection,
+        keep: bool = True,
+    ) -> AbstractContextManager[str | None]:
+        """Give the id of one value of a job's `gains`, first uploading it if it is an H5parm."""
+        if not (gains and is_h5parm(gains)):
+            return nullcontext(str(gains) if gains else None)
+        from skyfacet.client.uploaded_gains import uploaded_gains  # which loads h5py
+
+        return uploaded_gains(self, gains, self.find(names), selection, keep)
+
     @contextmanager
     def model_uploader(
         self,
@@ -493,13 +523,15 @@ class Jobs(Api):
         may_sum: bool = False,
         follow: bool = False,
         keep: bool = True,
+        prefers_sum: bool = False,
     ) -> Iterator[Callable[..., str]]:
         """Yield a function that uploads a model and returns its id.
 
         The model must have the pixels of `image`, if that is given, and the data's centre, unless
         the function is told that it may have `any_pixels`. A source list is drawn for the samples
         that the `selection` and the `weighting` keep at least, and for `flagged` ones if asked.
-        If the run `may_sum`, a short list is summed where drawing is dearer or is refused.
+        If the run `may_sum`, a short list is summed where drawing is dearer or is refused, and
+        always if it `prefers_sum`.
 
         What it uploads is deleted again if the run is refused, or if it is not to `keep` that.
         """
@@ -528,7 +560,8 @@ class Jobs(Api):
             if not may_sum:
                 return upload(model.drawn(pointing, image, baselines, weighting.max_uv), pointing)
             count = sum(each.accepted.visibilities for each in found)
-            *better, last = model.models(pointing, image, baselines, weighting.max_uv, count)
+            data = pointing, image, baselines, weighting.max_uv, count
+            *better, last = model.models(*data, prefers_sum)
             for make in better:
                 with suppress(BadInputError):
                     return upload(make(), pointing)

@@ -26,6 +26,7 @@ Doubting = Literal[
 """Those that make it doubtful."""
 
 Informing = Literal[
+    "antennas_lacking",
     "begun_again",
     "beam_undersampled",
     "catalog_full",
@@ -33,8 +34,10 @@ Informing = Literal[
     "dirty_model",
     "faint_lines",
     "feed_frame",
+    "feeds_averaged",
     "input_lost",
     "line_in_model",
+    "list_drawn",
     "model_left_out",
     "no_gains",
     "no_screens",

@@ -216,6 +216,11 @@ class Operation(ABC):
         """Return the layout on which it is carried out, given that of its plan."""
         return planned
 
+    @property
+    def regional(self) -> Input | None:
+        """The gains through which its units are transformed, if its layout has `directions`."""
+        return None
+
     def keeps_doubles(self, layout: Layout) -> bool:
         """Tell whether samples are shifted, corrected and weighted in double precision."""
         return False

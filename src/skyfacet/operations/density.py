@@ -16,6 +16,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result
 from skyfacet.operations.contributions import FacetShare, Gridding
+from skyfacet.operations.regions import regional_gains
 from skyfacet.operations.shapes import Accumulator, Facet, Reduce
 from skyfacet.operations.unit import Unit
 from skyfacet.planning.memory import MIB
@@ -131,6 +132,8 @@ class _ShardSums:
 
 def gain_table(gains: Input | None, job: Job, store: Store) -> GainTable | None:
     """Open the gains that an input names, if there is one, to correct a job's data."""
+    if regional := regional_gains(gains, job, store):
+        return regional.common
     stored = gains.read(store).gains if gains else None
     return open_gains(store, stored, job.observation.pointing) if stored else None
 

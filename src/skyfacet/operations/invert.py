@@ -117,6 +117,10 @@ class Invert(Reduce):
         return max(len(self.band_edges), 1)
 
     @property
+    def regional(self) -> Input | None:
+        return self.gains if self.READS_VISIBILITIES else None
+
+    @property
     def _densities(self) -> tuple[BandDensity, ...]:
         return self.band_densities or (BandDensity(0.0, self.density),)
 

@@ -30,6 +30,10 @@ class Predict(Map):
     reached: float | None = None  # without an `error`: the relative one, if that is known
     gains: Input | None = None  # which the visibilities are given once their accuracy is measured
 
+    @property
+    def regional(self) -> Input | None:
+        return self.gains
+
     def result_bytes(self, data: Dataset) -> int:
         return VISIBILITY_BYTES * data.observation.accepted.visibilities
 

@@ -10,24 +10,24 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, Literal, TypeVar
 
-import numpy as np
-from numpy.typing import NDArray
-
 from skyfacet import transform
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.operations.base import Job, Visibilities
 from skyfacet.operations.contributions import Gridding
+from skyfacet.operations.regions import (
+    ModelImages,
+    gains_of_regions,
+    invert_regions,
+    predict_regions,
+)
 from skyfacet.state.chunks.sources import ChunkSource
 from skyfacet.store import Store
 from skyfacet.system import allocator
-from skyfacet.transform import Subgrid, Workspace
+from skyfacet.transform import Workspace
 from skyfacet.transform.direct import add_sources
 from skyfacet.transform.sub_bands import SubBandUnit
 
 T = TypeVar("T")
-
-ModelImages = Callable[[list[Subgrid]], Iterator[NDArray[np.complex128]]]
-"""A function that yields a model's [y, x] image in each of some subgrids, in their order."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -72,6 +72,11 @@ class Unit(_AnyUnit):
         job, whole = self.job, self._transform
         degridder = whole.model if isinstance(whole, SubBandUnit) else whole
         assert degridder and self.model_images
+        if gains := self.cached(gains_of_regions):
+            means = self.samplings, self.model_images, self.check, job.new_model_array
+            for predicted in predict_regions(job, gains, degridder, *means):
+                yield next(self.chunks), predicted
+            return
         images = self.model_images(degridder.model_subgrids)
         predictions = degridder.predict(images, job.new_model_array)
         for predicted, chunk in zip(predictions, self.chunks, strict=True):
@@ -82,6 +87,8 @@ class Unit(_AnyUnit):
 
     def invert(self, chunks: Iterable[Chunk]) -> Gridding:
         """Grid the unit's chunks, which may have been given other values and weights."""
+        if gains := self.cached(gains_of_regions):
+            return invert_regions(self.job, gains, self._transform, chunks)
         images = self._transform.invert(chunks)
         layout, subgrids, tally = self.job.layout, self._transform.subgrids, self._transform.tally
         return Gridding(layout, tally, subgrids, images)

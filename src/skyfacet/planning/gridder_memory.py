@@ -134,7 +134,9 @@ class GridderMemory:
         )
         # With few channels, a row's coordinates take more memory than its samples.
         self._row_copies = 1 + memory.GEOMETRY_SHARE * (planes.geometries - 1)
-        rows = self._row_copies * memory.row_bytes(chunks).sum()
+        self._held = memory.HELD_BYTES * bool(duties.directions)
+        self._image_sets = duties.regions if duties.imaging else 1
+        rows = self._row_bytes(chunks).sum()
         samples = costs.STEP_BYTES * chunks.steps.sum() + costs.POINT_BYTES * chunks.points.sum()
         self._row_share = float(np.clip(1.5 * rows / (rows + planes.stores * samples), 0.25, 0.9))
         of_chunk = float(memory.chunk_sample_bytes(chunks, largest.samples).max())
@@ -153,9 +155,9 @@ class GridderMemory:
         more = (self._with_joined(batch) - self._least_samples).clip(0)
         is_one_batch = more <= self._model_terms * each
         return UnitNeeds(
-            images=each * units.sub_bands,
+            images=each * units.sub_bands * self._image_sets,
             terms=np.minimum(units.rows * float(self._row_terms), self._most_terms),
-            rows=self._row_copies * memory.row_bytes(units),
+            rows=self._row_bytes(units),
             model=self._model_terms * each * ~is_one_batch,
             samples=np.maximum(batch * is_one_batch, self._min_samples),
             more_samples=more * is_one_batch,
@@ -237,6 +239,9 @@ class GridderMemory:
     @property
     def _waiting_bytes(self) -> float:
         return min(_IMAGE_SHARE * self.room, 512 * MIB)
+
+    def _row_bytes(self, units: UvBoundingBoxes) -> Floats:
+        return self._row_copies * memory.row_bytes(units) + float(self._held) * units.visibilities
 
     def _with_joined(self, samples: Floats | float) -> Floats:
         """Add the chunks that wait for their rows' other channels to some bytes of samples."""

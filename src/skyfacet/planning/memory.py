@@ -14,6 +14,7 @@ from skyfacet.transform._native import BLOCK
 from skyfacet.transform.facets import BLOCK_POINTS
 from skyfacet.transform.layout import Faceting, Layout, fast_size
 from skyfacet.transform.methods import MAX_STEPS_PER_CHANNEL
+from skyfacet.transform.regions import most_regions
 from skyfacet.transform.rows import MAX_JOINED_SAMPLES
 from skyfacet.transform.towers import largest_tower, scratch_bytes
 
@@ -64,6 +65,9 @@ _SAMPLE = MAX_STEPS_PER_CHANNEL * 16  # the most while it waits, with room for i
 _SPARE = 24 * MIB  # what the allocator keeps
 _FULLEST = 0.9  # of the places for shards, with the copies. The rest are for those of lost nodes.
 _PEER = MIB // 4  # a connection to another worker
+
+HELD_BYTES = 36
+"""For each sample of a unit that is transformed for several regions: its data, weight and model."""
 
 DOUBLES_BYTES = 40
 """What changing a chunk in double precision takes besides, for each of its samples."""
@@ -129,7 +133,8 @@ def facet_credit_bytes(credit: int, cap: int) -> int:
 
 
 def spectrum_bytes(layout: Layout) -> int:
-    return 16 * math.prod(layout.spectrum_shape)
+    """Return those of one slot, which has a spectrum for each of a facet's regions."""
+    return 16 * math.prod(layout.spectrum_shape) * most_regions(layout)
 
 
 def duty_bytes(faceting: Faceting, chunk: LargestChunk, duties: ExtraPassWork) -> int:
@@ -157,7 +162,8 @@ def planes_bytes(
     By default the spectra are two w-planes of the whole grid, of which half is used.
     """
     spare = 8 * faceting.facet_size**2  # for the copy that is being saved or loaded
-    plane = spare + (16 * faceting.padded_size**2 if spectra is None else spectra)
+    spectra = 16 * faceting.padded_size**2 * most_regions(faceting) if spectra is None else spectra
+    plane = spare + spectra + bool(faceting.directions) * faceting.facet_size**2
     mean = 2 * spare  # of the whole band
     others += duties.keeping * (duties.terms + (duties.terms > 1)) * 4 * faceting.facet_size**2
     if duties.by_plane:

@@ -36,6 +36,7 @@ from skyfacet.planning.request import (
 from skyfacet.planning.units import UnitPartition, WorkUnitCutter
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Faceting, Layout
+from skyfacet.transform.regions import most_regions
 
 _SUBGRID_TILES = (8, 12, 16, 24, 32, 48, 64)
 PLANE_SLABS = (9, 17, 33, 49, 73, 97, 145, 257)
@@ -229,11 +230,16 @@ def _with_room_for_planes(
     Each comes with the duties, which say whether its planes are shards of their own.
     """
     duties = options.duties
-    found = [
-        (each, replace(duties, by_plane=memory.is_worth_sharding(each, duties, resources)))
+    ways = [
+        replace(each, directions=duties.directions)
         for each in candidate_facetings(image, resources, options)
     ]
-    if duties.sub_bands == duties.terms == 1:
+    found = [
+        (each, replace(duties, by_plane=memory.is_worth_sharding(each, duties, resources)))
+        for each in ways
+        if each.facet_count >= duties.regions or each is ways[-1]  # which each has few regions
+    ]
+    if duties.sub_bands == duties.terms == duties.regions == 1:
         return found
     room = memory.COMFORTABLE_SHARE * (memory.SLACK * resources.facet_memory - memory.PROCESS_BYTES)
     needs = [
@@ -514,7 +520,7 @@ class _LayoutSearch:
         """Return the core-seconds of a whole pass, given those of gridding one set of subgrids."""
         duties, planes = self._duties, self._memory.planes
         folds = refolds * (planes.sets - 1 + planes.of_unit)
-        folds += layout.plane_count * max(duties.planes, 1)
+        folds += layout.plane_count * max(duties.planes, 1) * most_regions(layout)
         return planes.sets * gridding + folds * costs.fold_seconds(layout)
 
     def _by_planes(self, layout: Layout) -> bool:

@@ -13,6 +13,7 @@ from skyfacet.data.parts import HeldBytes
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.data.spectra import band_of
 from skyfacet.errors import BadInputError
+from skyfacet.transform.layout import Places
 from skyfacet.transform.sub_bands import SUB_BAND_STORES
 
 _SMALL_FACETS = 1.3
@@ -101,11 +102,16 @@ class ExtraPassWork:
     # it. Plans for those turn it on. See journal/bugs/source-outside-the-image.md.
     antialiasing: bool = False  # outside sources that are too faint for it to notice
     finer_accuracy: float = 1.0  # for which to choose its kernel, if its result all but cancels
+    directions: Places = ()  # whose regions have gains of their own: see `transform.regions`
 
     @property
     def planes(self) -> int:
         """How many sub-bands and terms a facet holds."""
         return self.imaging * self.sub_bands + self.subtracting * self.terms
+
+    @property
+    def regions(self) -> int:
+        return max(len(self.directions), 1)
 
     @property
     def shards_per_facet(self) -> int:
@@ -142,7 +148,7 @@ class ExtraPassWork:
         if self.sub_bands > 1:
             of_chunk += int(np.diff(self.sub_bands_of(footprints)).max(initial=0))
         of_unit = of_chunk if self.by_sub_band else self.sub_bands
-        return UnitPlanes(self.subtracting, self.terms, of_chunk, of_unit)
+        return UnitPlanes(self.subtracting, self.terms, of_chunk, of_unit, self.regions)
 
 
 class UnitPlanes(NamedTuple):
@@ -155,11 +161,12 @@ class UnitPlanes(NamedTuple):
     terms: int
     of_chunk: int  # sub-bands
     of_unit: int
+    regions: int = 1  # for each of which a unit is transformed
 
     @property
     def sets(self) -> int:
         """How many sets of subgrids each sample is in: the model's, and its sub-band's."""
-        return 1 + self.subtracting * self.terms
+        return (1 + self.subtracting * self.terms) * self.regions
 
     @property
     def geometries(self) -> int:
@@ -173,7 +180,8 @@ class UnitPlanes(NamedTuple):
         That has three sets of them: two units' and the model's. Sub-bands also bring smaller
         facets, which widen every subgrid.
         """
-        return (2 * self.of_chunk + self.terms) / 3 * (_SMALL_FACETS if self.of_unit > 1 else 1)
+        sets = 2 * self.of_chunk * self.regions + self.terms
+        return sets / 3 * (_SMALL_FACETS if self.of_unit * self.regions > 1 else 1)
 
     @property
     def stores(self) -> int:

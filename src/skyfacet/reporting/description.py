@@ -14,6 +14,7 @@ from skyfacet.data.planes import SPECTRAL_FRAMES
 from skyfacet.data.rejection import Rejection
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import STOKES
+from skyfacet.data.solutions import UPLOADED
 from skyfacet.operations.extend import EXTENDED
 from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.state.gains import LIGHT_CURVES, WATCHED
@@ -39,6 +40,7 @@ def describe(run: Run) -> RunDescription:
     frame, rejection = asked.get("spectral_frame"), rejection_of(run)
     gains = run.id if "gains" in run.agenda.aliases else asked.get("gains")
     gains = None if run.kind == "predict" else gains  # which correct nothing
+    is_uploaded = bool(gains) and any(each.startswith(UPLOADED) for each in run.provenance.inputs)
     with_regions = asked, *asked.get("refinements", ())
     outside = (each.statistics.get("outside_sources", 0) for each in run.accepted_steps)
     return RunDescription(
@@ -58,7 +60,8 @@ def describe(run: Run) -> RunDescription:
         weighting=asked.get("weighting", {}),
         model=_whole_model(run),
         continuum_order=asked.get("fit_order"),
-        gains=gains,
+        gains=None if is_uploaded else gains,
+        has_uploaded_gains=is_uploaded,
         leaves_changes=gains != run.id and LIGHT_CURVES in run.provenance.inputs,
         watched=tuple(
             each.removeprefix(WATCHED) for each in run.provenance.inputs if each.startswith(WATCHED)

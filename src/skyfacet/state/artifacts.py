@@ -16,6 +16,7 @@ from skyfacet.data.amplitudes import PredictedSums
 from skyfacet.data.chunks import Tally
 from skyfacet.data.listed import ListDrawing, ListedSource
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
+from skyfacet.data.solutions import SolutionAxes
 from skyfacet.data.spectra import ImagedBand, IndexCurve, TaylorTerms
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
 from skyfacet.science.calibration.gains.directions import (
@@ -58,6 +59,8 @@ class StoredImage:
     drawing: ListDrawing | None = None  # if an upload's pixels stand for a list
     tolerance: float | None = None
     """If a coarse kernel made it, its error as a share of the brightest that went into it."""
+    solutions: SolutionAxes | None = None
+    """If it is an upload of gains, their axes. Its tiles then hold their values, in order."""
 
     @property
     def planes(self) -> int:

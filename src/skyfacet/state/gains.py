@@ -1,5 +1,6 @@
 """A table of gains as small tiles, so that a gridder reads only those that its chunks fall in."""
 
+import math
 from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import replace
@@ -24,9 +25,10 @@ from skyfacet.science.calibration.gains.gain_table import (
     take_out_light_curves,
 )
 from skyfacet.science.calibration.gains.referring import referred
+from skyfacet.science.calibration.gains.regional import RegionalGains
 from skyfacet.science.calibration.screens.table import ScreenTable, tile_cache_bytes
 from skyfacet.science.calibration.solving.centring import gains_for_shifted_model
-from skyfacet.state.artifacts import StoredGains
+from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.chunks.sources import WholeSource
 from skyfacet.state.chunks.window_times import as_recorded
 from skyfacet.state.records import Run
@@ -178,6 +180,24 @@ def open_gains(
     bins = BandpassBins(stored.solving.bins)
     screens = _open_screens(store, stored, chain, data)
     return ChainTable(intervals, row, bins, bandpass, directions, chain.levels, screens)
+
+
+def open_uploaded_gains(store: Store, upload: StoredImage, corrects: bool) -> RegionalGains:
+    """Open an upload that has `solutions`. `corrects` is as for `RegionalGains`."""
+    axes, area = upload.solutions, upload.tile**2
+    assert axes
+    size = math.prod(axes.shape)
+
+    def values(direction: int) -> NDArray[np.float64]:
+        out, start = np.zeros(size), direction * size
+        for index in range(start // area, -(-(start + size) // area)):
+            if ref := upload.tiles[index]:
+                offset = index * area - start
+                tile = np.frombuffer(read(store, ref), "<f8")[max(-offset, 0) : size - offset]
+                out[max(offset, 0) :][: len(tile)] = tile
+        return out.reshape(axes.shape)
+
+    return RegionalGains(axes, values, corrects)
 
 
 def _open_screens(

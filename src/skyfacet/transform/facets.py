@@ -11,10 +11,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.transform import _native
+from skyfacet.transform import _native, regions
 from skyfacet.transform.layout import Layout, Subgrid
 
 Array = NDArray[np.complex128]
+_Key = tuple[int, int | None]  # a w-plane and a region
 
 
 Spread = Callable[[Callable[[slice], None], Iterable[slice]], Iterable[None]]
@@ -50,12 +51,15 @@ class _Facet:
         self._y = _Axis(layout, y, layout.spectrum_bins(1))
         self._x = _Axis(layout, x, layout.spectrum_bins(0))
         self.shape = len(self._y.pixels), len(self._x.pixels)
-        self._spectra: dict[int, Array] = {}  # by plane, the most recently used last
+        self._spectra: dict[_Key, Array] = {}  # the most recently used last
+        self._regions = regions.regions_in(layout, facet) if layout.directions else []
+        self._region_map = regions.region_map(layout, facet) if self._regions else np.zeros(0)
+        self._slots *= max(len(self._regions), 1)
 
     def _exchange_with_spectra(
         self,
         step: Callable[..., None],
-        spectrum_of: Callable[[int], Array],
+        spectrum_of: Callable[[int, int | None], Array],
         subgrids: Sequence[Subgrid],
         contributions: Sequence[Array],
     ) -> None:
@@ -64,14 +68,20 @@ class _Facet:
         Planes already in memory go first. Each takes one native call, since many short calls would
         leave threads queueing for the GIL. A band is rounded up, and so may overhang the spectrum.
         """
-        planes = {subgrid.plane for subgrid in subgrids}
+        places: dict[_Key, list[int]] = {}
+        for index, subgrid in enumerate(subgrids):
+            if self._has(subgrid):
+                places.setdefault((subgrid.plane, subgrid.region), []).append(index)
         y, x = self._y.bins, self._x.bins
-        for plane in sorted(planes, key=lambda plane: (plane not in self._spectra, plane)):
-            own = [index for index, subgrid in enumerate(subgrids) if subgrid.plane == plane]
+        for key in sorted(places, key=lambda key: (key not in self._spectra, key)):
+            own = places[key]
             bands = ((subgrids[index].y, subgrids[index].x) for index in own)
             firsts = [(up.first_bin - y.start, across.first_bin - x.start) for up, across in bands]
             arrays = [contributions[index] for index in own]
-            step(spectrum_of(plane)[:, : len(x)], self._layout.padded_size, arrays, firsts)
+            step(spectrum_of(*key)[:, : len(x)], self._layout.padded_size, arrays, firsts)
+
+    def _has(self, subgrid: Subgrid) -> bool:
+        return subgrid.region is None or subgrid.region in self._regions
 
     def _in_blocks(self, lines: int, step: Callable[[slice], None], coarser: int = 4) -> None:
         """Apply `step` to all the lines of an array, in blocks that are shared among threads.
@@ -155,26 +165,30 @@ class FacetAccumulator(_Facet):
         self._in_blocks(len(array), lambda rows: array[rows].fill(0))
         return array
 
-    def _spectrum(self, plane: int) -> Array:
-        spectrum = self._spectra.pop(plane, None)
+    def _spectrum(self, plane: int, region: int | None) -> Array:
+        spectrum = self._spectra.pop((plane, region), None)
         if spectrum is None:
             if len(self._spectra) == self._slots:
                 self._fold_oldest()
             spectrum = self._touched_zeros(self._layout.spectrum_shape, np.complex128)
-        self._spectra[plane] = spectrum
+        self._spectra[plane, region] = spectrum
         return spectrum
 
     def _fold_oldest(self) -> None:
-        plane = next(iter(self._spectra))
-        spectrum = self._spectra.pop(plane)
+        plane, region = next(iter(self._spectra))
+        spectrum = self._spectra.pop((plane, region))
         whole, half = spectrum[:, : len(self._x.bins)], spectrum[:, : self.shape[1]]
 
         def along_x(rows: slice) -> None:
             self._x.transform.to_image(whole[rows], half[rows])
 
         def along_y(columns: slice) -> None:
-            screen = self._w_screen(plane, columns)
-            self._y.transform.fold(half.T[columns], screen, self._pixels.T[columns])
+            screen, pixels = self._w_screen(plane, columns), self._pixels[:, columns]
+            if region is None:
+                self._y.transform.fold(half.T[columns], screen, pixels.T)
+            elif (is_own := self._region_map[:, columns] == region).any():
+                self._y.transform.fold(half.T[columns], screen, (new := np.zeros(pixels.shape)).T)
+                np.add(pixels, new, out=pixels, where=is_own)
 
         self._in_blocks(len(spectrum), along_x)
         self._in_blocks(self.shape[1], along_y)
@@ -211,28 +225,33 @@ class FacetModel(_Facet):
     ) -> Sequence[Array]:
         """Cut the model's contribution to each subgrid, into `out` if that is given."""
         out = out or [np.empty((s.y.bins, s.x.bins), np.complex128) for s in subgrids]
+        for subgrid, each in zip(subgrids, out, strict=True):
+            if not self._has(subgrid):
+                each.fill(0)
         self._exchange_with_spectra(_native.copy_bins, self.prepare, subgrids, out)
         return out
 
-    def prepare(self, plane: int) -> Array:
+    def prepare(self, plane: int, region: int | None = None) -> Array:
         """Compute and cache the model's spectrum on one w-plane, so that `extract` need
         not wait.
         """
-        spectrum = self._spectra.pop(plane, None)
+        spectrum = self._spectra.pop((plane, region), None)
         if spectrum is None:
             if len(self._spectra) == self._slots:
                 del self._spectra[next(iter(self._spectra))]
-            spectrum = self._pixels_to_spectrum(plane)
-        self._spectra[plane] = spectrum
+            spectrum = self._pixels_to_spectrum(plane, region)
+        self._spectra[plane, region] = spectrum
         return spectrum
 
-    def _pixels_to_spectrum(self, plane: int) -> Array:
+    def _pixels_to_spectrum(self, plane: int, region: int | None) -> Array:
         spectrum = np.empty(self._layout.spectrum_shape, np.complex128)
         whole, half = spectrum[:, : len(self._x.bins)], spectrum[:, : self.shape[1]]
 
         def along_y(columns: slice) -> None:
-            screen = self._w_screen(plane, columns)
-            self._y.transform.unfold(self._pixels.T[columns], screen, half.T[columns])
+            screen, pixels = self._w_screen(plane, columns), self._pixels[:, columns]
+            if region is not None:
+                pixels = pixels * (self._region_map[:, columns] == region)
+            self._y.transform.unfold(pixels.T, screen, half.T[columns])
 
         def along_x(rows: slice) -> None:
             self._x.transform.to_grid(half[rows], whole[rows])

@@ -35,6 +35,8 @@ an upgrade, and pixels summed under one kernel would be silently wrong under ano
 
 FACET_QUANTA = 4
 
+Places = tuple[tuple[float, float], ...]  # (l, m)
+
 MARGIN_CELLS = 32
 MARGIN_SLABS = 24
 """How far the steps of rays can lie beyond the samples that they stand for."""
@@ -81,6 +83,7 @@ class Subgrid:
     y: FourierBinRange
     x: FourierBinRange
     image_plane: int = 0  # the sub-band that it is gridded into, or the model's term that it holds
+    region: int | None = None  # whose pixels alone it is for, if not all: see `regions`
 
 
 @dataclass(frozen=True)
@@ -102,6 +105,8 @@ class Faceting:
     """The padding on each side of a facet. With more, the window magnifies rounding by less."""
     tolerance: float = field(default=0.0, kw_only=True)
     """That of its kernel among `COARSE_KERNELS`, or 0 if it has the kernel of its plan."""
+    directions: Places = field(default=(), kw_only=True)
+    """Those that have gains of their own, and divide the image into `regions`."""
 
     def check_format_version(self) -> None:
         if self.format_version != FORMAT_VERSION:

@@ -16,7 +16,7 @@ from skyfacet import __version__
 from skyfacet.admission.clusters import Cluster
 from skyfacet.admission.context import AdmissionContext
 from skyfacet.admission.inputs import InvertInputs
-from skyfacet.admission.workflows.builder import WorkflowBuilder, duties_of
+from skyfacet.admission.workflows.builder import ONLY_PLAIN_JOBS, WorkflowBuilder, duties_of
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.data.chunks import footprints
 from skyfacet.data.warnings import RunWarning
@@ -160,6 +160,8 @@ def _keep_inputs(builder: WorkflowBuilder, new: NewInvert | NewSelfcal) -> None:
     for id in filter(None, (first, new.subtract, new.mask)):
         builder.documents.needs |= folders_of(*filter(None, builder.stored_image(id).tiles))
         builder.documents.needs |= {folder(id), f"models/{id}/"}  # it may have no tiles
+    if builder.uploaded_gains(new.gains):
+        raise BadInputError(ONLY_PLAIN_JOBS)
     if new.gains:
         builder.documents.needs.add(folder(builder.context.runs.complete(new.gains).id))
 

@@ -10,6 +10,7 @@ from skyfacet.admission.workflows.predict import predict_workflow
 from skyfacet.admission.workflows.selfcal import selfcal_workflow
 from skyfacet.admission.workflows.solve import solve_workflow
 from skyfacet.admission.workflows.subtracted_sources import heed_subtracted_sources, watching
+from skyfacet.admission.workflows.uploaded_gains import with_uploaded_gains
 from skyfacet.api.schemas import (
     NewDynspec,
     NewInvert,
@@ -17,6 +18,7 @@ from skyfacet.api.schemas import (
     NewSelfcal,
     NewSolve,
 )
+from skyfacet.operations.base import Input
 from skyfacet.workflows.base import Workflow
 
 
@@ -35,14 +37,18 @@ def build_workflow(
     builder.warnings += inputs.warnings
     if isinstance(new, NewSelfcal):
         return selfcal_workflow(builder, new, inputs)
-    found = builder.find_gains(new.gains, splits_times=new.intervals_out > 1)
-    found = watching(builder, found, new)
-    gains = builder.documents.gains(found) if found else None
-    duties = duties_of(new).needing(builder.chain_size(found))
-    heed_subtracted_sources(builder, found, new)
+    named = new.subtract or new.continue_from
+    gains: Input | None
+    if upload := builder.uploaded_gains(new.gains):
+        gains, duties = with_uploaded_gains(builder, upload, duties_of(new), named, corrects=True)
+    else:
+        found = builder.find_gains(new.gains, splits_times=new.intervals_out > 1)
+        found = watching(builder, found, new)
+        gains = builder.documents.gains(found) if found else None
+        duties = duties_of(new).needing(builder.chain_size(found))
+        heed_subtracted_sources(builder, found, new)
     if cube := cube_workflow(builder, new, inputs, duties, gains):
         return cube
-    named = new.subtract or new.continue_from
     model = builder.find_model(named, new) if named else None
     if new.cleaning:
         return clean_workflow(builder, new, inputs, duties, [new.cleaning], model, gains)[0]

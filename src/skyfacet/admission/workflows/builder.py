@@ -67,6 +67,11 @@ from skyfacet.workflows.base import RunDocuments, Workflow
 
 W = TypeVar("W", bound=Workflow)
 
+ONLY_PLAIN_JOBS = (
+    "An H5parm's directions serve only a predict, a dirty image, or one clean image that subtracts "
+    "no other model: for this job, apply one direction with `ingest --gains`."
+)
+
 _SAME_AIM = 1e-4  # radians, which is far less than any dish's beam
 
 
@@ -268,6 +273,8 @@ class WorkflowBuilder:
     def stored_image(self, id: str) -> StoredImage:
         """Return the upload, or the image of the complete run, that has this id."""
         model, runs = self.context.models.find(id), self.context.runs
+        if model and model.solutions:
+            raise BadInputError(f"The upload {id} holds gains, and no image: give it as gains.")
         if model is None:
             with suppress(NotFoundError):
                 run = runs.complete(id)
@@ -308,6 +315,11 @@ class WorkflowBuilder:
             geometry.require_pixels_of(model.geometry)
         return model
 
+    def uploaded_gains(self, id: str | None) -> StoredImage | None:
+        """Return the upload with this id, if there is one that holds gains."""
+        upload = self.context.models.find(id) if id else None
+        return upload if upload and upload.solutions else None
+
     def find_gains(
         self, id: str | None, refined_on: ImageGeometry | None = None, splits_times: bool = False
     ) -> StoredGains | None:
@@ -318,6 +330,8 @@ class WorkflowBuilder:
         """
         if id is None:
             return None
+        if self.uploaded_gains(id):
+            raise BadInputError(ONLY_PLAIN_JOBS)
         run, observation = self.context.runs.complete(id), self.observation
         name, gains = gains_of(self.context.runs, run)
         intervals, contents = gains.solving.intervals, self.contents()

@@ -98,12 +98,13 @@ def _gains_by_steering(
 ) -> bool:
     """Return whether a pass costs more for its samples than for its pixels, and may be a delta.
 
-    A fine kernel is for images that cancel below the rounding of a stored residual.
+    A fine kernel is for images that cancel below the rounding of a stored residual. A delta
+    knows nothing of the gains of regions.
     """
     visibilities = builder.longer * inputs.whole.observation.accepted.visibilities
     fewest = max(deltas.MIN_VISIBILITIES, MIN_VISIBILITIES_PER_PIXEL * plan.layout.image.size**2)
     is_exact = plan.layout.fine or any(each.exact_cycles for each in cleanings)
-    return visibilities >= fewest and not is_exact
+    return visibilities >= fewest and not (is_exact or plan.layout.directions)
 
 
 def _spectral_plan(

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from skyfacet.admission.inputs import ImageData, InvertInputs
 from skyfacet.admission.workflows.alignment import aligned, planes_with_lines
-from skyfacet.admission.workflows.builder import WorkflowBuilder, term_count
+from skyfacet.admission.workflows.builder import ONLY_PLAIN_JOBS, WorkflowBuilder, term_count
 from skyfacet.admission.workflows.cube_costs import (
     PIXEL_SECONDS,
     STEP_SECONDS,
@@ -96,8 +96,10 @@ def cube_workflow(
     is_for_lines = new.cube or new.common_beam or new.spectral_frame or new.fit_order is not None
     could_pass &= not is_for_lines
     could_pass &= len(new.observations) * count <= MAX_PORTIONS
-    if could_pass and count <= FEW_SUB_BANDS:
+    if could_pass and (count <= FEW_SUB_BANDS or duties.directions):
         return None
+    if duties.directions:
+        raise BadInputError(ONLY_PLAIN_JOBS)
     contents = builder.contents() if count > 1 else []
     axes = PlaneAxes.cut(contents, new.selection, new.channels_out, new.intervals_out)
     axes = aligned(builder, new, axes)

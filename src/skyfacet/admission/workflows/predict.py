@@ -5,6 +5,7 @@ from dataclasses import replace
 from skyfacet.admission.cancelling import kernel_for
 from skyfacet.admission.inputs import ImageData
 from skyfacet.admission.workflows.builder import WorkflowBuilder, term_count
+from skyfacet.admission.workflows.uploaded_gains import with_uploaded_gains
 from skyfacet.api.schemas import (
     NewPredict,
 )
@@ -48,9 +49,13 @@ def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
     kernel = kernel_for(builder.context.store, model, whole, new.options.accuracy)
     duties = ExtraPassWork(subtracting=True, imaging=False, terms=term_count(model))
     duties = replace(duties, finer_accuracy=kernel.planned, summed=cost_in_points(model.listed))
-    if gains := builder.find_gains(new.gains):
-        duties = duties.needing(CorrectingMemory(), builder.chain_size(gains))
-        builder.warnings += [_WITH_SCREENS] * bool(gains.chain and gains.chain.has_screens)
+    gains = None
+    if upload := builder.uploaded_gains(new.gains):
+        gains, duties = with_uploaded_gains(builder, upload, duties, new.model, corrects=False)
+    elif found := builder.find_gains(new.gains):
+        gains = builder.documents.gains(found)
+        duties = duties.needing(CorrectingMemory(), builder.chain_size(found))
+        builder.warnings += [_WITH_SCREENS] * bool(found.chain and found.chain.has_screens)
     is_plain = not (model.terms or model.listed or gains) and kernel.planned == new.options.accuracy
     plan = builder.planner(whole.source, model.geometry, None if is_plain else duties, None)[0]
     return Prediction(
@@ -59,5 +64,5 @@ def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
         accuracy=new.options.accuracy,
         error=kernel.error,
         brightest_chunk=kernel.brightest_chunk,
-        gains=builder.documents.gains(gains) if gains else None,
+        gains=gains,
     )

@@ -7,6 +7,7 @@ from pydantic import Field
 from skyfacet.api.schemas.bodies import Checksum, RequestBody, ResponseBody
 from skyfacet.data.listed import MAX_SUMMED, ListDrawing, ListedSource
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
+from skyfacet.data.solutions import SolutionAxes
 from skyfacet.data.spectra import ImagedBand, IndexCurve, TaylorTerms
 
 LARGEST_TILE = 2048
@@ -42,6 +43,15 @@ class NewModel(RequestBody):
     )
     drawing: ListDrawing | None = Field(
         default=None, description="If the pixels stand for a list, the data for which they do."
+    )
+
+
+class NewGains(RequestBody):
+    axes: SolutionAxes
+    tile: TileSide
+    tiles: list[Checksum | None] = Field(
+        max_length=4096,
+        description="The checksums of float64 tiles that hold the values in turn; null for zeros.",
     )
 
 

@@ -68,7 +68,9 @@ class PlanRequest(RequestBody):
         description="A model or invert run, with any pixels and centre, to take from the data for "
         "good. A plan needs no real one.",
     )
-    gains: Identifier | None = Field(default=None, description="Correct by this run's gains.")
+    gains: Identifier | None = Field(
+        default=None, description="Correct by this run's gains, or by an upload's."
+    )
     combined: list[str] = Field(default=[], description="More observations to image with it.")
     selection: Selection = EVERYTHING
     channels_out: int = Field(default=1, ge=1, description="Sub-bands, each imaged by itself.")
@@ -200,7 +202,9 @@ class NewPredict(RequestBody):
     needed: Selection | None = Field(
         default=None, description="The model's planes need only reach these channels."
     )
-    gains: Identifier | None = Field(default=None, description="Multiply by this run's gains.")
+    gains: Identifier | None = Field(
+        default=None, description="Multiply by this run's gains, or by an upload's."
+    )
     options: RunOptions = Field(default_factory=RunOptions)
 
     @model_validator(mode="after")

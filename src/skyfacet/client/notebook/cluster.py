@@ -119,7 +119,7 @@ class Cluster:
         parang: bool = False,
         make_psf: bool = False,
         subtract: Sky | None = None,
-        gains: Run | str | None = None,
+        gains: Run | str | Path | None = None,
         mask: Sky | None = None,
         continue_from: Sky | None = None,
         follow: bool = False,
@@ -171,14 +171,14 @@ class Cluster:
         model: Sky,
         *,
         stokes: str | None = None,
-        gains: Run | str | None = None,
+        gains: Run | str | Path | None = None,
         centre: Centred,
         options: Running,
     ) -> Run:
         """Predict the visibilities that a model in Jy/pixel would give in an observation.
 
         A source list that has Q, U or V needs `stokes`, which names the one parameter to predict.
-        With `gains`, the visibilities have the errors that that run corrects.
+        With `gains`, the visibilities have the errors that that run corrects, or an H5parm has.
         """
         solved = gains.id if isinstance(gains, Run) else gains
         with display.progress_bar("Sending the model") as update:

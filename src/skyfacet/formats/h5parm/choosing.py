@@ -32,15 +32,18 @@ class Choice:
 
     Args:
         text: As for `H5parm`.
+        may_take_all: Whether all the directions will do, where one would have to be named.
 
     Attributes:
         label: As for `H5parm`, once the choice is made.
+        every: The place of each direction by its name, if all are taken.
     """
 
-    def __init__(self, text: str | Path) -> None:
+    def __init__(self, text: str | Path, may_take_all: bool = False) -> None:
         path, _, names = (text, "", "") if Path(text).exists() else str(text).rpartition(":")
         self.path, self.label = Path(path or text).absolute(), ""
         self._named = [each.strip() for each in _NAME.findall(names) if each.strip()]
+        self._may_take_all, self.every = may_take_all, dict[str, Direction]()
 
     @property
     def text(self) -> str:
@@ -58,10 +61,27 @@ class Choice:
         direction = self._named_direction(directions, wanted)
         if direction is None and directions[1:]:
             direction = self._default_direction(file, tables, directions, take_nearest)
-            self._named.append(direction)
-        taken = [*map(_name, (solutions, *tables)), *([direction] if direction else directions)]
+            self._named += [direction] if direction else []
+            self.every = {} if direction else self._places(solutions, tables)
+        applied = [direction] if direction else [] if self.every else directions
+        taken = [*map(_name, (solutions, *tables)), *applied]
         self.label = f"{self.path.name}:{','.join(taken)}"
-        return solutions, tables, direction
+        return solutions, tables, direction or next(iter(self.every), None)
+
+    def _places(self, solutions: h5py.Group, tables: list[h5py.Group]) -> dict[str, Direction]:
+        """Find each direction in the table of sources, which may have cut its name shorter."""
+        sources = solutions["source"][()] if "source" in solutions else ()
+        known = {each["name"][:_DP3_NAME_BYTES]: each["dir"].tolist() for each in sources}
+        places = {
+            each: known.get(each.encode()[:_DP3_NAME_BYTES]) for each in _direction_axis(tables)
+        }
+        if len(places) < len(_direction_axis(tables)) or not all(places.values()):
+            raise refusal(
+                self.path,
+                "does not say where each of its directions is",
+                f"name the one to apply to the whole field, as in {self._example(['NAME'])}",
+            )
+        return {name: (place[0], place[1]) for name, place in places.items() if place}
 
     def _choose_set(self, file: h5py.File, wanted: set[str]) -> str:
         """Return the name of the solution set. Like its siblings, remove it from `wanted`."""
@@ -108,8 +128,8 @@ class Choice:
 
     def _default_direction(
         self, file: h5py.File, tables: list[h5py.Group], directions: list[str], take_nearest: bool
-    ) -> str:
-        """Choose among several `directions`, of which the nearest is first, or else raise.
+    ) -> str | None:
+        """Choose among several `directions`, of which the nearest is first, or None for all.
 
         Their positions cannot show which is the field's. DP3 gives the phase centre for any that it
         solved on a model column, and a peeled source may be nearer than the field's centroid.
@@ -121,10 +141,13 @@ class Choice:
         is_common = take_nearest or (re.fullmatch(rf"{CENTRE}\d*", first) and not has_screens)
         if is_ours(file) and is_common:
             return first
+        if self._may_take_all:
+            return None
         raise refusal(
             self.path,
             f"has gains for {len(directions)} directions, {_listed(directions)}",
-            f"name the one to apply to the whole field, as in {self._example(['NAME'])}",
+            f"name the one to apply to the whole field, as in {self._example(['NAME'])}, or give "
+            "the file to `invert` or `predict` for all",
         )
 
     def _ask_for(self, what: str, names: list[str], example: list[str]) -> BadInputError:

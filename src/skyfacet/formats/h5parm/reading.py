@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import lru_cache
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 import h5py
 import numpy as np
@@ -16,6 +16,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import DAYTIME, Direction
+from skyfacet.data.solutions import RADIANS_PER_TEC
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import ALL_CHANNELS, change_stamp
 from skyfacet.formats.h5parm.choosing import Choice
@@ -45,7 +46,6 @@ _DAY = 86400.0
 _OWN_REACH = _DAY / 2  # across a pause, which is short of the next night
 _DP3_BLOCK = 200  # dumps, by its default for timeslotsperparmupdate
 _WIDEST_BAND = 2.0  # the factor in frequency over which a solution may hold, to each side
-_RADIANS_PER_TEC = -8.44797245e9  # at 1 Hz
 _AXES = "time", "freq", "ant", "dir", "pol"
 _FEEDS = {"X": 0, "Y": 1, "R": 0, "L": 1}  # DP3 calls the two XX and YY, whichever they are
 
@@ -84,6 +84,8 @@ class H5parm:
         label: The file's name, with the solution set, the tables and the direction that are taken.
     """
 
+    MAY_TAKE_ALL: ClassVar[bool] = False
+
     def __init__(
         self,
         text: str | Path,
@@ -94,9 +96,9 @@ class H5parm:
         take_nearest: bool = False,
     ) -> None:
         self._dumps, self._interval = dumps, interval
-        choice = Choice(text)
+        choice = Choice(text, self.MAY_TAKE_ALL)
         self.path, self._antennas = choice.path, antennas
-        with _reading(self.path) as file:
+        with opened(self.path) as file:
             self.stamp = change_stamp(self.path)
             self._has_margins = HAS_MARGINS in file.attrs or not is_ours(file)
             solutions, tables, direction = choice.make(file, centre, take_nearest)
@@ -105,7 +107,7 @@ class H5parm:
             self._spans = np.reshape(solutions.get(SPANS, ()), (-1, 2))
             self._windows = np.asarray(solutions.get(WINDOWS, ()))
             self._terms = [self._term(each, direction) for each in tables]
-            self.text, self.label = choice.text, choice.label
+            self.text, self.label, self._every = choice.text, choice.label, choice.every
             unsolved, trimmed, spans = (
                 np.asarray(solutions.get(name, ())).tolist() for name in (UNSOLVED, TRIMMED, WHOLE)
             )
@@ -215,16 +217,13 @@ class H5parm:
             feed: X, Y, R or L.
             channels: The part of the window that is wanted.
         """
-        is_known = not len(self._known) or np.isin(frequencies, self._known).any()
-        covered = np.all([self._covered(term, frequencies) for term in self._terms], axis=0)
-        has_gains = (covered & self._limits.allow(frequencies.tolist()))[channels] & is_known
-        first, frequencies = frequencies[0], frequencies[channels]
-        total = np.full((len(times), len(frequencies)), has_gains, np.complex128)
+        window, frequencies = frequencies, frequencies[channels]
+        total = np.full((len(times), len(frequencies)), self._has_gains(window)[channels], complex)
         total[~self._are_near(times)] = 0
         for term in self._terms:
             hand = term.feeds.index(_FEEDS[feed]) if term.feeds else 0
             rows = nearest_in(term.times, times, self._times_in_dp3)
-            columns = nearest_in(term.frequencies, frequencies, lambda own: (own, own == first))
+            columns = self._columns_for(term, window)[channels]
             places, values = term.antennas[antennas], np.empty(total.shape)
             for time in np.unique(rows).tolist():
                 solutions = _solutions(self.path, self.stamp, term.name, term.direction, time)
@@ -232,6 +231,15 @@ class H5parm:
             good = np.isfinite(values) & (places >= 0)[:, None]
             total *= _as_gains(term.kind, np.where(good, values, 0), frequencies) * good
         return total
+
+    def _has_gains(self, window: Floats) -> NDArray[np.bool_]:
+        is_known = not len(self._known) or np.isin(window, self._known).any()
+        covered = np.all([self._covered(term, window) for term in self._terms], axis=0)
+        return np.asarray(covered & self._limits.allow(window.tolist()) & is_known)
+
+    @staticmethod
+    def _columns_for(term: _Term, window: Floats) -> NDArray[np.intp]:
+        return nearest_in(term.frequencies, window, lambda own: (own, own == window[0]))
 
     def corrections(
         self,
@@ -330,7 +338,7 @@ class H5parm:
 
 
 @contextmanager
-def _reading(path: Path) -> Iterator[h5py.File]:
+def opened(path: Path) -> Iterator[h5py.File]:
     if not path.is_file():
         raise BadInputError(f"There is no file {path}: check its path.")
     try:
@@ -351,18 +359,22 @@ def _share_a_night(times: Floats, solutions: Floats, dumps: Floats) -> NDArray[n
 
 @lru_cache(maxsize=8)
 def _digest(path: Path, stamp: tuple[int, ...]) -> str:
-    with _reading(path), path.open("rb") as file:
+    with opened(path), path.open("rb") as file:
         return hashlib.file_digest(file, xxhash.xxh3_128).hexdigest()
 
 
 @lru_cache(maxsize=8)
 def _solutions(path: Path, stamp: tuple[int, ...], name: str, direction: int, time: int) -> Floats:
-    """Read one time of one table as [feed, antenna, frequency], with NaN where it is flagged."""
-    with _reading(path) as file:
-        axes = texts([file[name]["val"].attrs["AXES"]])[0].split(",")
-        where = tuple({"time": time, "dir": direction}.get(axis, slice(None)) for axis in axes)
-        values = np.where(file[name]["weight"][where] != 0, file[name]["val"][where], np.nan)
-    left, order = [axis for axis in axes if axis not in ("time", "dir")], ["pol", "ant", "freq"]
+    with opened(path) as file:
+        return np.asarray(read_values(file[name], direction, slice(time, time + 1))[0])
+
+
+def read_values(table: h5py.Group, direction: int, times: slice) -> Floats:
+    """Read one direction as [time, feed, antenna, frequency], with NaN where it is flagged."""
+    axes = texts([table["val"].attrs["AXES"]])[0].split(",")
+    where = tuple({"time": times, "dir": direction}.get(axis, slice(None)) for axis in axes)
+    values = np.where(table["weight"][where] != 0, table["val"][where], np.nan)
+    left, order = [axis for axis in axes if axis != "dir"], ["time", "pol", "ant", "freq"]
     absent = [axis for axis in order if axis not in left]
     values = values.reshape(*values.shape, *[1] * len(absent))
     return values.transpose([(left + absent).index(axis) for axis in order])
@@ -373,7 +385,7 @@ def _as_gains(kind: str, values: Floats, frequencies: Floats) -> NDArray[Any]:
         return values
     radians: dict[str, Any] = {
         "phase": 1,
-        "tec": _RADIANS_PER_TEC / frequencies,
+        "tec": RADIANS_PER_TEC / frequencies,
         "clock": math.tau * frequencies,
     }
     return np.exp(1j * values * radians[kind])

@@ -32,7 +32,7 @@ REQUEST_SHARES = 8
 """All users together may have this many times one user's requests under way."""
 
 _SPARE_THREADS = 40  # for the cluster's own token, which takes no share
-_MODEL_PATH = re.compile(r"/models/[^/]+")
+_MODEL_PATH = re.compile(r"/models/[^/]+(/gains)?")
 _OPENING_PATH = re.compile(r"/observations/[^/]+(/senders/[^/]+)?")
 
 

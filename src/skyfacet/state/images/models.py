@@ -16,6 +16,7 @@ import numpy as np
 from skyfacet.catalog import ABSENT, Catalog, Change, Entry
 from skyfacet.data.listed import ListDrawing, ListedSource
 from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.data.solutions import SolutionAxes
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnreadableError
 from skyfacet.state.artifacts import StoredImage
@@ -69,6 +70,7 @@ class Models:
         max_uv: float | None = None,
         listed: tuple[ListedSource, ...] = (),
         drawing: ListDrawing | None = None,
+        solutions: SolutionAxes | None = None,
     ) -> StoredImage:
         """Finish a model's upload by committing the list of its tiles. None is a tile of zeros.
 
@@ -97,6 +99,7 @@ class Models:
             max_uv=max_uv,
             listed=listed,
             drawing=drawing,
+            solutions=solutions,
         )
         self._claim(model, by)
         made = self._catalog.commit({key: ABSENT}, {key: encode(image)})

@@ -1,0 +1,269 @@
+"""All the directions of an H5parm, in predicts and images, against direct sums."""
+
+import shutil
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+import pytest
+from astropy.io import fits
+from losoto.h5parm import h5parm
+
+from skyfacet import reference
+from skyfacet.client import Cleaning, RunOptions, Selection, Weighting
+from skyfacet.client.models import Model, SourceList
+from skyfacet.data.directions import direction_at, direction_cosines
+from skyfacet.data.listed import ListedSource
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.spectra import TaylorTerms
+from skyfacet.errors import BadInputError
+from skyfacet.formats.ms import write_simulation
+from skyfacet.transform import regions
+from skyfacet.transform.layout import FORMAT_VERSION, Faceting
+from tests.support.jobs import cluster_for_commands
+from tests.support.measurement_sets import edit
+from tests.support.wsclean import column
+from tests.uses.truth import CENTRE, HERTZ, IMAGE, SIMULATION, SIZES, SKY, Case, command, stokes_i
+
+WIDTH = IMAGE.size * IMAGE.pixel
+PLACES = np.vstack([np.random.default_rng(1).uniform(-0.5, 0.5, (7, 2)), [(3, 2)]]) * WIDTH
+DIRECTIONS = np.float32([direction_at(l, m, CENTRE) for l, m in PLACES]).astype(float)
+DENSE = np.random.default_rng(2).normal(size=SKY.shape)
+SCALE = "--size", IMAGE.size, "--scale", f"{IMAGE.pixel!r}rad"
+
+
+def region_map(places, size, pixel):
+    offsets = (np.arange(size) - size / 2) * pixel
+    l, m = np.meshgrid(-offsets, offsets)
+    return np.hypot(l[..., None] - places[:, 0], m[..., None] - places[:, 1]).argmin(axis=-1)
+
+
+REGIONS = region_map(direction_cosines(*DIRECTIONS.T, CENTRE)[:2].T, IMAGE.size, IMAGE.pixel)
+
+
+@dataclass
+class Solved(Case):
+    """A set, and an H5parm whose tables differ in their axes, as Rapthor's do."""
+
+    feeds: int = 1
+    has_slopes: bool = False
+    has_flags: bool = False
+    spread: float = 1.0
+
+    @cached_property
+    def tables(self):
+        """For each kind, its times, its frequencies and [time, freq, ant, dir, pol] values."""
+        dice, dumps = np.random.default_rng(3), np.unique(column(self.path, "TIME"))
+        pairs, halves = dumps.reshape(-1, 2).mean(axis=1), HERTZ.reshape(2, -1).mean(axis=1)
+
+        def table(times, frequencies, feeds, low, high):
+            shape = len(times), len(frequencies), SIZES["antennas"], len(PLACES), feeds
+            return (
+                times,
+                frequencies,
+                (low + high) / 2 + self.spread * dice.uniform(-0.5, 0.5, shape) * (high - low),
+            )
+
+        found = {"amplitude": table(pairs, halves, self.feeds, 2, 4)}
+        found["phase"] = table(dumps, [HERTZ.mean()], 1, -3, 3)
+        found["phase"] = *found["phase"][:2], found["phase"][2] + np.arange(self.feeds) * 0.3
+        if self.has_slopes:
+            found["tec"] = table(pairs, [HERTZ.mean()], 1, -0.5, 0.5)
+            found["clock"] = table(dumps, [HERTZ.mean()], 1, -1e-8, 1e-8)
+        if self.has_flags:
+            found["amplitude"][2][1, 0, 3, 2] = np.nan
+        return found
+
+    @cached_property
+    def file(self):
+        written = h5parm(str(path := self.path.with_name("g.h5")), readonly=False)
+        solutions, names = written.makeSolset("sol000"), [f"[P{n}]" for n in range(len(PLACES))]
+        solutions.obj.source.append(list(zip(names, DIRECTIONS, strict=True))[::-1])
+        for kind, (times, frequencies, values) in self.tables.items():
+            axes = {"time": times, "freq": frequencies, "ant": SIMULATION.contents.antennas}
+            axes |= {"dir": names, "pol": ["XX", "YY"][: values.shape[-1]]}
+            weights = np.isfinite(values)
+            own = list(axes), list(axes.values()), None, np.nan_to_num(values, nan=9), weights
+            solutions.makeSoltab(kind, f"{kind}000", *own)
+        written.close()
+        return path
+
+    @cached_property
+    def factors(self):
+        """As [row, channel, direction], and NaN in all of them where one is flagged."""
+        gains, hertz = 1, HERTZ[:, None, None, None]
+        for kind, (times, frequencies, values) in self.tables.items():
+            rows = np.abs(column(self.path, "TIME")[:, None] - times).argmin(axis=1)
+            own = values[rows][:, np.abs(HERTZ[:, None] - frequencies).argmin(axis=1)]
+            radians = {"phase": 1, "tec": -8.44797245e9 / hertz, "clock": 2 * np.pi * hertz}
+            gains = gains * (own if kind == "amplitude" else np.exp(1j * own * radians[kind]))
+        p, q = (gains[range(len(gains)), :, column(self.path, f"ANTENNA{end}")] for end in (1, 2))
+        factors = (p * q.conj()).mean(axis=-1)
+        return factors + 0 * factors.sum(axis=-1, keepdims=True)
+
+    def through(self, pixels):
+        factors = np.where(np.isnan(self.factors), 1, self.factors)[..., REGIONS]
+        return np.tensordot(self.fringes() * factors, pixels, 2)
+
+    def corrected_image(self, values):
+        weights = column(self.path, "WEIGHT_SPECTRUM")[..., [0, -1]].min(axis=-1)
+        weights = weights * np.isfinite(self.factors[..., 0])
+        fringes = (
+            self.fringes().conj() / np.where(np.isnan(self.factors), 1, self.factors)[..., REGIONS]
+        )
+        return np.tensordot(weights * values, fringes, 2).real / weights.sum(dtype=float)
+
+    def predicted(self, model, **asked):
+        run = self.client.wait(self.client.predict("obs", model, gains=self.file, **asked).id)
+        command("export", run.id, "--to-ms", self.path)
+        return stokes_i(self.path, "MODEL_DATA")
+
+    def imaged(self, name="obs", **asked):
+        return self.client.wait(self.client.invert(name, IMAGE, gains=self.file, **asked).id)
+
+
+@pytest.fixture(scope="module")
+def place(tmp_path_factory):
+    write_simulation(SIMULATION, path := (folder := tmp_path_factory.mktemp("regions")) / "obs.ms")
+    with cluster_for_commands(folder) as (_, client):
+        command("ingest", path, "--name", "obs", "--stokes", "IQ")
+        yield client, path
+
+
+@pytest.fixture
+def case(place, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return Solved(place[0], shutil.copytree(place[1], tmp_path / "obs.ms"), None, "")
+
+
+KINDS = [{}, {"feeds": 2, "has_flags": True}, {"feeds": 2, "has_slopes": True, "has_flags": True}]
+
+
+@pytest.mark.parametrize(("kind", "facets"), list(zip(KINDS, [None, 1, 4], strict=True)))
+def test_a_predict_gives_each_pixel_the_gains_of_the_nearest_direction(case, kind, facets):
+    case = replace(case, **kind)
+    found = case.predicted(Model.from_array(DENSE, IMAGE.pixel), options=RunOptions(facets=facets))
+    assert reference.error(found, case.through(DENSE)) < 1e-6
+
+
+def test_a_model_may_have_a_spectrum(case):
+    terms, form = np.array([SKY, DENSE]), TaylorTerms(float(HERTZ[0]), 2)
+    found = case.predicted(Model(IMAGE, lambda y, x: terms[:, y, x], "float64", terms=form))
+    wanted = case.through(SKY) + case.through(DENSE) * (HERTZ / HERTZ[0] - 1)
+    assert reference.error(found, wanted) < 1e-6
+
+
+def test_listed_sources_on_both_sides_of_each_border_have_their_own_gains(case):
+    pixels = np.zeros(SKY.shape)
+    pixels[:, :-1] += (borders := REGIONS[:, 1:] != REGIONS[:, :-1])
+    pixels[:, 1:] += 2 * borders
+    places = (np.argwhere(pixels)[:, ::-1] - IMAGE.size / 2) * [-IMAGE.pixel, IMAGE.pixel]
+    sources = [
+        ListedSource("", direction_at(l, m, CENTRE), (flux, 0, 0, 0))
+        for (l, m), flux in zip(places.tolist(), pixels[pixels > 0].tolist(), strict=True)
+    ]
+    assert reference.error(case.predicted(SourceList(sources)), case.through(pixels)) < 1e-6
+
+
+@pytest.mark.parametrize(("kind", "facets"), list(zip(KINDS, [4, None, 1], strict=True)))
+def test_an_image_corrects_each_pixel_by_them(case, kind, facets):
+    case, options = replace(case, **kind), RunOptions(facets=facets)
+    run = case.imaged(options=options)
+    assert reference.error(case.client.image(run.id), case.corrected_image(case.data)) < 1e-6
+    assert any("Each feed" in each for each in run.warnings) == (case.feeds == 2)
+    run = case.imaged(options=options, subtract=Model.from_array(DENSE / 99, IMAGE.pixel))
+    wanted = case.corrected_image(case.data - case.through(DENSE / 99))
+    assert reference.error(case.client.image(run.id), wanted) < 1e-6
+
+
+def test_an_antenna_whose_feeds_would_cancel_is_left_out_of_an_image(case):
+    case = replace(case, feeds=2)
+    case.tables["phase"][2][2, :, 5, 1, 1] += np.pi
+    run = case.imaged()
+    case.tables["phase"][2][2, :, 5, 1] = np.nan
+    assert reference.error(case.client.image(run.id), case.corrected_image(case.data)) < 1e-6
+
+
+def test_the_command_cleans_through_them_and_ends_with_their_exact_residual(case):
+    case = replace(case, spread=0.2)  # which twelve antennas can clean through
+    with edit(case.path) as main:
+        main.putcol("DATA", (case.through(SKY)[..., None] * [1, 0, 0, 1]).astype(np.complex64))
+    cleaning = "--niter", 3000, "--nmiter", 6, "--spectral-terms", 2, "--sub-bands", 2
+    command("invert", case.path, *SCALE, *cleaning, "--gains", case.file, "-o", "sky.fits")
+    run = case.client.runs()[-1]
+    terms = case.client.manifest(run.id, "model").image.terms
+    ratios, images = HERTZ / terms.reference - 1, (case.image(run.id, f"model:{k}") for k in (1, 2))
+    left = case.data - sum(case.through(each) * ratios**k for k, each in enumerate(images))
+    found = fits.getdata("sky-residual.fits")[0, 0]
+    assert np.abs(found - case.corrected_image(left)).max() < 1e-6 * SKY.max()
+    assert np.abs(found).max() < 0.05 * SKY.max()
+    with pytest.raises(BadInputError, match="no one set of corrected data"):
+        command("export", run.id, "--to-ms", case.path)
+
+
+def test_one_psf_holds_for_every_region_whatever_the_weights(case):
+    case, point = replace(case, has_flags=True), np.zeros(SKY.shape)
+    point[IMAGE.size // 2, IMAGE.size // 2] = 1
+    with edit(case.path) as main:
+        main.putcol("DATA", (case.through(point)[..., None] * [1, 0, 0, 1]).astype(np.complex64))
+    command("ingest", case.path, "--name", "point")
+    run = case.imaged("point", weighting=Weighting("uniform"), psf=True, channels_out=2).id
+    is_own = REGIONS[point > 0] == REGIONS
+    image, psf = (case.client.image(run, each)[is_own] for each in ("image", "psf"))
+    assert reference.error(image, psf) < 2e-6
+
+
+def test_a_named_direction_holds_for_the_whole_field(case):
+    fits_model = case.client.wait(case.client.invert("obs", IMAGE).id).id
+    command(
+        "predict", "obs", "--model", fits_model, "--gains", f"{case.file}:P3", "--to-ms", case.path
+    )
+    wanted = case.of_pixels(case.client.image(fits_model)) * case.factors[..., 3]
+    assert reference.error(stokes_i(case.path, "MODEL_DATA"), wanted) < 1e-6
+
+
+def test_an_image_about_another_centre_has_the_same_regions_of_the_sky(case):
+    north = 9 * IMAGE.pixel
+    centre = CENTRE[0], CENTRE[1] + north
+    run = case.imaged(selection=Selection(centre=centre))
+    own = region_map(direction_cosines(*DIRECTIONS.T, centre)[:2].T, IMAGE.size, IMAGE.pixel)
+    weights = column(case.path, "WEIGHT_SPECTRUM")[..., [0, -1]].min(axis=-1)
+    wanted = np.tensordot(
+        weights * case.data, case.fringes(north).conj() / case.factors[..., own], 2
+    )
+    assert reference.error(case.client.image(run.id), wanted.real / weights.sum(dtype=float)) < 1e-6
+
+
+@pytest.mark.parametrize(
+    ("asked", "words"),
+    [
+        ({"intervals_out": 2}, "serve only a predict"),
+        ({"channels_out": 2, "cleaning": Cleaning(niter=9)}, "serve only a predict"),
+        ({"stokes": "Q"}, "Each feed has its own gains"),
+    ],
+)
+def test_a_job_that_cannot_apply_them_is_refused_and_leaves_no_upload(case, asked, words):
+    before = case.client.models()
+    with pytest.raises(BadInputError, match=words):
+        replace(case, feeds=2).imaged(**asked)
+    assert case.client.models() == before
+
+
+def test_an_upload_of_gains_is_no_model_and_suits_no_other_job(case):
+    with case.client.gains_uploader(["obs"], case.file, Selection()) as id:
+        with pytest.raises(BadInputError, match="holds gains"):
+            case.client.predict("obs", id)
+        with pytest.raises(BadInputError, match="serve only a predict"):
+            case.client.dynspec("obs", [CENTRE], gains=id)
+
+
+@pytest.mark.parametrize("count", [1, 2, 9, 60, 256])
+def test_a_facet_knows_every_region_that_it_has_and_few_others(count):
+    places = np.random.default_rng(count).uniform(-0.06, 0.06, (count, 2))
+    grid = ImageGeometry(100, 1e-3), 3, 9, 16, 8, 8, 2.0, 8, FORMAT_VERSION
+    faceting = Faceting(*grid, directions=tuple(map(tuple, places.tolist())))
+    wanted = region_map(places, 100, 1e-3)
+    for facet in range(9):
+        own = wanted[faceting.facet_region(facet)]
+        np.testing.assert_array_equal(regions.region_map(faceting, facet), own)
+        assert len(regions.regions_in(faceting, facet)) <= 2 * len(np.unique(own)) + 2
