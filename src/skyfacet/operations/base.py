@@ -185,6 +185,8 @@ class Operation(ABC):
     """The cached tile, if any, that this operation's image replaces."""
     FILLS_CACHE: ClassVar[bool] = True
     """Whether nodes keep the chunks that it reads, which takes their disks as long as the read."""
+    LEAVES_MIDDLE: ClassVar[bool] = False
+    """Whether later steps read only the middle of its image: see `state.images.middles`."""
 
     @property
     def kind(self) -> str:
@@ -220,6 +222,10 @@ class Operation(ABC):
     def regional(self) -> Input | None:
         """The gains through which its units are transformed, if its layout has `directions`."""
         return None
+
+    def rounding(self, layout: Layout) -> float:
+        """Return the Jy/beam by which its pixels may be rounded, so that they take fewer bytes."""
+        return 0.0
 
     def keeps_doubles(self, layout: Layout) -> bool:
         """Tell whether samples are shifted, corrected and weighted in double precision."""

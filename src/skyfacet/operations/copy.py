@@ -7,6 +7,7 @@ from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result
 from skyfacet.operations.shapes import Facet, PerFacet
 from skyfacet.science.calibration.gains.directions import SurveyedSky
 from skyfacet.state.artifacts import ArtifactKind, Manifest, StoredGains
+from skyfacet.state.images import packing_suffix
 from skyfacet.store import Ref, Store, read
 
 
@@ -45,7 +46,10 @@ class Copy(PerFacet):
         if isinstance(state, SurveyedSky):
             return []
         own = _tiles_of(state)[facet.index :: facet.job.layout.facet_count]
-        return [tile and facet.write("copies", read(facet.store, tile)) for tile in own]
+        return [
+            tile and facet.write("copies", read(facet.store, tile), suffix=packing_suffix(tile))
+            for tile in own
+        ]
 
     def result(self, gathered: PassResults) -> Result:
         found, original = gathered.materials, self.original.read(gathered.store)

@@ -3,7 +3,7 @@
 It gives an operation what the workers do, with function calls for their messages.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import count
@@ -240,9 +240,20 @@ class _Facet:
         return map
 
     def read(
-        self, image: StoredImage, region: Region, cache_as: CachedAs, plane: int = 0
+        self,
+        image: StoredImage,
+        region: Region,
+        cache_as: CachedAs,
+        plane: int = 0,
+        out: Pixels | None = None,
     ) -> Pixels:
-        return read_region(self.store, image.plane(plane), *region)
+        return read_region(self.store, image.plane(plane), *region, out=out)
+
+    def remembered(self, name: Hashable, size: int, make: Callable[[], T]) -> T:
+        return make()
+
+    def each_plane(self, work: Callable[[T], U], planes: Iterable[T]) -> Iterable[U]:
+        return map(work, planes)
 
     def write_tile(self, pixels: Pixels, plane: int = 0, blanks: bool = False) -> Ref:
         largest = np.finfo(np.float32).max
@@ -257,7 +268,7 @@ class _Facet:
         tile = padded(pixels, self.job.layout.facet_size, "float32")
         return self.write("tiles", tile.data.cast("B"))
 
-    def write(self, name: str, *parts: Bytes) -> Ref:
+    def write(self, name: str, *parts: Bytes, suffix: str = "") -> Ref:
         return self.means.store.keep(*parts)
 
     def map(self, work: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:

@@ -25,7 +25,7 @@ from skyfacet.operations.density import (
     gain_table,
     open_weigher,
 )
-from skyfacet.operations.shapes import Accumulator, Facet, Reduce, each_plane
+from skyfacet.operations.shapes import Accumulator, Facet, Reduce
 from skyfacet.operations.surveyed import surveyed_sky
 from skyfacet.operations.unit import Unit
 from skyfacet.planning.memory import MIB
@@ -47,7 +47,8 @@ from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.science.weighting.factors import SMALLEST_MEAN
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.gains import GAIN_CACHE_BYTES
-from skyfacet.state.images import read_region, read_tile
+from skyfacet.state.images import read_tile
+from skyfacet.state.images.middles import read_middle
 from skyfacet.store import Ref, Store
 from skyfacet.transform import FacetAccumulator, Layout
 from skyfacet.transform.facets import by_image_plane
@@ -58,6 +59,10 @@ INTERVAL_AXES_BYTES = 32 * MIB
 
 SAME_WEIGHT = 1e-10
 """Sums of the same units' weights, added in another order, differ by less than this share."""
+
+ROUNDING_SHARE = 0.06
+"""Of a pass's tolerance, by which a stored pixel may be rounded. The mean of sub-bands is rounded
+twice, the kernel takes up to two thirds, and packing the contributions a fifth."""
 
 _ROUNDINGS = 2  # of a factor, and of its product with a sample
 
@@ -103,6 +108,7 @@ class Invert(Reduce):
     psf: Input | None = None  # whose beam the image is given
     may_be_empty: bool = False  # if so, data that are all flagged give zeros and not an error
     precision: Precision | None = None  # if given, it reports the `accuracy` that it has reached
+    brightest: float = 0.0  # Jy/beam, of which a `tolerance` is a share, if that is known
 
     @property
     def rejection(self) -> Rejection | None:
@@ -123,6 +129,9 @@ class Invert(Reduce):
     @property
     def _densities(self) -> tuple[BandDensity, ...]:
         return self.band_densities or (BandDensity(0.0, self.density),)
+
+    def rounding(self, layout: Layout) -> float:
+        return ROUNDING_SHARE * layout.tolerance * self.brightest
 
     def keeps_doubles(self, layout: Layout) -> bool:
         return layout.fine and self.READS_VISIBILITIES and "image" in self.makes
@@ -298,6 +307,7 @@ class Psf(Invert):
 
     KIND = "psf"
     CACHED_AS = None
+    LEAVES_MIDDLE = True
     READS_VISIBILITIES = False
 
     def grid(self, unit: Unit) -> Gridding:
@@ -372,7 +382,7 @@ class ImageSums:
             pixels = self._invert.completed(self._facet, 1 + band, self._bands[band].finish(weight))
             return write(pixels, 1 + band), pixels
 
-        planes = each_plane(self._facet, written, range(len(bands)))
+        planes = self._facet.each_plane(written, range(len(bands)))
         for share, (tile, pixels) in zip(weight_shares(bands), planes, strict=True):
             tiles.append(tile)
             for rows in (slice(first, first + 32) for first in range(0, len(pixels), 32)):
@@ -444,7 +454,7 @@ class _SubBandSums:
             return SubBandPart(None, weight)
         plane = self._band + bool(self._invert.band_edges)
         pixels = self._invert.completed(self._facet, plane, self._sums.finish(weight))
-        return SubBandPart(self._facet.write_tile(pixels), weight)
+        return SubBandPart(self._facet.write_tile(pixels, plane), weight)
 
 
 class _SumsWithPeak(ImageSums):
@@ -492,14 +502,12 @@ def seen_size(facet: Facet, pixels: Pixels) -> tuple[float, float]:
     return peak_and_squares(pixels[y, x])
 
 
-def fitted_beam(psf: StoredImage, store: Store, only_peak: bool = False) -> Beam | None:
-    """Fit an elliptical Gaussian to the main lobe of a stored PSF, or to `only_peak`."""
+def fitted_beam(psf: StoredImage, store: Store) -> Beam | None:
+    """Fit an elliptical Gaussian to the main lobe of a stored PSF."""
     # Importing this is slow, and would delay every new coordinator.
     from skyfacet.science.deconvolution.beam import CUT_OUT, fit_beam
 
-    size = psf.geometry.size
-    middle = slice(max(size - CUT_OUT, 0) // 2, (size + CUT_OUT) // 2)
-    return fit_beam(read_region(store, psf, middle, middle), psf.geometry.pixel, only_peak)
+    return fit_beam(read_middle(store, psf, CUT_OUT), psf.geometry.pixel)
 
 
 def _as_point_source(chunk: Chunk) -> Chunk:

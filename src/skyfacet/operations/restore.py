@@ -9,10 +9,9 @@ from itertools import chain
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import weight_shares, weighted_bands
 from skyfacet.operations.base import Input, Job, PassResults, Result
-from skyfacet.operations.invert import fitted_beam
 from skyfacet.operations.minor_cycle import in_child
 from skyfacet.operations.shapes import Facet, is_small
 from skyfacet.operations.survey import (
@@ -44,9 +43,10 @@ from skyfacet.science.deconvolution.restoring import (
 )
 from skyfacet.science.image_checks import ImageChecks
 from skyfacet.science.noise_map import LEAST_NOISE, CleaningDepth, least_noise
-from skyfacet.state.artifacts import StoredGains
+from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.chunks.sources import whole_source
 from skyfacet.state.gains import open_gains
+from skyfacet.state.images.middles import read_middle
 from skyfacet.state.records import Observation
 from skyfacet.store import Ref, Store
 from skyfacet.system.threads import side_by_side
@@ -84,9 +84,8 @@ class Restore(ResidualOperation):
 
     def prepare(self, job: Job, store: Store) -> CleaningInputs:
         materials, psf = super().prepare(job, store), self.psf.image(store)
-        planes = [psf.plane(each) for each in materials.joined]
-        beams = tuple(fitted_beam(each, store) for each in planes)
-        peaks = tuple(fitted_beam(each, store, only_peak=True) or materials.beam for each in planes)
+        fits = [_beam_and_peak(store, psf.plane(each)) for each in materials.joined]
+        beams, peaks = tuple(beam for beam, _ in fits), tuple(peak for _, peak in fits)
         materials = replace(materials, band_beams=beams, band_peaks=peaks)
         gains = self.gains.read(store).gains if self.gains else None
         outside = _outside_sources(store, gains, job, materials) if gains else ()
@@ -204,6 +203,15 @@ class Restore(ResidualOperation):
         manifest = replace(manifest, sources_have_indices=True, sources_have_islands=True)
         manifest = replace(manifest, sources=sources, sources_have_fits=True)
         return Result(replace(manifest, transients=materials.transients), statistics)
+
+
+def _beam_and_peak(store: Store, psf: StoredImage) -> tuple[Beam, Beam]:
+    """Fit a Gaussian to the main lobe of one plane of a PSF, and another to its very peak."""
+    # Importing this is slow, and would delay every new coordinator.
+    from skyfacet.science.deconvolution.beam import CUT_OUT, fit_beam
+
+    middle, pixel = read_middle(store, psf, CUT_OUT), psf.geometry.pixel
+    return fit_beam(middle, pixel), fit_beam(middle, pixel, only_peak=True)
 
 
 def _seen_part(scene: BoxImages, image: ImageGeometry) -> Region:

@@ -7,7 +7,7 @@ PerFacet    each facet works on earlier results
 """
 
 from abc import abstractmethod
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, ClassVar, NamedTuple, Protocol, TypeVar
 
@@ -27,7 +27,6 @@ from skyfacet.science.calibration.gains.corrupting import Corruption
 from skyfacet.state.artifacts import ArtifactKind, Receipt, StoredImage
 from skyfacet.state.images import Region
 from skyfacet.store import Bytes, Ref, Store
-from skyfacet.system.threads import side_by_side
 from skyfacet.transform import Layout
 from skyfacet.transform.facets import Spread
 
@@ -53,9 +52,30 @@ class Facet(Protocol):
         """A function that shares out the blocks of an FFT among the worker's threads."""
 
     def read(
-        self, image: StoredImage, region: Region, cache_as: CachedAs, plane: int = 0
+        self,
+        image: StoredImage,
+        region: Region,
+        cache_as: CachedAs,
+        plane: int = 0,
+        out: Pixels | None = None,
     ) -> Pixels:
-        """Return [y, x] pixels, from the workers' memory where possible and else from the store."""
+        """Return [y, x] pixels, from the workers' memory where possible and else from the store.
+
+        They are put in `out` if that is given, which must hold zeros.
+        """
+
+    def remembered(self, name: Hashable, size: int, make: Callable[[], T]) -> T:
+        """Return what `make` gives, which the run's facets on a worker share and may not change.
+
+        If its `size` in bytes is small beside the worker's memory, later steps get it too.
+        """
+
+    def each_plane(self, work: Callable[[T], U], planes: Iterable[T]) -> Iterable[U]:
+        """Read, finish or write some planes, a few at once, and return the results in order.
+
+        Their time is mostly that of waiting for the store or a peer. `work` must not call `map`,
+        whose threads it may be using.
+        """
 
     def write_tile(self, pixels: Pixels, plane: int = 0, blanks: bool = False) -> Ref:
         """Store the facet's [y, x] pixels, and return once they have been read back intact.
@@ -63,7 +83,7 @@ class Facet(Protocol):
         They must be finite, unless they may have `blanks`.
         """
 
-    def write(self, name: str, *parts: Bytes) -> Ref:
+    def write(self, name: str, *parts: Bytes, suffix: str = "") -> Ref:
         """Store an object in the run's folder `name`, and return once it has been read back."""
 
     def map(self, work: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
@@ -85,15 +105,6 @@ class Facet(Protocol):
 def is_small(facet: Facet) -> bool:
     """Return whether all a facet's planes may be in work at once, for the little that they take."""
     return facet.job.layout.facet_size <= _SMALL_FACET
-
-
-def each_plane(facet: Facet, work: Callable[[T], U], planes: Iterable[T]) -> Iterable[U]:
-    """Read, finish or write some planes of a facet: all at once if they are small, or else in turn.
-
-    A small one's time is mostly that of waiting for the store or a peer. `work` must not call
-    `Facet.map`, whose threads it may be using.
-    """
-    return side_by_side(work, planes) if is_small(facet) else map(work, planes)
 
 
 class Accumulator(Protocol):

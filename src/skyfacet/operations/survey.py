@@ -4,6 +4,7 @@ import math
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -12,8 +13,8 @@ from numpy.typing import NDArray
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import TaylorTerms, weighted_bands
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import CachedAs, Dataset, Input, Job, PassResults
-from skyfacet.operations.shapes import Facet, PerFacet, each_plane
+from skyfacet.operations.base import Dataset, Input, Job, PassResults
+from skyfacet.operations.shapes import Facet, PerFacet
 from skyfacet.science.calibration.gains.directions import SubtractedTransient, Transient
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.calibration.sources.patches import cosines_of
@@ -48,8 +49,7 @@ class CleaningInputs:
     beam: Beam
     spectra: BandModel | None = None  # if the model has a spectrum, or is to get one
     joined: tuple[int, ...] = ()  # the planes of the residual's sub-bands, if they are needed
-    psf: Ref | None = None  # its middle, as bare float32 squares as wide as the widest box
-    sidelobe: float = 0.0  # how wrong that PSF may be, as a fraction of its peak
+    sidelobe: float = 0.0  # how wrong the PSF's middle may be, as a fraction of its peak
     highest_sidelobe: float = 0.0  # of that PSF
     baselines: tuple[tuple[float, ...], ...] = ()  # a sample of their uvw, in a wide field
     band_beams: tuple[Beam | None, ...] = ()  # for restoring each of the `joined`
@@ -93,15 +93,16 @@ class FacetBoxes:
         if image.shape:
             seen = is_seen(image, whole.whole)
             mask = seen if mask is None else seen & mask
-        residual, spectra = self._read(materials.residual, "residual"), materials.spectra
-        residuals = np.empty((len(materials.joined), *residual.shape), np.float32)
+        planes, spectra = (0, *materials.joined), materials.spectra
+        self._residuals = np.zeros((len(planes), *self._shape), np.float32)
 
-        def read(band: int) -> None:
-            residuals[band] = self._read(materials.residual, "residual", materials.joined[band])
+        def read(place: int) -> None:
+            out = self._residuals[place]
+            facet.read(materials.residual, whole.whole, "residual", planes[place], out)
 
-        list(each_plane(facet, read, range(len(residuals))))
-        self._residuals = residual, residuals
-        terms = self._read_terms(lambda plane: self._read(materials.model, "model", plane))
+        list(facet.each_plane(read, range(len(planes))))
+        residual, residuals = self._residuals[0], self._residuals[1:]
+        terms = self._read_terms(lambda plane: self._read_model(materials.model, plane))
         model = mix(spectra.in_whole_band, terms) if spectra else terms[0]
         self.model, self.terms = model[whole.inner], terms[:, *whole.inner]
         self._scenes: list[BoxImages] = []  # views, which remember what the survey has worked out
@@ -138,8 +139,8 @@ class FacetBoxes:
 
     def round_residuals(self, step: float) -> None:
         """Make every box's residuals the same in any run: see `drop_last_digits`."""
-        for pixels in self._residuals:
-            drop_last_digits(pixels, step)
+        round_plane = partial(drop_last_digits, step=step)
+        list(self._facet.each_plane(round_plane, self._residuals))
 
     def restored(self, scene: BoxImages) -> Pixels:
         """Return a box's residual plus its model convolved with the beam, in Jy/beam."""
@@ -187,7 +188,7 @@ class FacetBoxes:
     def read_with_margin(self, image: StoredImage | None) -> Pixels:
         """Read the whole band of another image in this facet and its margin, without caching it."""
         if image is None:
-            return self._read(None, "model")
+            return self._read_model(None)
         return read_region(self._facet.store, image, *self._box.whole).astype(
             np.float32, copy=False
         )
@@ -196,11 +197,15 @@ class FacetBoxes:
         """Return where a box with its margin lies in what `read_with_margin` gives."""
         return relative_slices(scene.box.whole, self._box.whole)
 
-    def _read(self, image: StoredImage | None, cache_as: CachedAs, plane: int = 0) -> Pixels:
-        if image is None:
-            return np.zeros([side.stop - side.start for side in self._box.whole], np.float32)
-        pixels = self._facet.read(image, self._box.whole, cache_as, plane)
-        return pixels.astype(np.float32, copy=False)
+    @property
+    def _shape(self) -> list[int]:
+        return [side.stop - side.start for side in self._box.whole]
+
+    def _read_model(self, image: StoredImage | None, plane: int = 0) -> Pixels:
+        pixels = np.zeros(self._shape, np.float32)
+        if image:
+            self._facet.read(image, self._box.whole, "model", plane, pixels)
+        return pixels
 
     def _read_terms(self, read: Callable[[int], Pixels]) -> Pixels:
         """Return the model as [term, y, x], given a function that reads any of its planes."""
@@ -208,7 +213,7 @@ class FacetBoxes:
         if spectra is None:
             return read(0)[None]
         planes = model.term_planes if model else range(1)
-        given = np.array(list(each_plane(self._facet, read, planes)))
+        given = np.array(list(self._facet.each_plane(read, planes)))
         form = (model and model.terms) or replace(spectra.terms, count=1)
         if form == spectra.terms:
             return given

@@ -13,6 +13,7 @@ from skyfacet.data.chunks import Tally
 from skyfacet.reporting.cycles import cycle_infos
 from skyfacet.reporting.description import describe
 from skyfacet.state.artifacts import Manifest, StoredImage
+from skyfacet.state.images import pixel_checksum
 from skyfacet.state.records import LivePassProgress, Observation, Run
 from skyfacet.state.runs import ACTIVE
 
@@ -33,7 +34,7 @@ def observation_info(observation: Observation) -> ObservationInfo:
 
 
 def image_info(image: StoredImage) -> ImageInfo:
-    checksums = [ref.checksum if ref else None for ref in image.plane(0).tiles]
+    checksums = [ref and pixel_checksum(ref) for ref in image.plane(0).tiles]
     return ImageInfo.model_validate(vars(image) | {"tiles": checksums})
 
 

@@ -34,8 +34,9 @@ ArtifactKind = Literal["image", "density", "gains", "sources", "visibilities", "
 class StoredImage:
     """An image of one or more planes, as square tiles: plane by plane, and then row by row.
 
-    A tile is a bare little-endian [y, x] array, padded with zeros to the full tile size, so it is
-    also a Zarr chunk. None is a tile of zeros. Readers of pixels take the first plane.
+    A tile is a bare little-endian [y, x] array, padded with zeros to the full tile size, unless
+    its key says that it is `packed`. None is a tile of zeros. Readers of pixels take the first
+    plane.
 
     The first plane is always the whole band's. It is followed by each of the `sub_bands`, or in a
     model with a spectrum, by each of its `terms`.
@@ -78,6 +79,11 @@ class StoredImage:
         if index and self.terms:
             return replace(own, pointing=replace(self.pointing, frequency=self.terms.reference))
         return replace(own, unit="") if index and self.has_index else own
+
+    @property
+    def tile_bytes(self) -> int:
+        """The bytes of a tile's bare pixels."""
+        return self.tile**2 * {"float32": 4, "float64": 8}[self.dtype]
 
     @property
     def term_planes(self) -> range:

@@ -141,6 +141,10 @@ def check_key(key: str) -> str:
 
 
 def checksum(*parts: Bytes) -> str:
+    return checksum_of_stream(parts)
+
+
+def checksum_of_stream(parts: Iterable[Bytes]) -> str:
     digest = xxhash.xxh3_128()
     for part in parts:
         digest.update(part)

@@ -5,8 +5,9 @@ last bit, with any number of threads or with none. Only work that releases the i
 gains. See journal/idle-cores.md.
 """
 
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Executor, wait
+from concurrent.futures import Executor, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from contextvars import ContextVar, copy_context
 from functools import partial
@@ -56,3 +57,19 @@ def side_by_side(work: Callable[[T], U], items: Iterable[T]) -> list[U]:
 def at_once(*tasks: Callable[[], object]) -> list:
     """Call some functions `side_by_side`."""
     return side_by_side(lambda task: task(), tasks)
+
+
+def overlapping(work: Callable[[T], U], items: Iterable[T], most: int) -> Iterator[U]:
+    """Apply `work`, which mostly waits, to `most` items at a time on threads of its own.
+
+    It yields the results in order, and an item counts until its result has been taken. Nothing is
+    still running when it ends or raises.
+    """
+    begun = deque[Future[U]]()
+    with ThreadPoolExecutor(most, "overlapping") as threads:
+        for item in items:
+            if len(begun) == most:
+                yield begun.popleft().result()
+            begun.append(threads.submit(copy_context().run, work, item))
+        while begun:
+            yield begun.popleft().result()

@@ -1,7 +1,7 @@
 """What a facet worker offers to an operation for one facet: reading, writing and threads."""
 
 import secrets
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from contextvars import copy_context
 from dataclasses import dataclass, field, replace
@@ -11,17 +11,27 @@ import numpy as np
 
 from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.operations.base import CachedAs, Job, Pixels
-from skyfacet.operations.shapes import T, U
+from skyfacet.operations.shapes import T, U, is_small
 from skyfacet.planning.shards import Holding
 from skyfacet.scheduler.messages import PeerUnreachableError, WorkAbandonedError, Worker
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.images import Region, Tile, assemble, padded, read_tile, write_tile
+from skyfacet.state.images import Region, TilePixels, assemble, read_tile, write_packed_tile
+from skyfacet.state.images.middles import leave_middle
+from skyfacet.state.images.packed import step_for
 from skyfacet.state.runs import folder
 from skyfacet.state.runs.saved_parts import SavedParts
 from skyfacet.store import Bytes, Ref, Store, delete_many, write_new
+from skyfacet.system.threads import overlapping, side_by_side
 from skyfacet.transform.facets import Spread
 from skyfacet.workers.peers import MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall
-from skyfacet.workers.tile_cache import TileCache
+from skyfacet.workers.tile_cache import CacheKey, TileCache, keeps_tiles
+
+PLANES_AT_ONCE = 4
+"""Of a large facet, that are read or written together. A plan has the memory for so many tiles."""
+
+_SUB_BAND_STEP, _WHOLE_BAND_STEP = 2**-4, 2**-10
+"""The coarsest steps to which a plane is rounded, over its noise. They take a byte and two. Noise
+is measured by medians of the whole band's pixels, which a coarser step would show in."""
 
 
 @dataclass
@@ -57,34 +67,65 @@ class WorkerFacet:
         return self.job.shards.holding(self.index if self.shard is None else self.shard)
 
     def read(
-        self, image: StoredImage, region: Region, cache_as: CachedAs, plane: int = 0
+        self,
+        image: StoredImage,
+        region: Region,
+        cache_as: CachedAs,
+        plane: int = 0,
+        out: Pixels | None = None,
     ) -> Pixels:
         by_facet = image.tile == self.job.layout.facet_size and image.dtype == "float32"
 
-        def piece(index: int, ref: Ref, part: Region) -> Pixels:
-            if by_facet and (pixels := self._find(index, ref, part)) is not None:
-                return pixels
-            tile = read_tile(self.store, ref, image.tile, image.dtype)
-            self.tiles_read += 1
+        def piece(index: int, ref: Ref, part: Region) -> TilePixels:
             if by_facet and index == self.index:
-                self.cache.keep(self.job, index, cache_as, tile, plane)
-            return tile.pixels[part]
+                return self.own_part(ref, part, cache_as, plane)
+            key = CacheKey(self.job.run, index, cache_as, plane)
+            if by_facet and (pixels := self._from_neighbour(key, ref, part)) is not None:
+                return pixels
+            self.tiles_read += 1
+            return read_tile(self.store, ref, image.tile, image.dtype).stored[part]
 
-        return assemble(image.plane(plane), region, piece)
+        return assemble(image.plane(plane), region, piece, out)
+
+    def own_part(self, ref: Ref, part: Region, cache_as: CachedAs, plane: int) -> TilePixels:
+        """Return a region of one of the facet's own tiles, which is then cached."""
+        with self.cache.turn_at(ref):
+            if (pixels := self.cache.cut(ref, part)) is not None:
+                return pixels
+            tile = read_tile(self.store, ref, self.job.layout.facet_size, "float32")
+            self.tiles_read += 1
+            self.cache.keep(self.job, self.index, cache_as, tile, plane)
+        return tile.stored[part]
+
+    def remembered(self, name: Hashable, size: int, make: Callable[[], T]) -> T:
+        return self.cache.remembered(self.job.run, name, size, make)
+
+    def each_plane(self, work: Callable[[T], U], planes: Iterable[T]) -> Iterable[U]:
+        return (
+            side_by_side(work, planes)
+            if is_small(self)
+            else overlapping(work, planes, PLANES_AT_ONCE)
+        )
 
     def write_tile(self, pixels: Pixels, plane: int = 0, blanks: bool = False) -> Ref:
         job, side, largest = self.job, self.job.layout.facet_size, np.finfo(np.float32).max
         if not (blanks or -largest <= pixels.min() <= pixels.max() <= largest):  # NaN fails too
             raise BadInputError("The image overflows: flag or rescale the largest visibilities.")
-        ref = write_tile(self.store, f"{folder(job.run)}tiles", pixels, side, "float32")
-        self._written.append(ref)
+        error = 0.0 if is_small(self) else job.operation.rounding(job.layout)
+        step = error and step_for(pixels, error, _SUB_BAND_STEP if plane else _WHOLE_BAND_STEP)
+        tile = write_packed_tile(self.store, f"{folder(job.run)}tiles", pixels, side, step)
+        self._written.append(tile.ref)
+        if job.operation.LEAVES_MIDDLE:
+            with suppress(UnavailableError):
+                leave_middle(self.store, *tile, self.index, side, job.layout.image.size)
         if job.caches_tiles and (cached_as := job.operation.CACHED_AS):
-            tile = Tile(ref, padded(pixels, side, "float32"))
+            if isinstance(tile.stored, np.ndarray):  # which the caller may change
+                tile = tile._replace(stored=tile.stored.copy())
             self.cache.keep(job, self.index, cached_as, tile, plane)
-        return ref
+        return tile.ref
 
-    def write(self, name: str, *parts: Bytes) -> Ref:
-        key = f"{folder(self.job.run)}{name}/{secrets.token_hex(12)}"
+    def write(self, name: str, *parts: Bytes, suffix: str = "") -> Ref:
+        key = f"{folder(self.job.run)}{name}/{secrets.token_hex(12)}{suffix}"
         [ref] = write_new(self.store, [key], *parts)
         self._written.append(ref)
         return ref
@@ -117,11 +158,16 @@ class WorkerFacet:
     def wanted(self) -> bool:
         return self.is_wanted()
 
-    def _find(self, facet: int, ref: Ref, part: Region) -> Pixels | None:
-        if (host := self.peers.get(facet)) is None:
+    def _from_neighbour(self, key: CacheKey, ref: Ref, part: Region) -> TilePixels | None:
+        """Get a part of another facet's tile from its host, which reads it once if it must."""
+        if (host := self.peers.get(key.facet)) is None:
             return self.cache.cut(ref, part)
+        margin, fetch = FacetWorkerPeerMethods.margin, FacetWorkerPeerMethods.fetch_margin
         try:
-            return PeerCall(host, MESSAGE_BYTES, FacetWorkerPeerMethods.margin, ref, part).result()
+            pixels = PeerCall(host, MESSAGE_BYTES, margin, ref, part).result()
+            if pixels is None and keeps_tiles(self.job):
+                pixels = PeerCall(host, MESSAGE_BYTES, fetch, self.job, key, ref, part).result()
         except PeerUnreachableError:  # which took a while to find, so it is not asked again
             self.peers = {other: peer for other, peer in self.peers.items() if peer != host}
             return None
+        return pixels

@@ -23,7 +23,8 @@ from numpy.typing import NDArray
 
 from skyfacet import runtime
 from skyfacet.data.chunks import Tally
-from skyfacet.operations.base import Job, Pixels
+from skyfacet.errors import SkyfacetError
+from skyfacet.operations.base import Job
 from skyfacet.operations.contributions import ContributionMessage, FacetShare, Stack
 from skyfacet.operations.minor_cycle import MINOR_CYCLE_PROCESSES
 from skyfacet.operations.shapes import Map, PerFacet, Reduce
@@ -42,7 +43,7 @@ from skyfacet.scheduler.messages import (
 from skyfacet.scheduler.offers import Deliveries, Offers
 from skyfacet.science.deconvolution.minor_cycles import LARGEST_CORE
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.images import Region
+from skyfacet.state.images import Region, TilePixels
 from skyfacet.state.records import encode
 from skyfacet.state.runs.checkpoints import Ledger, write_finished_checkpoint
 from skyfacet.state.runs.saved_parts import SavedParts
@@ -59,7 +60,7 @@ from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.packing import packer
 from skyfacet.workers.peers import MESSAGE_BYTES, PULLS, GridderPeerMethods, PeerCall
 from skyfacet.workers.resident import ResidentFacet
-from skyfacet.workers.tile_cache import TileCache
+from skyfacet.workers.tile_cache import CacheKey, TileCache
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -76,6 +77,9 @@ since new units would otherwise wait behind thousands of them, and every gridder
 
 FACETS_AT_ONCE = 8
 """The most facets that one job cleans at once on one worker. They share their owner's threads."""
+
+SPARE_SHARE = 0.03
+"""Of its memory, in which a worker keeps PSFs from round to round. Plans leave 8% free."""
 
 NEIGHBOUR_PING_SECONDS, NEIGHBOUR_LATE_SECONDS = 0.5, 1.0
 """How often a neighbour is pinged, and how soon it must answer."""
@@ -131,6 +135,7 @@ class FacetWorker(WorkerActor[_State]):
         "collect": 8,
         "serve": 8,
         "per_facet": 8,
+        "margins": 8,
         "errands": ERRAND_THREADS,
     }
 
@@ -139,7 +144,7 @@ class FacetWorker(WorkerActor[_State]):
         self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
         helpers = min(FINISHING_THREADS, usable_cores()) - 1
         self._helpers = ThreadPoolExecutor(helpers, "finishing") if helpers else None
-        self._cache = TileCache()
+        self._cache = TileCache(int(SPARE_SHARE * memory))
         self._saves: dict[object, tuple[str, float]] = {}  # the run of each, and when it began
         self._box_threads = WeakValueDictionary[tuple[str, int], ThreadPoolExecutor]()
 
@@ -216,8 +221,20 @@ class FacetWorker(WorkerActor[_State]):
         self._cache.forget(run)
 
     @served_by_thread_pool("serve")
-    def margin(self, tile: Ref, part: Region) -> Pixels | None:
+    def margin(self, tile: Ref, part: Region) -> TilePixels | None:
         return self._cache.cut(tile, part)
+
+    @served_by_thread_pool("margins")
+    def fetch_margin(self, job: Job, key: CacheKey, tile: Ref, part: Region) -> TilePixels | None:
+        """Read a facet's tile for all its neighbours at once, and return one's part of it.
+
+        On any trouble it returns None, so that the caller meets that in the store for itself.
+        """
+        if job.id not in self._ended:
+            with suppress(SkyfacetError):
+                own = WorkerFacet(self._store, job, key.facet, self._cache)
+                return own.own_part(tile, part, key.cached_as, key.plane)
+        return None
 
     # Reductions
 

@@ -6,16 +6,15 @@ from copy import copy
 from functools import partial
 from typing import Any, Generic, Protocol
 
-import numpy as np
-from numpy.typing import NDArray
-
 from skyfacet import runtime
+from skyfacet.operations.base import Job
 from skyfacet.operations.contributions import ContributionMessage, Stack
 from skyfacet.runtime import Method, P, T, TransportError
 from skyfacet.scheduler.messages import FacetIncarnation, PeerUnreachableError, Worker
-from skyfacet.state.images import Region
+from skyfacet.state.images import Region, TilePixels
 from skyfacet.store import Ref
 from skyfacet.transform import Subgrid
+from skyfacet.workers.tile_cache import CacheKey
 
 MESSAGE_BYTES = 4 << 20
 """The target size of a reply: enough to hide the cost of a call, and little enough for a socket's
@@ -50,7 +49,11 @@ class FacetWorkerPeerMethods(Protocol):
 
     def ping(self) -> int: ...
 
-    def margin(self, tile: Ref, part: Region) -> NDArray[np.floating[Any]] | None: ...
+    def margin(self, tile: Ref, part: Region) -> TilePixels | None: ...
+
+    def fetch_margin(
+        self, job: Job, key: CacheKey, tile: Ref, part: Region
+    ) -> TilePixels | None: ...
 
     def extract(
         self, job: str, facets: list[FacetIncarnation], subgrids: list[Subgrid]

@@ -56,7 +56,7 @@ def clean_workflow(
     id = (new.model if isinstance(new, NewSelfcal) else new.continue_from) or first_id
     given_spectra, earlier_terms = trace_spectra(builder, id, span) if span else (None, 1)
     images = filter(None, (model, inherited, mask, given_spectra))
-    tiles = [tile.size for image in images for tile in image.tiles if tile]
+    tiles = [image.tile_bytes for image in images if any(image.tiles)]
     given_terms = max(term_count(model), term_count(inherited))
 
     def plans_for(edges: tuple[float, ...]) -> tuple[ExtraPassWork, Plan, Plan]:

@@ -40,6 +40,7 @@ from skyfacet.service.limits import REQUESTER
 from skyfacet.service.transfers import BINARY_RESPONSE, Download
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.chunks.views import parts_of_member
+from skyfacet.state.images import packing_suffix, pixel_checksum, read_tile
 from skyfacet.state.records import Run
 from skyfacet.state.shares import objects_of_unit, places_of_shares, read_shares
 from skyfacet.store import Bytes, certain_damage_to, read
@@ -279,14 +280,17 @@ def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "
     image = unexpired_manifest(context, id, product).image
     tiles = image.plane(0).tiles if image else ()
     ref = tiles[index] if index < len(tiles) else None
-    if ref is None:
+    if image is None or ref is None:
         raise NotFoundError(f"Run {id} has no tile {index}: see its manifest.")
 
     def fetch() -> list[Bytes]:
         with expired_as_not_found(context, id, product):
-            return [read(context.store, ref)]
+            if not packing_suffix(ref):
+                return [read(context.store, ref)]
+            return [read_tile(context.store, ref, image.tile, image.dtype).pixels.data]
 
-    return Download(context.downloads, ref.size, fetch, ref.checksum)
+    size = image.tile_bytes + ref.size * bool(packing_suffix(ref))
+    return Download(context.downloads, size, fetch, pixel_checksum(ref))
 
 
 @router.get("/sources/{facet}", response_class=Response, responses=BINARY_RESPONSE)

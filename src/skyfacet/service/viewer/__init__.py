@@ -19,6 +19,7 @@ from skyfacet.service.routes.results import (
 )
 from skyfacet.service.transfers import BINARY_RESPONSE
 from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.images import pixel_checksum
 from skyfacet.state.images.pyramids import SIDE, Keep, NotReadyError, coarsest_level, digest_of
 from skyfacet.state.runs import folder
 from skyfacet.store import checksum
@@ -99,7 +100,7 @@ async def get_pyramid_tile(
 
 
 def _digest(image: StoredImage) -> str:
-    return digest_of(ref.checksum if ref else None for ref in image.plane(0).tiles)
+    return digest_of(pixel_checksum(ref) if ref else None for ref in image.plane(0).tiles)
 
 
 def _image(context: Context, id: str, product: str) -> StoredImage:

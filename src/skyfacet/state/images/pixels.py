@@ -9,6 +9,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.images import packing_suffix, read_region
 from skyfacet.store import Bytes, Ref, Store, checksum, read, read_in_parts
 
 _BLOCKS = 128  # in a tile, at most
@@ -36,6 +37,8 @@ def read_pixel(
     tile = image.tiles[y // side * -(-image.geometry.size // side) + x // side]
     if tile is None:
         return 0.0
+    if packing_suffix(tile):
+        return read_region(store, image, slice(y, y + 1), slice(x, x + 1)).item()
     listed = blocks.get(tile.checksum)
     step = _block_bytes(tile.size) if listed else _PART
     sizes = [min(step, tile.size - start) for start in range(0, tile.size, step)]

@@ -15,7 +15,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import pairwise, product
 from typing import Literal
 
@@ -24,6 +24,7 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
 from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.images import Tile, packing_suffix, read_tile
 from skyfacet.state.records import decode, encode
 from skyfacet.store import Ref, Store, checksum, read, read_in_parts
 
@@ -37,6 +38,7 @@ computed."""
 FORMAT_VERSION = 1
 BUILDERS = 2
 CACHED_BANDS = 6
+CACHED_PACKED_TILES = 2
 CACHED_INDICES = 256
 
 Keep = Literal["peaks", "troughs"]
@@ -120,7 +122,8 @@ def digest_of(checksums: Iterable[str | None]) -> str:
 class Pyramids:
     """A source of the viewer's tiles at every zoom level, which builds them on demand.
 
-    It is safe to share between threads. Its memory depends on the width of a stored tile alone.
+    It is safe to share between threads. Its memory depends on the width of a stored tile alone,
+    except that a packed one is read whole.
     """
 
     def __init__(self, store: Store) -> None:
@@ -128,6 +131,7 @@ class Pyramids:
         self._builders = threading.BoundedSemaphore(BUILDERS)
         self._index = lru_cache(CACHED_INDICES)(self._read_index)
         self._band = lru_cache(CACHED_BANDS)(lambda band: read(store, band.ref, band.start))
+        self._packed = lru_cache(CACHED_PACKED_TILES)(partial(_read_packed, store))
 
     def tile(
         self, image: StoredImage, level: int, row: int, column: int, keep: Keep, seconds: float
@@ -193,6 +197,12 @@ class Pyramids:
     def _cells(self, part: _TilePyramid, level: int, y: range, x: range) -> Cells:
         if part.ref == _ZEROS:
             return np.zeros((len(y), len(x)), np.float32)
+        if not level and packing_suffix(part.ref):
+            rows, own = part.place.rows(0), part.place.columns(0)
+            cut = self._packed(part.ref, part.place.side).stored[
+                _relative_slice(y, rows), _relative_slice(x, own)
+            ]
+            return np.asarray(cut, np.float32) * _SIGNS[part.keep]
         bands, columns, pieces = self._index(part)[level], part.place.columns(level), []
         for rows in _row_bands(y):
             data = self._band(bands[rows.start // SIDE])
@@ -263,11 +273,17 @@ def _first_stored_level(
     The checksums of its bands of rows are added to `listed` on the way.
     """
     place = part.place
-    row_bytes = part.ref.size // place.side
+    row_bytes = place.side * np.dtype(part.dtype).itemsize
     bands = list(_row_bands(range(place.top, place.top + place.side)))
     rows = place.rows(FIRST_STORED)
     reduced = np.empty((len(rows), len(place.columns(FIRST_STORED))), np.float32)
-    parts = read_in_parts(store, part.ref, [len(band) * row_bytes for band in bands])
+    parts: Iterator[memoryview]
+    if packing_suffix(part.ref):
+        packed, all_rows = _read_packed(store, part.ref, place.side).stored, place.rows(0)
+        strips = (np.asarray(packed[_relative_slice(band, all_rows), :]) for band in bands)
+        parts = (each.data.cast("B") for each in strips)
+    else:
+        parts = read_in_parts(store, part.ref, [len(band) * row_bytes for band in bands])
     for data, band in zip(parts, bands, strict=True):
         if band.start >= place.image_size:
             continue
@@ -280,6 +296,10 @@ def _first_stored_level(
         first = (band.start >> FIRST_STORED) - rows.start
         reduced[first : first + len(cells)] = cells
     return reduced
+
+
+def _read_packed(store: Store, ref: Ref, side: int) -> Tile:
+    return read_tile(store, ref, side, "float32")
 
 
 def _downsample_by_two(cells: NDArray[np.floating], top: int, left: int) -> Cells:

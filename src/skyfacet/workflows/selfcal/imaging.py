@@ -75,6 +75,8 @@ class Imager(Cleaner[Attempt]):
         operation, data = self.settings.copies.get(name, (operation, data))
         if isinstance(operation, Residual | Solve) and data.thin:
             operation = replace(operation, tolerance=self._steering_tolerance(candidate))
+            if isinstance(operation, Residual) and operation.tolerance:
+                operation = replace(operation, brightest=_brightest_of(candidate))
         return super().run(candidate, name, operation, data, series)
 
     def _steering_tolerance(self, attempt: Attempt) -> float:
@@ -82,11 +84,9 @@ class Imager(Cleaner[Attempt]):
         rounds = [each.statistics for each in attempt.rounds]
         if not (self.settings.may_steer and rounds) or self.settings.needs_finer(self.history):
             return 0.0
-        brightest = max(max(e["peak"], e["dynamic_range"] * e["noise"]) for e in rounds)
         of_noise = _ERROR_OF_NOISE * (self.thermal_noise(attempt) or 0)
-        return max(of_noise, _ERROR_OF_THRESHOLD * rounds[-1]["threshold"]) / (
-            brightest or math.inf
-        )
+        allowed = max(of_noise, _ERROR_OF_THRESHOLD * rounds[-1]["threshold"])
+        return allowed / (_brightest_of(attempt) or math.inf)
 
     def make_residual(self, candidate: Attempt, name: str, data: Dataset, series: str) -> Attempt:
         candidate = self.with_psf(candidate, data, series)
@@ -399,6 +399,12 @@ class Imager(Cleaner[Attempt]):
             if before.name.startswith(f"gains-{UNCALIBRATED}") and after.kind == "model":
                 return after
         return None
+
+
+def _brightest_of(attempt: Attempt) -> float:
+    """Return the highest peak that its rounds of minor cycles have seen, in Jy/beam."""
+    rounds = (each.statistics for each in attempt.rounds)
+    return max(max(each["peak"], each["dynamic_range"] * each["noise"]) for each in rounds)
 
 
 def _weight_of(image: StepOutcome) -> float:
