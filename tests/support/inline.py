@@ -125,6 +125,8 @@ class InlineWorkers:
                 own.apply(index, gridding.tally, FacetShare.of(pieces, 0))
                 if restarts:
                     resident[number] = ResidentFacet(shard, own.snapshot().save()[0][0])
+        for each in resident:
+            each.begin_finishing()
         awaited, finished = job.operation.awaited_by(job, self.store), {}
         for number in [*range(len(facets), len(shards)), *range(len(facets))]:
             others = {each: finished[each][0] for each in awaited.get(number, ())}

@@ -171,3 +171,47 @@ def test_a_result_of_several_objects_that_does_not_fit_leaves_nothing(facet, sto
     with pytest.raises(UnavailableError):
         facet.finish()
     assert list(store.keys("runs/")) == [reported.key]
+
+
+class _InTwoStages:
+    """Sums that write one object by themselves, and another with what they have awaited."""
+
+    awaits_others = True
+    add = snapshot = staticmethod(lambda *_: None)
+
+    def __init__(self, facet: WorkerFacet) -> None:
+        self.facet, self.beginnings = facet, 0
+
+    def begin_finishing(self, tally: Tally):
+        self.beginnings += 1
+        own = self.facet.write("gains", b"own"), self.facet.write("gains", b"own too")
+        return lambda: (*own, self.facet.write("gains", self.facet.awaited[1]))
+
+    def finish(self, tally: Tally):
+        return self.begin_finishing(tally)()
+
+
+@pytest.mark.parametrize(("refused", "beginnings"), [(b"own too", 2), (b"theirs", 1)])
+def test_a_facet_begins_to_finish_with_its_last_unit_and_keeps_that_through_an_outage(
+    facet, store, monkeypatch, refused, beginnings
+) -> None:
+    facet._accumulator = sums = _InTwoStages(facet._facet)
+    put, refusals = store.put, [refused]
+
+    def put_unless_refused(key, data):
+        if data in refusals:
+            raise UnavailableError(f"The store has refused {refusals.pop()}.")
+        return put(key, data)
+
+    monkeypatch.setattr(store, "put", put_unless_refused)
+    for number in range(8):
+        assert not sums.beginnings
+        facet.apply(number, Tally(), FacetShare())
+        facet.begin_finishing()
+    assert sums.beginnings == 1
+    if refusals:
+        with pytest.raises(UnavailableError):
+            facet.finish({1: b"theirs"})
+    refs, _ = facet.finish({1: b"theirs"})
+    assert sums.beginnings == beginnings and not list(find_damage(store, refs))
+    assert set(store.keys("runs/")) == {each.key for each in refs}

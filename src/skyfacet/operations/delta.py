@@ -57,7 +57,7 @@ class ResidualWithShares(Residual):
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         pixels, page = ImageAndOtherSums.split(facet, sums, self.sub_band_count)
-        return ImageAndOtherSums(super().accumulator(facet, pixels), _PageSums(facet, page))
+        return ImageAndOtherSums(facet, super().accumulator(facet, pixels), _PageSums(facet, page))
 
     def result(self, gathered: PassResults) -> Result:
         tiles, pages = zip(*gathered.parts, strict=True)

@@ -1,6 +1,7 @@
 """Invert: the dirty image of weighted visibilities, or of a point source, which is the PSF."""
 
 import math
+import operator
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from fractions import Fraction
@@ -25,7 +26,7 @@ from skyfacet.operations.density import (
     gain_table,
     open_weigher,
 )
-from skyfacet.operations.shapes import Accumulator, Facet, Reduce
+from skyfacet.operations.shapes import Accumulator, Facet, Reduce, TwoStageAccumulator
 from skyfacet.operations.surveyed import surveyed_sky
 from skyfacet.operations.unit import Unit
 from skyfacet.planning.memory import MIB
@@ -470,6 +471,7 @@ class ImageAndOtherSums:
     One ledger and one checkpoint cover the two, so they never disagree.
     """
 
+    facet: Facet
     image: Accumulator
     other: Accumulator
 
@@ -491,7 +493,30 @@ class ImageAndOtherSums:
         return np.concatenate([self.image.snapshot().ravel(), self.other.snapshot().ravel()])[None]
 
     def finish(self, tally: Tally) -> tuple[Any, Any]:
-        return self.image.finish(tally), self.other.finish(tally)
+        return self.begin_finishing(tally)()
+
+    @property
+    def awaits_others(self) -> bool:
+        return isinstance(self.other, TwoStageAccumulator) and self.other.awaits_others
+
+    def begin_finishing(self, tally: Tally) -> Callable[[], tuple[Any, Any]]:
+        """Write the image while the other sums are being fitted."""
+
+        def begin(sums: Accumulator) -> Callable[[], Any]:
+            if isinstance(sums, TwoStageAccumulator):
+                return sums.begin_finishing(tally)
+            if sums is self.image and self.facet.job.shards.sub_bands:  # whose tiles it awaits
+                return partial(sums.finish, tally)
+            result = sums.finish(tally)
+            return lambda: result
+
+        other, image = self.facet.each_plane(begin, [self.other, self.image])
+
+        def end() -> tuple[Any, Any]:
+            others, pixels = self.facet.each_plane(operator.call, [other, image])
+            return pixels, others
+
+        return end
 
 
 def seen_size(facet: Facet, pixels: Pixels) -> tuple[float, float]:

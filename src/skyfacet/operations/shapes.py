@@ -9,7 +9,7 @@ PerFacet    each facet works on earlier results
 from abc import abstractmethod
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any, ClassVar, NamedTuple, Protocol, TypeVar
+from typing import Any, ClassVar, NamedTuple, Protocol, TypeVar, runtime_checkable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -73,7 +73,7 @@ class Facet(Protocol):
     def each_plane(self, work: Callable[[T], U], planes: Iterable[T]) -> Iterable[U]:
         """Read, finish or write some planes, a few at once, and return the results in order.
 
-        Their time is mostly that of waiting for the store or a peer. `work` must not call `map`,
+        It suits any work that mostly waits for the store or a peer. `work` must not call `map`,
         whose threads it may be using.
         """
 
@@ -117,6 +117,17 @@ class Accumulator(Protocol):
 
     def finish(self, tally: Tally) -> Any:
         """Write the facet's part of the result, and describe it for `Operation.result`."""
+
+
+@runtime_checkable
+class TwoStageAccumulator(Accumulator, Protocol):
+    """Sums that may await other shards' results, and can be finished for the most part without."""
+
+    @property
+    def awaits_others(self) -> bool: ...
+
+    def begin_finishing(self, tally: Tally) -> Callable[[], Any]:
+        """Do what needs nothing of `Facet.awaited`, and return a function that does the rest."""
 
 
 @dataclass(frozen=True, kw_only=True)

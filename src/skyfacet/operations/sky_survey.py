@@ -125,7 +125,7 @@ class InvertAndSurvey(Invert):
     def accumulator(self, facet: Facet, sums: Floats | None) -> Accumulator:
         pixels, sample = ImageAndOtherSums.split(facet, sums, self.sub_band_count)
         image = super().accumulator(facet, pixels)
-        return ImageAndOtherSums(image, self._survey.accumulator(facet, sample))
+        return ImageAndOtherSums(facet, image, self._survey.accumulator(facet, sample))
 
     def result(self, gathered: PassResults) -> Result:
         tiles, skies = map(list, zip(*gathered.parts, strict=True))

@@ -185,7 +185,7 @@ class ResidualAndSolve(Residual):
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         pixels, sums = ImageAndOtherSums.split(facet, sums, self.sub_band_count)
         gains = self._method(facet.job, facet.store).accumulator(facet, sums)
-        return ImageAndOtherSums(super().accumulator(facet, pixels), gains)
+        return ImageAndOtherSums(facet, super().accumulator(facet, pixels), gains)
 
     def result(self, gathered: PassResults) -> Result:
         imaged = super().result(replace(gathered, parts=[e[0] for e in gathered.parts]))

@@ -341,6 +341,13 @@ class FacetWorker(WorkerActor[_State]):
             finally:
                 state.credit.give(size)
         state.deliveries[fence].put(delivery)
+        for incarnation in delivery.applied:
+            if (facet := state.facets.get(incarnation)) and facet.may_begin_finishing:
+                state.facet_threads.submit(self._begin_finishing, facet)
+
+    def _begin_finishing(self, facet: ResidentFacet) -> None:
+        with helped_by(self._helpers):
+            facet.begin_finishing()
 
     # Operations on each facet. These calls return None if they need longer: `poll` for the result.
 

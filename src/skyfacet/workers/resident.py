@@ -1,9 +1,10 @@
 """A facet in memory while a pass sums into it: an accumulator, and the ledger of what is in it."""
 
 import threading
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -12,10 +13,11 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import SkyfacetError
 from skyfacet.operations.contributions import FacetShare
-from skyfacet.operations.shapes import Accumulator, Reduce
+from skyfacet.operations.shapes import Accumulator, Reduce, TwoStageAccumulator
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.state.runs.checkpoints import FinishedFacet, Ledger, read_checkpoint, write_checkpoint
 from skyfacet.store import Ref, Store, mend
+from skyfacet.system.killable import StoppedError
 from skyfacet.workers.facet import WorkerFacet
 
 
@@ -75,7 +77,8 @@ class ResidentFacet:
             [band] = facet.holding.sub_bands
             self._accumulator = operation.sub_band_accumulator(facet, band, sums)
         self._lock = threading.Lock()
-        self._poisoned = False
+        self._poison = ""  # the error that has left it half changed
+        self._rest: Callable[[], Any] | None = None  # of finishing, if that has begun
 
     def apply(self, unit: int, tally: Tally, share: FacetShare) -> None:
         """Add the facet's share of a unit, unless its ledger shows that it has that already."""
@@ -91,22 +94,37 @@ class ResidentFacet:
             self._facet.store, self._facet.job.run, self._facet.index, ledger, sums
         )
 
+    @property
+    def may_begin_finishing(self) -> bool:
+        """Whether it has every unit, and would otherwise be idle until other shards finish."""
+        sums = self._accumulator
+        awaits = getattr(sums, "awaits_others", False)
+        return awaits and not self._rest and bool(self.ledger.units.all())
+
+    def begin_finishing(self) -> None:
+        """Do the part of `finish` that awaits no other shard. If it fails, `finish` tries again."""
+        with suppress(Exception), self._locked_for_change(harmless=(SkyfacetError, StoppedError)):
+            if self.may_begin_finishing and isinstance(self._accumulator, TwoStageAccumulator):
+                begin = partial(self._accumulator.begin_finishing, self.ledger.tally)
+                self._rest = self._facet.write_all_or_none(begin)
+
     def finish(self, awaited: Mapping[int, Any] | None = None) -> tuple[Any, Tally]:
         """Write the facet's part of the result. This may be repeated if the store fails."""
-        with self._locked_for_change(harmless=SkyfacetError):
+        with self._locked_for_change(harmless=(SkyfacetError,)):
             tally, self._facet.awaited = self.ledger.tally, awaited or {}
-            return self._facet.write_all_or_none(lambda: self._accumulator.finish(tally)), tally
+            finish = self._rest or partial(self._accumulator.finish, tally)
+            return self._facet.write_all_or_none(finish), tally
 
     @contextmanager
-    def _locked_for_change(self, harmless: type[Exception] | tuple[()] = ()) -> Iterator[None]:
+    def _locked_for_change(self, harmless: tuple[type[BaseException], ...] = ()) -> Iterator[None]:
         """Lock the facet for a change, and mark it unusable if an exception leaves that
         half done.
         """
         with self._lock:
-            if self._poisoned:
-                raise RuntimeError("An earlier error left the facet half changed.")
+            if self._poison:
+                raise RuntimeError(f"An earlier error left the facet half changed: {self._poison}")
             try:
                 yield
             except BaseException as error:
-                self._poisoned = not isinstance(error, harmless)
+                self._poison = "" if isinstance(error, harmless) else repr(error)
                 raise

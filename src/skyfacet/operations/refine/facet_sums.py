@@ -143,6 +143,34 @@ class ChainFacetSums:
         return np.concatenate([*parts, self._reservoir.saved()])[None]
 
     def finish(self, tally: Tally) -> RefinedShard:
+        return self.begin_finishing(tally)()
+
+    @property
+    def awaits_others(self) -> bool:
+        has_shards = bool(self._facet.job.shards.sub_bands)
+        return has_shards or (self._is_last and self._refinement.shares_sums)
+
+    def begin_finishing(self, tally: Tally) -> Callable[[], RefinedShard]:
+        """Fit the facet's own blocks and patches, and let the last search its sample too.
+
+        Only what it makes of the sums over all times has to wait for the other facets.
+        """
+        shard = self._own_fits()
+        if not self._is_last:
+            return lambda: shard._replace(slow=self._share)
+        sample = self._reservoir.kept()
+        searches: list[Callable[[], Any]] = [
+            partial(self._new_outside_sources, sample),
+            partial(self._with_changes, shard, sample),
+            partial(self._lines, sample),
+        ]
+        with turn_to_fit(self._facet):
+            has_room = searches_side_by_side(self._refinement.solving.intervals)
+            results = at_once(*searches) if has_room else [search() for search in searches]
+        sources, searched, lines = results
+        return partial(self._with_slow_fits, searched._replace(lines=lines), sources)
+
+    def _own_fits(self) -> RefinedShard:
         tiles, statistics, flares, pools = [], [], [], Pools()
         times = self._refinement.solving.intervals.times
         for block in self._blocks:
@@ -159,26 +187,22 @@ class ChainFacetSums:
             tiles, statistics, *self._patches.for_directions(), pools=pools, flares=flares
         )
         shard = shard._replace(has_fan_beam=has_fan_beam(self._fast), losses=self._losses())
-        shard = shard._replace(screens=self._screens.finish())
-        if not self._is_last:
-            return shard._replace(slow=self._share)
-        slow, sample = self._whole_slow_sums(), self._reservoir.kept()
-        searches: list[Callable[[], Any]] = [
-            partial(self._outside_sources, slow),
-            partial(self._with_changes, shard, sample),
-            partial(self._lines, sample),
-            partial(self._bandpasses, slow),
-        ]
+        return shard._replace(screens=self._screens.finish())
+
+    def _with_slow_fits(self, shard: RefinedShard, new_sources: list[Direction]) -> RefinedShard:
+        """Add the bandpass, and better spectra for the known sources outside the image."""
+        slow = self._whole_slow_sums()
         with turn_to_fit(self._facet):
-            has_room = searches_side_by_side(self._refinement.solving.intervals)
-            results = at_once(*searches) if has_room else [search() for search in searches]
-        sources, shard, lines, bandpasses = results
-        shard = shard._replace(lines=lines, suspects=self._suspects(slow))
-        written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
+            bandpasses = self._bandpasses(slow)
+        pairs = zip(self._table.directions, slow.spectra, strict=True)
+        known = [refine_spectrum(e, sums, slow.levels) for e, sums in pairs if not e.inside]
+        shard = shard._replace(outside=(*known, *new_sources), suspects=self._suspects(slow))
+        tiles = [each.astype("<c8").tobytes() for each in bandpasses]
+        written = self._facet.each_plane(partial(self._facet.write, "gains"), tiles)
         changes = (bandpasses[-1] - bandpasses[0]).real
         change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
         shard = shard._replace(bandpasses=tuple(written), bandpass_change=change)
-        return shard._replace(outside=sources, levels=slow.levels)
+        return shard._replace(levels=slow.levels)
 
     def _with_changes(self, shard: RefinedShard, sample: Samples) -> RefinedShard:
         """Add what the sample tells of flares, variable sources and scattering."""
@@ -298,19 +322,13 @@ class ChainFacetSums:
         new = refine_bandpass(slow, old, refinement.bins, table.band, *freedoms)
         return [old, old + np.float32(refinement.settings.step) * (new - old)]
 
-    def _outside_sources(self, slow: SlowSums) -> tuple[Direction, ...]:
-        """Return the known sources outside the image with better spectra, and then any new ones."""
-        refinement, known = self._refinement, self._table.directions
-        pairs = zip(known, slow.spectra, strict=True)
-        sources = [refine_spectrum(e, sums, slow.levels) for e, sums in pairs if not e.inside]
-        if refinement.searches:
-            image, band = self._facet.job.layout.image, self._table.band
-            wanted = known, refinement.chain.solved, refinement.new_regions
-            new = outside.find_outside_sources(
-                self._reservoir.kept(), image, band, *wanted, coarse_image
-            )
-            sources += [each for each in new if not self._is_remnant(each)]
-        return tuple(sources)
+    def _new_outside_sources(self, sample: Samples) -> list[Direction]:
+        refinement, image, table = self._refinement, self._facet.job.layout.image, self._table
+        if not refinement.searches:
+            return []
+        wanted = table.directions, refinement.chain.solved, refinement.new_regions
+        new = outside.find_outside_sources(sample, image, table.band, *wanted, coarse_image)
+        return [each for each in new if not self._is_remnant(each)]
 
     def _is_remnant(self, source: Direction) -> bool:
         """Return whether a new source may only be what cleaning has left of one on the edge.
