@@ -9,6 +9,7 @@ import argparse
 import json
 import time
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -31,6 +32,8 @@ DATA = {"size": 16384, "antennas": 200, "channels": 16, "dumps": 96, "w_depth": 
 
 FACETS_ACROSS = 8
 TERMS = 3
+FLOOR = 1e-20
+"""Jy in a pixel. It changes no answer, but makes the model too dense to travel as a list."""
 
 
 def point_in_each_facet(simulation: Simulation, seed: int) -> SparseModel:
@@ -84,12 +87,13 @@ def timed(
     return run, {name: round(value, 2) for name, value in figures.items()}
 
 
-def measure(cluster: site.Site, recipe: SimulationRecipe) -> dict[str, object]:
+def measure(cluster: site.Site, recipe: SimulationRecipe, floor: float) -> dict[str, object]:
     client, options = cluster.client, RunOptions(facets=FACETS_ACROSS**2)
     cycle = Cycle(client, recipe, options)
     print(f"Seed {recipe.seed}. {cycle.ingest()}", flush=True)
     image, model = cycle.simulation.image, point_in_each_facet(cycle.simulation, recipe.seed)
-    stored = upload_model(client, model.for_upload(), cycle.simulation.pointing, None)
+    uploaded = replace(model, floor=floor).for_upload()
+    stored = upload_model(client, uploaded, cycle.simulation.pointing, None)
 
     run, residual = timed(
         cluster, partial(client.invert, cycle.name, image, options, subtract=stored)
@@ -109,11 +113,13 @@ def measure(cluster: site.Site, recipe: SimulationRecipe) -> dict[str, object]:
 def main(arguments: argparse.Namespace) -> None:
     sandbox.enter()
     with site.running(arguments) as cluster:
-        figures = measure(cluster, setting.changed_recipe(arguments, "karoo", DATA))
+        recipe = setting.changed_recipe(arguments, "karoo", DATA)
+        figures = measure(cluster, recipe, 0.0 if arguments.sparse else FLOOR)
     print(json.dumps(figures))
 
 
 if __name__ == "__main__":
     parser = setting.standing_parser(__doc__, nodes=4)
+    parser.add_argument("--sparse", action="store_true", help="let the model travel as a list")
     parser.set_defaults(gridder_memory="2GiB", facet_memory="14GiB")
     main(parser.parse_args())

@@ -25,6 +25,7 @@ class SparseModel:
     x: NDArray[np.int64]
     terms: NDArray[np.float32]  # [term, point], Jy
     hertz: float
+    floor: float = 0.0  # Jy, in the other pixels of each tile that has a point. Sums leave it out.
 
     @classmethod
     def download(cls, model: RemoteImage) -> Self:
@@ -44,7 +45,7 @@ class SparseModel:
         here = (y >= 0) & (y < len(rows)) & (x >= 0) & (x < len(columns))
         if not here.any():
             return None
-        pixels = np.zeros((len(self.terms), len(rows), len(columns)), np.float32)
+        pixels = np.full((len(self.terms), len(rows), len(columns)), self.floor, np.float32)
         pixels[:, y[here], x[here]] = self.terms[:, here]
         return pixels
 

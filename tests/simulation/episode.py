@@ -20,7 +20,7 @@ from skyfacet.coordinator.passes import map as map_pass
 from skyfacet.scheduler import invert
 from skyfacet.scheduler.links import SlowLinkDetector
 from skyfacet.store.hedged import HedgedStore
-from skyfacet.workers import packing
+from skyfacet.workers import packing, served_model, shared_reads
 from tests.faults.inside.bugs import BUGS, skip_reading_back
 from tests.simulation.cluster import Cluster, LogToTrace
 from tests.simulation.commands import Commander, weaken
@@ -58,7 +58,7 @@ class Episode:
     vast: bool = False  # runs are accepted by a sample, and workers plan them and check predicts
     upgrades: bool = False  # nodes keep changing their build
     parcels: bool = False  # offers wait for a tick, as among many hosts
-    packed: bool = False  # contributions are sent as between machines, however little that saves
+    packed: bool = False  # models, inputs and contributions travel as between machines
 
 
 @dataclass(frozen=True)
@@ -92,6 +92,8 @@ def play(episode: Episode) -> Outcome:
         invert.FEW_HOSTS = 0
     if episode.packed:
         passes.router_of, packing._MOST_BITS = bool, 64
+        shared_reads.PIECE_BYTES = 1500
+        served_model.COMPONENTS_PER_BIN = [0, 0.002, 1][episode.number % 3]
     if episode.unconfirmed:
         _believe_the_first_put(lambda key: kind_of_object(key) == episode.unconfirmed)
     if episode.late_commands:

@@ -8,6 +8,7 @@ import pytest
 from skyfacet.planning.shards import Shards
 from skyfacet.scheduler.messages import FacetIncarnation, PeerUnreachableError, Worker
 from skyfacet.workers import model_reader
+from skyfacet.workers.peers import ModelMessage
 
 SHARDS = Shards(facets=2, terms=2, has_sums=False, copies=2)
 HOSTS = [Worker(str(shard), str(shard), 0) for shard in SHARDS.serving]
@@ -23,7 +24,8 @@ def reading(monkeypatch: pytest.MonkeyPatch) -> SimpleNamespace:
             if host in lost:
                 raise PeerUnreachableError(host)
             own = (each.facet for each in shards)
-            return [np.array([10 * SHARDS.holding(e).terms[0] + SHARDS.facet_of(e) for e in own])]
+            values = [10 * SHARDS.holding(e).terms[0] + SHARDS.facet_of(e) for e in own]
+            return ModelMessage([np.array(values)], {})
 
         asked.append(host)
         return SimpleNamespace(peer=host, size=size, seconds=0.0, result=result)
@@ -35,16 +37,16 @@ def reading(monkeypatch: pytest.MonkeyPatch) -> SimpleNamespace:
     )
     hosts = {host: [FacetIncarnation(shard, 0, host)] for shard, host in enumerate(HOSTS)}
     subgrids = [SimpleNamespace(image_plane=term) for term in (0, 0, 0, 1, 1, 1)]
-    reader = model_reader.ModelReader(job, hosts)
+    reader = model_reader.ModelReader(job, hosts, {})
     reader.images(subgrids)
     return SimpleNamespace(reader=reader, asked=asked, lost=lost)
 
 
 def test_a_lost_host_is_asked_once_and_reported(reading: SimpleNamespace) -> None:
-    assert reading.reader.next() == [0, 1]
+    assert list(reading.reader.next()) == [0, 1]
     reading.lost.add(host := reading.asked[-1])
     reading.asked.clear()
-    assert [reading.reader.next() for _ in range(5)] == [[0, 1]] * 2 + [[10, 11]] * 3
+    assert [list(reading.reader.next()) for _ in range(5)] == [[0, 1]] * 2 + [[10, 11]] * 3
     assert host not in reading.asked and reading.reader.missed == [host]
 
 

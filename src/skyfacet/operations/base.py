@@ -21,7 +21,7 @@ from skyfacet.data.spectra import TaylorTerms
 from skyfacet.planning.shards import Shards
 from skyfacet.state.artifacts import ArtifactKind, Manifest, StoredImage
 from skyfacet.state.records import Observation, decode
-from skyfacet.store import Ref, Store, read
+from skyfacet.store import Ref, Store, read_shared
 from skyfacet.transform import Layout
 from skyfacet.transform.units import DEFAULT_MEMORY
 
@@ -41,7 +41,7 @@ class Input:
     manifest: Ref
 
     def read(self, store: Store) -> Manifest:
-        return decode(Manifest, read(store, self.manifest))
+        return decode(Manifest, read_shared(store, self.manifest))
 
     def image(self, store: Store) -> StoredImage:
         image = self.read(store).image
@@ -104,6 +104,8 @@ class Job:
     term_copies: int = 1
     model_bytes: int = 0  # for the model's images of one unit, whose samples take what is left
     packs: bool = False  # contributions cross a network, so they are sent in few bits
+    relays: tuple[str, ...] = ()  # the facet workers that spread what every worker reads
+    neighbour: str = ""  # for a gridder, the facet worker that gathers that for its node
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "layout", self.operation.layout(self.layout))

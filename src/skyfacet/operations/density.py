@@ -27,7 +27,7 @@ from skyfacet.science.weighting.density import DensityShard, DensityUnit
 from skyfacet.science.weighting.weight_grid import LARGEST_TILE, WeightGrid
 from skyfacet.state.artifacts import StoredDensity
 from skyfacet.state.gains import open_gains
-from skyfacet.store import Ref, Store, read
+from skyfacet.store import Ref, Store, read_shared
 
 TILE_WRITERS = 8
 _TILE_SCRATCH = 4 * MIB
@@ -185,7 +185,7 @@ def _factors(
 
     def tile(index: int) -> NDArray[np.floating]:
         ref = stored.tiles[index]
-        return np.frombuffer(read(store, ref), stored.dtype) if ref else np.zeros(1)
+        return np.frombuffer(read_shared(store, ref), stored.dtype) if ref else np.zeros(1)
 
     grid = WeightGrid(job.layout.image, stored.shards_per_axis)
     cells = factors.Density(stored.mean, tile, scale)

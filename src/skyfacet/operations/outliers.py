@@ -27,7 +27,7 @@ from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Indices, Sampl
 from skyfacet.science.calibration.sources.coarse_images import coarse_image
 from skyfacet.science.transients.sky_among_outliers import Circumstances, find_sky, noise_of
 from skyfacet.state.records import decode
-from skyfacet.store import Store, read
+from skyfacet.store import Store, read_shared
 
 _DENSER = 16  # times as densely as a survey samples the data, since few of them are outliers
 _LEAST_LOST = 0.05  # of its residual, for a sample to count as an outlier
@@ -128,7 +128,7 @@ class MeasureOutliers(Residual):
 def _dump_seconds(job: Job, store: Store) -> float:
     """Return the usual time between dumps, in the observation that has the longest."""
     refs = filter(None, (each.contents for each in job.observation.originals))
-    contents = (decode(Contents, read(store, each)) for each in refs)
+    contents = (decode(Contents, read_shared(store, each)) for each in refs)
     steps = (np.diff(each.middles or each.dumps) for each in contents)
     return max((float(np.median(each)) for each in steps if len(each)), default=math.inf)
 

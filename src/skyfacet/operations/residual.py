@@ -20,7 +20,7 @@ from skyfacet.science.calibration.residuals.subtraction import SolverSums, Subtr
 from skyfacet.science.calibration.solving.antenna_sums import weights_beside
 from skyfacet.science.thermal_noise import image_noise, noise_sums
 from skyfacet.state.records import decode
-from skyfacet.store import read
+from skyfacet.store import read_shared
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -89,7 +89,9 @@ class Residual(Invert):
     def _noise_bounds(self, gathered: PassResults) -> NoiseBounds | None:
         """Return the bounds that the ingest put on the noise, as the gains would correct them."""
         store, refs = gathered.store, [each.contents for each in gathered.job.observation.originals]
-        bounds = widest(decode(Contents, read(store, ref)).noise if ref else None for ref in refs)
+        bounds = widest(
+            decode(Contents, read_shared(store, ref)).noise if ref else None for ref in refs
+        )
         gains = self.gains.read(store).gains if bounds and self.gains else None
         if not (bounds and gains and gains.amplitudes_applied):
             return bounds

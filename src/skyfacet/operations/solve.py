@@ -50,7 +50,7 @@ from skyfacet.science.calibration.solving.stefcal import SolveStatistics, solve
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.gains import intervals_per_tile
 from skyfacet.state.records import decode
-from skyfacet.store import Ref, Store, read
+from skyfacet.store import Ref, Store, read_shared
 
 
 @dataclass(frozen=True)
@@ -71,7 +71,7 @@ class Solver:
     """Whether a refinement serves only to find that factor, so that its gains are not kept."""
 
     def read(self, job: Job, store: Store) -> GainSolveSetup:
-        solving = decode(GainSolveSetup, read(store, self.solving))
+        solving = decode(GainSolveSetup, read_shared(store, self.solving))
         joins = self.pooling > 1 and not self.refinement
         return solving.with_joined_intervals(self.pooling) if joins else solving
 

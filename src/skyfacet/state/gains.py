@@ -33,7 +33,7 @@ from skyfacet.state.chunks.sources import WholeSource
 from skyfacet.state.chunks.window_times import as_recorded
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
-from skyfacet.store import Store, read
+from skyfacet.store import Store, read_shared
 from skyfacet.upgrades.migration import flag_overflowed_gains
 
 TILE_BYTES = 2**20
@@ -101,7 +101,9 @@ def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.
     """
     if stored.chain:
         return _read_chain_tile(store, stored, stored.chain, index)
-    solved = np.frombuffer(read(store, stored.tiles[index]), solution_dtype(stored.solving.centred))
+    solved = np.frombuffer(
+        read_shared(store, stored.tiles[index]), solution_dtype(stored.solving.centred)
+    )
     solutions = solved[["gain", "snr", "flag"]].astype(SOLUTION)
     if stored.solving.centred:
         solutions["gain"] = gains_for_shifted_model(
@@ -126,7 +128,7 @@ def _written_dtype(chain: Chain) -> np.dtype[np.void]:
 
 
 def _read_chain_tile(store: Store, stored: StoredGains, chain: Chain, index: int) -> NDArray:
-    data, antennas = read(store, stored.tiles[index]), len(stored.solving.intervals.antennas)
+    data, antennas = read_shared(store, stored.tiles[index]), len(stored.solving.intervals.antennas)
     if index == len(stored.tiles) - 1:
         return np.frombuffer(data, "<c8").reshape(antennas, -1)
     written = np.frombuffer(data, _written_dtype(chain))
@@ -193,7 +195,9 @@ def open_uploaded_gains(store: Store, upload: StoredImage, corrects: bool) -> Re
         for index in range(start // area, -(-(start + size) // area)):
             if ref := upload.tiles[index]:
                 offset = index * area - start
-                tile = np.frombuffer(read(store, ref), "<f8")[max(-offset, 0) : size - offset]
+                tile = np.frombuffer(read_shared(store, ref), "<f8")[
+                    max(-offset, 0) : size - offset
+                ]
                 out[max(offset, 0) :][: len(tile)] = tile
         return out.reshape(axes.shape)
 
@@ -208,4 +212,4 @@ def _open_screens(
         return None
     refs, intervals = stored.screen_tiles, stored.solving.intervals
     sizes = [each.size for each in refs]
-    return ScreenTable(chain, intervals, lambda index: read(store, refs[index]), sizes, data)
+    return ScreenTable(chain, intervals, lambda index: read_shared(store, refs[index]), sizes, data)

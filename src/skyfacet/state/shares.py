@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import DamagedError
 from skyfacet.state.records import decode
-from skyfacet.store import Ref, Store, read, write_new
+from skyfacet.store import Ref, Store, read, read_shared, write_new
 
 Page = dict[int, tuple[Ref, ...]]
 """The objects of some units, by the unit's index."""
@@ -59,7 +59,7 @@ def places_of_shares(chunks: NDArray[np.uint32], edges: NDArray[np.int64]) -> ND
 
 def objects_of_unit(store: Store, pages: Sequence[Ref], unit: int) -> tuple[Ref, ...]:
     """Return the objects of one unit, or none if the plan has no such unit."""
-    return decode(Page, read(store, pages[page_of(unit, len(pages))])).get(unit, ())
+    return decode(Page, read_shared(store, pages[page_of(unit, len(pages))])).get(unit, ())
 
 
 def read_shares(store: Store, objects: Sequence[Ref]) -> Iterator[bytes]:

@@ -317,6 +317,16 @@ def read(store: Store, ref: Ref, start: int = 0) -> memoryview:
     return data
 
 
+def read_shared(store: Store, ref: Ref) -> memoryview:
+    """Do as `read` does, for an object that many workers want at once. Do not change the result.
+
+    A worker's store may `find_shared` it among its peers, checked, and so spare the object's disks.
+    """
+    find = getattr(store, "find_shared", None)
+    found: memoryview | None = find(ref) if find else None
+    return read(store, ref) if found is None else found
+
+
 def read_ranges(
     store: Store, key: str, start: int, ranges: Sequence[tuple[int, str]]
 ) -> list[memoryview]:

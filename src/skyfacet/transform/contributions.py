@@ -4,7 +4,7 @@ Along each axis, a contribution is the spectrum of the subgrid's image under the
 Both are smooth, so the few bins around the subgrid hold all of it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from itertools import groupby
 
@@ -52,27 +52,24 @@ def rows_under_facets(faceting: Faceting, subgrid: Subgrid, facets: Sequence[int
 
 
 def join_contributions(
-    faceting: Faceting, subgrid: Subgrid, contributions: Sequence[Array]
+    faceting: Faceting, subgrid: Subgrid, contributions: Iterable[Array]
 ) -> Array:
     """Build a subgrid's image from every facet's contribution: the adjoint of
     `cut_contributions`.
     """
-    if len(contributions) != faceting.facet_count:
-        raise ValueError("a subgrid needs one contribution from every facet")
     along_y, along_x = (
         _windowed_transform(faceting, subgrid.y),
         _windowed_transform(faceting, subgrid.x),
     )
     height, width = (faceting.covered_quanta * band.order for band in (subgrid.y, subgrid.x))
     image = np.zeros((height, width), np.complex128)
-    for row in range(faceting.facets_per_axis):
-        strip = np.zeros((subgrid.y.bins, width), np.complex128)
-        for column in range(faceting.facets_per_axis):
-            contribution = contributions[row * faceting.facets_per_axis + column]
-            along_x.to_image(
-                contribution, strip[:, _points_under_facet(column, subgrid.x)], add=True
-            )
-        along_y.to_image(strip.T, image[_points_under_facet(row, subgrid.y)].T, add=True)
+    strip = np.zeros((subgrid.y.bins, width), np.complex128)
+    for facet, contribution in zip(range(faceting.facet_count), contributions, strict=True):
+        row, column = divmod(facet, faceting.facets_per_axis)
+        along_x.to_image(contribution, strip[:, _points_under_facet(column, subgrid.x)], add=True)
+        if column == faceting.facets_per_axis - 1:
+            along_y.to_image(strip.T, image[_points_under_facet(row, subgrid.y)].T, add=True)
+            strip.fill(0)
     return image
 
 

@@ -25,7 +25,7 @@ from skyfacet import runtime
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import SkyfacetError
 from skyfacet.operations.base import Job
-from skyfacet.operations.contributions import ContributionMessage, FacetShare, Stack
+from skyfacet.operations.contributions import ContributionMessage, FacetShare
 from skyfacet.operations.minor_cycle import MINOR_CYCLE_PROCESSES
 from skyfacet.operations.shapes import Map, PerFacet, Reduce
 from skyfacet.planning.memory import FINISHING_THREADS, FOLD_THREADS
@@ -51,15 +51,15 @@ from skyfacet.store import Ref, Store
 from skyfacet.system.killable import StoppedError
 from skyfacet.system.machine import usable_cores
 from skyfacet.system.threads import helped_by
-from skyfacet.transform import FacetModel, Subgrid
-from skyfacet.transform.facets import by_image_plane
+from skyfacet.transform import Subgrid
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.budget import ByteSemaphore
 from skyfacet.workers.errands import ERRAND_THREADS, Errand
 from skyfacet.workers.facet import WorkerFacet
-from skyfacet.workers.packing import packer
-from skyfacet.workers.peers import MESSAGE_BYTES, PULLS, GridderPeerMethods, PeerCall
+from skyfacet.workers.peers import MESSAGE_BYTES, PULLS, GridderPeerMethods, ModelMessage, PeerCall
 from skyfacet.workers.resident import ResidentFacet
+from skyfacet.workers.served_model import ServedModel, model_message
+from skyfacet.workers.shared_reads import Data, Relay, sharing_store
 from skyfacet.workers.tile_cache import CacheKey, TileCache
 
 T = TypeVar("T")
@@ -94,9 +94,6 @@ class FinishedResult(NamedTuple):
     value: Any
 
 
-ModelTerm = tuple[FacetModel, threading.Lock]
-
-
 @dataclass
 class _State:
     job: Job
@@ -108,7 +105,7 @@ class _State:
     results: dict[FacetIncarnation, tuple[Any, Tally]] = field(default_factory=dict)
     """What finished facets have written. The catalog names none of it until the pass ends or
     stops, so without this a new coordinator would have to make them again."""
-    models: dict[FacetIncarnation, dict[int, ModelTerm]] = field(default_factory=dict)
+    models: dict[FacetIncarnation, ServedModel] = field(default_factory=dict)
     surveyed: dict[FacetIncarnation, tuple[WorkerFacet, Any]] = field(default_factory=dict)
     outcomes: dict[FacetIncarnation, Future[Any]] = field(default_factory=dict)  # of per-facet work
     facet_threads: ThreadPoolExecutor = field(
@@ -136,6 +133,8 @@ class FacetWorker(WorkerActor[_State]):
         "serve": 8,
         "per_facet": 8,
         "margins": 8,
+        "objects": 8,
+        "pieces": 16,
         "errands": ERRAND_THREADS,
     }
 
@@ -145,6 +144,7 @@ class FacetWorker(WorkerActor[_State]):
         helpers = min(FINISHING_THREADS, usable_cores()) - 1
         self._helpers = ThreadPoolExecutor(helpers, "finishing") if helpers else None
         self._cache = TileCache(int(SPARE_SHARE * memory))
+        self._relay = Relay(self._store, memory)
         self._saves: dict[object, tuple[str, float]] = {}  # the run of each, and when it began
         self._box_threads = WeakValueDictionary[tuple[str, int], ThreadPoolExecutor]()
 
@@ -168,7 +168,8 @@ class FacetWorker(WorkerActor[_State]):
         return WorkerHoldings(job, tuple(state.stays | state.results))
 
     def _facet(self, job: Job, incarnation: FacetIncarnation) -> WorkerFacet:
-        return WorkerFacet.of_shard(self._store, job, incarnation.facet, self._cache, self._spread)
+        store = sharing_store(self._store, job, self._relay)
+        return WorkerFacet.of_shard(store, job, incarnation.facet, self._cache, self._spread)
 
     @served_by_thread_pool("control")
     def drop(self, job: str, incarnation: FacetIncarnation, keep_result: bool = False) -> None:
@@ -201,6 +202,16 @@ class FacetWorker(WorkerActor[_State]):
                 return False
             time.sleep(NEIGHBOUR_PING_SECONDS)
         return True
+
+    # Objects that every worker reads
+
+    @served_by_thread_pool("objects")
+    def shared_object(self, job: str, ref: Ref, homes: Sequence[str]) -> Data | None:
+        return self._relay.whole(job, ref, homes)
+
+    @served_by_thread_pool("pieces")
+    def shared_piece(self, job: str, ref: Ref, start: int) -> Data | None:
+        return self._relay.piece(job, ref, start)
 
     # Tiles that are kept between steps
 
@@ -424,41 +435,19 @@ class FacetWorker(WorkerActor[_State]):
             if incarnation in state.models and state.model == model:
                 return  # an earlier coordinator had it loaded
             state.model = model
-            terms = {}
-            for number in range(len(model.term_planes)):
-                if number in facet.holding.terms:
-                    pixels = job.operation.model_pixels(facet, model, number)
-                    term = FacetModel(job.layout, facet.index, pixels, job.slots, self._spread)
-                    terms[number] = term, threading.Lock()
-            _keep_loaded_facet(state, state.models, incarnation, terms)
-        state.threads.submit(self._precompute_first_w_plane, job, incarnation)
-
-    def _precompute_first_w_plane(self, job: Job, incarnation: FacetIncarnation) -> None:
-        """Compute the model's first w-plane while the gridders are still sorting their
-        first units.
-        """
-        for model, lock in _resident(self._state(job.id).models, incarnation).values():
-            with lock:
-                model.prepare(0)
+            terms = (each for each in range(len(model.term_planes)) if each in facet.holding.terms)
+            pixels = {term: job.operation.model_pixels(facet, model, term) for term in terms}
+            served = ServedModel(job, facet.index, pixels, self._spread)
+            _keep_loaded_facet(state, state.models, incarnation, served)
+        state.threads.submit(served.prepare)
 
     @served_by_thread_pool("serve")
     def extract(
         self, job: str, facets: list[FacetIncarnation], subgrids: list[Subgrid]
-    ) -> list[Stack]:
-        """Cut these facets' model contributions to each subgrid, as [facet, ky, kx].
-
-        Each of them must hold the terms of all these subgrids.
-        """
-        out = [np.empty((len(facets), s.y.bins, s.x.bins), np.complex128) for s in subgrids]
-        by_term = by_image_plane(subgrids).items()
-        for index, incarnation in _shuffled(list(enumerate(facets))):
-            for term, own in by_term:
-                model, lock = _resident(self._state(job).models, incarnation)[term]
-                with lock:
-                    model.extract([subgrids[i] for i in own], [out[i][index] for i in own])
-        own_job = self._state(job).job
-        numbers = [each.facet % own_job.layout.facet_count for each in facets]
-        return list(map(partial(packer(own_job), numbers), out))
+    ) -> ModelMessage:
+        """Send what these shards have of the model, each of which holds all the subgrids' terms."""
+        state = self._state(job)
+        return model_message(state.job, [_resident(state.models, e) for e in facets], subgrids)
 
 
 def _resident(facets: dict[FacetIncarnation, T], incarnation: FacetIncarnation) -> T:

@@ -1,4 +1,4 @@
-"""How a gridder reads the model from the facet workers, in a predict pass."""
+"""How a gridder reads the model from the facet workers, in a predict or a residual pass."""
 
 import random
 import time
@@ -20,16 +20,23 @@ from skyfacet.scheduler.messages import (
     Worker,
 )
 from skyfacet.transform import Subgrid, join_contributions
+from skyfacet.transform.components import ComponentSummer
 from skyfacet.workers.packing import share_sent
-from skyfacet.workers.peers import MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall
+from skyfacet.workers.peers import (
+    MESSAGE_BYTES,
+    FacetWorkerPeerMethods,
+    ListedTerms,
+    ModelMessage,
+    PeerCall,
+)
 
-Contributions = list[NDArray[np.complex128]]
 Hosts = Mapping[Worker, Sequence[FacetIncarnation]]
 _Servers = dict[Worker, list[FacetIncarnation]]
+_Pulled = dict[int, tuple[Stack, int]]  # one subgrid's contributions by facet, with their places
 
 
 class _Request(NamedTuple):
-    call: PeerCall[list[Stack]]
+    call: PeerCall[ModelMessage]
     shards: list[FacetIncarnation]
     batch: list[Subgrid]
 
@@ -38,55 +45,78 @@ class ModelReader:
     """A reader of the model's subgrids from the facet workers, which fetches one batch ahead.
 
     Where the hosts have several copies of a term, it reads any one, and another if that fails.
+    A sparse facet answers with its components. They are added to `listed`, which the job's units
+    should share, and that facet's contributions are made here from then on.
     """
 
-    def __init__(self, job: Job, hosts: Hosts) -> None:
+    def __init__(self, job: Job, hosts: Hosts, listed: ListedTerms) -> None:
         self.pulls: dict[Worker, tuple[float, int]] = {}
         """The seconds and bytes of all reads so far, by facet worker."""
         self.waited = 0.0
         self.missed: list[Worker] = []
         """See `MissedHosts`."""
-        self._job, self._shards = job, job.shards
+        self._job, self._shards, self._listed = job, job.shards, listed
         self._usable = [each for own in hosts.values() for each in own]
         if self._shards.copies > 1:
             random.shuffle(self._usable)
         self._servers = cache(partial(_servers_of, self._shards, self._usable))
         self._batches: Iterator[list[Subgrid]] = iter(())
+        self._batch: list[Subgrid] = []  # of the requests
         self._requests: deque[_Request] = deque()
-        self._ready: deque[Sequence[tuple[Stack, int]]] = deque()  # [subgrid][facet], with places
+        self._ready: deque[tuple[Subgrid, _Pulled]] = deque()
 
     def images(self, subgrids: list[Subgrid]) -> Iterator[NDArray[np.complex128]]:
         """Ask for the first of these subgrids at once, and yield the [y, x] image of each."""
         self._batches = self._cut_batches(subgrids)
-        self._requests = self._request_next_batch()
+        self._request_next_batch()
         return (join_contributions(self._job.layout, each, self.next()) for each in subgrids)
 
-    def next(self) -> Contributions:
-        """Return the next subgrid's contribution from every facet, in order of facet."""
+    def next(self) -> Iterator[NDArray[np.complex128]]:
+        """Return the next subgrid's [ky, kx] contribution from every facet, in order of facet."""
         if not self._ready:
             start = time.monotonic()
-            by_facet: dict[int, list[tuple[Stack, int]]] = {}
-            while self._requests:
-                call, shards, _ = request = self._requests.popleft()
-                try:
-                    stacks = call.result()
-                except (PeerUnreachableError, WorkAbandonedError) as error:
-                    if not self._turn_to_other_copies(request, error):
-                        raise
-                    continue
-                for index, shard in enumerate(shards):
-                    by_facet[self._shards.facet_of(shard.facet)] = [(s, index) for s in stacks]
+            self._ready.extend(zip(self._batch, self._await_batch(), strict=True))
+            self.waited += time.monotonic() - start
+            self._request_next_batch()
+        return self._contributions(*self._ready.popleft())
+
+    def _contributions(self, subgrid: Subgrid, pulled: _Pulled) -> Iterator[NDArray[np.complex128]]:
+        summer = cache(partial(ComponentSummer, self._job.layout, subgrid))
+        for facet in range(self._job.layout.facet_count):
+            if facet in pulled:
+                stack, place = pulled[facet]
+                yield stack[place]
+            else:
+                yield summer().contribution(self._listed[facet, subgrid.image_plane])
+
+    def _await_batch(self) -> list[_Pulled]:
+        pulled: list[_Pulled] = [{} for _ in self._batch]
+        while self._requests:
+            call, shards, batch = request = self._requests.popleft()
+            try:
+                stacks, listed = call.result()
+            except (PeerUnreachableError, WorkAbandonedError) as error:
+                if not self._turn_to_other_copies(request, error):
+                    raise
+                continue
+            self._listed |= {key: each.copy() for key, each in listed.items()}  # without the rest
+            for place, shard in enumerate(self._unlisted(shards, batch[0].image_plane)):
+                for own, stack in zip(pulled, stacks, strict=True):
+                    own[self._shards.facet_of(shard.facet)] = stack, place
+            if stacks:  # or its size says nothing of the host's pace
                 seconds, size = self.pulls.get(call.peer, (0.0, 0))
                 self.pulls[call.peer] = seconds + call.seconds, size + call.size
-            self.waited += time.monotonic() - start
-            self._requests = self._request_next_batch()
-            in_order = (by_facet[facet] for facet in range(self._job.layout.facet_count))
-            self._ready.extend(zip(*in_order, strict=True))
-        return [stack[place] for stack, place in self._ready.popleft()]
+        return pulled
 
-    def _request_next_batch(self) -> deque[_Request]:
-        batch = next(self._batches, None)
-        return deque(self._request(batch, self._servers(batch[0].image_plane)) if batch else ())
+    def _request_next_batch(self) -> None:
+        self._batch, self._requests = next(self._batches, []), deque()
+        if batch := self._batch:
+            term = batch[0].image_plane
+            wanted = {host: self._unlisted(own, term) for host, own in self._servers(term).items()}
+            self._requests.extend(self._request(batch, {k: v for k, v in wanted.items() if v}))
+
+    def _unlisted(self, shards: list[FacetIncarnation], term: int) -> list[FacetIncarnation]:
+        return [e for e in shards if (self._shards.facet_of(e.facet), term) not in self._listed]
 
     def _request(self, batch: list[Subgrid], servers: _Servers) -> Iterator[_Request]:
         size = sum(map(self._job.layout.contribution_bytes, batch))

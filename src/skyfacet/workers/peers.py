@@ -4,7 +4,7 @@ import time
 from concurrent.futures import Future, wait
 from copy import copy
 from functools import partial
-from typing import Any, Generic, Protocol
+from typing import Any, Generic, NamedTuple, Protocol
 
 from skyfacet import runtime
 from skyfacet.operations.base import Job
@@ -14,6 +14,7 @@ from skyfacet.scheduler.messages import FacetIncarnation, PeerUnreachableError, 
 from skyfacet.state.images import Region, TilePixels
 from skyfacet.store import Ref
 from skyfacet.transform import Subgrid
+from skyfacet.transform.components import FacetComponents
 from skyfacet.workers.tile_cache import CacheKey
 
 MESSAGE_BYTES = 4 << 20
@@ -32,6 +33,17 @@ QUIET_SECONDS = 2
 PING_SECONDS = 10
 MAX_PINGS = 60
 SLOWEST_LINK = 1e5  # bytes/s
+
+
+ListedTerms = dict[tuple[int, int], FacetComponents]
+"""The components of the sparse parts of a model, by facet and term."""
+
+
+class ModelMessage(NamedTuple):
+    """What some shards have of a model, for some subgrids."""
+
+    stacks: list[Stack]  # for each subgrid, of those shards that are not listed, in order
+    listed: ListedTerms  # all that the others hold, so they need never be asked again
 
 
 class GridderPeerMethods(Protocol):
@@ -57,7 +69,7 @@ class FacetWorkerPeerMethods(Protocol):
 
     def extract(
         self, job: str, facets: list[FacetIncarnation], subgrids: list[Subgrid]
-    ) -> list[Stack]: ...
+    ) -> ModelMessage: ...
 
 
 class PeerCall(Generic[T]):

@@ -3,11 +3,13 @@
 A pass is a thin shell, which carries out what its schedule decides. None knows any operation.
 """
 
+import random
 import time
 from dataclasses import replace
 from functools import partial
 from typing import Any
 
+from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.passes.base import Pass, PassContext, retry_until_available
 from skyfacet.coordinator.passes.map import MapPass
 from skyfacet.coordinator.passes.per_facet import PerFacetPass
@@ -23,6 +25,15 @@ from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.state.runs import Runs
 from skyfacet.state.runs.commits import FencedRun, StepEndedError
 from skyfacet.store import Store
+
+MOST_RELAYS = 64
+"""Their names go with every unit."""
+
+
+def _relays(fleet: WorkerFleet, job: str) -> tuple[str, ...]:
+    """Choose the facet workers that spread a job's inputs, alike for each of its coordinators."""
+    names = sorted(each.name for each in fleet.facet_workers - fleet.sluggish)
+    return tuple(random.Random(job).sample(names, min(len(names), MOST_RELAYS)))
 
 
 async def _prepared(operation: PerFacet, job: Job, store: Store) -> Any:
@@ -47,6 +58,7 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
     """
     run, store, operation = fenced.run, runs.store, operation_of(fenced.run.step)
     plan = await retry_until_available(runs.plan, run)
+    packs = any(router_of(each.name) for each in context.fleet.facet_workers)
     job = Job(
         id=id,
         run=run.id,
@@ -62,7 +74,8 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
         sample_bytes=plan.sample_bytes,
         by_plane=plan.shards_per_facet > 1,
         term_copies=plan.term_copies,
-        packs=any(router_of(each.name) for each in context.fleet.facet_workers),
+        packs=packs,
+        relays=_relays(context.fleet, id) if packs and store.remote else (),
     )
     if isinstance(operation, PerFacet):
         materials = await _prepared(operation, job, store)

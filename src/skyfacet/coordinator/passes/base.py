@@ -187,6 +187,7 @@ class Pass(ABC, Generic[S, O]):
         self._missing: dict[str, MissingObjectError] = {}  # what workers have not found, by message
         self._suspects: dict[str, float] | None = {}  # when each first failed; None after a warning
         self._used: set[Worker] = set()
+        self._neighbours = {each.node: each.name for each in self._fleet.facet_workers}
         endings = context.endings[job.run]
         self._own_room = PassRoom(self._room, fenced, endings, self._held_bytes, self._not_held)
         self._storing = Counter[int]()  # the attempts at each unit that may be writing
@@ -461,8 +462,12 @@ class Pass(ABC, Generic[S, O]):
     ) -> T:
         self._used.add(attempt.gridder)
         plan, solving = self.schedule.plan, "gains" in self.job.operation.makes
-        job = replace(self.job, sample_bytes=plan.unit_sample_bytes(attempt.unit, solving))
-        job = replace(job, model_bytes=plan.unit_model_bytes(attempt.unit))
+        job = replace(
+            self.job,
+            sample_bytes=plan.unit_sample_bytes(attempt.unit, solving),
+            model_bytes=plan.unit_model_bytes(attempt.unit),
+            neighbour=self._neighbours.get(attempt.gridder.node, ""),
+        )
         released = self._released.pop(attempt.gridder, [])
         arguments = job, attempt.id, released, plan.unit_chunks_and_parts(attempt.unit)
         seconds = PATIENCE + SLOWEST_CORE * attempt.cost

@@ -38,7 +38,17 @@ from skyfacet.data.ordering import MAX_CHUNK_ROWS
 from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.state import records
 from skyfacet.state.chunks.objects import LOCATION, folder, object_keys
-from skyfacet.store import Bytes, Ref, Store, checksum, read, read_unchecked, reading, write
+from skyfacet.store import (
+    Bytes,
+    Ref,
+    Store,
+    checksum,
+    read,
+    read_shared,
+    read_unchecked,
+    reading,
+    write,
+)
 
 T = TypeVar("T")
 
@@ -207,7 +217,7 @@ class ChunkTable:
     """A reader of an observation's stored table of chunks. Safe to share between threads."""
 
     def __init__(self, store: Store, ref: Ref) -> None:
-        version, self._pages = records.decode(tuple[int, list[Ref]], read(store, ref))
+        version, self._pages = records.decode(tuple[int, list[Ref]], read_shared(store, ref))
         if version != FORMAT_VERSION:
             raise ConflictError(
                 "This observation was stored by another version of Skyfacet: use that one."

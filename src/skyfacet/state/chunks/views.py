@@ -38,7 +38,7 @@ from skyfacet.science.calibration.thinning import choose_thinned_chunks
 from skyfacet.state.chunks.sources import ChunkSource, OpenChunk, WholeSource, whole_source
 from skyfacet.state.chunks.stokes import OpenMixedChunk, OpenStokes
 from skyfacet.state.records import Observation, Turning, derived_id, encode
-from skyfacet.store import RangeReader, Store, read, read_ranges
+from skyfacet.store import RangeReader, Store, read_ranges, read_shared
 
 _BLOCK_BITS = 4096
 _READERS = 16
@@ -57,7 +57,7 @@ def open_source(
         return whole_source(store, observation, reader)
     assert picks is not None
     sources = [whole_source(store, member, reader) for member in members]
-    return View(observation, sources, lambda: bytes(read(store, picks)), doubles)
+    return View(observation, sources, lambda: bytes(read_shared(store, picks)), doubles)
 
 
 def is_turned(observation: Observation) -> bool:
