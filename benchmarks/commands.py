@@ -12,6 +12,7 @@ import psutil
 from benchmarks import setting
 
 SKYFACET = sys.executable, "-m", "skyfacet"
+_TRACED = sys.executable, "-P", str(Path(__file__).with_name("traced.py"))
 _DP3 = sys.executable, "-c", "import sys, dp3; sys.exit(dp3.entrypoint())"
 
 
@@ -41,10 +42,14 @@ def timed(command: str, folder: Path, cores: int) -> float:
     return time.monotonic() - began
 
 
-def run(command: str, folder: Path) -> None:
-    """Run a command in `folder`, whose subfolder `home` is that of the cluster."""
+def run(command: str, folder: Path, capture: bool = False) -> bytes:
+    """Run a command in `folder`, whose subfolder `home` is that of the cluster.
+
+    With `capture`, return what it prints.
+    """
     program, *words = command.split()
-    words = [*{"skyfacet": SKYFACET, "DP3": _DP3}.get(program, [program]), *words]
+    words = [*{"skyfacet": SKYFACET, "traced": _TRACED, "DP3": _DP3}.get(program, [program]), *words]
     environment = os.environ | {"SKYFACET_URL": "", "SKYFACET_HOME": str(folder / "home")}
     environment["OPENBLAS_NUM_THREADS"] = "1"  # WSClean refuses to start otherwise
-    subprocess.run(words, cwd=folder, env=environment, stdout=subprocess.DEVNULL, check=True)
+    output = subprocess.PIPE if capture else subprocess.DEVNULL
+    return subprocess.run(words, cwd=folder, env=environment, stdout=output, check=True).stdout

@@ -4,7 +4,7 @@
 
 Each row draws its sizes from the seed, and goes from a Measurement Set to the files that a user
 wants. Both programs have the same cores, the set is in the page cache, and our cluster is already
-up. Our time includes the ingest, and making every visibility and result durable. The command
+up, unless `--alone` is given. Our time includes the ingest, and making every visibility and result durable. The command
 fails if an answer of ours is wrong. Its last line is JSON, with each row's median ratio.
 """
 
@@ -18,6 +18,7 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 
 from benchmarks import setting
@@ -25,9 +26,12 @@ from benchmarks.beside_others.images import Crowded, Dirty, Sparse, WideField
 from benchmarks.beside_others.lists import Predict, Solve
 from benchmarks.beside_others.planes import Planes
 from benchmarks.beside_others.row import Bench, Row, WrongAnswerError
-from benchmarks.beside_others.timeline import busy_cores, timeline
+from benchmarks.beside_others.timeline import measuring_usage, phases, steps
 from benchmarks.commands import await_idle_cluster, run, timed
+from skyfacet.api.schemas import RunStatus
 from skyfacet.cli.parsing import settings
+from skyfacet.embedded.leader import CORES_PER_NODE, MAX_NODES
+from skyfacet.system.machine import usable_cores
 
 ROWS: dict[str, Callable[[Bench], Row]] = {
     "dirty": Dirty,
@@ -67,10 +71,10 @@ def main(arguments: argparse.Namespace) -> None:
 
 def take_turn(name: str, row: Row, arguments: argparse.Namespace) -> float:
     """Run both programs once, and return the other's time over ours."""
-    (ingest, job), theirs = time_ours(row, arguments), time_theirs(row)
-    ratio, sky = theirs / (ingest + job), row.sky
+    ours, theirs = time_ours(row, arguments), time_theirs(row)
+    ratio, sky = theirs / ours, row.sky
     print(
-        f"{name}, {sky.visibilities:.1e} visibilities: ingest {ingest:.1f} s + {job:.1f} s, "
+        f"{name}, {sky.visibilities:.1e} visibilities: {ours:.1f} s, "
         f"{row.RIVAL} {theirs:.1f} s, {ratio:.2f} times ours; ",
         end="",
     )
@@ -80,17 +84,21 @@ def take_turn(name: str, row: Row, arguments: argparse.Namespace) -> float:
     return ratio
 
 
-def time_ours(row: Row, arguments: argparse.Namespace) -> tuple[float, float]:
-    """Return the seconds of the ingest and of the job, in a new cluster."""
+def time_ours(row: Row, arguments: argparse.Namespace) -> float:
+    """Return the seconds of our command, which ingests the set, in a new home."""
     (folder := row.bench.folder / "ours").mkdir()
-    with setting.local_service(arguments, folder / "home") as client:
-        await_idle_cluster()
-        ingest = timed("skyfacet ingest ../data.ms --name data", folder, row.bench.cores)
-        with busy_cores(row.bench.cores) as busy:
-            job = timed(row.ours().format(data="data"), folder, row.bench.cores)
-        if arguments.timeline:
-            print(timeline(client.status(client.runs()[-1].id), job, busy))
-        return ingest, job
+    command, home = row.ours().format(data="../data.ms"), folder / "home"
+    with nullcontext() if arguments.alone else setting.local_service(arguments, home):
+        os.sync() if arguments.alone else await_idle_cluster()
+        if not arguments.timeline:
+            return timed(command, folder, row.bench.cores)
+        with measuring_usage() as usage:
+            seconds = timed(command.replace("skyfacet", "traced phases", 1), folder, row.bench.cores)
+        print(f"  {phases(folder / 'phases', usage)}")
+        status = run("skyfacet runs --json", folder, capture=True)
+        status = run(f"skyfacet status {json.loads(status)[-1]['id']} --json", folder, capture=True)
+        print(f"  {steps(RunStatus.model_validate_json(status))}")
+        return seconds
 
 
 def time_theirs(row: Row) -> float:
@@ -114,7 +122,8 @@ if __name__ == "__main__":
     add("--seed", type=int, default=secrets.randbelow(10**9), help="(default: a new one)")
     add("--timeline", action="store_true", help="say where our seconds go")
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change the data")
-    parser.set_defaults(nodes=1)
+    add("--alone", action="store_true", help="with no service, so that our command starts its own")
+    parser.set_defaults(nodes=min(max(usable_cores() // CORES_PER_NODE, 1), MAX_NODES))
     if not set((given := parser.parse_args()).rows) <= set(ROWS):
         parser.error(f"choose rows from {', '.join(ROWS)}")
     main(given)
