@@ -664,4 +664,4 @@ Of 615 bugs, 560 are fixed, 11 went with their feature, 2 were none, 32 leave a 
 | [Marks that rivals left passed for a restore](rivals-marks-pass-for-a-restore.md) | fixed |
 | [An adopted pass wrote lost facets again while it was still checking its room](an-adopted-pass-outruns-its-check.md) | fixed |
 | [The trap at a checkpoint's commit never sprang](a-trap-that-never-sprang.md) | fixed |
-| [A cube counts fewer samples off the grid than a plain invert](a-cube-counts-fewer-off-the-grid.md) | open |
+| [A cube counts fewer samples off the grid than a plain invert](a-cube-counts-fewer-off-the-grid.md) | fixed |

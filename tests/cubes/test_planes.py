@@ -170,6 +170,18 @@ def test_flagged_planes_are_blank_and_planes_of_noise_are_not_cleaned(client):
     assert np.array_equal(*(client.image(run.id, f"0003-{each}") for each in ("image", "dirty")))
 
 
+def test_flagged_rows_off_the_grid_are_counted_as_for_one_image(client):
+    blocks = []
+    for uvw, band, values, weights in blocks_of():
+        is_long = np.arange(len(uvw))[:, None] % 3 == 0
+        blocks.append((np.where(is_long, 1e4 * uvw, uvw), band, values, weights * ~is_long))
+    push_blocks(client, "flagged", SKY, blocks)
+    run = finished(client, client.invert("flagged", IMAGE, channels_out=5))
+
+    plain = client.wait(client.invert("flagged", IMAGE).id)
+    assert run.off_grid == plain.off_grid > 0
+
+
 def test_chunks_off_the_planes_grid_are_counted_but_take_no_scratch(cluster, client):
     blocks = [(u * (1, 1e4)[k % 2], *rest) for k, (u, *rest) in enumerate(blocks_of())]
     push_blocks(client, "long", SKY, blocks)

@@ -75,9 +75,8 @@ class ScatterPlanes(Reduce):
         subtracts = self.model and any(wanted)
         chunks = unit.with_model() if subtracts else ((each, None) for each in unit.chunks)
         for (stored, model), is_wanted in zip(chunks, wanted, strict=True):
-            tally += stored.tally
-            if axes.alignment:  # whose planes share samples, and so would count them twice
-                tally += Tally(off_grid=self._off_grid(stored.sampling, shift))
+            # Planes could not count these: they may share samples, and get no rows without weight.
+            tally += stored.tally + Tally(off_grid=self._off_grid(stored.sampling, shift))
             if is_wanted:
                 chunk = subtraction.residuals(stored, model).chunk.with_gain_factors_applied()
                 writer.add((shift.chunk(chunk) if shift else chunk).as_type(kind))

@@ -200,10 +200,7 @@ class FromPieces(PlaneTasks):
         store = gathered.store
         manifests = [each.read(store) for each in self.scattered]
         earlier = self._earlier_records(gathered.job, store) if self.earlier else None
-        off_grid = gathered.counted[0].off_grid
-        off_grid += self.earlier.read(store).counted[0].off_grid if self.earlier else 0
         counted = sum((each.counted[0] for each in manifests), Tally())
-        counted = replace(counted, off_grid=counted.off_grid or off_grid)
         result = self._result(gathered, counted, earlier, tuple(e.scattered[0] for e in manifests))
         if _is_rounded(self._scratch(gathered.job, store)):
             result.statistics["of_rounded_pieces"] = 1.0
