@@ -22,7 +22,7 @@ from skyfacet.embedded.service import EmbeddedService
 service = EmbeddedService(Path(sys.argv[1]))
 service.serve()
 headers = {"Authorization": f"Bearer {service.token}"}
-print(httpx.get(f"{service.url}/runs/a", headers=headers, trust_env=False).status_code)
+print(httpx.get(f"{service.urls[0]}/runs/a", headers=headers, trust_env=False).status_code)
 service.close()
 """
 

@@ -7,13 +7,15 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import psutil
 import pytest
 
 from skyfacet import reference
+from skyfacet.client import Client
+from skyfacet.embedded.service import EmbeddedService
 from skyfacet.node.processes import in_use
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.runs import Runs
@@ -184,3 +186,24 @@ def test_a_second_command_shares_the_engine_and_takes_over_when_the_first_is_kil
     laptop.assert_nothing_is_left()
     laptop.shell.run(f"export {run} -o image.fits")
     laptop.assert_image("image.fits")
+
+
+@pytest.mark.parametrize("role", ["api", "keeper"])
+def test_every_process_of_a_wide_api_is_replaced_at_its_own_url(tmp_path, role):
+    def own(name: str) -> list[psutil.Process]:
+        [keeper] = set(psutil.Process().children()) - before
+        return [keeper] if name == "keeper" else keeper.children()
+
+    def observations_at_each_url() -> list[int]:
+        clients = (Client(url, service.token, patience=60) for url in service.urls)
+        return [len(stack.enter_context(each).observations()) for each in clients]
+
+    before = set(psutil.Process().children())
+    with closing(EmbeddedService(tmp_path)) as service, ExitStack() as stack:
+        service.serve(processes=3)
+        with Client(",".join(service.urls), service.token) as client:
+            client.simulate("demo", "sky", options={"dumps": 2})
+        assert observations_at_each_url() == [1, 1, 1]
+        assert len(own("api")) == 3
+        signal_all(own(role), signal.SIGKILL)
+        assert observations_at_each_url() == [1, 1, 1]

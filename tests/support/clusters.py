@@ -138,7 +138,7 @@ def embedded_engine(home: Path, nodes: int = 1, cores_per_node: int = 1) -> Iter
         service.ensure_workers(nodes, cores_per_node)
         (home / TEMPORARY / "lock").unlink()
         (home / "token").write_text(service.token)
-        (home / "cluster.json").write_text(json.dumps({"urls": [service.url]}))
+        (home / "cluster.json").write_text(json.dumps({"urls": service.urls}))
         yield home
 
 

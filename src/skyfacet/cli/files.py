@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from skyfacet.api import CLUSTER_USER
-from skyfacet.cli.service import connect
+from skyfacet.cli.service import connect, expect_transfers
 from skyfacet.client import Client, display
 from skyfacet.data.merging import groups_for
 from skyfacet.data.selection import EVERYTHING, Selection
@@ -72,13 +72,15 @@ def open_recordings(
     **choices: Any,
 ) -> list[ChunkedFile]:
     """Check the files for an ingest, and decide their chunks. For `choices`, see `open_files`."""
-    from skyfacet.client.ingest import open_files
+    from skyfacet.client.ingest import open_files, suitable_processes
     from skyfacet.client.parallel import allow_forking
 
     allow_forking()
-    return open_files(
+    files = open_files(
         paths, column or "DATA", field, stokes, weights=weights or "WEIGHT", **choices
     )
+    expect_transfers(suitable_processes(sum(each.visibilities for each in files)))
+    return files
 
 
 def say_how_read(files: Sequence[ChunkedFile], column: str | None) -> None:

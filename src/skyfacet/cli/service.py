@@ -17,13 +17,16 @@ from typing import TYPE_CHECKING
 from skyfacet.embedded.messages import TEMPORARY
 from skyfacet.embedded.service import EmbeddedService
 from skyfacet.node.processes import in_use
-from skyfacet.system.machine import default_home
+from skyfacet.system.machine import default_home, usable_cores
 
 if TYPE_CHECKING:
     from skyfacet.client import Address, Client
 
 _own: EmbeddedService | None = None
 """The present command's own service, from when it is first wanted until the command ends."""
+
+_api_processes = 1
+_MAX_API_PROCESSES = 16
 
 
 def cluster_exists() -> bool:
@@ -46,15 +49,26 @@ def start_own_service_early(will_work: bool) -> None:
             _own_service(will_work)
 
 
+def expect_transfers(at_once: int) -> None:
+    """Give this command's own API, if it has one, enough processes for so many transfers.
+
+    Call it before connecting.
+    """
+    global _api_processes
+    wanted = min((at_once + 1) // 2, usable_cores() // 2, _MAX_API_PROCESSES)
+    _api_processes = max(_api_processes, wanted)
+
+
 @contextmanager
 def ending_own_service() -> Iterator[None]:
     """Stop this command's own service, if it has one, when the block ends."""
-    global _own
+    global _own, _api_processes
     has_succeeded = False
     try:
         yield
         has_succeeded = True
     finally:
+        _api_processes = 1
         if _own:
             ending, _own = _own, None
             ending.close(tidy=has_succeeded)
@@ -108,5 +122,5 @@ def _address_of(service: EmbeddedService) -> Address:
     from skyfacet.client.address import Address, users_token
 
     import_module("httpcore")  # which the first request needs, while the service is starting
-    service.serve()
-    return Address((service.url,), users_token() or service.token)
+    service.serve(_api_processes)
+    return Address(service.urls, users_token() or service.token)

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 import sys
 
 from skyfacet.system.forking import name_process
@@ -11,7 +10,7 @@ from skyfacet.system.tether import signal_when_parent_dies
 
 
 def main() -> None:
-    parent, line, listener, will_work = map(int, sys.argv[1:])
+    parent, line, will_work = map(int, sys.argv[1:])
     signal_when_parent_dies(signal.SIGKILL)
     if os.getppid() != parent:
         return
@@ -21,7 +20,7 @@ def main() -> None:
     with uncollected():
         from skyfacet.embedded.keeper import Keeper
         from skyfacet.embedded.messages import Line
-    Keeper(Line.of(line), socket.socket(fileno=listener), bool(will_work)).run()
+    Keeper(Line.of(line), bool(will_work)).run()
     os._exit(0)  # unloading the modules would only keep the command waiting
 
 

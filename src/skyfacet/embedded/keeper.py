@@ -44,13 +44,13 @@ _FAILING = 3  # processes of one kind lost in quick succession, of which none ha
 
 
 class Keeper:
-    """The parent of a command's API, coordinator and workers, which obeys that command."""
+    """The parent of a command's APIs, coordinator and workers, which obeys that command."""
 
-    def __init__(self, command: Line, listener: socket.socket, will_work: bool) -> None:
-        self._command, self._listener = command, listener
+    def __init__(self, command: Line, will_work: bool) -> None:
+        self._command = command
         self._preparations = _preparations() if will_work else iter(())
         self._home = self._log = Path()
-        self._api: tuple[ManagedProcess, LaunchSpec] | None = None
+        self._apis: dict[ManagedProcess, LaunchSpec] = {}
         self._engine: Engine | None = None
         self._locks = ExitStack()
         self._trimmed = -math.inf
@@ -65,35 +65,35 @@ class Keeper:
             poller = select.poll()
             for line in [self._command, *([self._engine.line] if self._engine else ())]:
                 poller.register(line, select.POLLIN)
-            if not poller.poll(0) and self._api and next(self._preparations, None):
+            if not poller.poll(0) and self._apis and next(self._preparations, None):
                 continue
             ready = dict(poller.poll(max(0, 1000 * (tended + _TICK_SECONDS - time.monotonic()))))
             if self._engine and self._engine.line.fileno() in ready:
                 self._engine.hear()
             if self._command.fileno() in ready:
-                match self._command.hear()[0]:
-                    case Serve() as order:
-                        self._serve(order)
-                    case Work() as order:
+                match self._command.hear():
+                    case Serve() as order, [descriptor]:
+                        self._serve(order, socket.socket(fileno=descriptor))
+                    case Work() as order, _:
                         self._work(order)
-                    case order:
+                    case order, _:
                         return self._stop(order or Stop(tidy=False))
             if time.monotonic() >= tended + _TICK_SECONDS:
                 self._tend()
                 tended = time.monotonic()
 
-    def _serve(self, order: Serve) -> None:
+    def _serve(self, order: Serve, listener: socket.socket) -> None:
         self._home, self._log = order.home, order.home / "logs" / "commands.log"
         _log_to(self._log)
-        host, port = self._listener.getsockname()
+        host, port = listener.getsockname()
         check = partial(ServerReplyCheck, host, port, HTTP_GREETING)
-        serve = partial(home.serve_api, order, self._listener, self._command)
-        kept = self._listener.fileno(), self._command.fileno()
+        serve = partial(home.serve_api, order, listener, self._command)
+        kept = listener.fileno(), self._command.fileno()
         api = ManagedProcess("api", self._log.parent, {}, check, patience=20.0)
         api.log_path = self._log
-        self._api = api, LaunchSpec(partial(Fork, "api", serve, kept))
+        self._apis[api] = LaunchSpec(partial(Fork, "api", serve, kept))
         with suppress(OSError), home.passing_on_refusals(self._command, Serve):
-            api.match_launch_spec(self._api[1])
+            api.match_launch_spec(self._apis[api])
 
     def _work(self, order: Work) -> None:
         from skyfacet.embedded.engine import Engine
@@ -107,18 +107,18 @@ class Keeper:
             self._command.tell(Answer(Work, error))
 
     def _tend(self) -> None:
-        if not self._api:
+        if not self._apis:
             return
-        api, launch = self._api
         try:
-            api.match_launch_spec(launch)
+            for api, launch in self._apis.items():
+                api.match_launch_spec(launch)
             if self._engine:
                 self._engine.tend()
         except OSError as error:  # out of memory or processes, perhaps not for long
             log.error("cannot start a process: %s", error)
-        kill_unmanaged_children([api, *(self._engine.processes if self._engine else ())])
+        kill_unmanaged_children([*self._apis, *(self._engine.processes if self._engine else ())])
         failed = UnavailableError(f"The command's own service failed: see {self._log}.")
-        if api.failures >= _FAILING and api.pid is None:
+        if all(api.failures >= _FAILING and api.pid is None for api in self._apis):
             self._command.tell(Answer(Serve, failed))
         if self._engine and self._engine.coordinator.failures >= _FAILING:
             self._command.tell(Answer(Work, failed))
@@ -132,7 +132,7 @@ class Keeper:
         with self._locks:
             if self._engine:
                 _call_in_fork(partial(home.retire_nodes, self._home))
-        if self._api and order.tidy:
+        if self._apis and order.tidy:
             _call_in_fork(partial(home.tidy, self._home, has_worked=bool(self._engine)))
 
 

@@ -16,7 +16,10 @@ _LARGEST = 2**16
 
 @dataclass(frozen=True)
 class Serve:
-    """The command's order to serve the API of a home. Nothing is touched before it."""
+    """The command's order to serve a home's API in one more process, on the socket that goes with it.
+
+    Nothing is touched before the first.
+    """
 
     home: Path
     token: str

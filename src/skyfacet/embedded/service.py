@@ -24,14 +24,13 @@ _STOP_SECONDS = 4.0
 class EmbeddedService:
     """The API of one home, and workers on demand, until `close` or the end of this process.
 
-    Its keeper is replaced if it is killed, and serves at the same URL. Threads may share this.
+    Its keeper is replaced if it is killed, and serves at the same URLs. Threads may share this.
     """
 
     def __init__(self, home: Path, will_work: bool = False) -> None:
         """Start the keeper, without waiting. With `will_work`, it imports the workers' code too."""
         self.home, self.token, self._will_work = home, secrets.token_urlsafe(), will_work
-        self._listener = socket.create_server((LOOPBACK, 0), backlog=socket.SOMAXCONN)
-        self.url = f"http://{LOOPBACK}:{self._listener.getsockname()[1]}"
+        self._listeners = [_listen()]  # one for each process of the API
         self._lock, self._is_closed = threading.Lock(), False
         self._keeper: tuple[subprocess.Popen[bytes], Line] | None = None
         self._orders: dict[type, tuple[Serve | Work, Future[None]]] = {}  # the latest of each kind
@@ -41,10 +40,22 @@ class EmbeddedService:
         self._watcher.start()
         started.wait()  # or it would wait its turn behind this thread's imports
 
-    def serve(self) -> None:
-        """Return once the API answers at `url`, or raise why the home cannot be served."""
+    @property
+    def urls(self) -> tuple[str, ...]:
+        """Those of the API's processes. A request to one that is still starting waits for it."""
+        return tuple(f"http://{LOOPBACK}:{each.getsockname()[1]}" for each in self._listeners)
+
+    def serve(self, processes: int = 1) -> None:
+        """Return once the API answers at its first URL, or raise why the home cannot be served.
+
+        It will have at least so many `processes`, since one can take in only about 0.5 GB/s.
+        """
         make_private_folder(self.home)
-        self._order(Serve(self.home, self.token), again=False)
+        self._order(order := Serve(self.home, self.token), again=False)
+        with self._lock:  # only now, or they would all race to set up a new home
+            while len(self._listeners) < processes:
+                self._listeners.append(listener := _listen())
+                self._tell(order, listener)
 
     def ensure_workers(self, nodes: int | None = None, cores_per_node: int | None = None) -> None:
         """Start workers, unless another command or a cluster has some in this home.
@@ -66,7 +77,11 @@ class EmbeddedService:
         finally:
             if self._keeper:
                 self._keeper[0].kill()
-            self._listener.close()
+            self._stop_listening()
+
+    def _stop_listening(self) -> None:
+        for each in self._listeners:
+            each.close()
 
     def _order(self, order: Serve | Work, again: bool) -> None:
         with self._lock:
@@ -75,16 +90,20 @@ class EmbeddedService:
             _, outcome = self._orders.get(type(order), (None, None))
             if outcome is None or (again and outcome.done()):
                 self._orders[type(order)] = order, (outcome := Future())
-                self._tell(order)
+                self._give(order)
         try:
             outcome.result(START_SECONDS)
         except TimeoutError:
             raise self._did_not_start() from None
 
-    def _tell(self, order: object) -> None:
+    def _give(self, order: Serve | Work) -> None:
+        for listener in self._listeners if isinstance(order, Serve) else [None]:
+            self._tell(order, listener)
+
+    def _tell(self, order: object, listener: socket.socket | None = None) -> None:
         with suppress(OSError):  # it has died, and the next will be told
             if self._keeper:
-                self._keeper[1].tell(order)
+                self._keeper[1].tell(order, [listener.fileno()] if listener else [])
 
     def _keep_running(self, started: threading.Event) -> None:
         """Run one keeper after another. They die with this thread, so it starts them all."""
@@ -102,7 +121,7 @@ class EmbeddedService:
                 self._failure = error
             for kind in Serve, Work:
                 self._settle(Answer(kind, error))
-            self._listener.close()
+            self._stop_listening()
         finally:
             started.set()
 
@@ -111,7 +130,7 @@ class EmbeddedService:
             if self._is_closed:
                 return None
             line, theirs = Line.pair()
-            handed = theirs.fileno(), self._listener.fileno()
+            handed = [theirs.fileno()]
             with theirs:
                 process = subprocess.Popen(
                     python_module("skyfacet.embedded", os.getpid(), *handed, int(self._will_work)),
@@ -124,7 +143,7 @@ class EmbeddedService:
             self._keeper = process, line
             for order, outcome in self._orders.values():
                 if isinstance(order, Serve) or not outcome.done():
-                    self._tell(order)
+                    self._give(order)
             return self._keeper
 
     def _settle(self, answer: Answer) -> None:
@@ -134,3 +153,7 @@ class EmbeddedService:
 
     def _did_not_start(self) -> UnavailableError:
         return UnavailableError(f"The command's own service failed: see {self.home / 'logs'}.")
+
+
+def _listen() -> socket.socket:
+    return socket.create_server((LOOPBACK, 0), backlog=socket.SOMAXCONN)

@@ -47,7 +47,7 @@ from skyfacet.store import checksum
 UPLOADS_PER_PROCESS = 2
 MAX_PROCESSES = 32
 PROCESS_BYTES = 2**29
-VISIBILITIES_PER_PROCESS, VISIBILITIES_PER_FORK = 10**7, 4 * 10**6
+VISIBILITIES_PER_PROCESS, VISIBILITIES_PER_FORK = 10**7, 2 * 10**6
 """The fewest visibilities that are worth another sending process, if it is spawned or forked."""
 
 REQUEST_SAMPLES = 2**21
