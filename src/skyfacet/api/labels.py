@@ -31,7 +31,7 @@ def image_label(
         image_named: Is asked only for the PSF of an empty model, or for the restored image.
         axes: Gives the run's planes. It is called only for a plane's model.
     """
-    from skyfacet.formats.fits import NO_DATA, borders_of  # astropy is slow to load
+    from skyfacet.formats.fits import NO_DATA, borders_of  # which loads NumPy
 
     said, beam = _provenance(status, product), image.beam
     names = status.planes if product.endswith("model") else None

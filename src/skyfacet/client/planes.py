@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, suppress
 from functools import cache, wraps
-from importlib import import_module
 from pathlib import Path
 from typing import ParamSpec, TypeVar
 
@@ -165,7 +164,6 @@ def export_planes(
     api: Api, run: str, path: Path, kinds: Sequence[str], progress: Progress | None = None
 ) -> list[Path]:
     """Write a file for each plane's images of these kinds, and return them: see `Client`."""
-    import_module("skyfacet.formats.fits")  # astropy is slow to load, and the first plane to come
     status = api.status(run)
     names = names_of(status)
     products = _products(status, kinds)

@@ -1,4 +1,9 @@
-"""FITS images with WSClean's header, written and read a piece at a time."""
+"""FITS images with WSClean's header, written and read a piece at a time.
+
+Only reading needs astropy, which is slow to load.
+"""
+
+from __future__ import annotations
 
 import json
 import math
@@ -9,11 +14,9 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from datetime import datetime, timedelta
 from pathlib import Path
-from typing import Any, Literal, NamedTuple
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import numpy as np
-from astropy.io import fits
-from astropy.utils.exceptions import AstropyWarning
 from numpy.typing import NDArray
 
 from skyfacet.data.planes import PlaneAxes
@@ -30,7 +33,7 @@ from skyfacet.data.sky import (
 )
 from skyfacet.data.spectra import MAX_STEPS
 from skyfacet.errors import BadInputError
-from skyfacet.formats.fits_axes import Axes
+from skyfacet.formats.fits_cards import Value, header_text
 from skyfacet.formats.output import (
     UNLABELLED,
     ImageMetadata,
@@ -40,6 +43,11 @@ from skyfacet.formats.output import (
     read_padded,
 )
 from skyfacet.formats.pixel_file import RECORD_BYTES, PixelLayout, is_written, writing_pixels
+
+if TYPE_CHECKING:
+    from astropy.io import fits
+
+    from skyfacet.formats.fits_axes import Axes
 
 Role = Literal["model", "mask"]
 
@@ -146,15 +154,28 @@ def image_header(
     label: ImageMetadata,
     part: Part | None = None,
 ) -> fits.Header:
-    header = fits.PrimaryHDU(np.zeros((1, 1, 1, 1), dtype)).header
-    header.update(sky_keywords(geometry, pointing))
+    from astropy.io.fits import Header
+
+    return Header.fromstring(image_header_text(geometry, pointing, dtype, label, part))
+
+
+def image_header_text(
+    geometry: ImageGeometry,
+    pointing: Pointing,
+    dtype: str,
+    label: ImageMetadata,
+    part: Part | None = None,
+) -> str:
+    """Return the header of an image of floats, or of a `part` of it, in whole records."""
+    rows, columns = part or geometry.window
+    sides = columns.stop - columns.start, rows.stop - rows.start, 1, 1
+    keywords: dict[str, Value] = {"SIMPLE": True, "BITPIX": -8 * np.dtype(dtype).itemsize}
+    keywords |= {"NAXIS": len(sides), **{f"NAXIS{n}": each for n, each in enumerate(sides, 1)}}
+    keywords |= {"EXTEND": True, **sky_keywords(geometry, pointing), **label_keywords(label)}
     # A cut-out keeps the point at which the projection touches the sky, even if that is outside it.
-    for axis, own in zip("21", part or geometry.window, strict=True):
-        header[f"NAXIS{axis}"] = own.stop - own.start
-        header[f"CRPIX{axis}"] = geometry.size / 2 + 1 - own.start
-    header.update(label_keywords(label))
-    header.extend(history_cards(label), end=True)
-    return header
+    for axis, own in enumerate([columns, rows], 1):
+        keywords[f"CRPIX{axis}"] = geometry.size / 2 + 1 - own.start
+    return header_text(keywords, _history_lines("", label.provenance))
 
 
 def write_image(
@@ -171,7 +192,7 @@ def write_image(
     With a `part`, they need cover only that, which is all that the file has. It appears when whole.
     In a large export, `Tiles` that an earlier attempt has written are not fetched again.
     """
-    head = image_header(geometry, pointing, dtype, label, part).tostring().encode("ascii")
+    head = image_header_text(geometry, pointing, dtype, label, part).encode("ascii")
     layout = PixelLayout(head, geometry, dtype, part)
     padding = bytes(-layout.pixel_bytes % RECORD_BYTES)
     if isinstance(pieces, Tiles) and is_written(path, layout, pieces, padding):
@@ -207,6 +228,10 @@ class FitsModel:
 
     def __init__(self, path: str | Path, role: Role = "model", sub_band: bool = False) -> None:
         """A file that is one `sub_band` among others may be wholly blank."""
+        from astropy.utils.exceptions import AstropyWarning
+
+        from skyfacet.formats.fits_axes import Axes
+
         self.path, self._role = Path(path), role
         with warnings.catch_warnings(action="ignore", category=AstropyWarning), self._open() as hdu:
             sides, axes = self._width_and_height(hdu.shape), Axes.read(hdu.header)
@@ -275,6 +300,8 @@ class FitsModel:
 
     @contextmanager
     def _open(self) -> Iterator[fits.PrimaryHDU]:
+        from astropy.io import fits
+
         if not (self.path.is_file() and os.access(self.path, os.R_OK)):
             raise BadInputError(f"There is no readable file {self.path}: check its path.")
         try:

@@ -110,16 +110,16 @@ class FitsHeader(ResponseBody):
 @router.get("/fits-header")
 def get_fits_header(context: Shared, id: Identifier, product: Product = "image") -> FitsHeader:
     """Get the header that `skyfacet export` would write for an image."""
-    from skyfacet.formats.fits import image_header  # astropy is slow to load
+    from skyfacet.formats.fits import image_header_text
 
     run = context.runs.get(id)
     name, named = run.resolve_product(product), partial(_image_named, context, run)
     _require_kept(run, name)
     image = named(name)
     label = image_label(run_status(run), name, image, named, lambda: get_planes(context, id).axes)
-    header = image_header(image.geometry, image.pointing, image.dtype, label)
+    header = image_header_text(image.geometry, image.pointing, image.dtype, label)
     rows, columns = ((each.start, each.stop) for each in image.geometry.window)
-    return FitsHeader(header=header.tostring(), rows=rows, columns=columns)
+    return FitsHeader(header=header, rows=rows, columns=columns)
 
 
 def _image_named(context: Context, run: Run, product: str) -> ImageInfo:
