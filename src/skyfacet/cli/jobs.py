@@ -21,7 +21,7 @@ from skyfacet.cli import (
     side_files,
     sizing,
 )
-from skyfacet.cli.service import connect_with_workers, service_exists
+from skyfacet.cli.service import connect_with_workers, expect_transfers, service_exists
 from skyfacet.client import Client, RunStatus, display
 from skyfacet.client.inputs import h5parms_of, h5parms_of_run, protect, protect_h5parms
 from skyfacet.client.options import (
@@ -44,6 +44,7 @@ if TYPE_CHECKING:
     from skyfacet.formats.fits import Role
 
 _UNWINDING_SECONDS = 5.0
+_PLANES_AT_ONCE = 8
 
 Name = Annotated[str, typer.Argument(metavar="NAME", help="The observation.")]
 NameOrFile = Annotated[
@@ -138,6 +139,7 @@ def invert(
     sizing.check(size, scale)
     h5parm = gains.for_ingest(applied, names)
     read = stokes_read(stokes, parang)
+    expect_transfers(min(channels_out * intervals_out // 4, _PLANES_AT_ONCE) * bool(output))
     names = files.observation_names(
         names, column, field, read, h5parm, selection=selection, weights=weights_from
     )

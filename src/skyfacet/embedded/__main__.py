@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 
+from skyfacet.state.cluster.rules import finding_own_rules
 from skyfacet.system.forking import name_process
 from skyfacet.system.imports import skip_unused_imports, uncollected
 from skyfacet.system.tether import signal_when_parent_dies
@@ -17,7 +18,7 @@ def main() -> None:
     name_process("keeper")
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     skip_unused_imports()
-    with uncollected():
+    with uncollected(), finding_own_rules():
         from skyfacet.embedded.keeper import Keeper
         from skyfacet.embedded.messages import Line
     Keeper(Line.of(line), bool(will_work)).run()

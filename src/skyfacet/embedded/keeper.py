@@ -28,7 +28,6 @@ from skyfacet.node.processes import (
     kill_unmanaged_children,
 )
 from skyfacet.state.cluster.builds import own_build
-from skyfacet.state.cluster.rules import own_rules
 from skyfacet.system.forking import Fork
 from skyfacet.system.logs import log_to_stderr
 from skyfacet.system.machine import raise_file_limit
@@ -138,7 +137,6 @@ class Keeper:
 
 def _preparations() -> Iterator[object]:
     """Do what the forks would each have to, a little at a time, so that no order waits long."""
-    yield own_rules()
     yield import_module("skyfacet.embedded.engine")
     yield own_build()
 

@@ -9,12 +9,15 @@ Compiled modules would differ from one machine's compiler to the next.
 """
 
 import hashlib
+import os
 import re
+import select
 from collections.abc import Iterator
-from functools import cache
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import skyfacet
+from skyfacet.system.forking import Fork
 
 PACKAGE = Path(skyfacet.__file__).parent
 
@@ -35,6 +38,7 @@ _WITHOUT_RULES = {
     *("store", "catalog", "network", "system"),
     *("__init__.py", "__main__.py", "errors.py", "imaging.py", "reference.py"),
 }
+_FORK_SECONDS = 0.2  # that it is waited for
 _SUFFIXES = ".py", ".cpp", ".hpp", ".c", ".h"
 
 # Each matches a comment or a literal. Parsing the sources would take a second.
@@ -49,10 +53,29 @@ _IN_CPP = re.compile(
     re.DOTALL | re.VERBOSE,
 )
 
+_own = ""
 
-@cache
+
 def own_rules() -> str:
-    return rules_of(PACKAGE)
+    global _own
+    _own = _own or rules_of(PACKAGE)
+    return _own
+
+
+@contextmanager
+def finding_own_rules() -> Iterator[None]:
+    """Have a fork find them during the block, since that takes a tenth of a second.
+
+    This process must have only one thread. If the fork fails, they are found when they are needed.
+    """
+    global _own
+    near, far = os.pipe()
+    with suppress(OSError):
+        Fork("rules", lambda: os.write(far, own_rules().encode()), [far])
+    os.close(far)
+    with os.fdopen(near) as answer:
+        yield
+        _own = answer.read() if select.select([near], [], [], _FORK_SECONDS)[0] else ""
 
 
 def rules_of(package: Path) -> str:
