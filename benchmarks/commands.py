@@ -48,7 +48,10 @@ def run(command: str, folder: Path, capture: bool = False) -> bytes:
     With `capture`, return what it prints.
     """
     program, *words = command.split()
-    words = [*{"skyfacet": SKYFACET, "traced": _TRACED, "DP3": _DP3}.get(program, [program]), *words]
+    words = [
+        *{"skyfacet": SKYFACET, "traced": _TRACED, "DP3": _DP3}.get(program, [program]),
+        *words,
+    ]
     environment = os.environ | {"SKYFACET_URL": "", "SKYFACET_HOME": str(folder / "home")}
     environment["OPENBLAS_NUM_THREADS"] = "1"  # WSClean refuses to start otherwise
     output = subprocess.PIPE if capture else subprocess.DEVNULL

@@ -93,7 +93,9 @@ def time_ours(row: Row, arguments: argparse.Namespace) -> float:
         if not arguments.timeline:
             return timed(command, folder, row.bench.cores)
         with measuring_usage() as usage:
-            seconds = timed(command.replace("skyfacet", "traced phases", 1), folder, row.bench.cores)
+            seconds = timed(
+                command.replace("skyfacet", "traced phases", 1), folder, row.bench.cores
+            )
         print(f"  {phases(folder / 'phases', usage)}")
         status = run("skyfacet runs --json", folder, capture=True)
         status = run(f"skyfacet status {json.loads(status)[-1]['id']} --json", folder, capture=True)
@@ -123,7 +125,9 @@ if __name__ == "__main__":
     add("--timeline", action="store_true", help="say where our seconds go")
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change the data")
     add("--alone", action="store_true", help="with no service, so that our command starts its own")
-    parser.set_defaults(nodes=min(max(usable_cores() // CORES_PER_NODE, 1), MAX_NODES))
+    parser.set_defaults(nodes=None)
     if not set((given := parser.parse_args()).rows) <= set(ROWS):
         parser.error(f"choose rows from {', '.join(ROWS)}")
+    usual = min(max(usable_cores() // CORES_PER_NODE, 1), MAX_NODES)  # as with no service
+    given.nodes = given.nodes or (1 if given.cores_per_node else usual)
     main(given)

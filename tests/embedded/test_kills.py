@@ -191,14 +191,17 @@ def test_a_second_command_shares_the_engine_and_takes_over_when_the_first_is_kil
 @pytest.mark.parametrize("role", ["api", "keeper"])
 def test_every_process_of_a_wide_api_is_replaced_at_its_own_url(tmp_path, role):
     def own(name: str) -> list[psutil.Process]:
-        [keeper] = set(psutil.Process().children()) - before
-        return [keeper] if name == "keeper" else keeper.children()
+        found = []
+        for each in set(psutil.Process().children(recursive=True)) - before:
+            with suppress(psutil.Error):
+                found += [each] * (each.name() == name)
+        return found
 
     def observations_at_each_url() -> list[int]:
         clients = (Client(url, service.token, patience=60) for url in service.urls)
         return [len(stack.enter_context(each).observations()) for each in clients]
 
-    before = set(psutil.Process().children())
+    before = set(psutil.Process().children(recursive=True))
     with closing(EmbeddedService(tmp_path)) as service, ExitStack() as stack:
         service.serve(processes=3)
         with Client(",".join(service.urls), service.token) as client:

@@ -66,7 +66,7 @@ def own_rules() -> str:
 def finding_own_rules() -> Iterator[None]:
     """Have a fork find them during the block, since that takes a tenth of a second.
 
-    This process must have only one thread. If the fork fails, they are found when they are needed.
+    This process must have one thread, and reap its children. If the fork fails, nothing is lost.
     """
     global _own
     near, far = os.pipe()
