@@ -4,8 +4,9 @@
 
 Each row draws its sizes from the seed, and goes from a Measurement Set to the files that a user
 wants. Both programs have the same cores, the set is in the page cache, and our cluster is already
-up, unless `--alone` is given. Our time includes the ingest, and making every visibility and result durable. The command
-fails if an answer of ours is wrong. Its last line is JSON, with each row's median ratio.
+up, unless `--alone` is given. Our time includes the ingest, and making every visibility and
+result durable. The command fails if an answer of ours is wrong. Its last line is JSON, with each
+row's median ratio.
 """
 
 import argparse

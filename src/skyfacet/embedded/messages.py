@@ -16,7 +16,7 @@ _LARGEST = 2**16
 
 @dataclass(frozen=True)
 class Serve:
-    """The command's order to serve a home's API in one more process, on the socket that goes with it.
+    """The command's order for one more process of a home's API, on the socket that goes with it.
 
     Nothing is touched before the first.
     """
