@@ -59,6 +59,7 @@ nav:
       - docs/cleaning.md
       - docs/calibration.md
       - docs/selfcal.md
+      - docs/quality.md
       - docs/limits.md
       - docs/beams.md
       - docs/formats.md

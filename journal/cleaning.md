@@ -163,3 +163,26 @@ and match its scatter in simulations, except that those of the faintest sources'
 For a source that is no Gaussian, use `flux`, the sum of its components. Runs of earlier releases lack these columns.
 
 An image holds only the sum of its sources, so the shares of shapeless ones are rough, as are those in an island of hundreds of sources with wide wings, which is too large to fit. Such rows are marked `blended`, and `island_flux` gives their total, as far as 256 pixels beyond the cleaning box.
+
+## One major cycle, step by step
+
+1. Each facet reports its peak and noise, in boxes of up to 1,024 pixels.
+2. The coordinator sets one threshold for them all, above the sidelobes of any source that a box cannot see.
+3. Each box is cleaned with a margin of 256 pixels, and keeps only its own components, so a source on a seam is counted once.
+   Joined sub-bands and crowded boxes are cleaned by Clark's method, and other points by Hogbom's, as in WSClean. With `--multiscale`, one band whose far sidelobes pass 2% is cleaned by WSClean's radler, which is far slower.
+4. The next pass subtracts the whole model from the visibilities, and images what is left.
+
+## The spectral index
+
+The index is that of a curved power law, fitted to the sub-bands once they are smoothed to the resolution of the coarsest. Close sources keep the image's resolution. Its error is about 5 divided by
+the signal to noise, for a band from 0.9 to 1.7 GHz. It is the index of the apparent sky, and so includes the primary beam's.
+Above 30 times the noise, a point's index is biased by under 0.05, or 0.07 if it has a neighbour within two beams. That of a source a few beams wide is [about 0.15 too steep](bugs/spectral-indices-too-flat.md) with Briggs weights.
+
+## Slow boxes
+
+- Minor cycles keep no checkpoints. A box that takes over 30 minutes is tried on other nodes, and after four tries the run fails.
+
+## The noise that thresholds use
+
+A deep clean takes some noise into its model, so the residual looks quieter than the restored image really is. The thresholds allow for that, so that with both `--auto-mask` and `--auto-threshold`, a crowded field is not cleaned far below its noise.
+They use the residual's noise, but no less than the lower of the restored image's noise and the thermal noise.

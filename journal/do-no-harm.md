@@ -97,3 +97,16 @@ the noise and keeps its first sources needs no more proof. Any other also cleans
 | no line or flare is absorbed | beside one that the survey missed, the residual is half that of cleaning alone without any interference | the errors are clear, and the cycles reached the noise |
 | the sources stay bright | those too bright to be false peaks of the errors lose under 3% | the residual has halved or is at the noise, and the errors could have added that much |
 | no source is replaced | under 10% is both lost and invented | no source outside could have been moved in |
+
+## When a run warns
+
+A run warns if its residual or its image's noise is over 1.3 times the thermal noise, or 1.2 with screens, and gives the likeliest cause and the option to try.
+The thermal noise is estimated from differences between channels, and is checked against Stokes V or Q.
+With only one correlation, the estimate can be too high if there are few channels and the model is poor, or too low after Hanning smoothing.
+An error that the model and the gains have absorbed between them cannot be measured if sources fill the whole image, and the run then says so. Otherwise it may give no warning.
+
+A run also warns if phases differ so much between sources, beyond any screens, that those without gains of their own lose over 3% of their peaks, as behind an ionosphere. Each solve reports that share as `peaks_lost`. The check needs three bright sources that span over an arcminute, and [may show only a third of what a few bad dumps cost](bugs/refraction-passes-for-a-flare.md).
+
+## What a run keeps
+
+A run keeps all its gains. It keeps the images of each cycle's end, of the last two major cycles, and of the one with the lowest noise. It also keeps any stored shares of outliers, which take about 0.02 bytes for each visibility, and their model. Other images may expire.

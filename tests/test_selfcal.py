@@ -258,6 +258,7 @@ def test_the_command_writes_every_output_and_its_settings_repeat_it(
     images += [f"sky-model-term{power}.fits" for power in range(spectra)]
     images += [f"sky-{band:04}-image.fits" for band in range(2 * spectra)]
     others = ["sky-sources.txt", "sky-catalogue.ecsv", "sky-gains.h5", "sky-gains.png"]
+    others += ["sky-quality.json"]
     assert sorted(path.name for path in tmp_path.iterdir()) == sorted([*images, *others])
     shell.run(f"export {printed.split()[1]} --gains gains.zarr")
     assert xarray.open_zarr(tmp_path / "gains.zarr").gain.shape == (16, 2, 30)

@@ -75,6 +75,8 @@ OPTIONS: dict[str, Row | TestedBy] = {
     "--continue": Row("--continue ../half.fits"),
     "--primary-beam": Row("--primary-beam airy:25m"),
     "--pointing": Row("--pointing {near}"),
+    "--strict": TestedBy("test_quality.py::test_strict_fails_for_a_poor_image"),
+    "--compare-with": TestedBy("test_quality.py::test_a_good_image_has_one_verdict_everywhere"),
     "--mode": Row("--mode amplitude"),
     "--seconds": Row("--seconds 2h"),
     "--bands": Row("--bands 2"),

@@ -24,7 +24,7 @@ from tests.support.clusters import local_cluster
 DOCS = Path(__file__).parents[2] / "docs"
 GUIDES = ["wsclean", "usage", "python", "imaging", "selection", "regrouping", "queue", "formats"]
 GUIDES += ["selfcal", "cleaning", "calibration", "exports", "cubes", "following", "mosaics"]
-GUIDES += ["polarisation"]
+GUIDES += ["polarisation", "quality"]
 SAMPLE = (
     "skyfacet simulate demo --name obs --ms obs.ms --model model.fits --set antennas=24 "
     "--set dumps=8 --set channels=16 --set size=256 --set field=2"

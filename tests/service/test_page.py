@@ -158,6 +158,8 @@ def test_a_self_calibration_shows_its_residuals_noise_and_phases(tmp_path):
         expect(page.locator(".thumbnails a")).to_have_count(len(kept))
         *_, final = (each for each in kept if each.name != "uncalibrated")
         expect(page.locator(".thumbnails a").last).to_contain_text(f"{final.name}:")
+        expect(page.locator(".heading .state")).to_have_text(f"complete, {run.quality.verdict}")
+        expect(page.get_by_text("The figures behind the verdict")).to_be_visible()
         shown = page.locator(".figure", has_text="thermal noise")
         expect(shown).to_contain_text(f"{final.thermal_ratio:.2f}")
         expect(page.locator(".card", has_text="Phases at")).to_contain_text("16 antennas")

@@ -23,7 +23,7 @@ from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.state.gains import for_other_runs
-from skyfacet.state.records import Provenance, Run, Step
+from skyfacet.state.records import Agenda, Provenance, Run, Step
 from skyfacet.store import checksum
 from skyfacet.store.memory import MemoryStore
 from skyfacet.workflows import new_submission
@@ -43,6 +43,7 @@ class Finished:
     beam: Beam
     has_gains: bool  # that were solved for, unlike those of 1 that only subtract sources
     reads: float  # of all the visibilities
+    agenda: Agenda  # as its record would have it
 
 
 class InlineService(InlineWorkers):
@@ -132,7 +133,7 @@ class InlineService(InlineWorkers):
 
     def _finish(self, new: NewInvert | NewSelfcal) -> Finished:
         workflow, documents = self._build(new)
-        history = workflow.replay(self._take_steps(workflow, documents))
+        history = workflow.replay(steps := self._take_steps(workflow, documents))
         image, model = history.outcomes[-1].result, history.latest("model")
         passes = (each.data.observation for each in history.outcomes if each.reads_visibilities)
         return Finished(
@@ -142,4 +143,5 @@ class InlineService(InlineWorkers):
             image.image(self.store).beam,
             workflow.aliases(history).get("gains") not in (None, "survey-sources"),
             sum(each.accepted.visibilities for each in passes) / self._visibilities,
+            workflow.agenda(steps),
         )

@@ -11,6 +11,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from skyfacet.api.schemas import NewObservation
+from skyfacet.client import Client
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.contents import Contents, Window, band_centre_and_width
 from skyfacet.data.ordering import channel_blocks, group_rows
@@ -210,11 +212,24 @@ class Case:
     @cached_property
     def service(self) -> InlineService:
         """A service that has ingested the observation."""
+        return InlineService(*self.in_chunks())
+
+    def in_chunks(self) -> tuple[Pointing, Contents, list[Chunk]]:
         pointing, contents, whole = self.observe()
         uvw, frequencies = whole.sampling.uvw, whole.sampling.frequencies
         bands = channel_blocks(frequencies)
-        chunks = (whole.take(rows, band) for rows in group_rows(uvw, frequencies) for band in bands)
-        return InlineService(pointing, contents, chunks)
+        chunks = [whole.take(rows, band) for rows in group_rows(uvw, frequencies) for band in bands]
+        return pointing, contents, chunks
+
+    def send(self, client: Client, name: str) -> None:
+        """Ingest the observation into a real service."""
+        pointing, contents, chunks = self.in_chunks()
+        new = NewObservation(
+            owner=client.owner, pointing=pointing, fingerprint=name, contents=contents
+        )
+        observation = client.open(name, new)
+        client.put_chunks(observation, dict(enumerate(chunks)))
+        client.seal(observation, len(chunks))
 
     def observe(self) -> tuple[Pointing, Contents, Chunk]:
         """Simulate the observation, as one chunk whose rows are in the order of their dumps."""

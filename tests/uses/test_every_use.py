@@ -224,6 +224,8 @@ def test_each_user_takes_a_run_rightly_or_refuses_it(place, tmp_path, monkeypatc
     case, groups = Case(client, path, kind, done(client, kind.submit(client))), kind.users.split()
     outcomes = {each: outcome_of(user, case) for each, user in USERS.items()}
 
+    groups += ["verdict"] * (kind.cleans and kind.planes == ("",) and kind.stokes == "I")
+
     def wanted(user):
         return "right" if {user, user.partition(":")[0]} & {*groups, "settings"} else "refused"
 

@@ -14,6 +14,7 @@ import xarray
 from astropy.io import fits
 from astropy.wcs import WCS
 
+from skyfacet.api.schemas.quality import Quality
 from skyfacet.client.cycles import parent_named
 from skyfacet.client.models import Model, SourceList, model_named
 from skyfacet.science.calibration.selfcal import Strategy
@@ -282,6 +283,15 @@ def settings(case):
     return sum(again[name] != value for name, value in asked.items()), 0
 
 
+def verdict(case):
+    """The file has the status's figures, and a catalogue of another field leaves it in doubt."""
+    (listed := case.path.with_name("elsewhere.csv")).write_text("ra,dec,flux\n1,80,3\n")
+    path = case.exported("judged.fits", "--compare-with", listed, "-o")
+    written = Quality.model_validate_json(path.with_name("judged-quality.json").read_text())
+    assert "unmatched" in [each.code for each in written.faults] and written.verdict != "good"
+    return written.noise, case.client.status(case.run).steps[-1].statistics["noise"]
+
+
 class User(NamedTuple):
     use: Callable[[Case], tuple]
     covers: str  # the commands, each with its option, that it stands for
@@ -325,6 +335,7 @@ USERS = {
     "column:flagged": User(flagged, "export --write-flags"),
     "residual:column": User(residual, "export --residual"),
     "residual:copy": User(copied, "export --copy-to"),
+    "verdict": User(verdict, "export --compare-with, export --strict"),
     "settings": User(settings, "settings run"),
 }
 """By their names, which may begin with that of a group."""

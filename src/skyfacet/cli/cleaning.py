@@ -7,6 +7,7 @@ import typer
 
 from skyfacet.api.schemas import ObservationInfo, RunObservation
 from skyfacet.cli import gains, outputs
+from skyfacet.cli.quality import Judge
 from skyfacet.client import Client
 from skyfacet.client.wording import beside
 from skyfacet.data.sky import Direction
@@ -52,7 +53,7 @@ def check_outputs(image: Path, calibrated: bool = False) -> None:
 
     for path in (image, *(beside(image, product) for product in (*PRODUCTS, "pb"))):
         outputs.check_image_output(path)
-    for path in _source_files(image):
+    for path in _text_files(image):
         check_destination(path, replace=True)
     if calibrated:
         gains.check_outputs(*_gain_files(image))
@@ -78,9 +79,14 @@ def check_beam(
 
 
 def write_outputs(
-    client: Client, run: str, image: Path, primary_beam: str = "auto", aim: Direction | None = None
+    client: Client,
+    run: str,
+    image: Path,
+    judge: Judge,
+    primary_beam: str = "auto",
+    aim: Direction | None = None,
 ) -> None:
-    """Write a cleaned run's restored image, and its other images and source lists beside it."""
+    """Write a cleaned run's restored image, and its other products beside it."""
     from skyfacet.client.primary_beam import beam_named
     from skyfacet.client.results import spectral_products
     from skyfacet.formats.sources import write_catalogue
@@ -108,17 +114,19 @@ def write_outputs(
             "These data's primary beam is not known, or is not the same for all of them: "
             "give --primary-beam or --pointing to correct for one."
         )
-    components, catalogue = _source_files(image)
+    components, catalogue, verdict = _text_files(image)
     client.export_components(run, components)
     print(f"Wrote {components}.")
     write_catalogue(catalogue, client.sources(run, primary_beam, aim))
     print(f"Wrote {catalogue}.")
+    judge.write(client, run, verdict)
     if status.chief_gains:
         gains.write_outputs(client, run, *_gain_files(image))
 
 
-def _source_files(image: Path) -> tuple[Path, Path]:
-    return beside(image, "sources", ".txt"), beside(image, "catalogue", ".ecsv")
+def _text_files(image: Path) -> list[Path]:
+    ends = {"sources": ".txt", "catalogue": ".ecsv", "quality": ".json"}
+    return [beside(image, *each) for each in ends.items()]
 
 
 def _gain_files(image: Path) -> tuple[Path, Path]:

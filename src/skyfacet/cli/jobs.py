@@ -15,6 +15,7 @@ from skyfacet.cli import (
     files,
     gains,
     outputs,
+    quality,
     runs,
     selecting,
     settings,
@@ -95,6 +96,8 @@ def invert(
     continue_from: Continue = None,
     primary_beam: cleaning.PrimaryBeam = "auto",
     aim: Pointed,
+    strict: quality.Strict = False,
+    compare_with: quality.CompareWith = None,
     output: outputs.ImageOutput = None,
     psf: outputs.PsfOutput = None,
     with_psf: MakePsf = False,
@@ -114,9 +117,11 @@ def invert(
     written = [*places.values()]
     clash = psf and output and psf.resolve() == output.resolve()
     has_planes = channels_out * intervals_out > 1
+    judge = quality.Judge(strict, compare_with, primary_beam, aim)
+    judge.require(bool(clean) and not (detach or has_planes), stokes or "I")
     if not clean or has_planes or subtract:
         cleaning.require_no_beam(primary_beam, cleaning.ONLY_ONE_CLEAN)
-    elif not output:
+    elif not (output or compare_with):
         cleaning.require_no_beam(primary_beam, cleaning.ONLY_FILES)
     if clean and output and not has_planes:
         cleaning.check_outputs(output)
@@ -130,7 +135,7 @@ def invert(
         ]
     if clash:
         raise BadInputError("An image and the PSF would overwrite each other: name two files.")
-    given = subtract, continue_from, applied, mask, primary_beam, _file
+    given = subtract, continue_from, applied, mask, primary_beam, compare_with, _file
     inputs = side_files.files_read(*given, sets=files.files_among(names))
     protect(inputs, written)
     sky = None if subtract is None else model_named(subtract)
@@ -191,9 +196,11 @@ def invert(
             say_how_to_export(run, "its image", "-o IMAGE.fits")
         with side_files.replacing_earlier(output, run, inputs):
             if clean and output:
-                cleaning.write_outputs(client, run, places.pop("image"), primary_beam)
+                cleaning.write_outputs(client, run, places.pop("image"), judge, primary_beam)
             for product, path in places.items():
                 outputs.write_image(client, run, path, product)
+        if clean:
+            judge.conclude(client, run)
 
 
 def write_while_following(

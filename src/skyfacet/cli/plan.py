@@ -8,7 +8,7 @@ from typing import Annotated, Any
 import typer
 
 from skyfacet.api.schemas import NewInvert, NewSelfcal, PlanRequest, SelfcalPlanRequest
-from skyfacet.cli import cleaning, files, jobs, outputs, selecting, settings, sizing
+from skyfacet.cli import cleaning, files, jobs, outputs, quality, selecting, settings, sizing
 from skyfacet.cli.gains import Regions, for_ingest, regions_in
 from skyfacet.cli.runs import Json
 from skyfacet.cli.selfcal import Count, Each, Origin, Start, cycles_asked, parent_and_its_data
@@ -83,6 +83,8 @@ def plan(
     ] = None,
     options: Running,
     _output: outputs.ImageOutput = None,
+    _strict: quality.Strict = False,
+    _compare_with: quality.CompareWith = None,
     _detach: jobs.Detach = False,
     _follow: jobs.Follow = False,
     _write_flags: outputs.WriteFlags = False,

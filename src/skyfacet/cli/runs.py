@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from skyfacet.api.schemas import StateFilter
-from skyfacet.cli import cleaning, files, gains, outputs, side_files
+from skyfacet.cli import cleaning, files, gains, outputs, quality, side_files
 from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
 from skyfacet.client import Client, RunStatus, display, wording
 from skyfacet.client.inputs import h5parms_of_run, protect, protect_h5parms
@@ -68,7 +68,7 @@ def runs(
         return
     display.print_table(
         [
-            *("run", "owner", "kind", "observation", "state"),
+            *("run", "owner", "kind", "observation", "state", "verdict"),
             *("priority", "place", "saved", "submitted", "waiting"),
         ],
         (
@@ -78,6 +78,7 @@ def runs(
                 run.kind,
                 run.observation,
                 display.state(run),
+                run.quality.verdict if run.quality else "",
                 run.priority,
                 run.place or "",
                 display.saved(run),
@@ -100,6 +101,7 @@ def status(run: RunId, json: Json = False) -> None:
         "run": f"{found.id}: {found.kind} of {found.observation}, for {found.owner}",
         "submitted": display.time_text(found.submitted),
         "state": display.state(found),
+        "verdict": found.quality and display.verdict(found.quality),
         "priority": found.priority,
         "place": found.place,
         "saved": display.saved(found),
@@ -121,10 +123,11 @@ def status(run: RunId, json: Json = False) -> None:
     display.print_cycles(found)
 
 
-def wait(run: RunId) -> None:
+def wait(run: RunId, strict: quality.Strict = False) -> None:
     """Wait for a run, and exit 0 only if it completes."""
     with connect_with_workers() as (client, ensure_workers):
         follow(client, run, ensure_workers)
+        quality.Judge(strict).conclude(client, run)
 
 
 def cancel(run: RunId) -> None:
@@ -168,6 +171,8 @@ def export(
     size: outputs.CutSize = None,
     cube: outputs.Cube = False,
     primary_beam: cleaning.PrimaryBeam = "auto",
+    strict: quality.Strict = False,
+    compare_with: quality.CompareWith = None,
     aim: Pointed = None,
 ) -> None:
     """Write a complete run's image or gains to files, or its visibilities to a Measurement Set.
@@ -192,13 +197,15 @@ def export(
     if output:
         outputs.check_image_output(output)
     gains.check_outputs(table, plot)
-    inputs = side_files.files_read(primary_beam, sets=to_ms)
+    judge = quality.Judge(strict, compare_with, primary_beam, aim)
+    inputs = side_files.files_read(primary_beam, compare_with, sets=to_ms)
     protect(inputs, [output, table, plot, *side_files.found_beside(output)])
     names = [product or "image"] if products is None else products.replace(" ", "").split(",")
     if output and is_chosen:
         protect(inputs, [wording.beside(output, x) for x in names if "/" not in x])
     with connect_with_workers() as (client, ensure_workers):
         status = client.status(run)
+        judge.require(bool(status.quality), "".join(status.description.stokes))
         if to_ms:
             from skyfacet.client.corrected import check_kind
 
@@ -250,7 +257,7 @@ def export(
         elif output and not product and status.cycles and status.state == "complete":
             cleaning.check_outputs(output, calibrated=bool(status.chief_gains))
             with side_files.replacing_earlier(output, run, inputs):
-                cleaning.write_outputs(client, run, output, primary_beam, aim)
+                cleaning.write_outputs(client, run, output, judge, primary_beam, aim)
         elif output:
             with side_files.replacing_earlier(output, run, inputs):
                 outputs.write_image(client, run, output, product or "image")
@@ -272,6 +279,8 @@ def export(
                 product=applied,
                 ensure_workers=ensure_workers,
             )
+        if strict or compare_with:
+            judge.conclude(client, run)
 
 
 def follow(

@@ -11,6 +11,7 @@ from skyfacet.cli import (
     gains,
     jobs,
     outputs,
+    quality,
     runs,
     selecting,
     settings,
@@ -75,6 +76,8 @@ def selfcal(
     mask: cleaning.Mask = None,
     primary_beam: cleaning.PrimaryBeam = "auto",
     aim: Pointed,
+    strict: quality.Strict = False,
+    compare_with: quality.CompareWith = None,
     follow: jobs.Follow = False,
     detach: jobs.Detach = False,
     options: Running,
@@ -88,13 +91,17 @@ def selfcal(
     if output:
         jobs.require_waiting(detach, "-o")
         cleaning.check_outputs(output, calibrated=True)
-    else:
+    elif not compare_with:
         cleaning.require_no_beam(primary_beam, cleaning.ONLY_FILES)
     outputs.require_a_set(to_ms, to_column, write_flags, copy_to)
     if to_ms:
         jobs.require_waiting(detach, "--to-ms")
+    judge = quality.Judge(strict, compare_with, primary_beam, aim)
+    judge.require(not detach)
     sets = [*files.files_among(names), *(to_ms or ())]
-    inputs = side_files.files_read(model, mask, regions, primary_beam, _file, sets=sets)
+    inputs = side_files.files_read(
+        model, mask, regions, primary_beam, compare_with, _file, sets=sets
+    )
     protect(inputs, [output, *side_files.found_beside(output)])
     sky = None if model is None else jobs.model_named(model)
     window = None if mask is None else jobs.model_named(mask, "mask")
@@ -140,7 +147,7 @@ def selfcal(
         gains.say_which_regions_lack_gains(client, run)
         if output:
             with side_files.replacing_earlier(output, run, inputs + h5parms):
-                cleaning.write_outputs(client, run, output, primary_beam)
+                cleaning.write_outputs(client, run, output, judge, primary_beam)
         else:
             jobs.say_how_to_export(run, "its images", "-o IMAGE.fits")
         if to_ms:
@@ -153,6 +160,7 @@ def selfcal(
                 copy_to=copy_to,
                 ensure_workers=ensure_workers,
             )
+        judge.conclude(client, run)
 
 
 def parent_and_its_data(origin: str | None) -> tuple[Parent | None, list[str]]:

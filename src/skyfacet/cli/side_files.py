@@ -28,13 +28,14 @@ def is_beside(path: Path, image: Path, ends: str = CLEANED, gains: bool = True) 
     """Return whether a run that writes `image` may write this file beside it.
 
     Args:
-        ends: A pattern for the ends of the images' names. With `CLEANED`, the source lists count.
+        ends: A pattern for the ends of the images' names. With `CLEANED`, the text files count.
         gains: Whether the gains' files then count too.
     """
     stem, suffix = split_name(image)
     names = [f"(?:{ends}){re.escape(suffix)}"]
     if ends == CLEANED:
-        names += [r"sources\.txt", r"catalogue\.ecsv", *[r"gains\.(?:h5|png|reg|h5\.reg)"] * gains]
+        names += [r"sources\.txt", r"catalogue\.ecsv", r"quality\.json"]
+        names += [r"gains\.(?:h5|png|reg|h5\.reg)"] * gains
     pattern = f"{re.escape(stem.removesuffix('-image'))}(?:-image)?-(?:{'|'.join(names)})"
     is_named_so = bool(re.fullmatch(pattern, path.name))
     return is_named_so and path.parent.resolve() == image.parent.resolve()

@@ -24,6 +24,8 @@ from skyfacet.api.schemas import (
     RunStatus,
     SimulationRecipe,
 )
+from skyfacet.api.schemas.quality import Quality
+from skyfacet.api.verdict import judged, require_comparable
 from skyfacet.client.address import Locator, locator
 from skyfacet.client.connection import Connection
 from skyfacet.client.inputs import protect
@@ -51,6 +53,7 @@ if TYPE_CHECKING:
     from skyfacet.data.quantities import Written
     from skyfacet.data.sky import Direction
     from skyfacet.formats.ms import CorrectionReport
+    from skyfacet.formats.references import Reference
     from skyfacet.formats.sorting import ChunkedFile
     from skyfacet.science.calibration.gains.gain_table import GainTable
 
@@ -274,6 +277,39 @@ class Client(Jobs):
         if corrected := self._beam_corrected(run, primary_beam, pointing):
             corrected.add_columns(table)
         return table
+
+    def quality(
+        self,
+        run: str,
+        compare_with: str | Path | Reference | None = None,
+        primary_beam: str = "auto",
+        pointing: Direction | None = None,
+    ) -> Quality:
+        """Return the verdict on a complete run that has cleaned one image, with its figures.
+
+        Args:
+            run: Its id.
+            compare_with: A catalogue or a source list, by which fluxes and positions are judged.
+            primary_beam: What to correct the image's fluxes for, as for `export_beam_corrected`.
+            pointing: Likewise.
+        """
+        status = self.status(run)
+        if (found := status.quality) is None:
+            raise BadInputError(
+                f"Run {run} has no verdict: name a complete run that has cleaned a single image."
+            )
+        if compare_with is None:
+            return found
+        from skyfacet.client.quality import compare
+        from skyfacet.formats.references import Reference, read_reference
+
+        require_comparable("".join(status.description.stokes))
+        if not isinstance(compare_with, Reference):
+            compare_with = read_reference(compare_with)
+        image, sources = self.manifest(run).image, self.sources(run, primary_beam, pointing)
+        assert image and image.beam
+        matched = compare(sources, found.noise or 0, image.beam, compare_with)
+        return judged(found.model_copy(update={"reference": matched}))
 
     def export_image(
         self, run: str, path: str | Path, progress: Progress | None = None, product: str = "image"

@@ -13,6 +13,7 @@ from datetime import datetime, timedelta
 from pydantic import BaseModel
 
 from skyfacet.api.schemas import RunStatus, StepInfo
+from skyfacet.api.schemas.quality import Quality
 
 _WIDE = 10_000
 _CYCLE_COLUMNS = {
@@ -156,6 +157,13 @@ def state(status: RunStatus) -> str:
     if status.state == "running" and status.waiting and status.waiting.code in _WITHOUT_A_PLACE:
         return "waiting"
     return "paused" if status.paused else status.state
+
+
+def verdict(quality: Quality) -> str:
+    """Give a verdict with its reasons. Warnings are only named, since they are printed whole."""
+    codes = dict.fromkeys(each.code for each in quality.warnings if each.verdict != "good")
+    warned = [f"The run warns: {', '.join(codes)}."] * bool(codes)
+    return " ".join([f"{quality.verdict}.", *(each.text for each in quality.faults), *warned])
 
 
 def saved(run: RunStatus | StepInfo) -> str:

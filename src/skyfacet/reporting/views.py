@@ -12,6 +12,7 @@ from skyfacet.api.schemas import (
 from skyfacet.data.chunks import Tally
 from skyfacet.reporting.cycles import cycle_infos
 from skyfacet.reporting.description import describe
+from skyfacet.reporting.quality import quality_of
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.images import pixel_checksum
 from skyfacet.state.records import LivePassProgress, Observation, Run
@@ -103,6 +104,8 @@ def run_status(
         "steps": step_infos(run),
         "cycles": cycle_infos(run),
         "description": describe(run),
+        "warning_codes": [each.code for each in run.warnings],
+        "quality": quality_of(run),
         "products": run.products,
         "planes": run.agenda.planes,
         "gain_tables": [step.name for step in run.finished_with("gains")],

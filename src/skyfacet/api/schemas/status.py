@@ -6,6 +6,7 @@ from pydantic import Field
 
 from skyfacet.api.schemas.bodies import ResponseBody
 from skyfacet.api.schemas.description import RunDescription
+from skyfacet.api.schemas.quality import Quality
 from skyfacet.api.schemas.requests import Priority
 from skyfacet.data.planes import PlaneNames
 from skyfacet.data.sky import Pointing
@@ -128,6 +129,8 @@ class RunStatus(ResponseBody):
     finished: float | None
     error: str | None
     warnings: list[str]
+    warning_codes: list[str] = Field(default=[], description="One for each of the `warnings`.")
+    quality: Quality | None = Field(default=None, description="Once it has cleaned one image.")
     statistics: dict[str, float]
     live: LiveInfo | None = None
     off_grid: int | None = Field(description="Visibilities left out; known once complete.")

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Self, cast
 from astropy.coordinates import SkyCoord
 from astropy.table import QTable
 
+from skyfacet.api.schemas.quality import Quality
 from skyfacet.client import Client, RunStatus, display
 from skyfacet.client.notebook.images import Image
 from skyfacet.data import quantities
@@ -106,6 +107,10 @@ class Run:
     def sources(self) -> QTable:
         """Download the catalogue of sources of a run that has cleaned, brightest first."""
         return self.client.sources(self.id)
+
+    def quality(self, compare_with: str | Path | None = None) -> Quality:
+        """Return the verdict on a cleaned image, and judge it by a catalogue too if given one."""
+        return self.client.quality(self.id, compare_with)
 
     def gains(self, product: str | None = None) -> xarray.Dataset:
         """Download one of the run's tables of gains, by default the last, as [time, frequency,

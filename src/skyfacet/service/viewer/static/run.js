@@ -38,7 +38,7 @@ export function showRun({ main, signal, repeat, user }, id) {
       isActive(run) && progress(run),
       run.cycles.length ? cycles(run) : steps(run),
     );
-    update(bottom, settings(run), statistics(run));
+    update(bottom, quality(run), settings(run), statistics(run));
     const hasBegunPlanes = run.steps.some(({ kind, progress }) => kind === "planes" && progress);
     if (planes.hidden && hasBegunPlanes && run.planes?.products.length) {
       const links = await planeLinks(id, signal);
@@ -77,6 +77,9 @@ const heading = (run, user) =>
 const notices = (run) => [
   run.waiting && h("p.notice.waiting", run.waiting.reason),
   run.error && h("p.notice.error", run.error),
+  run.quality?.faults.map(({ text, verdict }) =>
+    h(verdict === "poor" ? "p.notice.error" : "p.notice", text),
+  ),
   run.warnings.map((warning) => h("p.notice", warning)),
   run.lost_progress &&
     h("p.notice", `${percent(run.lost_progress)} was damaged, and is being redone.`),
@@ -121,6 +124,22 @@ const columns = (title, pairs) =>
       pairs.map((pair) => h("dl", facts([pair]))),
     ),
   );
+
+function quality({ quality: found }) {
+  const ratio = (value) => value.toFixed(2);
+  const formats = {
+    noise_over_thermal: ratio,
+    peak_over_total: ratio,
+    sources: String,
+    negative_peaks: String,
+    flagged: percent,
+    outliers: percent,
+    gains_flagged: percent,
+  };
+  const known = Object.entries(formats).filter(([name]) => (found?.[name] ?? null) !== null);
+  const shown = ([name, format]) => [name.replaceAll("_", " "), format(found[name])];
+  return columns("The figures behind the verdict", known.map(shown));
+}
 
 function settings({ provenance: { settings, version } }) {
   const leaves = (value, path) =>

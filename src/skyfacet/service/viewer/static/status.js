@@ -1,9 +1,9 @@
 // What both the queue and a run's own page say about a run.
 
 import { badge, bar, h } from "./dom.js";
-import { count, digits, duration, percent, si } from "./format.js";
+import { count, duration, percent, si } from "./format.js";
 
-const NOISY = 1.5; // times the thermal noise
+const TONES = { good: "complete", doubtful: "doubt", poor: "failed" };
 const WAITS = { paused: ["paused"], pausing: ["pausing", "paused"] };
 
 export const isActive = (run) => run.state === "queued" || run.state === "running";
@@ -35,7 +35,7 @@ export const endRatio = (run) =>
 
 export function state(run) {
   if (isActive(run) && run.waiting) return badge(...(WAITS[run.waiting.code] ?? ["waiting"]));
-  if (endRatio(run) > NOISY) return badge(`complete, ${digits(endRatio(run), 2)} × noise`, "doubt");
+  if (run.quality) return badge(`complete, ${run.quality.verdict}`, TONES[run.quality.verdict]);
   if (run.state !== "complete" || !run.warnings.length) return badge(run.state);
   return badge(`complete, ${count(run.warnings.length, "warning")}`, "doubt");
 }
