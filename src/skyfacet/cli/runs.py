@@ -205,7 +205,8 @@ def export(
         protect(inputs, [wording.beside(output, x) for x in names if "/" not in x])
     with connect_with_workers() as (client, ensure_workers):
         status = client.status(run)
-        judge.require(bool(status.quality), "".join(status.description.stokes))
+        if strict or compare_with:
+            judge.require(bool(status.quality), "".join(status.description.stokes))
         if to_ms:
             from skyfacet.client.corrected import check_kind
 
