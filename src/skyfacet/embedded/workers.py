@@ -16,6 +16,7 @@ from skyfacet.runtime.streams.calls import Streams
 from skyfacet.runtime.streams.worker import become_worker
 from skyfacet.system.forking import Fork
 from skyfacet.system.logs import identify
+from skyfacet.workers import reserve
 
 log = logging.getLogger(__name__)
 
@@ -81,6 +82,7 @@ class NodeWorkers:
 
 def _work(request: StartWorker, directory: WorkerDirectory, listener: socket.socket) -> None:
     os.nice(_NICENESS)
+    reserve.faults_in = False
     new, store = request.worker, request.node.store
     identify(node=new.node)
     become_worker(

@@ -18,6 +18,10 @@ HEAP_BYTES = IO_BYTES + 64 * MIB  # less than any plan allows for chunks and mes
 _STEP = 16 * MIB
 _STORE_ADDRESSES = 4096 * MIB
 
+faults_in = True
+"""Whether pages that no pass has used are touched too. A command's own gridders do not wait for
+later runs, and on 32 cores theirs would take 19 GB. See journal/whole-commands-on-32-cores.md."""
+
 
 class GridderMemoryReserve:
     """The memory that a gridder keeps ready between passes.
@@ -52,7 +56,7 @@ class GridderMemoryReserve:
         scratch, store, buffers = self._workspace.scratch(0), self._workspace.store(0), []
         allocator.drop_pages(scratch[self._steps.stop :])
         allocator.drop_pages(store[self._store_bytes :])
-        for start in self._steps:
+        for start in self._steps if faults_in else ():
             if not idle():
                 return
             scratch[start : start + _STEP : allocator.PAGE] = 0
