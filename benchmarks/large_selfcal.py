@@ -5,9 +5,12 @@ step is printed as it ends. docs/scaling.md has the recipe, and the rehearsal to
 """
 
 import argparse
+import json
 import sys
 import time
+from contextlib import suppress
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 from threadpoolctl import threadpool_limits
@@ -15,6 +18,7 @@ from threadpoolctl import threadpool_limits
 from benchmarks import setting
 from skyfacet.api.schemas import RunStatus, SimulationRecipe
 from skyfacet.client import Client, Weighting
+from skyfacet.errors import UnavailableError
 from skyfacet.simulate import Simulation
 from tests.support.true_sky import FlatSky
 
@@ -23,6 +27,7 @@ OPTIONS |= {"gain_phase": 25, "gain_amplitude": 0.08}
 BRIGGS = Weighting("briggs", 0.0)
 
 _TIMED_CHUNKS = 12
+_LOOK_SECONDS = 0.3
 _FIGURES = (
     *("load_seconds", "stream_seconds", "finish_seconds", "gridder_busy_fraction"),
     *("units_replayed", "facets_moved", "coordinator_cpu_seconds"),
@@ -38,21 +43,35 @@ def generating_ns(simulation: Simulation) -> float:
     return 1e9 * (time.process_time() - began) / count
 
 
-def follow(client: Client, run: str) -> RunStatus:
+def follow(client: Client, run: str, record: Path | None) -> RunStatus:
     began, printed = time.monotonic(), set[str]()
+
+    def note(name: str, statistics: dict[str, float]) -> None:
+        if record:
+            with record.open("a") as file:
+                line = {"time": time.time(), "name": name, "statistics": statistics}
+                print(json.dumps(line), file=file)
 
     def print_finished(status: RunStatus | None) -> None:
         for step in status.steps if status else ():
             if step.statistics and step.name not in printed:
                 printed.add(step.name)
+                note(step.name, step.statistics)
                 found = (f"{k} {step.statistics[k]:.3g}" for k in _FIGURES if k in step.statistics)
                 seconds = time.monotonic() - began
                 print(f"{seconds:6.0f} s  {step.name}:", *found, flush=True)
 
+    note("accepted", {})
+    while record:  # `wait` would see a step's end up to 2 s late
+        time.sleep(_LOOK_SECONDS)
+        with suppress(UnavailableError):
+            print_finished(status := client.status(run))
+            if status.ended:
+                break
     return client.wait(run, watch=print_finished)
 
 
-def measure(client: Client, recipe: SimulationRecipe) -> list[str]:
+def measure(client: Client, recipe: SimulationRecipe, record: Path | None = None) -> list[str]:
     """Return the aims of quality that the image misses, and any error in the run's counts."""
     name, options = f"night-{recipe.seed}", OPTIONS | recipe.options
     simulation = Simulation(recipe.preset, recipe.seed, **options)
@@ -62,7 +81,8 @@ def measure(client: Client, recipe: SimulationRecipe) -> list[str]:
     began = time.monotonic()
     run = client.selfcal(name, simulation.image, weighting=BRIGGS)
     print(f"Run {run.id} was accepted in {time.monotonic() - began:.1f} s.", flush=True)
-    run = follow(client, run.id)
+    print(*client.status(run.id).warnings, sep="\n", flush=True)
+    run = follow(client, run.id, record)
     print(f"{simulation.visibilities:.3g} visibilities took {time.monotonic() - began:.0f} s.")
     print(*run.warnings, sep="\n", flush=True)
 
@@ -78,10 +98,12 @@ def measure(client: Client, recipe: SimulationRecipe) -> list[str]:
 def main(arguments: argparse.Namespace) -> None:
     with setting.service(arguments) as client:
         for recipe in setting.recipes(arguments):
-            if problems := measure(client, recipe):
+            if problems := measure(client, recipe, arguments.record):
                 sys.exit(f"Missed: {', '.join(problems)}.")
 
 
 if __name__ == "__main__":
     threadpool_limits(1)
-    main(setting.parser(__doc__).parse_args())
+    parser = setting.parser(__doc__)
+    parser.add_argument("--record", type=Path, help="a new file, for benchmarks.time_spent")
+    main(parser.parse_args())

@@ -258,7 +258,7 @@ def test_nor_by_a_model_to_go_on_from(client, chain) -> None:
         with pytest.raises(BadInputError, match="which the gains subtract too"):
             client.invert("sky", **how | limit)
     lacking = model_of(np.pad(PIXELS, 32), WIDE)
-    client.cancel(client.invert("sky", **how | {"continue_from": lacking}).id)
+    client.wait(client.invert("sky", **how | {"continue_from": lacking}).id)
 
 
 @pytest.mark.parametrize(("margin", "share"), [(18, 1), (32, 0.2)])
@@ -319,7 +319,7 @@ def test_the_model_of_the_solve_may_have_a_neighbour_of_the_source(client, path)
     run = client.solve("beside", model_of(pixels), refinements=[Refinement(regions=(source,))] * 2)
     gains = client.wait(run.id).id
 
-    client.cancel(client.invert("beside", IMAGE, gains=gains, subtract=model_of(pixels)).id)
+    client.wait(client.invert("beside", IMAGE, gains=gains, subtract=model_of(pixels)).id)
     pixels[64, 0] += FLUX
     with pytest.raises(BadInputError, match="subtract too"):
         client.invert("beside", IMAGE, gains=gains, subtract=model_of(pixels))

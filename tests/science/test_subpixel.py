@@ -14,6 +14,7 @@ from skyfacet.science.deconvolution import (
     ResidualStatistics,
     choose_minor_cycle_limits,
     minor_cycles,
+    subpixel,
 )
 from skyfacet.science.deconvolution.beam import fit_beam
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, CleaningBox
@@ -76,6 +77,19 @@ def test_a_narrow_beam_restores_a_bright_point_without_a_cross_of_ripples():
     radii = np.hypot(*(np.indices(PSF.shape) - np.array([y, x])[:, None, None]))
     error = restore(scene, beam, 1) - scene.residual - 0.5 ** (2 * radii / 2.3) ** 2
     assert np.abs(error[radii > 4]).max() < 4e-4
+
+
+def test_so_it_does_if_the_point_peaks_beside_the_pixel_about_which_it_was_spread():
+    y, x, beam = 30.4, 31.53, replace(BEAM, major=2.3, minor=2.3)
+    cut = np.fft.ifft2((np.hypot(U, V) < 0.46) * np.exp(-(U**2 + V**2) / 0.05)).real[0]
+    rates, kernels = subpixel._interpolator(np.fft.fftshift(cut), range(-7, 8))
+    model = np.zeros_like(PSF)
+    model[23:38, 24:39] = np.outer(*((kernels @ np.exp(rates * e)).real for e in (y - 30, x - 31)))
+    assert model[30, 32] == model.max()
+    scene = BoxImages(WHOLE, thermal_noise(), model, None, BEAM.major)
+    radii = np.hypot(*(np.indices(PSF.shape) - np.array([y, x])[:, None, None]))
+    error = restore(scene, beam, 1) - scene.residual - 0.5 ** (2 * radii / 2.3) ** 2
+    assert np.abs(np.fft.fft2(error))[np.maximum(abs(U), abs(V)) > 0.4].max() < 1e-3
 
 
 def test_sparse_data_are_left_to_hogbom_which_restores_such_a_point_too_faint(monkeypatch):

@@ -174,3 +174,17 @@ def test_uvw_follow_from_the_antennas_the_time_and_the_pointing():
         axes = field.spherical.unit_vectors()
         uvw = np.column_stack([positions.dot(axes[k]).value for k in ("lon", "lat", "distance")])
         assert error(dump.uvw, uvw[dump.antenna2] - uvw[dump.antenna1]) < 3e-4
+
+
+def test_a_simulation_that_is_made_again_sorts_no_block_to_count_its_chunks(monkeypatch):
+    monkeypatch.setattr(blocks, "_CACHED_ROWS", 1)
+    monkeypatch.setattr(ordering, "MAX_BLOCK_ROWS", 1)
+    options = {"antennas": 400, "dumps": 3, "channels": 512, "size": 256}
+    first = Simulation("karoo", 5, **options)
+    last = first.sampling(first.chunk_count - 1)
+    other = Simulation("karoo", 6, **options)
+    assert not np.array_equal(other.sampling(other.chunk_count - 1).uvw[:1], last.uvw[:1])
+    assert Simulation("karoo", 5, **options).chunk_count == first.chunk_count
+    monkeypatch.setattr(blocks.ordering, "group_edges", None)
+    again = Simulation("karoo", 5, **options)
+    np.testing.assert_array_equal(again.sampling(again.chunk_count - 1).uvw, last.uvw)

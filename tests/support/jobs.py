@@ -9,7 +9,7 @@ import re
 import shutil
 import threading
 from collections.abc import Iterator, Mapping
-from contextlib import chdir, contextmanager, redirect_stdout
+from contextlib import chdir, contextmanager, redirect_stdout, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -27,7 +27,7 @@ from skyfacet.client import Client, apart, parallel
 from skyfacet.client.wording import date_text
 from skyfacet.data.directions import direction_at
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.errors import SkyfacetError
+from skyfacet.errors import ConflictError, SkyfacetError
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
 from skyfacet.formats.output import MODEL
@@ -143,7 +143,8 @@ class Desk:
             if run.kind == "regroup":
                 self._client.wait(id)
             elif has_left:
-                self._client.cancel(id)
+                with suppress(ConflictError):  # it may be complete already
+                    self._client.cancel(id)
         for name in self._observations() - stored if line.startswith("regroup") else ():
             outcome.labels.append(name)
             self._client.delete_observation(self._client.observation(name))

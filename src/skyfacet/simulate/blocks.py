@@ -5,6 +5,7 @@
 
 import os
 import threading
+from collections.abc import Hashable
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 
@@ -17,6 +18,7 @@ from skyfacet.simulate.arrays import Tracks
 
 _CACHED_ROWS = 2**24  # in sorted blocks, at 4 bytes each
 _CACHED_KEY_RANGES = 2048  # blocks, of up to 100 kB each; a unit of the true run may touch them all
+_KEPT_KEY_RANGES = 128  # blocks whose ranges outlast their simulation, for the next pass
 _MIN_SINE_OF_ELEVATION = 0.05  # any lower, and a patch of the uv plane is not one of the ground
 
 _sorting = threading.Lock()  # one block at a time, since each sort takes much memory
@@ -40,10 +42,18 @@ class _KeyRanges:
     rows: NDArray[np.uint32]
 
 
+@lru_cache(maxsize=1)
+def _kept_key_ranges(recipe: Hashable) -> dict[int, _KeyRanges]:
+    """Every pass makes its simulation anew, and would otherwise sort each block to count it."""
+    return {}
+
+
 class Blocks:
     """A simulation's rows, divided into blocks of dumps and groups of rows as ingest would do."""
 
-    def __init__(self, tracks: Tracks, frequencies: NDArray[np.float64]) -> None:
+    def __init__(self, tracks: Tracks, frequencies: NDArray[np.float64], recipe: Hashable) -> None:
+        """Equal values of `recipe` must mean equal tracks and frequencies."""
+        self._kept = _kept_key_ranges(recipe)
         self._tracks, self._frequencies = tracks, frequencies
         each = tracks.rows_per_dump
         self._dumps = ordering.dump_blocks(np.full(tracks.dumps, each), len(frequencies))
@@ -110,12 +120,17 @@ class Blocks:
             return ordering.group_rows(self.uvw(block), self._frequencies)
 
     def _find_key_ranges(self, block: int) -> _KeyRanges:
+        if block in self._kept:
+            return self._kept[block]
         with _sorting:
             keys = np.sort(ordering.sort_keys(self.uvw(block)))
         edges = ordering.group_edges(keys, self._frequencies)
         first, last = keys[edges[:-1]], keys[edges[1:] - 1]
         skipped = edges[:-1] - keys.searchsorted(first)
-        return _KeyRanges(first, last, skipped.astype(np.uint32), np.diff(edges).astype(np.uint32))
+        found = _KeyRanges(first, last, skipped.astype(np.uint32), np.diff(edges).astype(np.uint32))
+        if block < _KEPT_KEY_RANGES:
+            self._kept[block] = found
+        return found
 
     def _look_up(self, dump: int, group: int) -> NDArray[np.int64]:
         """Find a group's rows among the few baselines that lie near its cell.

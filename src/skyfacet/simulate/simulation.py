@@ -115,7 +115,7 @@ class Simulation:
         self.receivers = ReceiverEffects(figures, self.tracks, self._bands, receiver_rng)
         self._gains = GainErrors(figures, _TRANSIT, gain_rng)
         self.dead_antennas = self._gains.dead
-        self._blocks = Blocks(self.tracks, self.frequencies)
+        self._blocks = Blocks(self.tracks, self.frequencies, (figures, seed))
 
     @cached_property
     def contents(self) -> Contents:

@@ -207,7 +207,7 @@ def _remove_ringing(
     if not patches:
         return
     offsets = np.arange(-_RINGING_REACH, _RINGING_REACH + 1)
-    components = np.array([model[each] for each in patches])
+    components = np.array([_with_border(model, each) for each in patches])
     fluxes = components.sum(axis=(1, 2), keepdims=True, dtype=np.float64)
     padded = np.pad(components, [(0, 0), *[((len(offsets) - components.shape[1]) // 2,) * 2] * 2])
     drawn = np.array([_convolved(each, beam, pixel) for each in padded]) / fluxes
@@ -221,6 +221,17 @@ def _remove_ringing(
         inside = [(e >= 0) & (e < side) for e, side in zip(window, model.shape, strict=True)]
         pixels = np.ix_(*(each[kept] for each, kept in zip(window, inside, strict=True)))
         restored[pixels] += ripples[place][np.ix_(*inside)]
+
+
+def _with_border(model: Pixels, patch: Region) -> Pixels:
+    """Return a patch with one more pixel all round, which is 0 beyond the model's edge.
+
+    A point near the middle of two pixels may have been spread about one, and peak on the other.
+    """
+    sides = list(zip(patch, model.shape, strict=True))
+    wider = (slice(max(side.start - 1, 0), side.stop + 1) for side, _ in sides)
+    missing = [(int(side.start == 0), int(side.stop == size)) for side, size in sides]
+    return np.pad(model[*wider], missing)
 
 
 def _gaussians_like(
