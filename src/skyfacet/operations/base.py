@@ -100,6 +100,7 @@ class Job:
     sample_bytes: int = DEFAULT_MEMORY  # for the waiting samples of one unit, and their cells
     terms: TaylorTerms | None = None  # of the operation's model, if that has a spectrum
     listed: tuple[ListedSource, ...] = ()  # the sources that that model has besides its pixels
+    only_listed: bool = False  # its pixels are all zero, and need no transform
     by_plane: bool = False  # the plan makes a shard of each sub-band and each term
     term_copies: int = 1
     model_bytes: int = 0  # for the model's images of one unit, whose samples take what is left

@@ -24,7 +24,7 @@ from skyfacet.state.chunks.sources import ChunkSource
 from skyfacet.store import Store
 from skyfacet.system import allocator
 from skyfacet.transform import Workspace
-from skyfacet.transform.direct import add_sources
+from skyfacet.transform.direct import add_sources, blanks
 from skyfacet.transform.sub_bands import SubBandUnit
 
 T = TypeVar("T")
@@ -69,16 +69,18 @@ class Unit(_AnyUnit):
 
     def with_model(self) -> Iterator[tuple[Chunk, Visibilities]]:
         """Yield each chunk with the model's predicted [row, channel] visibilities, in Jy."""
-        job, whole = self.job, self._transform
-        degridder = whole.model if isinstance(whole, SubBandUnit) else whole
-        assert degridder and self.model_images
+        job = self.job
+        assert self.model_images
         if gains := self.cached(gains_of_regions):
             means = self.samplings, self.model_images, self.check, job.new_model_array
-            for predicted in predict_regions(job, gains, degridder, *means):
+            for predicted in predict_regions(job, gains, self._degridder, *means):
                 yield next(self.chunks), predicted
             return
-        images = self.model_images(degridder.model_subgrids)
-        predictions = degridder.predict(images, job.new_model_array)
+        if job.only_listed:
+            predictions = blanks([each.shape for each in self.samplings], job.new_model_array)
+        else:
+            images = self.model_images(self._degridder.model_subgrids)
+            predictions = self._degridder.predict(images, job.new_model_array)
         for predicted, chunk in zip(predictions, self.chunks, strict=True):
             if job.listed:
                 sky = job.listed, job.observation.pointing, job.layout.image.pixel
@@ -93,9 +95,18 @@ class Unit(_AnyUnit):
         layout, subgrids, tally = self.job.layout, self._transform.subgrids, self._transform.tally
         return Gridding(layout, tally, subgrids, images)
 
+    @property
+    def _degridder(self) -> transform.Unit:
+        whole = self._transform
+        degridder = whole.model if isinstance(whole, SubBandUnit) else whole
+        assert degridder
+        return degridder
+
     @cached_property
     def _transform(self) -> transform.Unit | SubBandUnit:
         job, has_model = self.job, self.model_images is not None
+        if job.only_listed and not self.cached(gains_of_regions):
+            has_model = False
         common = self.workspace, job.sample_bytes, self.check, job.terms, job.model_bytes
         direction: Literal["both", "invert"] = "both" if has_model else "invert"
         unit = (

@@ -82,7 +82,9 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
         return PerFacetPass(context, fenced, job, plan, materials)
     source = operation.model if isinstance(operation, Map | Reduce) else None
     model = await retry_until_available(source.image, store) if source else None
-    job = replace(job, terms=model.terms, listed=model.listed) if model else job
+    if model:
+        only_listed = bool(model.listed) and not (model.terms or any(model.tiles))
+        job = replace(job, terms=model.terms, listed=model.listed, only_listed=only_listed)
     if isinstance(operation, Map | Rewrite):
         now, check = context.clock.now(), None
         if isinstance(operation, Map):

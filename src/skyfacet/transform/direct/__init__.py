@@ -1,7 +1,7 @@
 """The visibilities of a list of sources by a direct sum, which needs no image, and its adjoint."""
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
 
 import numpy as np
@@ -47,6 +47,15 @@ def add_sources(
         _native.add_sources(total, uvw, waves, *sky)
         on_grid = np.outer(np.abs(uvw[:, :2]).max(axis=1), waves) * pixel < 0.5
         np.copyto(visibilities[rows], total, where=on_grid)
+
+
+def blanks(
+    shapes: Iterable[tuple[int, int]], allocate: Callable[[tuple[int, int]], NDArray[np.complex64]]
+) -> Iterator[NDArray[np.complex64]]:
+    """Yield the [row, channel] zeros that blank pixels predict, for `add_sources` to add to."""
+    for shape in shapes:
+        (values := allocate(shape)).fill(0)
+        yield values
 
 
 def unit_visibilities(
