@@ -128,7 +128,8 @@ class Connection:
         """By whether they speak TLS, and whether they are for large bodies."""
         self._lock = threading.Lock()
         self._address: Address | None = None
-        self._learnt: list[str] = []
+        self.learnt: tuple[str, ...] = ()
+        """The URLs of the other nodes: see `learn`."""
         self._quiet_until = 0.0
         self.preferred: Collection[str] = ()
         """URLs that take all transfers for as long as any of them is neither busy nor silent."""
@@ -159,11 +160,11 @@ class Connection:
         """
         given = self._choose(spread=False)[0].urls
         secure = all(url.startswith("https://") for url in given)
-        self._learnt = [url for url in urls if url.startswith("https://") or not secure]
+        self.learnt = tuple(url for url in urls if url.startswith("https://") or not secure)
 
     def doubt(self, answer: httpx.Response) -> bool:
         """Avoid the node that gave this answer, and return whether there is another to ask."""
-        urls = {*self._choose(spread=False).address.urls, *self._learnt}
+        urls = {*self._choose(spread=False).address.urls, *self.learnt}
         own = {url for url in urls if str(answer.url).startswith(f"{url}/")}
         for url in own:
             self._note_failure(url)
@@ -230,7 +231,7 @@ class Connection:
                 raise
             except DamagedError as error:  # one node may misread a sound store
                 waited = time.monotonic() - damage.setdefault(url, (time.monotonic(), error))[0]
-                is_alone = {*address.urls, *self._learnt} == {url}
+                is_alone = {*address.urls, *self.learnt} == {url}
                 if len(damage) > 1 or is_alone or waited > self.patience:
                     raise
                 self._note_failure(url)
@@ -337,7 +338,7 @@ class Connection:
 
         Silent nodes come together, as in a lost rack, and waiting for each would use up the time.
         """
-        others = list({*address.urls, *self._learnt} - self._shunned())
+        others = list({*address.urls, *self.learnt} - self._shunned())
         if len(others) < 2:
             return
 
@@ -385,7 +386,7 @@ class Connection:
         with self._lock:
             if self._address is None:
                 self._address = self.locate()
-            urls = list(dict.fromkeys([*self._address.urls, *self._learnt]))
+            urls = list(dict.fromkeys([*self._address.urls, *self.learnt]))
             if spread:
                 shunned = self._shunned()
                 sound = [url for url in urls if url not in shunned]

@@ -39,7 +39,6 @@ from skyfacet.data.chunks import Chunk
 from skyfacet.errors import (
     ConflictError,
     NotFoundError,
-    UnavailableError,
 )
 from skyfacet.state.chunks.format import encode_chunk
 from skyfacet.store import checksum
@@ -68,6 +67,15 @@ class BatchOutcome(NamedTuple):
 
     done: int
     sent: int
+
+
+class _Service(NamedTuple):
+    """What a sending process is told of the service, so that it need not ask for the nodes."""
+
+    locate: Locator
+    patience: float
+    learnt: tuple[str, ...]
+    nearby: tuple[str, ...]
 
 
 def suitable_processes(visibilities: int) -> int:
@@ -123,7 +131,8 @@ def send_all(
         with _preferring(api.connection, nearby):
             yield from map(partial(_send_batch, api), jobs(source.batches(map)))
         return
-    send = partial(_send_in_subprocess, api.connection.locate, api.connection.patience, nearby)
+    ours = api.connection
+    send = partial(_send_in_subprocess, _Service(ours.locate, ours.patience, ours.learnt, nearby))
     with process_pool(processes) as pool:
 
         def spread(work: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
@@ -184,20 +193,14 @@ def _group_into_requests(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[i
         yield parcel
 
 
-def _send_in_subprocess(
-    locate: Locator, patience: float, nearby: tuple[str, ...], job: SendTask
-) -> BatchOutcome:
-    with threadpool_limits(1):
-        return _send_batch(_api_of_this_process(locate, patience, nearby), job)
+def _send_in_subprocess(service: _Service, job: SendTask) -> BatchOutcome:
+    return _send_batch(_api_of_this_process(service), job)
 
 
 @lru_cache(maxsize=1)
-def _api_of_this_process(locate: Locator, patience: float, nearby: tuple[str, ...]) -> Api:
-    """Return this sending process's client, cached so that it keeps its connections between
-    batches.
-    """
-    api = Api(Connection(locate, patience))
-    api.connection.preferred = nearby
-    with suppress(UnavailableError):  # uploads are more patient
-        api.nodes()
-    return api
+def _api_of_this_process(service: _Service) -> Api:
+    """Return this sending process's client, which keeps its connections between batches."""
+    threadpool_limits(1)
+    connection = Connection(service.locate, service.patience)
+    connection.learnt, connection.preferred = service.learnt, service.nearby
+    return Api(connection)
