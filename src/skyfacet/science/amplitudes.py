@@ -53,20 +53,23 @@ def amplitudes_of(chunk: Chunk, image: ImageGeometry, visibilities: int) -> Ampl
     rows, channels, length = _choose(chunk.sampling, wanted, dice)
     values, weights = _as_gridded(chunk, rows, image.pixel)
     # Every channel counts towards these, since those that are scored may be the faint ones.
-    stands_for, sizes = size / values.size / min(chance, 1), weights * np.abs(values)
-    sums = stands_for * float(weights.sum()), stands_for * float(np.sum(sizes**2))
+    stands_for, powers = size / values.size / min(chance, 1), _powers(values)
+    sizes = weights * np.sqrt(powers)
+    sums = stands_for * float(weights.sum()), stands_for * float(np.vdot(sizes, sizes))
     rates = np.hypot(*chunk.sampling.uvw[rows].T[:2]) * (image.size * image.pixel / SPEED_OF_LIGHT)
-    cells = np.floor(np.outer(rates, chunk.sampling.frequencies))
-    repeated = stands_for * _repeated_power(values, sizes, cells)
+    repeated = stands_for * _repeated_power(
+        values, powers, sizes, rates, chunk.sampling.frequencies
+    )
     total, stands_for = stands_for * float(sizes.sum()), stands_for * len(values.T) / len(channels)
-    values = values[:, channels].reshape(-1, length)
-    weights = stands_for * weights[:, channels].reshape(-1, length)
-    sizes = weights * np.abs(values)
+    values, powers, weights = (
+        each.take(channels, axis=1).reshape(-1, length) for each in (values, powers, weights)
+    )
+    weights *= stands_for
     if values.shape[1] >= _FRINGE_CHANNELS[0]:
-        fringes = _fringes(values, sizes.sum(axis=1))
+        fringes = _fringes(values, powers, np.sum(weights * np.sqrt(powers), axis=1))
     else:  # too few channels for a fringe, and perhaps too far apart to be alike
-        fringes = _pairs(values.T.ravel(), weights.T.ravel())
-    pairs = _pairs(values.ravel(), weights.ravel())
+        fringes = _pairs(powers.T.ravel(), weights.T.ravel())
+    pairs = _pairs(powers.ravel(), weights.ravel())
     if share := max(fringes.share, pairs.share):
         return Amplitudes(*sums, source=share * total, repeated=repeated)
     return Amplitudes(*sums, rest=total, fringes=fringes, pairs=pairs, repeated=repeated)
@@ -169,23 +172,34 @@ def _as_gridded(
     where = chunk.sampling
     reach = np.maximum(*np.abs(where.uvw.T[:2]))[rows] * (pixel / SPEED_OF_LIGHT)
     weights = np.broadcast_to(chunk.weights, where.shape)[rows].astype(float)
-    weights *= np.outer(reach, where.frequencies) < 0.5
-    values = np.where(weights > 0, chunk.visibilities[rows], 0).astype(complex)
+    if reach.max() * where.frequencies.max() >= 0.5:
+        weights *= np.outer(reach, where.frequencies) < 0.5
+    values = chunk.visibilities[rows].astype(complex, copy=False)
+    if not weights.min() > 0:
+        values[~(weights > 0)] = 0
     if chunk.factors is not None:
         values *= np.where(weights.any(axis=1), chunk.factors[rows], 0)[:, None]
     return values, weights
 
 
 def _repeated_power(
-    values: NDArray[np.complex128], sizes: NDArray[np.float64], cells: NDArray[np.float64]
+    values: NDArray[np.complex128],
+    powers: NDArray[np.float64],
+    sizes: NDArray[np.float64],
+    rates: NDArray[np.float64],
+    frequencies: NDArray[np.float64],
 ) -> float:
     """Return what joining each run of equal [row, channel] values adds to their sizes' squares.
 
     A run ends with its uv cell, since errors that lie further apart do not add up in an image.
+    Each row has its own rate, in cells for each Hz.
     """
+    least, steps = _EQUAL**2 * powers[:, 1:], np.square(np.diff(values.real))
+    if (steps >= least).all():  # as in nearly all real data
+        return 0.0
     begins = np.ones(values.shape, bool)
-    begins[:, 1:] = _powers(np.diff(values)) >= _EQUAL**2 * _powers(values[:, 1:])
-    begins[:, 1:] |= np.diff(cells) != 0
+    begins[:, 1:] = steps + np.square(np.diff(values.imag)) >= least
+    begins[:, 1:] |= np.diff(np.floor(np.outer(rates, frequencies))) != 0
     if begins.all():
         return 0.0
     runs = np.add.reduceat(sizes.ravel(), np.flatnonzero(begins))
@@ -201,10 +215,11 @@ def _ranks(values: NDArray[np.float64]) -> NDArray[np.intp]:
     return ranks
 
 
-def _fringes(values: NDArray[np.complex128], sizes: NDArray[np.float64]) -> Evidence:
+def _fringes(
+    values: NDArray[np.complex128], powers: NDArray[np.float64], sizes: NDArray[np.float64]
+) -> Evidence:
     """Score [piece, channel] by how much of their power is in few rates of fringe."""
-    length, powers = values.shape[1], _powers(values)
-    totals = powers.sum(axis=1, keepdims=True)
+    length, totals = values.shape[1], powers.sum(axis=1, keepdims=True)
     used = totals[:, 0] > 0
     shares = _powers(np.fft.fft(values[used])) / (length * totals[used])
     of_noise = 2 - np.sum((powers[used] / totals[used]) ** 2, axis=1)
@@ -212,11 +227,11 @@ def _fringes(values: NDArray[np.complex128], sizes: NDArray[np.float64]) -> Evid
     return _evidence(sizes[used], scores)
 
 
-def _pairs(values: NDArray[np.complex128], weights: NDArray[np.float64]) -> Evidence:
+def _pairs(powers: NDArray[np.float64], weights: NDArray[np.float64]) -> Evidence:
     """Score pairs of consecutive samples by how nearly their amplitudes are the same."""
-    used = np.flatnonzero(values)
+    used = np.flatnonzero(powers)
     first, second = used[:-1:2], used[1::2]
-    one, other = _powers(values[first]), _powers(values[second])
+    one, other = powers[first], powers[second]
     sizes = np.minimum(weights[first], weights[second]) * np.sqrt(one + other)
     return _evidence(sizes, 1 - 3 * ((one - other) / (one + other)) ** 2)
 
