@@ -210,17 +210,26 @@ def test_a_list_of_sources_that_cancel(client):
     assert error_of_a_list(client, "short-list", 1) <= 1e-6
 
 
-def test_one_that_is_too_long_for_a_direct_sum(client):
-    assert error_of_a_list(client, "long-list", 130) <= 1e-6
+@pytest.fixture(params=["drawn", "as usual"])
+def long_lists(request, monkeypatch):
+    """On so few samples a long list is usually summed, which spares the client its drawing."""
+    if request.param == "drawn":
+        monkeypatch.setattr("skyfacet.client.models._FRINGES_PER_DRAWN", 0)
+    return request.param.replace(" ", "-")
 
 
-def test_a_long_list_of_one_sign_in_whose_nulls_every_baseline_lies(client):
+def test_one_that_is_too_long_for_a_direct_sum(client, long_lists):
+    assert error_of_a_list(client, f"long-list-{long_lists}", 130) <= 1e-6
+
+
+def test_a_long_list_of_one_sign_in_whose_nulls_every_baseline_lies(client, long_lists):
     uvw = np.c_[(np.arange(-20, 20) + 0.5001) / 0.01, np.linspace(-900, 900, 40), np.zeros(40)]
     samples, places = Samples(IMAGE, uvw, BAND), [(0.0023, 0.004), (0.0123, 0.004)]
-    push(client, "list-in-nulls", samples, np.zeros(samples.shape), np.ones(samples.shape))
+    name = f"list-in-nulls-{long_lists}"
+    push(client, name, samples, np.zeros(samples.shape), np.ones(samples.shape))
     sources = [ListedSource("s", direction_at(*each, CENTRE), (1, 0, 0, 0)) for each in places]
 
-    run = client.wait(client.predict("list-in-nulls", SourceList(130 * sources)).id)
+    run = client.wait(client.predict(name, SourceList(130 * sources)).id)
 
     found = np.concatenate([each.visibilities[:, 0] for each in client.visibilities(run.id)])
     true = 130 * np.exp(2j * np.pi * uvw[:, :2] @ np.transpose(places)).sum(axis=1)
