@@ -61,10 +61,9 @@ def amplitudes_of(chunk: Chunk, image: ImageGeometry, visibilities: int) -> Ampl
         values, powers, sizes, rates, chunk.sampling.frequencies
     )
     total, stands_for = stands_for * float(sizes.sum()), stands_for * len(values.T) / len(channels)
-    values, powers, weights = (
-        each.take(channels, axis=1).reshape(-1, length) for each in (values, powers, weights)
-    )
-    weights *= stands_for
+    values = values.take(channels, axis=1).reshape(-1, length)
+    powers = powers.take(channels, axis=1).reshape(-1, length)
+    weights = stands_for * weights.take(channels, axis=1).reshape(-1, length)
     if values.shape[1] >= _FRINGE_CHANNELS[0]:
         fringes = _fringes(values, powers, np.sum(weights * np.sqrt(powers), axis=1))
     else:  # too few channels for a fringe, and perhaps too far apart to be alike
