@@ -1,6 +1,8 @@
 """Tiles in fewer bytes, and the middle of a PSF, as all their readers see them."""
 
 from dataclasses import replace
+from functools import partial
+from itertools import count
 
 import numpy as np
 import pytest
@@ -104,10 +106,8 @@ def test_every_reader_finds_what_a_bare_tile_would_hold(store, noise, step):
 def test_the_middle_is_read_without_its_tiles_and_from_them_if_it_is_spoilt(store):
     size, tile = 2400, 1216
     pixels = sky(1, size)
-    image = stored(pixels, lambda part: write_tile(store, "t", part, tile, "float32"), tile)
-    for index, ref in enumerate(image.tiles):
-        own = read_tile(store, ref, tile, "float32").pixels
-        middles.leave_middle(store, ref, own, index, tile, size)
+    write, places = partial(middles.write_tile_and_middle, store, "t"), count()
+    image = stored(pixels, lambda part: write(part, next(places), tile, size).ref, tile)
     first, second, third, _ = (f"{each.key}.middle" for each in image.tiles)
     unreadable = replace(image, tiles=tuple(replace(each, size=1) for each in image.tiles))
     assert (middles.read_middle(store, unreadable, 1536) == pixels[432:-432, 432:-432]).all()

@@ -26,7 +26,7 @@ from skyfacet.operations.density import (
     gain_table,
     open_weigher,
 )
-from skyfacet.operations.shapes import Accumulator, Facet, Reduce, TwoStageAccumulator
+from skyfacet.operations.shapes import SMALL_FACET, Accumulator, Facet, Reduce, TwoStageAccumulator
 from skyfacet.operations.surveyed import surveyed_sky
 from skyfacet.operations.unit import Unit
 from skyfacet.planning.memory import MIB
@@ -60,10 +60,6 @@ INTERVAL_AXES_BYTES = 32 * MIB
 
 SAME_WEIGHT = 1e-10
 """Sums of the same units' weights, added in another order, differ by less than this share."""
-
-ROUNDING_SHARE = 0.06
-"""Of a pass's tolerance, by which a stored pixel may be rounded. The mean of sub-bands is rounded
-twice, the kernel takes up to two thirds, and packing the contributions a fifth."""
 
 _ROUNDINGS = 2  # of a factor, and of its product with a sample
 
@@ -132,7 +128,8 @@ class Invert(Reduce):
         return self.band_densities or (BandDensity(0.0, self.density),)
 
     def rounding(self, layout: Layout) -> float:
-        return ROUNDING_SHARE * layout.tolerance * self.brightest
+        """A mean of sub-bands is rounded twice, so this may double the pass's tolerance."""
+        return layout.tolerance * self.brightest / 2 * (layout.facet_size > SMALL_FACET)
 
     def keeps_doubles(self, layout: Layout) -> bool:
         return layout.fine and self.READS_VISIBILITIES and "image" in self.makes
@@ -289,6 +286,8 @@ class Invert(Reduce):
         apart = gathered.sub_band_parts if self.band_edges else ()
         sub_bands = ([part.tile for part in band] for band in apart)
         image = gathered.image(*zip(*tiles, strict=True), *sub_bands)
+        if image.tolerance and self.rounding(gathered.job.layout):
+            image = replace(image, tolerance=2 * image.tolerance)
         tally = gathered.counted[0]
         bands = imaged_bands(self.band_edges or piece_edges(image.pointing), tally.band_sums)
         if self.band_edges:

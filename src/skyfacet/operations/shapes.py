@@ -33,7 +33,7 @@ from skyfacet.transform.facets import Spread
 T = TypeVar("T")
 U = TypeVar("U")
 
-_SMALL_FACET = 512  # pixels, so that a plane takes 1 MiB, or 4 with its margin
+SMALL_FACET = 512  # pixels, so that a plane takes 1 MiB, or 4 with its margin
 
 
 class Facet(Protocol):
@@ -104,7 +104,7 @@ class Facet(Protocol):
 
 def is_small(facet: Facet) -> bool:
     """Return whether all a facet's planes may be in work at once, for the little that they take."""
-    return facet.job.layout.facet_size <= _SMALL_FACET
+    return facet.job.layout.facet_size <= SMALL_FACET
 
 
 class Accumulator(Protocol):

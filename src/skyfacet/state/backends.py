@@ -39,7 +39,7 @@ def open_store(
 
         return DirectoryStore(Path(rest or url), create, cache_puts)
     if scheme == "ceph":
-        return _open_ceph(url, local_writes or not cache_puts, cache_puts)
+        return _open_ceph(url, local_writes, cache_puts)
     if scheme == "s3":
         from skyfacet.store.s3 import S3Store
 

@@ -201,7 +201,7 @@ class CephStore:
         keyring: Path,
         # With 32 senders it cut what a machine sent from up to 13.6 GB to 5.4 to 7.5. It is off
         # because one busy writer would fill its own disk first. Turn it on where many machines
-        # write alike, as gridders and the API do. See journal/many-senders.md and journal/ceph.md.
+        # write alike, as workers and the API do. See journal/many-senders.md and journal/ceph.md.
         local_writes: bool = False,
         timeout: float = TIMEOUT_SECONDS,
     ) -> None:

@@ -16,7 +16,7 @@ from skyfacet.planning.shards import Holding
 from skyfacet.scheduler.messages import PeerUnreachableError, WorkAbandonedError, Worker
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region, TilePixels, assemble, read_tile, write_packed_tile
-from skyfacet.state.images.middles import leave_middle
+from skyfacet.state.images.middles import write_tile_and_middle
 from skyfacet.state.images.packed import step_for
 from skyfacet.state.runs import folder
 from skyfacet.state.runs.saved_parts import SavedParts
@@ -111,13 +111,14 @@ class WorkerFacet:
         job, side, largest = self.job, self.job.layout.facet_size, np.finfo(np.float32).max
         if not (blanks or -largest <= pixels.min() <= pixels.max() <= largest):  # NaN fails too
             raise BadInputError("The image overflows: flag or rescale the largest visibilities.")
-        error = 0.0 if is_small(self) else job.operation.rounding(job.layout)
-        step = error and step_for(pixels, error, _SUB_BAND_STEP if plane else _WHOLE_BAND_STEP)
-        tile = write_packed_tile(self.store, f"{folder(job.run)}tiles", pixels, side, step)
-        self._written.append(tile.ref)
+        prefix, size = f"{folder(job.run)}tiles", job.layout.image.size
         if job.operation.LEAVES_MIDDLE:
-            with suppress(UnavailableError):
-                leave_middle(self.store, *tile, self.index, side, job.layout.image.size)
+            tile = write_tile_and_middle(self.store, prefix, pixels, self.index, side, size)
+        else:
+            error = job.operation.rounding(job.layout)
+            step = error and step_for(pixels, error, _SUB_BAND_STEP if plane else _WHOLE_BAND_STEP)
+            tile = write_packed_tile(self.store, prefix, pixels, side, step)
+        self._written.append(tile.ref)
         if job.caches_tiles and (cached_as := job.operation.CACHED_AS):
             if isinstance(tile.stored, np.ndarray):  # which the caller may change
                 tile = tile._replace(stored=tile.stored.copy())

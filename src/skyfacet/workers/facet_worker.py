@@ -41,7 +41,6 @@ from skyfacet.scheduler.messages import (
     describe_error,
 )
 from skyfacet.scheduler.offers import Deliveries, Offers
-from skyfacet.science.deconvolution.minor_cycles import LARGEST_CORE
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region, TilePixels
 from skyfacet.state.records import encode
@@ -416,9 +415,8 @@ class FacetWorker(WorkerActor[_State]):
         self, state: _State, incarnation: FacetIncarnation, work: Callable[[], Any]
     ) -> FinishedResult | None:
         def with_idle_threads() -> Any:
-            """The plan has a box's memory for each. A facet of several boxes leaves none idle."""
-            has_spare = state.job.slots > 1 and state.job.layout.facet_size <= LARGEST_CORE
-            with helped_by(state.threads if has_spare else None):
+            """The plan has a box's memory for each."""
+            with helped_by(state.threads if state.job.slots > 1 else None):
                 return work()
 
         state.outcomes[incarnation] = Future()  # so that the work is wanted from its first line

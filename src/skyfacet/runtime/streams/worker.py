@@ -41,6 +41,6 @@ def become_worker(
     allocator.reuse_buffers()
     threadpool_limits(1)
     use(cast(Runtime, streams))  # a worker only calls, and starts nothing
-    store = open_store(store_url, create=False, cache_puts=role.CACHE_PUTS)
+    store = open_store(store_url, create=False, cache_puts=role.CACHE_PUTS, local_writes=True)
     streams.serve(listener, name, role(IdentifiedStore(store, lambda: identity), memory))
     gc.freeze()  # or tidying would walk all the libraries, and hold up a run's next step

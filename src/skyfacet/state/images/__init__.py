@@ -47,18 +47,23 @@ def write_tile(
 
 
 def write_packed_tile(
-    store: Store, prefix: str, pixels: NDArray[np.floating[Any]], tile: int, step: float = 0.0
+    store: Store,
+    prefix: str,
+    pixels: NDArray[np.floating[Any]],
+    tile: int,
+    step: float = 0.0,
+    note: str = "",
 ) -> Tile:
     """Do as `write_tile` does in single precision, but `pack` the tile if that saves much.
 
-    What it returns may share its memory with `pixels`.
+    Its key has the `note`. What it returns may share its memory with `pixels`.
     """
-    bare = _as_tile(pixels, tile, "float32")
+    bare, key = _as_tile(pixels, tile, "float32"), _new_key(prefix) + note
     if (packed := pack(bare, step)) is None:
-        return Tile(write_tile(store, prefix, bare, tile, "float32"), bare)
+        return Tile(write_new(store, [key], bare.data.cast("B"))[0], bare)
     starts = range(0, tile, _ROWS_AT_ONCE)
     strips = (np.asarray(packed[first : first + _ROWS_AT_ONCE, :]).data for first in starts)
-    key = f"{_new_key(prefix)}{_PACKED}{checksum_of_stream(strips)}"
+    key += _PACKED + checksum_of_stream(strips)
     return Tile(write_new(store, [key], *packed.encode())[0], packed)
 
 
@@ -91,8 +96,10 @@ def padded(pixels: NDArray[np.floating[Any]], tile: int, dtype: str) -> NDArray[
     return out
 
 
-def read_tile(store: Store, ref: Ref, tile: int, dtype: str) -> Tile:
-    data = read(store, ref)
+def read_tile(
+    store: Store, ref: Ref, tile: int, dtype: str, reader: Callable[[Store, Ref], memoryview] = read
+) -> Tile:
+    data = reader(store, ref)
     if packing_suffix(ref):
         return Tile(ref, PackedPixels.decode(data, tile))
     return Tile(ref, np.frombuffer(data, _little_endian(dtype)).reshape(tile, tile))

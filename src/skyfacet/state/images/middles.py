@@ -1,41 +1,45 @@
 """The middle of a large PSF, which is all that cleaning and the fit of a beam ever read.
 
 The tiles that meet there may have a hundred times as many pixels. So each one's share of the middle
-is also left beside it, after its checksum, as a viewer's zoom levels are. The catalog does not name
-it, and if it is lost or damaged the tile is read instead. See journal/packed-tiles.md.
+is also left beside it, as a viewer's zoom levels are, and the tile's key has the share's checksum.
+No record names it, and if it is lost or damaged the tile is read. See journal/packed-tiles.md.
 """
 
+import re
 from contextlib import suppress
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.errors import DamagedError, NotFoundError, SuspectObjectError
+from skyfacet.errors import DamagedError, SuspectObjectError, UnavailableError
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.images import Region, TilePixels, assemble, read_tile
-from skyfacet.store import Ref, Store, checksum
+from skyfacet.state.images import Region, Tile, TilePixels, assemble, read_tile, write_packed_tile
+from skyfacet.store import Ref, Store, checksum, read_shared
 
 SIDE = 1536
 """Pixels across the middle, which is as wide as the widest box of minor cycles."""
 
 _SMALLEST_TILE = 1024  # pixels across. Any smaller ones lie mostly within the middle.
-_CHECKSUM_BYTES = len(checksum())
+_IN_KEY = re.compile(r"=middle=(\w+)")
 
 
-def leave_middle(
-    store: Store, ref: Ref, pixels: TilePixels, index: int, tile: int, size: int
-) -> None:
-    """Store a tile's share of its image's middle, if it has one that is far smaller than itself.
+def write_tile_and_middle(
+    store: Store, prefix: str, pixels: NDArray[np.floating], index: int, tile: int, size: int
+) -> Tile:
+    """Do as `write_packed_tile` does, and store its share of the middle too, if that is small.
 
     Args:
-        ref: The tile, whose [y, x] `pixels` these are.
-        index: Its place among those of its plane.
+        index: The tile's place among those of its plane.
         tile: The pixels across a tile.
         size: The pixels across the image.
     """
-    if share := _share_of(index, tile, size):
-        data = np.ascontiguousarray(pixels[share], "<f4").data.cast("B")
-        store.put(_key_beside(ref), _seal(ref, data), data)
+    if (share := _share_of(index, tile, size)) is None:
+        return write_packed_tile(store, prefix, pixels, tile)
+    data = np.ascontiguousarray(pixels[share], "<f4").data.cast("B")
+    written = write_packed_tile(store, prefix, pixels, tile, note=f"=middle={checksum(data)}")
+    with suppress(UnavailableError):
+        store.put(f"{written.ref.key}.middle", data)
+    return written
 
 
 def read_middle(store: Store, image: StoredImage, side: int) -> NDArray[np.floating]:
@@ -48,7 +52,7 @@ def read_middle(store: Store, image: StoredImage, side: int) -> NDArray[np.float
                 slice(a.start - b.start, a.stop - b.start) for a, b in zip(part, share, strict=True)
             )
             return found[y, x]
-        return read_tile(store, ref, image.tile, image.dtype).stored[part]
+        return read_tile(store, ref, image.tile, image.dtype, read_shared).stored[part]
 
     size = image.geometry.size
     return assemble(image, (_middle(side, size),) * 2, piece)
@@ -56,10 +60,10 @@ def read_middle(store: Store, image: StoredImage, side: int) -> NDArray[np.float
 
 def _read_share(store: Store, ref: Ref, share: Region) -> NDArray[np.float32] | None:
     rows, columns = (each.stop - each.start for each in share)
-    with suppress(NotFoundError, DamagedError, SuspectObjectError):
-        data = store.get(_key_beside(ref), _CHECKSUM_BYTES + 4 * rows * columns)
-        if data[:_CHECKSUM_BYTES] == _seal(ref, data[_CHECKSUM_BYTES:]):
-            return np.frombuffer(data, "<f4", offset=_CHECKSUM_BYTES).reshape(rows, columns)
+    if noted := _IN_KEY.search(ref.key):
+        with suppress(DamagedError, SuspectObjectError):
+            data = read_shared(store, Ref(f"{ref.key}.middle", 4 * rows * columns, noted[1]))
+            return np.frombuffer(data, "<f4").reshape(rows, columns)
     return None
 
 
@@ -76,11 +80,3 @@ def _share_of(index: int, tile: int, size: int) -> Region | None:
 
 def _middle(side: int, size: int) -> slice:
     return slice(max(size - side, 0) // 2, min((size + side) // 2, size))
-
-
-def _key_beside(ref: Ref) -> str:
-    return f"{ref.key}.middle"
-
-
-def _seal(ref: Ref, data: memoryview) -> bytes:
-    return checksum(ref.checksum.encode(), data).encode()
