@@ -10,5 +10,6 @@ This source lay 0.52 of the way from one pixel to the next. It had been spread a
 
 **A wrong guess.** We first blamed the kernel's design, and gave its error under the restoring beam a weight. On four PSFs that lowered the error by a quarter at best, and on one it raised it.
 
-**Fix.** The patch has one more pixel all round. With the same model, the worst artefact fell to 23 sigma, and the error from 1.04 to 1.01 times the noise. The sky then meets every aim.
+**Fix.** A patch that looks like no point is tried again with one more pixel all round. Always widening it was worse on `dishes` 9404, where the border held a neighbour.
+With the same model, the worst artefact fell to 23 sigma, and the error from 1.04 to 1.01 times the noise. The sky then meets every aim.
 `tests/science/test_subpixel.py` has such a point.

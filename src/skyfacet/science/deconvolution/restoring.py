@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import compress, islice
 
 import numpy as np
@@ -204,10 +204,24 @@ def _remove_ringing(
     does see them, and would restore the point with a cross of ripples.
     """
     patches = [e for e in patches if model[e].sum(dtype=np.float64) > model[e].max() / 2]
-    if not patches:
-        return
     offsets = np.arange(-_RINGING_REACH, _RINGING_REACH + 1)
-    components = np.array([_with_border(model, each) for each in patches])
+    for cut in model.__getitem__, partial(_with_border, model):  # a border may hold a neighbour
+        if not patches:
+            return
+        ripples, are_points = _ripples(np.array(list(map(cut, patches))), beam, pixel)
+        for patch, own in compress(zip(patches, ripples, strict=True), are_points):
+            window = [offsets + (side.start + side.stop) // 2 for side in patch]
+            inside = [(e >= 0) & (e < side) for e, side in zip(window, model.shape, strict=True)]
+            pixels = np.ix_(*(each[kept] for each, kept in zip(window, inside, strict=True)))
+            restored[pixels] += own[np.ix_(*inside)]
+        patches = list(compress(patches, ~are_points))
+
+
+def _ripples(
+    components: Pixels, beam: Beam, pixel: float
+) -> tuple[NDArray[np.float64], NDArray[np.bool_]]:
+    """Return what [point, y, x] patches lack on the finest scales, and which of them are points."""
+    offsets = np.arange(-_RINGING_REACH, _RINGING_REACH + 1)
     fluxes = components.sum(axis=(1, 2), keepdims=True, dtype=np.float64)
     padded = np.pad(components, [(0, 0), *[((len(offsets) - components.shape[1]) // 2,) * 2] * 2])
     drawn = np.array([_convolved(each, beam, pixel) for each in padded]) / fluxes
@@ -215,12 +229,7 @@ def _remove_ringing(
     smoothing = np.fft.ifft(passed).real[np.subtract.outer(offsets, offsets)]  # along either axis
     errors = _gaussians_like(drawn, smoothing, _quadratic_form(beam, pixel)) - drawn
     seen = smoothing @ errors @ smoothing
-    ripples = fluxes * (errors - seen)
-    for place in np.flatnonzero(np.abs(seen).max(axis=(1, 2)) < _POINT_LIKE):
-        window = [offsets + (side.start + side.stop) // 2 for side in patches[place]]
-        inside = [(e >= 0) & (e < side) for e, side in zip(window, model.shape, strict=True)]
-        pixels = np.ix_(*(each[kept] for each, kept in zip(window, inside, strict=True)))
-        restored[pixels] += ripples[place][np.ix_(*inside)]
+    return fluxes * (errors - seen), np.abs(seen).max(axis=(1, 2)) < _POINT_LIKE
 
 
 def _with_border(model: Pixels, patch: Region) -> Pixels:
