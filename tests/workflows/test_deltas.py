@@ -8,11 +8,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from skyfacet import reference
+from skyfacet.data.chunks import Tally
 from skyfacet.operations import Delta, Residual, ResidualAndSolve, ResidualWithShares, Solve
 from skyfacet.operations.solve import Solver
 from skyfacet.science.calibration import Refinement
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.science.calibration.thinning import EVEN_CHUNKS
 from skyfacet.science.transients.faint_lines import as_figures
+from skyfacet.science.weighting import Weighting
 from skyfacet.state.images import read_region
 from skyfacet.workflows import SelfCalibrate, deltas
 from tests.support.inline import WHOLE as EVERYWHERE
@@ -24,6 +27,7 @@ CASE = Case(3, SKY, "compact", 40, 24, 16, band=(1.1e9, 1.45e9))
 CALM = {"change": 0.01, "change_significance": 0.1, "thermal_noise": 1, "threshold": 1}
 CALM |= {"dynamic_range": 1e4, "antennas": 1000, "rejected_fraction": 0}
 SUSPECTS = as_figures([(1.0, 2.0)], "suspect") | {"highest": 1, "spread": 1}
+EVEN = replace(THIN, observation=replace(THIN.observation, accepted=Tally(EVEN_CHUNKS, 1)))
 JUDGED = {"inherits_survey": True, "comparison": stage("uncalibrated", FINAL_CLEANING)}
 
 
@@ -66,24 +70,27 @@ def test_one_setting_makes_every_cycle_exact(monkeypatch):
     assert not CASE.service.workflow(**CASE.request, cleaning=cleaning).may_steer
 
 
-def begun(max_reads: float | None = None, is_vast: bool = True, found=(), **more) -> Stepped:
+def submitted(max_reads: float | None = None, is_vast: bool = True, **more) -> Stepped:
     """A thinned cycle, one on all the data and the final clean, as a large array has them."""
-    solver = Solver(REF, 0, refinement=Refinement())
+    solver = Solver(REF, 0, refinement=Refinement(search=True))
     stages = stage("1", FINAL_CLEANING), stage("2", FINAL_CLEANING, thin=False)
     workflow = SelfCalibrate(
         data=WHOLE,
         cleaning_plan=REF,
         cleaning=FINAL_CLEANING,
         stages=tuple(replace(each, solver=solver) for each in stages),
-        thinned=THIN,
         wider=WIDER,
         outliers=3.6,
         may_steer=True,
         judges_sample=is_vast,
         max_reads=max_reads,
-        **more,
+        **{"thinned": THIN} | more,
     )
-    return Stepped(workflow).until("model-2-1", **CALM | dict(found))
+    return Stepped(workflow)
+
+
+def begun(max_reads: float | None = None, is_vast: bool = True, found=(), **more) -> Stepped:
+    return submitted(max_reads, is_vast, **more).until("model-2-1", **CALM | dict(found))
 
 
 def ended(state: Stepped, **found: float) -> Stepped:
@@ -122,6 +129,59 @@ def test_the_wider_sample_is_solved_on_until_it_is_at_its_noise_and_the_gains_ar
     )
     assert len(wider_passes(state)) == 3
     assert kinds_of(state.history.outcomes) == [ResidualWithShares, Delta]
+
+
+@pytest.mark.parametrize(
+    ("found", "passes"), [({}, 1), ({"rms": 1.2}, 2), ({"varying_sources": 1}, 2)]
+)
+def test_after_an_even_sample_one_wider_pass_is_enough_if_it_finds_only_noise(found, passes):
+    state = begun(thinned=EVEN).until("residual-2-1", **CALM)
+    refinement = state.operation.solver.refinement
+    assert refinement.search and refinement.step == 1
+    state = ended(state.end(**CALM | found).end(**CALM | found))
+    assert len(wider_passes(state)) == passes
+    assert kinds_of(state.history.outcomes) == [ResidualWithShares, Delta]
+
+
+@pytest.mark.parametrize(("change", "is_left"), [(0.1, True), (30, False)])
+def test_a_first_sample_at_its_noise_is_left_to_the_next_cycle_if_the_gains_are_still(
+    change, is_left
+):
+    state = submitted().until("residual-1-1", **CALM | {"rms": 5})
+    state = state.end(**CALM | {"change_significance": change})
+    floor = state.operation.floor
+    assert bool(floor) == is_left
+    if floor:
+        assert floor.is_reached(1.05, 12, 256**2) and not floor.is_reached(1.2, 12, 256**2)
+        names = [each.name for each in ended(state).history.outcomes]
+        assert "residual-1-2" not in names and "residual-2-1" in names
+
+
+@pytest.mark.parametrize(("significance", "data"), [(20, WIDER), (8, WHOLE)])
+def test_errors_that_the_first_sample_cannot_prove_are_sought_on_the_wider(significance, data):
+    state = submitted(is_vast=False, **JUDGED).until("gains-1-1", **CALM)
+    state = state.end(**CALM | {"phase_significance": 5})
+    assert state.history.forecast[0].data == WIDER
+    state = state.end(**CALM | {"phase_significance": significance})
+    first = next(each for each in ended(state).history.outcomes if each.name.startswith("residual"))
+    assert first.data == data and (first.series == "1") == (data == WIDER)
+
+
+@pytest.mark.parametrize("flagged", [0, 0.1])
+def test_without_their_dirty_image_all_the_data_need_only_the_density_of_the_last_gains(flagged):
+    state = submitted(weighting=Weighting("uniform"))
+    steps = ended(state, flagged_fraction=flagged).history.outcomes
+    named = {each.name: each for each in steps}
+    assert [each.data for each in steps if each.kind == "density"] == [THIN, WIDER, WHOLE]
+    for each in (e for e in steps if "density" in e.operation.inputs):
+        density = named[each.operation.inputs["density"]]
+        assert density.data == each.data
+        assert density.operation.gains == (
+            each.operation.gains if flagged and each.data == WHOLE else None
+        )
+    assert sum(each.stored_bytes for each in steps) <= state.workflow.max_bytes(
+        state.history.forecast
+    )
 
 
 def test_a_round_that_stops_short_of_the_noise_is_followed_by_another():
@@ -224,16 +284,16 @@ FINDINGS = st.fixed_dictionaries(
         "iterations": st.sampled_from([10] * 5 + [0]),
         "converged": st.sampled_from([0] * 9 + [1]),
         "change_significance": st.sampled_from([0.1, 3, 30]),
-        "flagged_fraction": st.sampled_from([0] * 20 + [1]),
+        "flagged_fraction": st.sampled_from([0] * 15 + [0.1] * 5 + [1]),
         "variable_sources": st.sampled_from([0] * 20 + [1]),
     }
 )
 
 
 @settings(max_examples=40, deadline=None)
-@given(st.data(), st.sampled_from([None, 4, 4.5, 7]))
-def test_whatever_is_found_a_delta_has_its_inputs_and_a_limit_is_kept(data, max_reads):
-    state = begun(max_reads, is_vast=bool(max_reads))
+@given(st.data(), st.sampled_from([None, 4, 4.5, 7]), st.sampled_from([THIN, EVEN]))
+def test_whatever_is_found_a_delta_has_its_inputs_and_a_limit_is_kept(data, max_reads, thinned):
+    state = begun(max_reads, bool(max_reads), thinned=thinned, weighting=Weighting("uniform"))
     while not state.over:
         images = (step for role, step in state.operation.inputs.items() if role != "gains")
         assert not any(map(state.run.has_expired, images))  # gains never expire

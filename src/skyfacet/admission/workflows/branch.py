@@ -211,6 +211,7 @@ def steps_copied_from_parent(
     if new.strategy.outside and (found := _last_transients(parent, series, earlier.follows_flares)):
         copies[SURVEYED_TRANSIENTS] = copy(found, "surveyed", "survey")
     same = {"density": before.weighting == new.weighting}
+    same["density"] &= not (earlier.weighs_samples and new.weighting.needs_density)
     same["psf"] = (
         same["density"]
         and earlier.band_edges == clean.band_edges

@@ -48,6 +48,7 @@ from skyfacet.science.calibration.thinning import (
     MAX_THINNING,
     MIN_THINNING,
     MIN_VISIBILITIES_PER_PIXEL,
+    even_thinning,
     least_reads,
     noiseless_thinning,
     safe_thinning,
@@ -308,10 +309,7 @@ def _stages(
 def _thinned_data(
     new: NewSelfcal, inputs: InvertInputs, solvings: list[GainSolveSetup], longer: float, most: int
 ) -> ImageData | None:
-    """Choose the thinned data for early self-calibration, or None if that would save too little.
-
-    They keep the weights that they have among all the data, and so need no density of their own.
-    """
+    """Choose the thinned data for early self-calibration, or None if that saves too little."""
     chosen = [pair for pair in zip(new.cycles, solvings, strict=True) if pair[0].thin]
     visibilities = inputs.whole.observation.accepted.visibilities
     fewest = MIN_VISIBILITIES_PER_PIXEL * new.image.size**2
@@ -319,6 +317,8 @@ def _thinned_data(
     major_cycles = sum(cycle.cleaning.nmiter for cycle, _ in chosen)
     if factor < MIN_THINNING or major_cycles < MIN_MAJOR_CYCLES_TO_THIN:
         return None
+    if len(solvings[0].intervals.antennas) >= ANTENNAS_TO_READ_ONCE:
+        factor = min(factor, even_thinning(longer * inputs.whole.observation.accepted.chunks))
     if limit := new.strategy.max_reads:  # so reads are dearer than FFTs
         factor = min(most, max(factor, thinning_within(limit - FULL_READS)))
     bands = {band for _, solving in chosen for band in solving.intervals.bands}

@@ -24,6 +24,10 @@ MIN_VISIBILITIES_PER_PIXEL = 8
 """The fewest visibilities per pixel to thin to. With fewer, a pass is mostly FFTs, and saves
 little."""
 
+EVEN_CHUNKS = 32
+"""A sample of fewer chunks has large holes in the uv plane. Its model converges slowly, and is so
+wrong there that a wider sample cannot mend it: see journal/fewer-passes.md."""
+
 _WANTED_PASSES = 14  # over a sample: ten for its cycles, and the rest for cleaning it alone
 _ENOUGH_BASELINES = 32  # for each antenna in each dump
 _FEW_ANTENNAS, _FEW_DUMPS = 64, 12
@@ -38,6 +42,11 @@ def safe_thinning(antennas: int, dumps: float) -> int:
     is too faint for a sample, and all the data give only a part of it back.
     """
     return MIN_THINNING if antennas <= _FEW_ANTENNAS and dumps <= _FEW_DUMPS else MAX_THINNING
+
+
+def even_thinning(chunks: float) -> int:
+    """Return the largest factor of thinning that keeps `EVEN_CHUNKS` of so many, if any does."""
+    return max(int(chunks / EVEN_CHUNKS), MIN_THINNING)
 
 
 def noiseless_thinning(antennas: int) -> int:

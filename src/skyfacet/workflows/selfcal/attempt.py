@@ -88,6 +88,13 @@ class Attempt(Candidate):
         return not (self.survey or self.spared or varies or "may_flare" in found)
 
     @property
+    def has_found_outside_source(self) -> bool:
+        """Whether the last solve found a new source outside the image."""
+        found = (each.statistics for each in self.steps)
+        counts = [0, 0, *(each["outside_sources"] for each in found if "outside_sources" in each)]
+        return counts[-1] > counts[-2]
+
+    @property
     def has_amplitudes(self) -> bool:
         """Whether the present gains correct amplitudes, and not only phases."""
         applied = (each for each in self.solves if each.result == self.gains)

@@ -390,7 +390,7 @@ def _has_little_to_gain(
     if is_shallow and last["threshold"] < _SHALLOW_END * last["noise"]:
         return True
     changes = [0, *(each.statistics.get("change_significance", 0) for each in attempt.solves)]
-    if solving.has_found_outside_source(attempt) or changes[-1] > safeguards.STILL_CHANGING:
+    if attempt.has_found_outside_source or changes[-1] > safeguards.STILL_CHANGING:
         return False
     if _has_moved_sky(attempt.solves[-2:]) and not rounds[-1].data.thin:
         return False  # after thinned data, the cycle on all of them lets the model follow

@@ -12,8 +12,7 @@ from skyfacet.workflows.candidate import cleaning_of
 from skyfacet.workflows.selfcal import cycles, screening
 from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle
 from skyfacet.workflows.selfcal.imaging import DEEP_GAIN, Imager
-from skyfacet.workflows.selfcal.settings import FULL_READS, LEAST_WIDER_PASSES, SelfcalStage
-from skyfacet.workflows.selfcal.solving import has_found_outside_source
+from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalStage
 
 _READS_TO_SOLVE = 2  # one solves, and one applies those gains
 _SURE_DELTAS, _MOST_DELTAS = 2, 4  # those between need a residual that is still falling
@@ -98,15 +97,22 @@ def _has_holes(imager: Imager, attempt: Attempt, share: float) -> bool:
 def _has_settled(imager: Imager, attempt: Attempt) -> bool:
     """Return whether a solve has seen the wider sample at its noise, or as near as it comes."""
     solve = attempt.solves[-1].statistics
-    if sum(e.series == attempt.rounds[-1].series for e in attempt.solves) < LEAST_WIDER_PASSES:
+    passes = sum(each.series == attempt.rounds[-1].series for each in attempt.solves)
+    if passes < (1 if _needs_one_pass(imager, attempt) else 2):
         return False
-    if solve["change_significance"] > STILL_CHANGING or has_found_outside_source(attempt):
+    if solve["change_significance"] > STILL_CHANGING or attempt.has_found_outside_source:
         return False
     if solve.get("moved_sky") or screening.are_unsettled(imager.settings, attempt):
         return False
     *before, last = (each.statistics["rms"] for each in attempt.rounds_like(attempt.rounds[-1]))
     has_stalled = bool(before) and last > DEEP_GAIN * before[-1]
     return has_stalled or _noise_left(imager, attempt) <= AT_THE_NOISE
+
+
+def _needs_one_pass(imager: Imager, attempt: Attempt) -> bool:
+    """Return whether the first solve on the wider sample has searched it, and found only noise."""
+    is_quiet = _noise_left(imager, attempt) <= AT_THE_NOISE and attempt.is_steady
+    return imager.settings.samples_evenly and is_quiet
 
 
 def _deepened(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:

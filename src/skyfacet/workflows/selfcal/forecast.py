@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from skyfacet.operations import Invert, Psf, ResidualAndSolve, ResidualWithShares, Solve
+from skyfacet.operations import Density, Invert, Psf, ResidualAndSolve, ResidualWithShares, Solve
 from skyfacet.operations.base import Dataset, Operation
 from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, UNCALIBRATED
 from skyfacet.science.deconvolution import Cleaning
@@ -88,6 +88,9 @@ def _deep_cycle(
             ahead.major_cycles(series, wide, sample, {"residual": both})
             rounds = max(rounds, LIKELY_WIDER_PASSES + 1)
         read = ResidualWithShares(**vars(ahead.residual)) if settings.outliers else ahead.residual
+        has_density = any(e.kind == "density" and not e.data.thin for e in ahead.history.outcomes)
+        if settings.weighting.needs_density and not has_density:
+            ahead.expect("density", Density(weighting=settings.weighting), data, series)
         ahead.expect("psf", Psf(band_edges=ahead.band_edges), data, series)
         ahead.major_cycles(series, replace(cleaning, nmiter=rounds), data, {"residual": read})
     passes = (e for e in ahead.history.outcomes if (e.kind, e.series) == ("image", series))

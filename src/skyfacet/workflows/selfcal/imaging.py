@@ -17,11 +17,12 @@ from skyfacet.operations.base import Dataset, Input, Operation
 from skyfacet.science.calibration.safeguards import AT_THE_NOISE, MAX_THERMAL_RATIO, STILL_CHANGING
 from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, LARGE_ARRAY, UNCALIBRATED
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.science.deconvolution.finishing import NoiseFloor
+from skyfacet.science.deconvolution.finishing import UNKNOWN_FLOOR, NoiseFloor
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import are_alike, cleaning_of, gains_of
 from skyfacet.workflows.clean import DIVERGED, NEARLY, Cleaner
 from skyfacet.workflows.deltas import shares_of
+from skyfacet.workflows.selfcal import screening
 from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle, Verdict
 from skyfacet.workflows.selfcal.settings import (
     FULL_READS,
@@ -55,7 +56,7 @@ class Imager(Cleaner[Attempt]):
     settings: SelfcalSettings
 
     def dirty_image(self, candidate: Attempt) -> Attempt:
-        candidate = self.weigh(candidate)
+        candidate = candidate if self.settings.weighs_samples else self.weigh(candidate)
         for place, (name, data) in enumerate(self.settings.dirty_images.items()):
             candidate = self.with_psf(candidate, data, "")
             precision = None if place else data.precision  # the first chooses the kernel for all
@@ -232,8 +233,10 @@ class Imager(Cleaner[Attempt]):
         Only a residual of all the data counts, with its latest gains, and cleaned as deeply.
         """
         residual, rounds = candidate.residual, candidate.rounds
-        if not (rounds and gains_of(residual)) or residual.data.thin:
+        if not (rounds and gains_of(residual)):
             return None
+        if residual.data.thin:
+            return self._floor_of_first_sample(candidate) if solves else None
         if residual.name in (UNREJECTED, CORRECTED_DIRTY):  # it holds sources anew
             return None
         has_read_once = self.reads_once(candidate) and all(e.data.thin for e in candidate.solves)
@@ -271,6 +274,23 @@ class Imager(Cleaner[Attempt]):
             peak = sys.float_info.max  # no peak counts as stuck while the rms is falling
         return NoiseFloor(found["noise"], peak, deep, thermal or 0)
 
+    def _floor_of_first_sample(self, attempt: Attempt) -> NoiseFloor | None:
+        """Return the level at which the last cycle on it may leave a residual to the wider one.
+
+        That one's cycle begins by cleaning the same residual, which saves a pass.
+        """
+        is_last = not (attempt.is_deepening or any(each.cycle.thin for each in attempt.stages))
+        thermal, solve = self.thermal_noise(attempt), attempt.solves[-1:]
+        if not (is_last and attempt.stages and thermal and solve and self.may_widen(attempt)):
+            return None
+        found = solve[0].statistics
+        is_still = found.get("change_significance", math.inf) <= STILL_CHANGING
+        is_news = found.get("moved_sky") or attempt.has_found_outside_source
+        waits = attempt.amplitudes_wait and not attempt.has_amplitudes
+        if not is_still or is_news or waits or screening.are_unsettled(self.settings, attempt):
+            return None
+        return replace(UNKNOWN_FLOOR, thermal_noise=thermal)
+
     # Weights that leave out what the gains flag
 
     def with_psf(self, attempt: Attempt, data: Dataset, series: str) -> Attempt:
@@ -281,21 +301,34 @@ class Imager(Cleaner[Attempt]):
         may end with any.
         """
         settings, psf = self.settings, attempt.psf(data)
-        density = attempt.density_of(psf) if psf else attempt.first_density
+        plain = self._plain_density(attempt, data)
+        density = attempt.density_of(psf) if psf else plain
+        lacks_one = settings.weighting.needs_density and not density
         is_large = self._is_large_array(attempt) or self.reads_once(attempt)
         may_be_last = series == FINAL or settings.max_reads or is_large
-        renews = may_be_last and not data.thin and not self._suits(attempt, density, attempt.gains)
+        renews = may_be_last and not data.thin
+        renews = renews and (lacks_one or not self._suits(attempt, density, attempt.gains))
         if psf and not renews:
             return attempt
-        density = attempt.first_density
+        density, gains = plain, None
         if renews and self._has_flags(attempt, attempt.gains):
-            operation = Density(weighting=settings.weighting, gains=attempt.gains)
-            attempt = self.run(attempt, self._numbered("density"), operation, settings.data, series)
+            gains = attempt.gains
+        if gains or (settings.weighting.needs_density and not plain):
+            name = self._numbered("density") if gains else self._name_for("density", data)
+            operation = Density(weighting=settings.weighting, gains=gains)
+            attempt = self.run(attempt, name, operation, data, series)
             density = attempt.last.result
-        name = "thin-psf" if data.thin else "psf"
-        if self.history.has(name) or (renews and name in settings.copies):
+        name = self._name_for("psf", data)
+        if renews and name in settings.copies:
             name = self._numbered("psf")
         return self.make_psf(attempt, name, data, attempt.gains, series, density)
+
+    def _plain_density(self, attempt: Attempt, data: Dataset) -> Input | None:
+        """Return the density for these data that takes no account of gains, if it has been made."""
+        if not self.settings.weighs_samples:
+            return attempt.first_density
+        plain = (e for e in attempt.steps if e.kind == "density" and not e.operation.inputs)
+        return next((each.result for each in plain if are_alike(each.data, data)), None)
 
     def reweighed(self, attempt: Attempt, reads: int) -> Attempt:
         """Make the residual again if its density does not suit its gains, and `reads` are left."""
@@ -341,7 +374,7 @@ class Imager(Cleaner[Attempt]):
     def _suits(self, attempt: Attempt, density: Input | None, gains: Input | None) -> bool:
         """Return whether a density is known to count just the samples that these gains keep."""
         if not (density and self._has_flags(attempt, gains)):
-            return density == attempt.first_density
+            return density == self._plain_density(attempt, self.settings.data)
         made = next(each.operation for each in self.history.outcomes if each.result == density)
         if not isinstance(made, Density):
             return False
@@ -365,11 +398,16 @@ class Imager(Cleaner[Attempt]):
         may_have = self.settings.max_reads and solve.get("unsolved_fraction")
         if solve.get("flagged_fraction", 1) or may_have:
             return True
-        images = (each for each in done if each.kind == "image")
-        alike = [each for each in images if attempt.density_of(each) == attempt.first_density]
+        plain = [self._plain_density(attempt, e) for e in self.settings.dirty_images.values()]
+        plain.append(self._plain_density(attempt, self.settings.data))
+        alike = [e for e in done if e.kind == "image" and attempt.density_of(e) in plain]
         full = {each.data.thin: _weight_of(each) for each in alike[::-1] if not gains_of(each)}
         kept = ((_weight_of(e), full.get(e.data.thin, 0)) for e in alike if gains_of(e) == gains)
         return any(some < (1 - _SAME_WEIGHT) * every for some, every in kept)
+
+    def _name_for(self, kind: str, data: Dataset) -> str:
+        name = f"thin-{kind}" if data.thin else kind
+        return self._numbered(kind) if self.history.has(name) else name
 
     def _numbered(self, kind: str) -> str:
         return f"{kind}-{1 + sum(each.kind == kind for each in self.history.outcomes)}"

@@ -8,7 +8,7 @@ from skyfacet.operations.base import Dataset, Input
 from skyfacet.operations.solve import Solver
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.selfcal import Cycle
-from skyfacet.science.calibration.thinning import least_reads
+from skyfacet.science.calibration.thinning import EVEN_CHUNKS, least_reads
 from skyfacet.workflows.clean import Clean
 
 SURVEYED_SOURCES = "survey-sources"
@@ -23,7 +23,7 @@ FULL_READS = 3
 LIKELY_DELTAS = 2
 """That follow a run's one read."""
 
-LEAST_WIDER_PASSES, LIKELY_WIDER_PASSES = 2, 3
+LIKELY_WIDER_PASSES = 2
 """Over the wider sample, before that read."""
 
 
@@ -85,6 +85,19 @@ class SelfcalSettings(Clean):
     def reads_once(self) -> bool:
         """Whether it does so after the thinned cycles, unless the data ask for more."""
         return bool(self.wider)
+
+    @property
+    def samples_evenly(self) -> bool:
+        """Whether the first sample has so many chunks that it is likely to leave no holes."""
+        return bool(self.thinned and self.thinned.observation.accepted.chunks >= EVEN_CHUNKS)
+
+    @property
+    def weighs_samples(self) -> bool:
+        """Whether each sample has its own density, so that all the data's can wait for the gains.
+
+        That saves a pass over all the weights if the gains flag any.
+        """
+        return self.reads_once and not (self.whole_dirty or "density" in self.copies)
 
     @property
     def compares(self) -> bool:

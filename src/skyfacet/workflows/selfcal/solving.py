@@ -35,7 +35,11 @@ def first_gains(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> At
     settings, stage = imager.settings, major_cycle.stage
     starter = None if attempt.gains else stage.starter
     solver = starter or solver_for(imager, attempt, major_cycle)
-    attempt = accept(imager, solve(imager, attempt, major_cycle, solver), major_cycle)
+    solved = solve(imager, attempt, major_cycle, solver)
+    if _may_be_clear_on_wider_sample(imager, solved):
+        attempt, name = replace(attempt, sample=settings.wider), f"gains-{major_cycle.label}-wider"
+        solved = solve(imager, attempt, major_cycle, solver, name)
+    attempt = accept(imager, solved, major_cycle)
     for number in range(2, 2 + MAX_FIRST_REFINEMENTS * bool(stage.solver.refinement)):
         last = imager.history.outcomes[-1]
         rescales = number == 2 and scale_of_bright_model(settings, attempt)  # unknown to the first
@@ -63,10 +67,14 @@ def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Sol
         depth = rounds[-1].statistics["threshold"] / (rounds[0].statistics["peak"] or 1)
         complete |= depth < safeguards.SHALLOW_ENOUGH
     # Each search sees deeper than the last, as the residual falls.
-    searches = major_cycle.place in (0, 2) or has_found_outside_source(attempt)
+    searches = major_cycle.place in (0, 2) or attempt.has_found_outside_source
     searches |= screening.have_nearly_settled(attempt)  # its sample shows what they leave
+    is_damped = any("change" in each.statistics for each in attempt.solves)
     if attempt.is_deepening and stage.cycle.thin:
-        searches = major_cycle.place > 0  # the first sees little but the thin sample's errors
+        # After a sample with holes, the first pass sees little but that sample's errors.
+        # After an even one it may be the only pass, so it makes the whole step.
+        searches = major_cycle.place > 0 or settings.samples_evenly
+        is_damped = major_cycle.place > 0 or not settings.samples_evenly
     mature = len(rounds) > 2 or is_deep or bool(settings.branch)
     refinement = replace(
         refinement,
@@ -79,7 +87,7 @@ def solver_for(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Sol
         regions=refinement.regions if mature else (),
         search=refinement.search and searches and (mature or len(rounds) > 1),
         screens=refinement.screens and screening.should_look(attempt),
-        step=DAMPED_STEP if any("change" in each.statistics for each in attempt.solves) else 1,
+        step=DAMPED_STEP if is_damped else 1,
     )
     return replace(
         solver,
@@ -172,13 +180,6 @@ def scale_of_bright_model(settings: SelfcalSettings, attempt: Attempt) -> float 
     return scale if scale < safeguards.MIN_BRIGHTNESS and keeps_flux_scale else None
 
 
-def has_found_outside_source(attempt: Attempt) -> bool:
-    """Return whether the last solve found a new source outside the image."""
-    found = (each.statistics for each in attempt.steps)
-    counts = [0, 0, *(each["outside_sources"] for each in found if "outside_sources" in each)]
-    return counts[-1] > counts[-2]
-
-
 def is_centred(settings: SelfcalSettings, attempt: Attempt) -> bool:
     """Return whether the antennas' delays, or their phases' turning, have placed the sky."""
     solves = settings.inherited_figures, *(each.statistics for each in attempt.solves)
@@ -231,6 +232,18 @@ def _is_promising(attempt: Attempt) -> bool:
     is_cheap = attempt.last.data.thin and not attempt.survey
     is_slight = is_cheap and found["phase_rms"] <= safeguards.CLEAR_PHASE_DEGREES
     return has_enough_unflagged_gains(found) and (is_slight or safeguards.errors_are_clear(found))
+
+
+def _may_be_clear_on_wider_sample(imager: Imager, solved: Attempt) -> bool:
+    """Return whether a first solve has found errors that its sample is too noisy to prove.
+
+    Cycles on the wider sample then cost far less than cleaning all the data without gains first.
+    """
+    settings, found = imager.settings, solved.last.statistics
+    if solved.first_cycle is not FirstCycle.UNPROVEN or _is_promising(solved):
+        return False
+    has_more = imager.may_widen(solved) and settings.wider != solved.sample
+    return has_more and found["phase_significance"] > safeguards.SIGNIFICANT
 
 
 def _has_doubtful_amplitudes(
