@@ -36,7 +36,8 @@ SIZES = 1 << 10, 1 << 17, 1 << 20, 1 << 22
 IN_FLIGHT, LONE_SECONDS = 16, 0.004
 SECRET, PORT = b"only this sandbox can reach it", 7406
 VALUES = np.arange(1 << 22) * (1 + 1j)  # too many for the cache, like a model's
-SUBGRIDS = [Subgrid(1, FourierBinRange(i, 20, 120), FourierBinRange(7, 20, 120)) for i in range(4)]
+BANDS = [FourierBinRange(tuple(range(first, first + 8)), 20, 120) for first in range(8)]
+SUBGRIDS = [Subgrid(1, y, x) for y, x in zip(BANDS[:4], BANDS[4:], strict=True)]
 REQUEST = "run/step/1", [FacetIncarnation(1, 1, Worker("host", "node1", 1 << 34))], SUBGRIDS
 
 Send = Callable[..., Future[Any]]

@@ -32,7 +32,8 @@ everyone = range(layout.facet_count)
 def bins_of(subgrid: Subgrid) -> tuple[float, float, float, float]:
     """Left, right, bottom and top."""
     x, y = subgrid.x, subgrid.y
-    return x.first_bin, x.first_bin + x.bins, y.first_bin, y.first_bin + y.bins
+    left, bottom = x.first_bins[FACET % len(x.first_bins)], y.first_bins[FACET // len(y.first_bins)]
+    return left, left + x.bins, bottom, bottom + y.bins
 
 
 def outline(axes: Axes, box: tuple[float, ...], colour: str, width: float = 2, **style) -> None:

@@ -23,7 +23,7 @@ def predicted(layout: Layout, samples: Samples, model: np.ndarray, is_listed: bo
 
     def images() -> Iterator[np.ndarray]:
         for subgrid in unit.model_subgrids:
-            summed = map(ComponentSummer(layout, subgrid).contribution, lists)
+            summed = map(ComponentSummer(layout, subgrid).contribution, range(len(lists)), lists)
             cut = (each.extract([subgrid])[0] for each in wholes)
             yield join_contributions(layout, subgrid, summed if is_listed else cut)
 
@@ -73,7 +73,7 @@ def test_a_pixel_that_is_not_finite_is_never_hidden(bad):
     [subgrid, *_] = Unit(layout, [samples.chunk().sampling], "predict").subgrids
     pixels = np.zeros((layout.facet_size,) * 2)
     pixels[3, 4] = bad
-    found = ComponentSummer(layout, subgrid).contribution(FacetComponents.of(layout, 0, pixels))
+    found = ComponentSummer(layout, subgrid).contribution(0, FacetComponents.of(layout, 0, pixels))
     assert not np.isfinite(found).any()
 
 

@@ -175,5 +175,7 @@ def _estimate_towers(
         rows_each /= occupied
         cells *= np.minimum(1, (rows_each - 1) / (rows_each + 1) + (track / 2 + TILE) / cells)
         count = count * occupied
-    orders = (cells + 2 * layout.contribution_spread_cells(reach) + 2) / layout.period
+    half_depth = np.minimum((slabs if caution else slabs / planes) / 2 + margin_slabs + 0.5, reach)
+    spread = layout.contribution_spread_cells(half_depth, reach - half_depth)
+    orders = (cells + 2 * spread + 2) / layout.period
     return TowerEstimates(count, planes, layers, cells + layout.support - 1, orders)

@@ -25,8 +25,8 @@ STEERING = 2e-3
 """The tolerance at which a unit of a narrow band also degrids one term fewer of a model."""
 
 COARSE_KERNELS = {
-    1e-5: CoarseKernel(10, 1.25, 1.5, 1.35, 1.75, 16, 24),
-    2e-4: CoarseKernel(8, 1.25, 1.25, 1.3, 1.5, 13, 12),
-    STEERING: CoarseKernel(8, 1.25, 1.25, 1.3, 1.5, 13, 12),
+    1e-5: CoarseKernel(10, 1.25, 1.5, 1.35, 1.75, 17, 24),
+    2e-4: CoarseKernel(8, 1.25, 1.25, 1.3, 1.5, 14, 12),
+    STEERING: CoarseKernel(8, 1.25, 1.25, 1.3, 1.5, 14, 12),
 }
 """The kernels by their tolerances. A checkpoint depends on them, as on `FORMAT_VERSION`."""

@@ -5,14 +5,20 @@ Both are smooth, so the few bins around the subgrid hold all of it.
 """
 
 from collections.abc import Iterable, Sequence
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import groupby
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.transform._native import PrunedTransform
-from skyfacet.transform.layout import FACET_QUANTA, Faceting, FourierBinRange, Subgrid
+from skyfacet.transform._native import PrunedTransform, phasors
+from skyfacet.transform.layout import (
+    FACET_QUANTA,
+    Faceting,
+    FourierBinRange,
+    Subgrid,
+    kaiser_bessel_window,
+)
 
 Array = NDArray[np.complex128]
 
@@ -24,21 +30,18 @@ def cut_contributions(
 
     Facets that are next to each other in the list and in one row share half the work.
     """
-    along_y, along_x = (
-        _windowed_transform(faceting, subgrid.y),
-        _windowed_transform(faceting, subgrid.x),
-    )
+    along_y, along_x = (partial(_windowed_transform, faceting, e) for e in (subgrid.y, subgrid.x))
     out = np.empty((len(facets), subgrid.y.bins, subgrid.x.bins), np.complex128)
     strip = np.empty((subgrid.y.bins, image.shape[1]), np.complex128)
     done = 0
     for row, in_row in groupby(facets, lambda facet: facet // faceting.facets_per_axis):
-        cuts = [
-            _points_under_facet(facet % faceting.facets_per_axis, subgrid.x) for facet in in_row
-        ]
+        own = [facet % faceting.facets_per_axis for facet in in_row]
+        cuts = [_points_under_facet(column, subgrid.x) for column in own]
         columns = slice(min(cut.start for cut in cuts), max(cut.stop for cut in cuts))
-        along_y.to_grid(image[_points_under_facet(row, subgrid.y), columns].T, strip[:, columns].T)
-        for cut in cuts:
-            along_x.to_grid(strip[:, cut], out[done])
+        rows = _points_under_facet(row, subgrid.y)
+        along_y(row).to_grid(image[rows, columns].T, strip[:, columns].T)
+        for column, cut in zip(own, cuts, strict=True):
+            along_x(column).to_grid(strip[:, cut], out[done])
             done += 1
     return out
 
@@ -57,18 +60,16 @@ def join_contributions(
     """Build a subgrid's image from every facet's contribution: the adjoint of
     `cut_contributions`.
     """
-    along_y, along_x = (
-        _windowed_transform(faceting, subgrid.y),
-        _windowed_transform(faceting, subgrid.x),
-    )
+    along_y, along_x = (partial(_windowed_transform, faceting, e) for e in (subgrid.y, subgrid.x))
     height, width = (faceting.covered_quanta * band.order for band in (subgrid.y, subgrid.x))
     image = np.zeros((height, width), np.complex128)
     strip = np.zeros((subgrid.y.bins, width), np.complex128)
     for facet, contribution in zip(range(faceting.facet_count), contributions, strict=True):
         row, column = divmod(facet, faceting.facets_per_axis)
-        along_x.to_image(contribution, strip[:, _points_under_facet(column, subgrid.x)], add=True)
+        own = strip[:, _points_under_facet(column, subgrid.x)]
+        along_x(column).to_image(contribution, own, add=True)
         if column == faceting.facets_per_axis - 1:
-            along_y.to_image(strip.T, image[_points_under_facet(row, subgrid.y)].T, add=True)
+            along_y(row).to_image(strip.T, image[_points_under_facet(row, subgrid.y)].T, add=True)
             strip.fill(0)
     return image
 
@@ -79,11 +80,14 @@ def _points_under_facet(position: int, band: FourierBinRange) -> slice:
     return slice(first, first + band.bins)
 
 
-@lru_cache(maxsize=64)  # each facet worker asks for the same subgrids
-def _windowed_transform(faceting: Faceting, band: FourierBinRange) -> PrunedTransform:
-    """Build the windowed FFT from a subgrid's image under one facet to the band's bins,
-    in order.
-    """
-    turns = band.first_bin * np.arange(band.bins) % band.bins / band.bins
-    window = faceting.facet_window(band.bins) / band.bins * np.exp(2j * np.pi * turns)
-    return PrunedTransform(band.bins, 0, window)
+def _windowed_transform(
+    faceting: Faceting, band: FourierBinRange, position: int
+) -> PrunedTransform:
+    """Return the windowed FFT from a subgrid's image under one facet to its bins, in order."""
+    return _transform_from(faceting.window_bins, band.bins, band.first_bins[position] % band.bins)
+
+
+@lru_cache(maxsize=512)  # each facet worker asks for the same subgrids
+def _transform_from(window_bins: int, bins: int, first_bin: int) -> PrunedTransform:
+    phases = phasors(first_bin * np.arange(bins) % bins / bins)
+    return PrunedTransform(bins, 0, kaiser_bessel_window(window_bins, bins) / bins * phases)

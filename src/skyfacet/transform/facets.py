@@ -47,6 +47,7 @@ class _Facet:
     def __init__(self, layout: Layout, facet: int, slots: int, spread: Spread) -> None:
         layout.check_format_version()
         self._layout, self._slots, self._spread = layout, slots, spread
+        self._position = divmod(facet, layout.facets_per_axis)
         y, x = layout.facet_region(facet)
         self._y = _Axis(layout, y, layout.spectrum_bins(1))
         self._x = _Axis(layout, x, layout.spectrum_bins(0))
@@ -72,11 +73,13 @@ class _Facet:
         for index, subgrid in enumerate(subgrids):
             if self._has(subgrid):
                 places.setdefault((subgrid.plane, subgrid.region), []).append(index)
-        y, x = self._y.bins, self._x.bins
+        y, x, (row, column) = self._y.bins, self._x.bins, self._position
         for key in sorted(places, key=lambda key: (key not in self._spectra, key)):
             own = places[key]
             bands = ((subgrids[index].y, subgrids[index].x) for index in own)
-            firsts = [(up.first_bin - y.start, across.first_bin - x.start) for up, across in bands]
+            firsts = [
+                (a.first_bins[row] - y.start, b.first_bins[column] - x.start) for a, b in bands
+            ]
             arrays = [contributions[index] for index in own]
             step(spectrum_of(*key)[:, : len(x)], self._layout.padded_size, arrays, firsts)
 

@@ -12,7 +12,9 @@ and layers of w, adds to the image in proportion to
 
 A contribution has j bins for each quantum of a padded facet. Each subgrid takes the smallest order
 that holds its own samples, with a margin on each side for half the window's main lobe, half the
-kernel, and the smear of its tower.
+kernel, and the smear of its tower. A layer's w-screen shifts its samples by the slope of z, which
+differs little within one facet. So each facet has a band of its own, which follows that shift for
+the tower's middle layer. See journal/shifted-bands.md.
 """
 
 import math
@@ -58,7 +60,7 @@ def fast_size(least: ArrayLike) -> NDArray[np.int64]:
 
 
 @lru_cache(maxsize=128)  # every facet and most subgrids ask for one of a few
-def _kaiser_bessel_window(bins: int, points: int) -> NDArray[np.float64]:
+def kaiser_bessel_window(bins: int, points: int) -> NDArray[np.float64]:
     beta = np.pi * bins / 2
     across = np.arange(points) * (2 / points) - 1
     window: NDArray[np.float64] = np.i0(beta * np.sqrt(1 - across**2)) / np.i0(beta)
@@ -68,9 +70,9 @@ def _kaiser_bessel_window(bins: int, points: int) -> NDArray[np.float64]:
 
 @dataclass(frozen=True)
 class FourierBinRange:
-    """A subgrid's range of Fourier bins along one axis, from `first_bin` on."""
+    """A subgrid's range of Fourier bins along one axis."""
 
-    first_bin: int
+    first_bins: tuple[int, ...]  # for each row or column of facets
     order: int
     bins: int  # `order` for each quantum of a padded facet
 
@@ -209,35 +211,60 @@ class Faceting:
 
     def facet_window(self, points: int) -> NDArray[np.float64]:
         """Return the facets' Kaiser-Bessel window at evenly spaced points across a padded facet."""
-        return _kaiser_bessel_window(self.window_bins, points)
+        return kaiser_bessel_window(self.window_bins, points)
 
-    def contribution_spread_cells(self, slabs: ArrayLike) -> NDArray[np.float64]:
-        """Return the cells by which samples spread in a contribution, `slabs` away from their
-        w-plane.
+    def contribution_spread_cells(
+        self, slabs: ArrayLike, height: ArrayLike = 0
+    ) -> NDArray[np.float64]:
+        """Return the cells by which a tower's samples spread in a contribution, on each side.
+
+        Args:
+            slabs: From the tower's middle to its top.
+            height: The slabs between its middle and its w-plane.
         """
-        from_window = self.window_bins / 2 * self.period / self.padded_quanta
-        return (
-            self.support / 2
-            + (np.asarray(slabs) + self.w_support / 2) * self.uv_spread_per_w_layer
-            + from_window
+        one_bin, most = self.period / self.padded_quanta, self.uv_spread_per_w_layer
+        from_tower = (np.asarray(slabs) + self.w_support / 2) * most
+        # Under the window, a chirp reaches about one bin further than its shifts do.
+        from_height = np.minimum(np.abs(height) * _shifts(self)[1] + one_bin, np.abs(height) * most)
+        return np.asarray(
+            (self.support + self.window_bins * one_bin) / 2 + from_tower + from_height
         )
 
-    def fourier_bin_range(self, low: float, high: float, slabs: float) -> FourierBinRange:
-        """Return the range of bins that holds the contributions of samples between two cell
-        positions.
+    def fourier_bin_range(
+        self, low: float, high: float, slabs: float, height: float
+    ) -> FourierBinRange:
+        """Return the bins that hold the contributions of samples between two cell positions.
+
+        Their tower reaches `slabs` from its middle, which is `height` above its w-plane.
         """
-        order = int(
-            fast_size((high - low + 2 * self.contribution_spread_cells(slabs) + 2) / self.period)
-        )
-        middle = (low + high) / 2 * self.padded_quanta / self.period
-        bins = self.padded_quanta * order
-        return FourierBinRange(round(middle - (bins - 1) / 2), order, bins)
+        spread = self.contribution_spread_cells(slabs, height)
+        order = int(fast_size((high - low + 2 * spread + 2) / self.period))
+        bins, scale = self.padded_quanta * order, self.padded_quanta / self.period
+        middles = (((low + high) / 2 + height * shift) * scale for shift in _shifts(self)[0])
+        return FourierBinRange(tuple(round(each - (bins - 1) / 2) for each in middles), order, bins)
 
     def image_shape(self, subgrid: Subgrid) -> tuple[int, int]:
         return self.covered_quanta * subgrid.y.order, self.covered_quanta * subgrid.x.order
 
     def contribution_bytes(self, subgrid: Subgrid) -> int:
         return 16 * subgrid.y.bins * subgrid.x.bins
+
+
+@lru_cache(maxsize=64)
+def _shifts(faceting: Faceting) -> tuple[list[float], float]:
+    """Find the cells by which each slab of height shifts a sample, as a facet sees it.
+
+    Returns:
+        The shift for each row or column of facets, and the most by which a pixel's differs from it.
+    """
+    starts = np.arange(faceting.facets_per_axis) * faceting.facet_size - faceting.image.size / 2
+    margin = faceting.margin_quanta * faceting.quantum
+    ends = np.add.outer([-margin, faceting.facet_size + margin], starts) * faceting.image.pixel
+    other = np.array([0, faceting.max_direction_cosine])[:, None, None]
+    across, _, up = faceting.cells_per_wavelength
+    shifts = ends / np.sqrt(1 - ends**2 - other**2) * (across / up)
+    least, most = shifts.min(axis=(0, 1)), shifts.max(axis=(0, 1))
+    return ((least + most) / 2).tolist(), float((most - least).max() / 2)
 
 
 @dataclass(frozen=True)
@@ -306,9 +333,10 @@ class Layout(Faceting):
         """Return the smallest subgrid that holds the contributions of samples in these tiles and
         slabs.
         """
-        reach = max(abs(slab - self.plane_height(plane)) for slab in (slabs[0], slabs[-1])) + 0.5
+        height = (slabs[0] + slabs[-1]) / 2 - self.plane_height(plane)
         y, x = (
-            self.fourier_bin_range(t.start * TILE, t.stop * TILE, reach) for t in (tiles_v, tiles_u)
+            self.fourier_bin_range(tiles.start * TILE, tiles.stop * TILE, len(slabs) / 2, height)
+            for tiles in (tiles_v, tiles_u)
         )
         return Subgrid(plane, y, x)
 

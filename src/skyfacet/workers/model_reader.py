@@ -87,7 +87,7 @@ class ModelReader:
                 stack, place = pulled[facet]
                 yield stack[place]
             else:
-                yield summer().contribution(self._listed[facet, subgrid.image_plane])
+                yield summer().contribution(facet, self._listed[facet, subgrid.image_plane])
 
     def _await_batch(self) -> list[_Pulled]:
         pulled: list[_Pulled] = [{} for _ in self._batch]

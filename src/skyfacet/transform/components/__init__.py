@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from skyfacet.transform._native import PrunedTransform
 from skyfacet.transform.components import _native
 from skyfacet.transform.kernel import Kernel
-from skyfacet.transform.layout import Faceting, FourierBinRange, Layout, Subgrid, fast_size
+from skyfacet.transform.layout import Faceting, Layout, Subgrid, fast_size
 
 COMPONENT_BYTES = 24
 
@@ -68,19 +68,25 @@ class ComponentSummer:
         tolerance = layout.tolerance
         kernel = _COARSE if tolerance > 1e-4 else _FINE if tolerance else _EXACT
         self._taps, self._height = _taps_of(kernel), layout.plane_height(subgrid.plane)
-        self._y, self._x = y, x = [_axis(layout, e, kernel) for e in (subgrid.y, subgrid.x)]
+        self._y, self._x = y, x = [_axis(layout, e.bins, kernel) for e in (subgrid.y, subgrid.x)]
         self._correction = np.outer(y.correction, x.correction.repeat(2))
         self._grid = np.empty((y.cells, x.cells), np.complex128)
         self._half = np.empty((y.cells, subgrid.x.bins), np.complex128)
         self._shape = subgrid.y.bins, subgrid.x.bins
+        self._turns = [  # for each pixel, which put a band's middle bin at zero frequency
+            [-(first + band.bins // 2) / layout.padded_size for first in band.first_bins]
+            for band in (subgrid.y, subgrid.x)
+        ]
 
-    def contribution(self, components: FacetComponents) -> NDArray[np.complex128]:
+    def contribution(self, facet: int, components: FacetComponents) -> NDArray[np.complex128]:
         """Return the [ky, kx] bins that `FacetModel.extract` would, but for a slight error."""
         if not components.pixels.size:
             return np.zeros(self._shape, np.complex128)
         y, x, out = self._y, self._x, np.empty(self._shape, np.complex128)
         listed = components.pixels, components.values
-        _native.spread(*listed, y.mapping, x.mapping, -self._height, self._taps, self._grid)
+        row, column = divmod(facet, len(self._turns[1]))
+        mappings = (self._turns[0][row], *y.mapping), (self._turns[1][column], *x.mapping)
+        _native.spread(*listed, *mappings, -self._height, self._taps, self._grid)
         x.transform.to_grid(self._grid, self._half)
         y.transform.to_grid(self._half.T, out.T)
         out.view(np.float64)[:] *= self._correction
@@ -88,23 +94,22 @@ class ComponentSummer:
 
 
 class _Axis(NamedTuple):
-    mapping: tuple[float, float, float]  # as for `_native.spread`
+    mapping: tuple[float, float]  # the scale and the shift of `_native.spread`
     cells: int  # of the fine grid, which components can reach
     transform: PrunedTransform
     correction: NDArray[np.float64]  # [bin]
 
 
 @lru_cache(maxsize=64)
-def _axis(faceting: Faceting, band: FourierBinRange, kernel: Kernel) -> _Axis:
-    """Lay a fine grid across a padded facet, with the band's middle bin at zero frequency."""
-    size = int(fast_size(max(kernel.oversampling * band.bins, _LEAST_CELLS)))
+def _axis(faceting: Faceting, bins: int, kernel: Kernel) -> _Axis:
+    """Lay a fine grid across a padded facet, for a band of so many bins."""
+    size = int(fast_size(max(kernel.oversampling * bins, _LEAST_CELLS)))
     margin = size * faceting.margin_quanta / faceting.padded_quanta
-    first, middle = math.floor(margin - kernel.support / 2), band.bins // 2
+    first, middle = math.floor(margin - kernel.support / 2), bins // 2
     cells = np.arange(first, size - first + 1)
     transform = PrunedTransform(size, first, np.exp(-2j * np.pi * (middle * cells % size) / size))
-    period = faceting.padded_size
-    mapping = -(band.first_bin + middle) / period, size / period, -first
-    correction = kernel.correction((np.arange(band.bins) - middle) / size)
+    mapping = size / faceting.padded_size, -first
+    correction = kernel.correction((np.arange(bins) - middle) / size)
     return _Axis(mapping, len(cells), transform, correction)
 
 
