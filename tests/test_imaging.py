@@ -11,6 +11,7 @@ from skyfacet import imaging, reference
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import PlanOptions, planner
+from skyfacet.planning.faceting import SUPPORTS, WIDER_SUPPORTS
 from skyfacet.transform import Unit, _native
 from tests.support.geometries import examples, problems
 from tests.support.samples import (
@@ -28,10 +29,11 @@ MIB = 2**20
 SMALL = Samples.scattered(geometry(64, 5), 200, band(12))
 
 
-@pytest.fixture(params=planner.SUPPORTS)
+@pytest.fixture(params=SUPPORTS + WIDER_SUPPORTS)
 def support(request, monkeypatch):
     """Leave the planner only one width of kernel to choose."""
-    monkeypatch.setattr(planner, "SUPPORTS", (request.param,))
+    monkeypatch.setattr(planner, "supports_within", lambda _: (request.param,))
+    monkeypatch.setattr(planner, "error_against_aliases", lambda *_: 0.0)
 
 
 @pytest.mark.parametrize("size", [32, 34, 62, 100, 202, 256])

@@ -10,7 +10,7 @@ from skyfacet.data.chunks import Sampling, footprints
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.planning import PlanOptions, WorkerResources, make_plan, memory
 from skyfacet.planning.boxes import chunk_boxes
-from skyfacet.planning.faceting import SUPPORTS
+from skyfacet.planning.faceting import SUPPORTS, WIDER_SUPPORTS
 from skyfacet.transform import Unit
 from tests.support.geometries import examples
 from tests.support.samples import GIB, geometry
@@ -27,7 +27,7 @@ from tests.support.samples import GIB, geometry
     degrees=st.sampled_from([1, 30]),
     facets=st.sampled_from([4, 64]),
     subgrids=st.sampled_from([None, 400, 4096]),
-    support=st.sampled_from(SUPPORTS),
+    support=st.sampled_from(SUPPORTS + WIDER_SUPPORTS),
 )
 def test_images_are_bounded_for_any_sector_of_the_plane(
     seed, rows, channels, degrees, facets, subgrids, support

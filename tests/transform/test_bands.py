@@ -8,7 +8,7 @@ import pytest
 from skyfacet import reference
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.planning import PlanOptions
-from skyfacet.planning.faceting import SUPPORTS
+from skyfacet.planning.faceting import SUPPORTS, WIDER_SUPPORTS
 from skyfacet.transform._native import TILE
 from tests.support.samples import BOUND, Samples, band, finished_image, geometry, inverted
 
@@ -19,6 +19,7 @@ def error_at_a_corner_of_a_tower(seed: int, tolerance: float = 0.0) -> float:
     image = geometry(int(dice.choice([256, 300, 384])), dice.choice([0.5, 5, 20, 45]))
     whole = Samples.scattered(image, 200, band(1), w_depth=dice.choice([5, 20, 80]))
     supports = SUPPORTS[dice.integers(len(SUPPORTS))]
+    supports = WIDER_SUPPORTS[seed % 2] if seed % 5 == 0 else supports
     options = PlanOptions(facets=int(dice.choice([4, 9, 16, 64])), supports=supports)
     layout = whole.plan(options).layout
     cells, slabs = layout.grid_cells_across // 2, max(-layout.low[2], layout.high[2])

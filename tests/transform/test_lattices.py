@@ -71,7 +71,7 @@ def test_weighted_samples_beyond_single_precision(method, scale):
         assert reference.error(image / float(factor) ** 2, other) <= 2e-7
 
 
-@pytest.mark.parametrize("supports", [(8, 8), (10, 9)])
+@pytest.mark.parametrize("supports", [(8, 8), (10, 9), (12, 9)])
 @pytest.mark.parametrize("w_depth", [0.1, 4, 12, 20, 60])
 def test_the_layers_of_its_own_rays_serve_a_lattice_of_any_depth(w_depth, supports):
     """Its taps reach past both ends of a thin tower, and past one end at a time of a deep one."""

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from skyfacet.data.sky import ImageGeometry, field_too_wide
 from skyfacet.errors import BadInputError
 from skyfacet.planning.request import PlanOptions, WorkerResources
-from skyfacet.transform._native import GROUP, WIDEST
+from skyfacet.transform._native import GROUP
 from skyfacet.transform.kernel import Kernel
 from skyfacet.transform.layout import FACET_QUANTA, FORMAT_VERSION, Faceting, fast_size
 
@@ -18,8 +18,11 @@ FINEST_ACCURACY = 3e-7
 COARSEST_ACCURACY = 1e-2
 LARGEST_FACET = 8192
 MAX_FACETS_PER_AXIS = 32
-SUPPORTS: tuple[tuple[int, int], ...] = ((GROUP, GROUP), (WIDEST, GROUP), (WIDEST, GROUP + 1))
+SUPPORTS: tuple[tuple[int, int], ...] = ((8, 8), (10, 8), (10, 9))
 """The kernels on offer, as their taps along u and v and their taps along w."""
+
+WIDER_SUPPORTS: tuple[tuple[int, int], ...] = ((12, 8), (12, 9))
+"""Those that keep aliases out with a coarser grid. They gain nothing where that is no concern."""
 
 
 class FineKernel(NamedTuple):
@@ -108,19 +111,26 @@ def harmless_alias(visibilities: int, accuracy: float) -> float:
     return _UNNOTICED * accuracy / math.sqrt(max(visibilities, 1))
 
 
-def oversampling_against_aliases(visibilities: int, accuracy: float) -> float:
-    """Return the oversampling that makes the widest kernel's alias harmless, or 0 if any will."""
+def error_against_aliases(visibilities: int, accuracy: float) -> float:
+    """Return the error at which a kernel's alias is harmless, or 0 if that of any kernel is."""
     allowed = harmless_alias(visibilities, accuracy)
     if accuracy < FINEST_ACCURACY or allowed >= _KERNEL_SHARE * _error_budget(accuracy):
         return 0.0
-    most = 2.0 if visibilities <= _LONG_PASS else 1.75
-    enough = (each for each in (1.5, 1.75) if Kernel(WIDEST, each).worst_relative_error <= allowed)
-    return next(enough, most)
+    oversamplings = (1.5, 1.75, 2.0) if visibilities <= _LONG_PASS else (1.5, 1.75)
+    errors = [_error_of(10, each) for each in oversamplings]
+    return next((each for each in errors if each <= allowed), errors[-1])
 
 
-def with_oversampling(faceting: Faceting, least: float) -> Faceting:
-    """Return the same facets and kernels, on a grid that is at least so fine along u and v."""
-    period = int(fast_size(least * FACET_QUANTA * faceting.facets_per_axis))
+def supports_within(error: float) -> tuple[tuple[int, int], ...]:
+    """List the kernels that are worth trying, given the `error_against_aliases`."""
+    if not error:
+        return SUPPORTS
+    return SUPPORTS[1:] if _oversampling(10, error) == 1.5 else (SUPPORTS[1], *WIDER_SUPPORTS)
+
+
+def with_error(faceting: Faceting, error: float) -> Faceting:
+    """Return the same facets and kernels, on a grid so fine that u and v err by no more."""
+    period = _period(faceting.facets_per_axis, _oversampling(faceting.support, error))
     return replace(faceting, period=max(period, faceting.period))
 
 
@@ -138,7 +148,7 @@ def _with_fine_kernel(faceting: Faceting, kernel: FineKernel) -> Faceting:
         faceting,
         support=across,
         w_support=up,
-        period=int(fast_size(kernel.oversampling * FACET_QUANTA * faceting.facets_per_axis)),
+        period=_period(faceting.facets_per_axis, kernel.oversampling),
         w_oversampling=kernel.w_oversampling,
         window_bins=kernel.window_bins,
         fine=True,
@@ -217,15 +227,18 @@ def _error_budget(accuracy: float) -> float:
 
 
 def _grid_period(side: int, support: int, accuracy: float) -> int:
-    oversampling = _oversampling(support, _KERNEL_SHARE * _error_budget(accuracy))
+    return _period(side, _oversampling(support, _KERNEL_SHARE * _error_budget(accuracy)))
+
+
+def _period(side: int, oversampling: float) -> int:
     return int(fast_size(oversampling * FACET_QUANTA * side))
 
 
-@cache
 def _oversampling(support: int, error: float) -> float:
     """Return the least oversampling at which a kernel's error along one axis is within `error`."""
-    return next(
-        value
-        for value in count(1.5, 1 / 16)
-        if Kernel(support, value).worst_relative_error <= error
-    )
+    return next(value for value in count(1.5, 1 / 16) if _error_of(support, value) <= error)
+
+
+@cache
+def _error_of(support: int, oversampling: float) -> float:
+    return Kernel(support, oversampling).worst_relative_error

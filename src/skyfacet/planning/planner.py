@@ -19,8 +19,9 @@ from skyfacet.planning.faceting import (
     FINEST_ACCURACY,
     SUPPORTS,
     candidate_facetings,
-    oversampling_against_aliases,
-    with_oversampling,
+    error_against_aliases,
+    supports_within,
+    with_error,
     with_support,
 )
 from skyfacet.planning.gridder_memory import GridderMemory
@@ -191,9 +192,9 @@ def _nearest_fit(
     While some nodes have no facet, go on if facets would spend long on folding planes again.
     """
     best: Plan | None = None
-    oversampling = 0.0
+    error = 0.0
     if options.duties.antialiasing and options.supports is None:
-        oversampling = oversampling_against_aliases(groups.visibilities, options.kernel_accuracy)
+        error = error_against_aliases(groups.visibilities, options.kernel_accuracy)
 
     def rank(plan: Plan) -> tuple[float, float]:
         seconds = plan.fold_seconds / _folding_threads(plan, resources)
@@ -201,8 +202,8 @@ def _nearest_fit(
 
     for faceting, duties in _with_room_for_planes(image, resources, options):
         own = replace(options, duties=duties)
-        plan = _plan_on(faceting, groups, bundles, own, resources, oversampling)
-        if oversampling and rank(plan)[0] > 1:  # which is no reason to refuse a run
+        plan = _plan_on(faceting, groups, bundles, own, resources, error)
+        if error and rank(plan)[0] > 1:  # which is no reason to refuse a run
             plan = _plan_on(faceting, groups, bundles, own, resources)
         overrun, seconds = rank(plan)
         if best and (rank(plan) >= rank(best) or overrun > max(0.98 * rank(best)[0], 1)):
@@ -257,25 +258,23 @@ def _plan_on(
     bundles: NDArray[np.uint32],
     options: PlanOptions,
     resources: WorkerResources,
-    oversampling: float = 0.0,
+    error: float = 0.0,
 ) -> Plan:
     """Plan with one choice of facets, by choosing the layout and the units in turn until they
     agree.
 
-    The plan's `chunks` are the numbers of groups. With an `oversampling`, the kernel is the widest.
+    The plan's `chunks` are the numbers of groups. Any `error` is the most for u and v.
     """
 
     @cache
     def search(support: tuple[int, int]) -> _LayoutSearch:
         widened = with_support(faceting, support, options.kernel_accuracy)
-        own = with_oversampling(widened, oversampling)
+        own = with_error(widened, error) if error else widened
         return _LayoutSearch(own, groups, bundles, resources, options)
 
-    supports = SUPPORTS if options.supports is None else (options.supports,)
+    supports = supports_within(error) if options.supports is None else (options.supports,)
     if options.kernel_accuracy < FINEST_ACCURACY:
         supports = SUPPORTS[-1:]
-    elif oversampling:
-        supports = tuple(each for each in supports if each[0] == supports[-1][0])
     layout = search(supports[-1]).initial_layout()
     is_hurried = _is_hurried(groups, options)
     if is_hurried and not search(supports[-1]).has_room_for(layout):

@@ -29,8 +29,9 @@ int64_t build(const Kernel& kernel, const Track* tracks, Tower tower, char* scra
   for (const Volume& volume : volumes) {
     const bool is_first = &volume == volumes.data();  // which takes the other samples with it
     if (Grid) sweep_patches<Grid>(kernel, tower, volume);
-    if (kernel.support == WIDEST) Builder<Grid, WIDEST>(kernel, tracks, tower, segments, volume, scratch).run(is_first);
-    else Builder<Grid, GROUP>(kernel, tracks, tower, segments, volume, scratch).run(is_first);
+    each_constant<WIDEST / 2 + 1, GROUP / 2>([&](auto half) {
+      if (kernel.support == 2 * half) Builder<Grid, 2 * half>(kernel, tracks, tower, segments, volume, scratch).run(is_first);
+    });
     if (!Grid) sweep_patches<Grid>(kernel, tower, volume);
     segments = Segments(tower.groups()), tower.edge_slabs = 0;
   }

@@ -235,7 +235,7 @@ class Spreader {
 #pragma GCC unroll 1
       for (int u = 0; u < stencil.rows * BATCH; u += BATCH, row += length) {
         const double one = stencil.u[0][u], other = stencil.u[Count - 1][u];
-#pragma GCC unroll 12
+#pragma GCC unroll 14
         for (int v = 0; v < Columns; ++v) {
           const Vector sum = row[First + v] + along_v[0][v] * one;
           row[First + v] = Count == 1 ? sum : sum + along_v[Count - 1][v] * other;
@@ -262,7 +262,7 @@ class Spreader {
   __attribute__((always_inline)) Vector gather(const Vector* row, size_t length, int s) const {
     Vector along_v[Support];
     for (int v = 0; v < Support; ++v) along_v[v] = row[v] * taps[0][APART][s];
-#pragma GCC unroll 9
+#pragma GCC unroll 11
     for (int u = 1; u < Support; ++u) {
       row += length;
       for (int v = 0; v < Support; ++v) along_v[v] += row[v] * taps[0][APART + u][s];

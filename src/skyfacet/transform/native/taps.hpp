@@ -21,7 +21,7 @@ inline void taps_at(const double (&terms)[TERMS][GROUP], double offset, double* 
 template <int Support>
 inline void taps_across(const Kernel& kernel, const Vector& offset, double* out, int apart) {
   const Vector square = offset * offset;
-#pragma GCC unroll 5
+#pragma GCC unroll 6
   for (int tap = 0; tap < Support / 2; ++tap) {
     Vector odd = kernel.across[0][tap] - Vector{}, even = kernel.across[1][tap] - Vector{};
     for (int term = 2; term < TERMS; term += 2)
