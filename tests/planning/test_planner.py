@@ -185,9 +185,9 @@ def test_no_plan_is_accepted_that_mostly_folds_its_planes_again(gibibytes):
 
 
 def test_a_crowd_of_gridders_finishes_together_although_units_go_plane_by_plane():
-    simulation = Simulation("karoo", 1, antennas=1000, dumps=6)
+    simulation = Simulation("karoo", 1, antennas=1000, dumps=6, w_depth=600)
     plan = make_plan(
-        simulation.image, simulation.footprints(), WorkerResources(500, 64, 4 * GIB, 6 * GIB)
+        simulation.image, simulation.footprints(), WorkerResources(500, 64, 4 * GIB, 8 * GIB)
     )
     busy = np.zeros(500)
     for cost in plan.costs:
