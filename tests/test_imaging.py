@@ -32,7 +32,7 @@ SMALL = Samples.scattered(geometry(64, 5), 200, band(12))
 @pytest.fixture(params=SUPPORTS + WIDER_SUPPORTS)
 def support(request, monkeypatch):
     """Leave the planner only one width of kernel to choose."""
-    monkeypatch.setattr(planner, "supports_within", lambda _: (request.param,))
+    monkeypatch.setattr(planner, "supports_within", lambda *_: (request.param,))
     monkeypatch.setattr(planner, "error_against_aliases", lambda *_: 0.0)
 
 

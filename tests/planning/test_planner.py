@@ -15,6 +15,7 @@ from skyfacet.planning.boxes import chunk_boxes
 from skyfacet.planning.request import ExtraPassWork, TooLittleMemoryError
 from skyfacet.planning.units import SHORTEST_UNIT
 from skyfacet.simulate import Simulation
+from skyfacet.transform.kernel import Kernel
 from tests.support.geometries import examples
 from tests.support.samples import GIB, Samples, band, geometry
 
@@ -226,3 +227,13 @@ def test_a_long_list_of_sources_is_summed_by_many_gridders():
     duties = (ExtraPassWork(subtracting=True, imaging=False, summed=e) for e in (0, 2000))
     few, many = (make_plan(blank, found, workers, PlanOptions(duties=e)) for e in duties)
     assert few.unit_count == 2 and many.costs.max() < 4 * SHORTEST_UNIT < many.costs.sum() / 10
+
+
+@pytest.mark.parametrize(("facets", "support"), [(9, 10), (16, 12)])
+def test_sparse_data_keep_aliases_out_with_a_wider_kernel_if_facets_are_many(facets, support):
+    simulation = Simulation("standin", 1, size=2048, dumps=4, channels=400)
+    options = PlanOptions(facets=facets, duties=ExtraPassWork(antialiasing=True))
+    resources = WorkerResources(16, 2, 4 * GIB, 8 * GIB)
+    kernel = make_plan(simulation.image, simulation.footprints(), resources, options).layout.kernel
+    assert kernel.support == support
+    assert kernel.worst_relative_error <= Kernel(10, 2).worst_relative_error

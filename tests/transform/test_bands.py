@@ -29,7 +29,7 @@ def error_at_a_corner_of_a_tower(seed: int, tolerance: float = 0.0) -> float:
     most = layout.high // steps - 2
     ends = np.sort(dice.integers(most * [-1, 0, -1], most, (2, 3)), axis=0)
     ends[:, 2] = ends[0, 2], min(ends[1, 2], ends[0, 2] + dice.choice([0, 3, 20]))
-    corners = (ends + [[0], [1]]) * steps + [[0.01], [-0.01]] - [0, 0, 0.5]
+    corners = np.array([ends[0] * steps + 0.01, (ends[1] + 1) * steps - 0.01]) - [0, 0, 0.5]
     cells = np.where(dice.random(3) < 0.5, corners, corners[::-1])
     uvw = cells / layout.cells_per_wavelength * SPEED_OF_LIGHT / whole.frequencies[0]
     chunk = replace(whole, uvw=uvw).chunk()

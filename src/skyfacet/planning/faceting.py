@@ -47,6 +47,7 @@ See journal/checked-predicts.md.
 
 _UNNOTICED = 6.0  # an image's peak of noise in rms, over the faintest source noticed in a sample's
 _LONG_PASS = 10**9  # visibilities, beyond which a fifth more time is too much
+_FACETS_FOR_WIDER = 16  # with fewer, a corner would magnify rounding too much
 _TINY_FACET = 32  # pixels
 
 # Half the accuracy is kept as a margin. These are shares of what is left after rounding the result
@@ -90,7 +91,8 @@ def with_support(faceting: Faceting, supports: tuple[int, int], accuracy: float)
         return _with_fine_kernel(faceting, FINE_KERNELS[accuracy_on_offer(accuracy)])
     across, up = supports
     # Their tapers are steeper, which magnifies what the window leaks at the image's edge.
-    more_bins = (across - faceting.support) // 2 + up - faceting.w_support
+    # A second bin for twelve taps would add more rounding than it took away leakage.
+    more_bins = (across > faceting.support) + up - faceting.w_support
     return replace(
         faceting,
         support=across,
@@ -121,11 +123,13 @@ def error_against_aliases(visibilities: int, accuracy: float) -> float:
     return next((each for each in errors if each <= allowed), errors[-1])
 
 
-def supports_within(error: float) -> tuple[tuple[int, int], ...]:
+def supports_within(faceting: Faceting, error: float) -> tuple[tuple[int, int], ...]:
     """List the kernels that are worth trying, given the `error_against_aliases`."""
     if not error:
         return SUPPORTS
-    return SUPPORTS[1:] if _oversampling(10, error) == 1.5 else (SUPPORTS[1], *WIDER_SUPPORTS)
+    if _oversampling(10, error) == 1.5 or faceting.facet_count < _FACETS_FOR_WIDER:
+        return SUPPORTS[1:]
+    return SUPPORTS[1], *WIDER_SUPPORTS
 
 
 def with_error(faceting: Faceting, error: float) -> Faceting:

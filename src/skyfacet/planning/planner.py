@@ -272,7 +272,7 @@ def _plan_on(
         own = with_error(widened, error) if error else widened
         return _LayoutSearch(own, groups, bundles, resources, options)
 
-    supports = supports_within(error) if options.supports is None else (options.supports,)
+    supports = (options.supports,) if options.supports else supports_within(faceting, error)
     if options.kernel_accuracy < FINEST_ACCURACY:
         supports = SUPPORTS[-1:]
     layout = search(supports[-1]).initial_layout()
