@@ -1,6 +1,7 @@
 """Which passes are deltas, and when a large array reads all its data again."""
 
 from dataclasses import replace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -28,6 +29,7 @@ CALM = {"change": 0.01, "change_significance": 0.1, "thermal_noise": 1, "thresho
 CALM |= {"dynamic_range": 1e4, "antennas": 1000, "rejected_fraction": 0}
 SUSPECTS = as_figures([(1.0, 2.0)], "suspect") | {"highest": 1, "spread": 1}
 EVEN = replace(THIN, observation=replace(THIN.observation, accepted=Tally(EVEN_CHUNKS, 1)))
+AS_IF_LONG = patch("skyfacet.workflows.selfcal.settings._LONG_DENSITY", 0)
 JUDGED = {"inherits_survey": True, "comparison": stage("uncalibrated", FINAL_CLEANING)}
 
 
@@ -167,6 +169,7 @@ def test_errors_that_the_first_sample_cannot_prove_are_sought_on_the_wider(signi
     assert first.data == data and (first.series == "1") == (data == WIDER)
 
 
+@AS_IF_LONG
 @pytest.mark.parametrize("flagged", [0, 0.1])
 def test_without_their_dirty_image_all_the_data_need_only_the_density_of_the_last_gains(flagged):
     state = submitted(weighting=Weighting("uniform"))
@@ -290,6 +293,7 @@ FINDINGS = st.fixed_dictionaries(
 )
 
 
+@AS_IF_LONG
 @settings(max_examples=40, deadline=None)
 @given(st.data(), st.sampled_from([None, 4, 4.5, 7]), st.sampled_from([THIN, EVEN]))
 def test_whatever_is_found_a_delta_has_its_inputs_and_a_limit_is_kept(data, max_reads, thinned):

@@ -20,6 +20,8 @@ SURVEYED_TRANSIENTS = "survey-transients"
 FULL_READS = 3
 """The reads of all the data that thinned cycles leave room for: two solve, and one applies."""
 
+_LONG_DENSITY = 2000  # visibilities a pixel, which take twice as long as a density's fixed costs
+
 LIKELY_DELTAS = 2
 """That follow a run's one read."""
 
@@ -95,9 +97,10 @@ class SelfcalSettings(Clean):
     def weighs_samples(self) -> bool:
         """Whether each sample has its own density, so that all the data's can wait for the gains.
 
-        That saves a pass over all the weights if the gains flag any.
+        That saves a pass over all the weights if the gains flag any, and adds two short ones.
         """
-        return self.reads_once and not (self.whole_dirty or "density" in self.copies)
+        is_long = self.data.observation.accepted.visibilities > _LONG_DENSITY * self.data.pixels
+        return self.reads_once and is_long and not (self.whole_dirty or "density" in self.copies)
 
     @property
     def compares(self) -> bool:
