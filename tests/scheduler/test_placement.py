@@ -46,6 +46,21 @@ def test_lost_facets_go_to_the_emptiest_worker() -> None:
     assert assign_facets_to_workers(wanting(2, {A: 2}), [], [A, B]) == {B: range(2)}
 
 
+def test_one_worker_more_or_fewer_moves_only_the_facets_that_it_must() -> None:
+    workers = [worker(f"w{number}", 45) for number in range(8)]
+
+    def hosts(present: list[Worker], last: dict[int, Worker]) -> dict[int, Worker]:
+        homes = assign_facets_to_workers(replace(wanting(8), last_homes=last), [], present)
+        assert sorted(facet for own in homes.values() for facet in own) == list(range(8))
+        assert {len(own) for own in homes.values()} == ({1} if len(present) == 8 else {1, 2})
+        return {facet: host for host, own in homes.items() for facet in own}
+
+    first = hosts(workers, {})
+    fewer = hosts(workers[:3] + workers[4:], first)
+    again = hosts([*workers[:3], worker("zz", 45), *workers[4:]], fewer)
+    assert len(fewer.items() - first.items()) == len(again.items() - fewer.items()) == 1
+
+
 def among_small_workers(memories: list[int], shunned: int = 0) -> list[int]:
     """Place 64 facets on these workers and on 100 of 1,000 MiB. Return the counts on these."""
     workers = [

@@ -265,6 +265,7 @@ class Coordinator:
         attended = self._sharing.tickets = runs_to_attend(tickets, in_hand, gridders)
         for id in self._queue.entries.keys() - attended.keys():
             self._queue.entries.pop(id).task.cancel()
+            self._context.last_homes.pop(id, None)
             hosts = self._context.hosts.pop(id, self._fleet.facet_workers)
             self._fleet.tell_all(hosts, FacetWorker.forget, id)
             self._context.between_steps.discard(id)

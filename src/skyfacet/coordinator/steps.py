@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 from skyfacet.coordinator.dispatcher import UnitDispatcher
@@ -241,7 +242,10 @@ class StepRunner:
         sizes, by_plane = (plan.facet_bytes, plan.overhead_bytes), plan.shards_per_facet > 1
         spare = spare_copies(shards, set(facets))
         demand = FacetMemoryDemand(*sizes, facets, {}, by_plane=by_plane, spare=spare)
-        return demand, plan.gridder_bytes
+        if run.id not in self._context.between_steps:  # a repeat should meet other nodes
+            return demand, plan.gridder_bytes
+        last_homes = dict(self._context.last_homes.get(run.id, {}).get(plan.shard_count, {}))
+        return replace(demand, last_homes=last_homes), plan.gridder_bytes
 
     async def _await_gridder(self, fenced: FencedRun, size: int) -> None:
         """Wait until the cluster has a gridder with `size` bytes, holding no memory meanwhile."""

@@ -1,7 +1,7 @@
 """Which facet worker holds which facets, and which runs may start."""
 
 import heapq
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from statistics import median_low
@@ -41,6 +41,7 @@ class FacetMemoryDemand:
     model_hosts: Collection[Worker] = ()  # these serve terms already, and so are the busiest
     copy_racks: Collection[str] = ()  # these have copies of the terms that need a place
     spare: Sequence[int] = ()  # those of `homeless` that are only further copies of a term
+    last_homes: Mapping[int, Worker] = field(default_factory=dict)  # which may have their tiles
 
     def housed(self, homes: Homes) -> "FacetMemoryDemand":
         placed = Counter({worker: len(facets) for worker, facets in homes.items()})
@@ -135,11 +136,24 @@ def assign_facets_to_workers(
     placed = [e for e in demand.homeless if e not in left_out] if left_out else demand.homeless
     if demand.by_plane:
         return _dealt(placed, counts, places)
-    blocks, start = {}, 0
+    return _in_blocks(placed, counts, demand.last_homes)
+
+
+def _in_blocks(facets: Sequence[int], counts: Counter[Worker], last: Mapping[int, Worker]) -> Homes:
+    """Leave facets where they last were, if that has a place, and give out the rest in order.
+
+    Otherwise one worker more or fewer would move them all, and every tile would be read again.
+    """
+    staying, moving = defaultdict[Worker, list[int]](list), list[int]()
+    for facet in facets if last else ():
+        stays = facet in last and len(staying[last[facet]]) < counts[last[facet]]
+        (staying[last[facet]] if stays else moving).append(facet)
+    homes, rest = {}, moving if last else facets
     for worker, count in sorted(counts.items()):
-        blocks[worker] = placed[start : start + count]
-        start += count
-    return blocks
+        own, lacking = staying[worker], count - len(staying[worker])
+        homes[worker] = [*own, *rest[:lacking]] if own else rest[:lacking]
+        rest = rest[lacking:]
+    return homes
 
 
 def _dealt(shards: Sequence[int], counts: Counter[Worker], order: Mapping[Worker, int]) -> Homes:

@@ -156,6 +156,8 @@ class PassContext:
     """By owner. They outlast passes, or pausing and resuming a run would renew them."""
     hosts: dict[str, set[Worker]] = field(default_factory=dict)
     """The facet workers that may keep a run's tiles, if no earlier coordinator has begun it."""
+    last_homes: dict[str, dict[int, dict[int, Worker]]] = field(default_factory=dict)
+    """By run, and by the number of facets in a step: where each of them was last loaded."""
     between_steps: set[str] = field(default_factory=set)
     """The runs of which this coordinator has ended a step, and has yet to begin the next."""
     endings: dict[str, Endings] = field(default_factory=lambda: defaultdict(Endings))  # by run
@@ -169,6 +171,8 @@ class Pass(ABC, Generic[S, O]):
         self._fleet, self._now = context.fleet, context.clock.now
         self._feed, self._feed_all = context.feed, context.feed_all
         self._released, self._hosts = context.released, context.hosts.get(job.run, set())
+        last_homes = context.last_homes.setdefault(job.run, {})
+        self._last_homes = last_homes.setdefault(schedule.plan.shard_count, {})
         self._store, self._fenced, self._room = context.store, fenced, context.room
         self._between_steps = context.between_steps
         self._may_be_repeat = job.run not in self._between_steps
@@ -381,6 +385,7 @@ class Pass(ABC, Generic[S, O]):
 
     async def _move_in(self, incarnation: FacetIncarnation) -> None:
         self._hosts.add(incarnation.host)
+        self._last_homes[incarnation.facet] = incarnation.host
         facets = [each.facet for each in self.schedule.facets.on(incarnation.host)]
         await self._call_facet_worker(incarnation, FacetWorker.make_room, self.job.run, facets)
         await self._load_facet(incarnation)
