@@ -1,5 +1,9 @@
 """Rows that are repeated are refused, and files that only follow each other are not."""
 
+import os
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 from casacore.tables import table
@@ -9,7 +13,20 @@ from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
 from skyfacet.formats import repeats, sorting
 from skyfacet.formats.recordings import open_chunked_file
-from tests.support.measurement_sets import build, edit
+from tests.support.measurement_sets import PLAIN, Setup, build, edit
+
+OPEN_IN_FORKS = """
+import os, sys
+from skyfacet.client import ingest, parallel
+from skyfacet.data.selection import Selection
+from skyfacet.formats import archive
+archive.ROWS_AT_ONCE, forks = 7, []
+os.register_at_fork(after_in_parent=lambda: forks.append(1))
+ingest.opening.usable_cores = lambda: 3
+parallel.allow_forking()
+[file] = ingest.open_files([sys.argv[1]], field=1, processes=3, wanted=Selection(independent=True))
+print(len(forks), file.fingerprint, file.repeated_row, file.chunk_count)
+"""
 
 
 @pytest.mark.parametrize("kept", [2**18, 30])
@@ -65,3 +82,15 @@ def test_a_scan_whose_last_average_is_short_does_not_overlap_the_next(tmp_path):
     assert len(first.merged(scan(100, 130, 160, 190, 200))[0].contents.dumps) == 8
     with pytest.raises(BadInputError, match="counted twice"):
         first.merged(scan(95, 125, 155, 185, 200))
+
+
+def test_a_set_that_forks_open_in_pieces_is_cut_and_checked_as_by_one_process(tmp_path):
+    setups = [Setup(PLAIN.frequencies + 1e9 * n) for n in range(2)]
+    with edit(path := build(tmp_path / "a.ms", setups, fields=2, blemished=False)) as main:
+        main.copyrows(main, startrowin=int(np.flatnonzero(main.getcol("FIELD_ID"))[3]), nrow=1)
+    alone = open_chunked_file(path, field=1)
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}  # or it has threads, and cannot fork
+
+    said = subprocess.check_output([sys.executable, "-c", OPEN_IN_FORKS, path], env=environment)
+
+    assert said.decode().split() == ["3", alone.fingerprint, "120", str(alone.chunk_count)]

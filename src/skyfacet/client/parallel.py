@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, Future, ProcessPoolExecutor, as_completed
 from concurrent.futures.process import BrokenProcessPool
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from itertools import islice
 from multiprocessing import resource_tracker
 from multiprocessing.connection import Connection, wait
@@ -97,6 +97,17 @@ def in_pool(pool: Executor, work: Callable[[A], R], items: Iterable[A], width: i
         yield finish_one()
 
 
+def in_order(pool: Executor, work: Callable[[A], R], items: Iterable[A], width: int) -> Iterator[R]:
+    """Map `work` over items in a shared pool, in order, with at most `width` of them submitted."""
+    under_way: deque[Future[R]] = deque()
+    for item in items:
+        under_way.append(pool.submit(work, item))
+        if len(under_way) >= width:
+            yield under_way.popleft().result()
+    while under_way:
+        yield under_way.popleft().result()
+
+
 @contextmanager
 def _without_the_working_folder() -> Iterator[None]:
     """Keep interpreters that are started in the block from importing from the working folder.
@@ -147,6 +158,28 @@ def process_pool(width: int) -> Iterator[Executor]:
                     "run the command again, with fewer processes, to resume."
                 ) from error
             raise
+
+
+@contextmanager
+def forks_on_demand(most: int) -> Iterator[Callable[[Callable[[A], R], Iterable[A]], Iterator[R]]]:
+    """Yield a `map` that forks a pool when it is first given several items, if it `may_fork`.
+
+    The pool has a process for each of those, up to `most`. After the block it is a plain `map`.
+    """
+    pool, width = None, 0
+
+    def spread(work: Callable[[A], R], items: Iterable[A]) -> Iterator[R]:
+        nonlocal pool, width
+        listed = list(items)
+        if not pool and (width := min(len(listed), most)) > 1 and may_fork():
+            pool = stack.enter_context(process_pool(width))
+        return in_order(pool, work, listed, width + 2) if pool else map(work, listed)
+
+    with ExitStack() as stack:
+        try:
+            yield spread
+        finally:
+            pool, most = None, 0
 
 
 def allow_forking() -> None:

@@ -1,11 +1,12 @@
 """The interface through which ingest reads a file of visibilities, whatever its format."""
 
+import math
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,6 +22,12 @@ LABEL = np.dtype([("time", np.float64), ("antennas", np.int32, 2), ("excluded", 
 """The record of a row's time, its antennas, and whether it is flagged or an autocorrelation."""
 
 ALL_CHANNELS = slice(None)
+
+ROWS_AT_ONCE = 2**18
+"""The rows whose small columns one process reads at a time. Casacore takes 60 ns for each cell."""
+
+Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
+"""A function like `map`, which may share its work among other processes."""
 
 Aim = tuple[tuple[float, float], str]
 """A direction in which a file says that the antennas pointed, and its frame."""
@@ -207,6 +214,11 @@ def choose_field(path: Path | str, names: Mapping[int, str], wanted: int | str |
     listing = ", ".join(f"{field} ({name})" for field, name in sorted(names.items()))
     problem = "several fields" if matches else f"no rows for field {wanted}"
     raise BadInputError(f"{path} has {problem}: choose one of {listing} with --field.")
+
+
+def pieces_of(rows: Rows) -> list[Rows]:
+    """Cut some rows into those that one process reads at a time."""
+    return np.array_split(rows, math.ceil(len(rows) / ROWS_AT_ONCE))
 
 
 def split(whole: range, count: int) -> list[range]:

@@ -9,7 +9,7 @@ from pathlib import Path
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Direction, direction_text, separation
 from skyfacet.errors import BadInputError, require_zarr_extra
-from skyfacet.formats.archive import VisibilityReader
+from skyfacet.formats.archive import Spread, VisibilityReader
 from skyfacet.formats.output import is_uvfits
 from skyfacet.formats.sorting import ChunkedFile
 
@@ -31,24 +31,27 @@ def open_chunked_file(
     pointing: Direction | None = None,
     wanted: Selection = EVERYTHING,
     scale_weights: bool = True,
+    spread: Spread = map,
 ) -> ChunkedFile:
     """Open a Measurement Set, an MSv4 in Zarr or a UVFITS file, to be read as chunks.
 
-    The arguments are those of `skyfacet.client.ingest.open_files`.
+    The arguments are those of `skyfacet.client.ingest.open_files`. `spread` reads small columns.
 
     Raises:
         UnwantedFileError: If the file cannot be read whole, and has no window that is wanted.
     """
-    reader = _reader(Path(path).absolute(), column, field, weights.upper())
+    reader = _reader(Path(path).absolute(), column, field, weights.upper(), spread)
     if _is_zarr(reader.path) or reader.path.is_file():
         _require_known_centre(reader, pointing)
 
     def chunked() -> ChunkedFile:
         if not gains:
-            return ChunkedFile(reader, stokes, pointing)
+            return ChunkedFile(reader, stokes, pointing, spread)
         from skyfacet.formats.applying import WithGains
 
-        return ChunkedFile(WithGains(reader, gains, wanted, scale_weights), stokes, pointing)
+        return ChunkedFile(
+            WithGains(reader, gains, wanted, scale_weights), stokes, pointing, spread
+        )
 
     try:
         return chunked()  # whole if it can be, so that jobs with any selection share one ingest
@@ -91,7 +94,9 @@ def _require_known_centre(converted: VisibilityReader, pointing: Direction | Non
         )
 
 
-def _reader(path: Path, column: str, field: int | str | None, weights: str) -> VisibilityReader:
+def _reader(
+    path: Path, column: str, field: int | str | None, weights: str, spread: Spread
+) -> VisibilityReader:
     if weights not in ("WEIGHT", "SIGMA"):
         raise BadInputError(f"Take the weights from WEIGHT or SIGMA, and not from {weights}.")
     if weights == "SIGMA" and (_is_zarr(path) or path.is_file()):
@@ -107,7 +112,7 @@ def _reader(path: Path, column: str, field: int | str | None, weights: str) -> V
         return UvFits(path, column, field)
     from skyfacet.formats.ms.reading import MainTable
 
-    return MainTable(path, column, field, weights)
+    return MainTable(path, column, field, weights, spread)
 
 
 def _begins_as_fits(path: Path) -> bool:

@@ -26,25 +26,33 @@ _SAMPLES_AT_ONCE = 2**20
 _ROW = np.dtype([("hash", np.uint64), ("setup", np.int64), ("row", np.int64)])
 
 
+def hashed_rows(
+    archive: VisibilityReader, setup: int, rows: Rows, uvw: NDArray[np.float64]
+) -> NDArray[np.void]:
+    """Return a record of each of these rows that could be a repeat, in the order of hashes."""
+    if not len(rows):
+        return np.empty(0, _ROW)
+    labels = archive.labels(setup, rows)
+    hashes = np.full(len(rows), archive.setups[setup].window.number, np.uint64)
+    for column in (labels["time"], *labels["antennas"].T, *uvw.T):
+        hashes = (hashes * SCRAMBLE ^ column.astype(np.float64).view(np.uint64)) * SCRAMBLE
+        hashes ^= hashes >> np.uint64(32)
+    chosen = ~labels["excluded"] & uvw.any(axis=1)
+    found = np.empty(np.count_nonzero(chosen), _ROW)
+    found["hash"], found["setup"], found["row"] = hashes[chosen], setup, rows[chosen]
+    return found.take(found["hash"].argsort())
+
+
 class RepeatedRows:
-    """A search for repeated rows, which is shown a file a block at a time."""
+    """A search for repeated rows, which is shown a file a part at a time."""
 
     def __init__(self, archive: VisibilityReader) -> None:
         self._archive, self._held, self._held_rows = archive, [np.empty(0, _ROW)], 0
         self._scratch: ScratchFile | None = None
         self._run_edges = [0]
 
-    def add(self, setup: int, rows: Rows, uvw: NDArray[np.float64]) -> None:
-        if not len(rows):
-            return
-        labels = self._archive.labels(setup, rows)
-        hashes = np.full(len(rows), self._archive.setups[setup].window.number, np.uint64)
-        for column in (labels["time"], *labels["antennas"].T, *uvw.T):
-            hashes = (hashes * SCRAMBLE ^ column.astype(np.float64).view(np.uint64)) * SCRAMBLE
-            hashes ^= hashes >> np.uint64(32)
-        chosen = ~labels["excluded"] & uvw.any(axis=1)
-        new = np.empty(np.count_nonzero(chosen), _ROW)
-        new["hash"], new["setup"], new["row"] = hashes[chosen], setup, rows[chosen]
+    def add(self, new: NDArray[np.void]) -> None:
+        """Take the `hashed_rows` of a part of the file."""
         self._held.append(new)
         self._held_rows += len(new)
         if self._held_rows > _MAX_ROWS:
@@ -62,12 +70,12 @@ class RepeatedRows:
         return None
 
     def _set_down(self) -> None:
-        run = np.concatenate(self._held)
+        run = np.concatenate(self._held)  # of sorted parts, which a stable sort merges quickly
         self._held, self._held_rows = [np.empty(0, _ROW)], 0
         self._scratch = self._scratch or ScratchFile()
         with self._scratch.open() as file:
             file.seek(self._run_edges[-1] * _ROW.itemsize)
-            file.write(run.take(run["hash"].argsort()).data)
+            file.write(run.take(run["hash"].argsort(kind="stable")).data)
         self._run_edges.append(self._run_edges[-1] + len(run))
 
     def _ranges(self) -> Iterator[NDArray[np.void]]:

@@ -11,7 +11,7 @@ ways of doing so, which give the same chunks:
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import nullcontext
 from dataclasses import dataclass, replace
 from functools import partial
@@ -27,9 +27,9 @@ from skyfacet.data.chunks import has_coordinates
 from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.ordering import channel_blocks, dump_blocks, group_rows
 from skyfacet.data.sky import TOPOCENTRIC, Direction, Stokes, stokes_in
-from skyfacet.formats.archive import Rows, VisibilityReader, split
+from skyfacet.formats.archive import Rows, Spread, VisibilityReader, pieces_of, split
 from skyfacet.formats.coverage import coverage_of
-from skyfacet.formats.repeats import RepeatedRows
+from skyfacet.formats.repeats import RepeatedRows, hashed_rows
 from skyfacet.formats.staging import (
     HEAD,
     ChunkBundle,
@@ -62,9 +62,6 @@ _COVERAGE_RUNS = 2**18  # of baselines, in the descriptions of all of an observa
 _MIN_COVERAGE_RUNS = 64  # in that of one file
 _CACHE_SHARE = 0.7  # of the available memory
 
-Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
-"""A function like `map`, which may share its work among other processes."""
-
 Bundles = dict[Stokes, list[ChunkBundle]]
 
 _Part = tuple[NDArray[np.void], ScratchFile]
@@ -91,8 +88,13 @@ class ChunkedFile:
     """
 
     def __init__(
-        self, archive: VisibilityReader, stokes: str = "I", aim: Direction | None = None
+        self,
+        archive: VisibilityReader,
+        stokes: str = "I",
+        aim: Direction | None = None,
+        spread: Spread = map,
     ) -> None:
+        """Check a file. `spread` reads its small columns, perhaps in other processes."""
         self.path, self.stokes = archive.path, stokes_in(stokes)
         self.has_corrected_data, self.remarks = archive.has_corrected_data, archive.remarks
         self._archive = archive
@@ -101,11 +103,10 @@ class ChunkedFile:
         survey, repeats = FileSurvey(archive, self.stokes), RepeatedRows(archive)
         with archive.any_order(keep=True):
             for setup in archive.setups:
-                for span in _block_spans(archive, setup, survey):
+                for span in _block_spans(archive, setup, survey, spread):
                     if len(rows := _rows_within(archive, setup, span)):
-                        heads, lost = _group_file_rows(archive, setup, rows)
+                        heads, lost = _group_file_rows(archive, setup, rows, spread, repeats)
                         survey.add(setup, rows, lost)
-                        repeats.add(setup, heads["row"].copy(), heads["uvw"])
                         self._add_block(setup, heads)
             self.pointing, self.contents = survey.finish_checks(aim)
             self.weightless, self.repeated_row = survey.weightless, repeats.find(self.stokes[0])
@@ -184,18 +185,19 @@ class ChunkedFile:
             for block in blocks:
                 first, stop = block.indices.start, block.indices.stop
                 own = range(max(wanted.start, first) - first, min(wanted.stop, stop) - first)
-                reader = _BlockReader(self._archive, self.stokes, block, self._heads(block), spread)
+                heads = self._heads(block, spread)
+                reader = _BlockReader(self._archive, self.stokes, block, heads, spread)
                 for lot in reader.bundles(own, blocks_in_cache=min(2, len(self._blocks))):
                     # Once the last chunk is sent, another sender may seal the observation.
                     self._archive.check_unchanged(block.setup)
                     yield lot
         self._archive.check_unchanged()
 
-    def _heads(self, block: Block) -> NDArray[np.void]:
+    def _heads(self, block: Block, spread: Spread) -> NDArray[np.void]:
         if block is self._blocks[0] and self._first_heads is not None:
             return self._first_heads
         rows = _rows_within(self._archive, block.setup, block.span)
-        heads, _ = _group_file_rows(self._archive, block.setup, rows)
+        heads, _ = _group_file_rows(self._archive, block.setup, rows, spread)
         if _checksum(heads) != block.sorting:
             raise self._archive.modified_error()
         return heads
@@ -343,7 +345,9 @@ class _BlockReader:
         return ChunkBundle(indices, groups, channels, self._window.number, self._frequencies, load)
 
 
-def _block_spans(archive: VisibilityReader, setup: int, survey: FileSurvey) -> Iterator[range]:
+def _block_spans(
+    archive: VisibilityReader, setup: int, survey: FileSurvey, spread: Spread
+) -> Iterator[range]:
     """Yield the ranges of the file's rows that are sorted together, and note their times in
     `survey`.
 
@@ -352,7 +356,7 @@ def _block_spans(archive: VisibilityReader, setup: int, survey: FileSurvey) -> I
     first_rows, rows_before, count, last_time, end = [], [], 0, math.nan, 0
     for segment in archive.segments(setup):
         if len(rows := archive.rows(setup, segment)):
-            times = archive.times(setup, rows)
+            times = np.concatenate(list(spread(partial(archive.times, setup), pieces_of(rows))))
             starts = np.flatnonzero(np.diff(times, prepend=last_time) != 0)
             survey.add_times(times[starts])
             starts = starts[:: math.ceil(len(starts) / _MAX_DUMPS_IN_SEGMENT) or 1]
@@ -373,20 +377,37 @@ def _rows_within(archive: VisibilityReader, setup: int, span: range) -> Rows:
 
 
 def _group_file_rows(
-    archive: VisibilityReader, setup: int, rows: Rows
+    archive: VisibilityReader,
+    setup: int,
+    rows: Rows,
+    spread: Spread,
+    repeats: RepeatedRows | None = None,
 ) -> tuple[NDArray[np.void], Rows]:
-    """Read the rows' uvw and assign each to a group.
+    """Read the rows' uvw and assign each to a group. Show them to `repeats`, if that is given.
 
     Returns `HEAD` records of the rows that have coordinates, and the numbers of the other rows.
     """
-    uvw, lost = archive.uvw(setup, rows), rows[:0]
-    frequencies = np.array(archive.setups[setup].window.frequencies)
-    if not (located := has_coordinates(uvw, frequencies)).all():
-        rows, uvw, lost = rows[located], uvw[located], rows[~located]
-    heads = np.empty(len(rows), HEAD)
-    heads["row"], heads["uvw"] = rows, uvw
-    heads["group"] = group_rows(uvw, frequencies).labels()
-    return heads, lost
+    read, pieces = partial(_located_rows, archive, setup, bool(repeats)), list[tuple[Any, Any]]()
+    for located, uvw, hashed in spread(read, pieces_of(rows)):
+        pieces.append((located, uvw))
+        if repeats:
+            repeats.add(hashed)
+    located, uvw = map(np.concatenate, zip(*pieces, strict=True))
+    pieces.clear()
+    heads = np.empty(len(uvw), HEAD)
+    heads["row"], heads["uvw"] = rows[located], uvw
+    heads["group"] = group_rows(uvw, np.array(archive.setups[setup].window.frequencies)).labels()
+    return heads, rows[~located]
+
+
+def _located_rows(
+    archive: VisibilityReader, setup: int, hashed: bool, rows: Rows
+) -> tuple[NDArray[np.bool_], NDArray[np.float64], NDArray[np.void] | None]:
+    """Return which rows have coordinates, the uvw of those, and if asked their `hashed_rows`."""
+    uvw = archive.uvw(setup, rows)
+    if not (located := has_coordinates(uvw, archive.setups[setup].window.frequencies)).all():
+        rows, uvw = rows[located], uvw[located]
+    return located, uvw, hashed_rows(archive, setup, rows, uvw) if hashed else None
 
 
 def _checksum(heads: NDArray[np.void]) -> str:

@@ -12,6 +12,7 @@ from skyfacet.client.ingest.sending import (
     suitable_processes,
 )
 from skyfacet.client.parallel import (
+    forks_on_demand,
     process_pool,
 )
 from skyfacet.data.selection import EVERYTHING, Selection
@@ -19,6 +20,7 @@ from skyfacet.data.sky import Direction
 from skyfacet.errors import (
     BadInputError,
 )
+from skyfacet.system.machine import usable_cores
 
 if TYPE_CHECKING:  # each sending process would pay for importing it
     from skyfacet.formats.sorting import ChunkedFile
@@ -63,11 +65,12 @@ def open_files(
     open_one = partial(_open_if_wanted, column=column, field=field, stokes=stokes, gains=gains)
     open_one = partial(open_one, weights=weights, pointing=pointing, wanted=wanted)
     open_one = partial(open_one, scale_weights=scale_weights)
+    most = processes or suitable_processes(sys.maxsize)
     if len(paths) < _MIN_FILES_FOR_POOL:
-        opened = iter(list(map(open_one, paths)))
+        with forks_on_demand(min(most, usable_cores())) as spread:
+            opened = iter([open_one(each, spread=spread) for each in paths])
     else:
-        width = min(len(paths), processes or suitable_processes(sys.maxsize))
-        with process_pool(width) as pool:
+        with process_pool(min(len(paths), most)) as pool:
             opened = iter(list(pool.map(open_one, paths)))
     found = [next(opened) if isinstance(each, str | Path) else each for each in sources]
     recordings = [each for each in found if not isinstance(each, str)]

@@ -4,11 +4,11 @@ from __future__ import annotations
 
 import os
 import socket
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import lru_cache, partial
 from itertools import chain
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import psutil
 from threadpoolctl import threadpool_limits
@@ -29,6 +29,7 @@ from skyfacet.client.ingest.sources import (
     Source,
 )
 from skyfacet.client.parallel import (
+    in_order,
     in_pool,
     in_threads,
     may_fork,
@@ -134,10 +135,7 @@ def send_all(
     ours = api.connection
     send = partial(_send_in_subprocess, _Service(ours.locate, ours.patience, ours.learnt, nearby))
     with process_pool(processes) as pool:
-
-        def spread(work: Callable[[Any], Any], items: Iterable[Any]) -> Iterator[Any]:
-            return in_threads(lambda item: pool.submit(work, item).result(), items, processes + 2)
-
+        spread = partial(in_order, pool, width=processes + 2)
         yield from in_pool(pool, send, jobs(prefetched(source.batches(spread))), processes + 2)
 
 

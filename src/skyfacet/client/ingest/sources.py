@@ -20,7 +20,8 @@ from skyfacet.errors import (
 from skyfacet.store import checksum
 
 if TYPE_CHECKING:  # each sending process would pay for importing both
-    from skyfacet.formats.sorting import ChunkedFile, Spread
+    from skyfacet.formats.archive import Spread
+    from skyfacet.formats.sorting import ChunkedFile
     from skyfacet.simulate import Simulation
 
 SEVERAL_SENDERS = "files-of-several-senders"

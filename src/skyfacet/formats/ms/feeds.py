@@ -2,7 +2,8 @@
 
 import math
 import re
-from typing import NamedTuple
+from collections.abc import Iterable
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,13 +35,20 @@ class Baselines(NamedTuple):
     rows: Rows  # an even spread of them
 
 
-def used_baselines(main: Table, field: int) -> Baselines:
+def usable_rows(field: int, main: Table, span: range) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+    """Return the antennas of a field's unflagged cross-correlations in a span, and their mask."""
+    ends = np.array([read_column(main, end, span) for end in ("ANTENNA1", "ANTENNA2")])
+    used = (read_column(main, "FIELD_ID", span) == field) & (ends[0] != ends[1])
+    used &= ~read_column(main, "FLAG_ROW", span)
+    return np.unique(ends[:, used]).astype(np.intp), used
+
+
+def used_baselines(found: Iterable[tuple[range, list[Any]]]) -> Baselines:
+    """Combine each of a table's segments' `usable_rows`, which come in pieces."""
     antennas, rows = np.empty(0, np.intp), [np.empty(0, np.int64)]
-    for span in segments(main):
-        ends = np.array([read_column(main, end, span) for end in ("ANTENNA1", "ANTENNA2")])
-        used = (read_column(main, "FIELD_ID", span) == field) & (ends[0] != ends[1])
-        used &= ~read_column(main, "FLAG_ROW", span)
-        antennas = np.union1d(antennas, ends[:, used])
+    for span, pieces in found:
+        own, used = map(np.concatenate, zip(*pieces, strict=True))
+        antennas = np.union1d(antennas, own)
         rows.append(_spread(span.start + np.flatnonzero(used)))
     return Baselines(antennas, _spread(np.concatenate(rows)))
 

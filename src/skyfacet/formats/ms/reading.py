@@ -3,11 +3,11 @@
 import math
 import zlib
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -16,11 +16,14 @@ from numpy.typing import NDArray
 from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
 from skyfacet.formats.archive import (
+    ROWS_AT_ONCE,
     Field,
     Rows,
     ScatteredReads,
+    Spread,
     VisibilityReader,
     choose_field,
+    split,
 )
 from skyfacet.formats.correlations import Samples
 from skyfacet.formats.ms.description import field_names, identity, read_field, read_setup, uvw_frame
@@ -29,6 +32,7 @@ from skyfacet.formats.ms.feeds import (
     antennas_share_sky,
     feed_angle,
     geometry_gives_uvw,
+    usable_rows,
     used_baselines,
 )
 from skyfacet.formats.ms.restoring import require_restored
@@ -52,6 +56,8 @@ from skyfacet.formats.ms.turned import turned_fields
 from skyfacet.formats.ms.unpacked import UnpackedCells, has_room_for, unpack
 from skyfacet.formats.sorting import ChunkedFile
 from skyfacet.formats.time_scales import seconds_ahead
+
+T = TypeVar("T")
 
 _SEARCH_ROWS = 2**14
 _REQUIRED_COLUMNS = [
@@ -82,16 +88,25 @@ class MainTable(VisibilityReader):
     probe_runs = 64
 
     def __init__(
-        self, path: Path, column: str, wanted_field: int | str | None, weights: str = "WEIGHT"
+        self,
+        path: Path,
+        column: str,
+        wanted_field: int | str | None,
+        weights: str = "WEIGHT",
+        spread: Spread = map,
     ) -> None:
+        """Check a set. `spread` reads its small columns, and is never called while it is open."""
         self.path, self.column, self._weights_from = path, column, weights
+        self._spread = spread
         self.from_sigma = weights == "SIGMA"
         with open_main(path) as main:
             self._stamps, self._segments = file_stamps(main), segments(main)
             require_restored(main)
             _check_columns(main, column, weights)
             self.has_corrected_data = "CORRECTED_DATA" in main.colnames()
-            counts = _count_rows(main)
+        pieces = (each for _, own in self._in_pieces(_count_rows) for each in own)
+        counts = sum(pieces, Counter[tuple[int, int]]())
+        with self._open() as main:
             names = field_names(main, {field for field, _ in counts})
             self._field = field = choose_field(path, names, wanted_field)
             self.row_counts = {key[1]: counts[key] for key in sorted(counts) if key[0] == field}
@@ -117,7 +132,18 @@ class MainTable(VisibilityReader):
 
     def __getstate__(self) -> dict[str, Any]:
         """Pickle without the index of rows, which the processes that read samples do not need."""
-        return {name: value for name, value in vars(self).items() if name != "_packed_rows"}
+        kept = {name: value for name, value in vars(self).items() if name != "_packed_rows"}
+        return kept | {"_spread": map}
+
+    def _in_pieces(self, read: Callable[[Table, range], T]) -> Iterator[tuple[range, list[T]]]:
+        """Yield each segment, with what is read from each of its pieces."""
+        for segment in self._segments:
+            pieces = split(segment, math.ceil(len(segment) / ROWS_AT_ONCE))
+            yield segment, list(self._spread(partial(self._read_piece, read), pieces))
+
+    def _read_piece(self, read: Callable[[Table, range], T], span: range) -> T:
+        with self._open() as main:
+            return read(main, span)
 
     @property
     def _values(self) -> int:
@@ -184,8 +210,9 @@ class MainTable(VisibilityReader):
         }
 
     def field(self) -> Field:
+        usable = self._in_pieces(partial(usable_rows, self._field))
+        used = self._used = self._used or used_baselines(usable)
         with self._open() as main:
-            used = self._used = self._used or used_baselines(main, self._field)
             field = read_field(main, self._field, used.antennas)
             windows = [each.window.number for each in self.setups.values()]
             angle = feed_angle(main, field.telescope, windows, used)
@@ -215,15 +242,14 @@ class MainTable(VisibilityReader):
     def _packed_rows(self) -> list[dict[int, bytes]]:
         """For each segment and setup, the steps between the field's rows, which compress well."""
         index = []
-        with self._open() as main:
-            for segment in self._segments:
-                rows = np.flatnonzero(read_column(main, "FIELD_ID", segment) == self._field)
-                keys = read_column(main, "DATA_DESC_ID", segment)[rows]
-                order = np.argsort(keys, kind="stable")
-                distinct, starts = np.unique(keys[order], return_index=True)
-                steps = (np.diff(each, prepend=0) for each in np.split(rows[order], starts[1:]))
-                packed = (zlib.compress(each.astype(np.int32).data, 1) for each in steps)
-                index.append(dict(zip(distinct.tolist(), packed, strict=False)))
+        for _, pieces in self._in_pieces(_fields_and_setups):
+            fields, keys = np.concatenate(pieces, axis=1)
+            keys = keys[rows := np.flatnonzero(fields == self._field)]
+            order = np.argsort(keys, kind="stable")
+            distinct, starts = np.unique(keys[order], return_index=True)
+            steps = (np.diff(each, prepend=0) for each in np.split(rows[order], starts[1:]))
+            packed = (zlib.compress(each.astype(np.int32).data, 1) for each in steps)
+            index.append(dict(zip(distinct.tolist(), packed, strict=False)))
         return index
 
     def uvw(self, setup: int, rows: Rows) -> NDArray[np.float64]:
@@ -296,14 +322,13 @@ def _check_columns(main: Table, column: str, weights: str) -> None:
         )
 
 
-def _count_rows(main: Table) -> Counter[tuple[int, int]]:
+def _count_rows(main: Table, span: range) -> Counter[tuple[int, int]]:
     """Count the rows of each pair of field and data description."""
-    counts: Counter[tuple[int, int]] = Counter()
-    for segment in segments(main):
-        fields = read_column(main, "FIELD_ID", segment)
-        descriptions = read_column(main, "DATA_DESC_ID", segment)
-        pairs = np.stack([fields, descriptions], axis=1).astype(np.int32).view(np.int64)
-        keys, rows = np.unique(pairs, return_counts=True)
-        for (field, key), count in zip(keys[:, None].view(np.int32), rows.tolist(), strict=True):
-            counts[int(field), int(key)] += count
-    return counts
+    pairs = np.stack(_fields_and_setups(main, span), axis=1).astype(np.int32).view(np.int64)
+    keys, rows = np.unique(pairs, return_counts=True)
+    found = map(tuple, keys[:, None].view(np.int32).tolist())
+    return Counter(dict(zip(found, rows.tolist(), strict=True)))
+
+
+def _fields_and_setups(main: Table, span: range) -> list[NDArray[np.int32]]:
+    return [read_column(main, name, span) for name in ("FIELD_ID", "DATA_DESC_ID")]
