@@ -92,7 +92,7 @@ def open_part(path: str) -> closing[Table]:
 def select(table: Table, rows: Rows) -> Table:
     """Return a view of some rows of a casacore table, in the order given."""
     assert len(rows), "casacore takes an empty list to mean all rows"
-    return table.selectrows(rows)
+    return table.selectrows(np.asarray(rows).tolist())  # which it takes in half the time
 
 
 def segments(table: Table, most_rows: int = _SEGMENT_ROWS) -> list[range]:
