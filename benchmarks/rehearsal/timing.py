@@ -129,9 +129,9 @@ class _TimedUnit(Unit):
     def invert(self, chunks: Iterable[Chunk]) -> Gridding:
         preparing, began = _Stopwatch(), time.thread_time()
         gridding = super().invert(preparing.timing(chunks))
-        facets, start = range(self.job.layout.facet_count), 0
+        facets, start, pack = range(self.job.layout.facet_count), 0, packer(self.job, of_sums=True)
         while start < len(gridding.subgrids):  # as the facets would pull it
-            message = gridding.cut(facets, start, WHOLE_FACET, MESSAGE_BYTES, packer(self.job))
+            message = gridding.cut(facets, start, WHOLE_FACET, MESSAGE_BYTES, pack)
             self.message_bytes.append(bytes_in(tuple(message.contributions)))
             start += len(message.subgrids)
         self.in_transform.seconds += time.thread_time() - began - preparing.seconds

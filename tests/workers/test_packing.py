@@ -110,12 +110,28 @@ def test_packing_adds_little_to_a_kernels_error(degrees, depth, facets, toleranc
         assert reference.error(*both) < allowed + 9e-8  # which is their last digit
 
 
+@pytest.mark.parametrize("facets", [9, 16, 36])
+def test_exact_sums_are_packed_even_where_a_model_is_not(facets):
+    samples = Samples.scattered(geometry(384, 3), 600, band(1), reach=0.85, w_depth=3)
+    layout = replace(samples.plan(PlanOptions(facets=facets)).layout, window_bins=19)
+    pack = packer(job_of(layout), of_sums=True)
+    assert pack is not as_doubles and packer(job_of(layout)) is as_doubles
+    both = (imaged(layout, samples, each) for each in (pack, as_doubles))
+    assert reference.error(*both) < 1e-8
+
+
+def test_a_few_large_values_cost_the_others_no_bits():
+    values = np.random.default_rng(0).normal(size=1000) * np.repeat([1, 1e-9], 500)
+    back, size = through(values, 2.0**-60)
+    assert np.abs(back - values)[512:].max() < 2.0**-60 and size < 0.75 * values.nbytes
+
+
 def test_doubles_are_sent_on_one_machine_and_for_a_result_that_cancels():
     samples = Samples.scattered(geometry(384, 3), 100, band(1))
     usual = samples.plan(PlanOptions(facets=64)).layout
     fine = samples.plan(PlanOptions(facets=64, duties=ExtraPassWork(finer_accuracy=1e-8))).layout
     for job in job_of(usual, packs=False), job_of(fine), job_of(replace(usual, fine=True)):
-        assert packer(job) is as_doubles and share_sent(job) == 1
+        assert packer(job) is packer(job, of_sums=True) is as_doubles and share_sent(job) == 1
 
 
 @pytest.mark.parametrize("filled", [0, 0.05, 0.9])

@@ -25,7 +25,10 @@ _SHARE_OF_KERNEL = 0.1
 """The same for an exact pass, as a share of its kernel's own error along one axis."""
 
 _MOST_BITS = 49
-"""A pass that needs more below its contributions' rms would save too little, and sends doubles."""
+"""A model that needs more below its contributions' rms would save too little, and sends doubles."""
+
+_FAINT_BITS = 10
+"""Sums may need so many more, since a unit leaves most of a subgrid's bins far below their rms."""
 
 _BITS_ABOVE_RMS = 5
 """With the sign and a block's width, no contribution's values take more than this on average."""
@@ -50,9 +53,9 @@ class PackedStack:
         return values
 
 
-def packer(job: Job) -> Pack:
-    """Return what a job's contributions go through before they are sent."""
-    steps = _relative_steps(job.layout) if job.packs else ()
+def packer(job: Job, of_sums: bool = False) -> Pack:
+    """Return what a job's contributions go through: those of its model, or those `of_sums`."""
+    steps = _relative_steps(job.layout, of_sums) if job.packs else ()
 
     def pack(facets: Sequence[int], stack: NDArray[np.complex128]) -> Stack:
         pairs = zip(stack.view(np.float64), facets, strict=True)
@@ -68,14 +71,15 @@ def share_sent(job: Job) -> float:
 
 
 @lru_cache(maxsize=16)
-def _relative_steps(layout: Layout) -> tuple[float, ...]:
+def _relative_steps(layout: Layout, of_sums: bool = False) -> tuple[float, ...]:
     """Return each facet's step as a share of its contribution's rms, or none to send doubles."""
     if layout.fine:
         return ()
     allowed = _SHARE_OF_TOLERANCE * layout.tolerance
     allowed = allowed or _SHARE_OF_KERNEL * layout.kernel.worst_relative_error
     steps = allowed / 2 / _magnifications(layout).ravel()
-    return tuple(steps.tolist()) if -np.log2(steps).mean() <= _MOST_BITS else ()
+    is_worth_it = -np.log2(steps).mean() <= _MOST_BITS + of_sums * _FAINT_BITS
+    return tuple(steps.tolist()) if is_worth_it else ()
 
 
 def _magnifications(layout: Layout) -> NDArray[np.float64]:
