@@ -7,13 +7,14 @@ estimate: docs/rehearsal.md says what is extrapolated, and what is not modelled.
 import argparse
 import gc
 import json
+import math
 import sys
 from functools import partial
 from pathlib import Path
 
 from threadpoolctl import threadpool_limits
 
-from benchmarks.rehearsal import report
+from benchmarks.rehearsal import report, timing
 from benchmarks.rehearsal.cube import CubeDirector, admit_cube
 from benchmarks.rehearsal.director import Director, Settings
 from benchmarks.rehearsal.hardware import GIB, Hardware
@@ -38,6 +39,13 @@ def parse() -> argparse.Namespace:
     add("--generating", type=float, default=0, metavar="NS", help="a visibility, if none is read")
     add("--slowness", type=float, default=1, metavar="TIMES", help="of their cores, against these")
     add("--spread", type=float, default=Hardware.spread, metavar="SHARE", help="of nodes' speeds")
+    add(
+        "--components",
+        type=float,
+        default=math.inf,
+        metavar="N",
+        help="of a model; by default dense",
+    )
     add("--repair", action="store_true", help="a large array must read its data 3 times more")
     add("--screens", action="store_true", help="self-calibrate behind an ionosphere")
     add("--no-suspects", action="store_true", help="omit the read that looks for a suspected line")
@@ -71,8 +79,8 @@ def parse() -> argparse.Namespace:
     sizes = arguments.nodes, arguments.cores, arguments.gib, arguments.link, arguments.units_each
     if min(*sizes, arguments.uplink, arguments.slowness) <= 0:
         parser.error("the sizes, the rates, --slowness and --units-each must be above 0")
-    if min(arguments.ingest, arguments.generating, arguments.small_every) < 0:
-        parser.error("--ingest, --generating and --small-every must not be negative")
+    if min(arguments.ingest, arguments.generating, arguments.components, arguments.small_every) < 0:
+        parser.error("--ingest, --generating, --components and --small-every must not be negative")
     if arguments.rack_nodes < 1 or (arguments.faults and arguments.rack_nodes >= arguments.nodes):
         parser.error("--rack-nodes must be above 0, and with --faults below --nodes")
     return arguments
@@ -121,6 +129,7 @@ def main(arguments: argparse.Namespace) -> None:
         arguments.units_each,
         arguments.small_every,
         arguments.seed,
+        measure=partial(timing.measure, components=arguments.components),
         on_step=report.print_step,
         faulty_stages=arguments.faults,
         repairs=arguments.repair,

@@ -32,10 +32,12 @@ from skyfacet.store import Store, read
 from skyfacet.system import allocator
 from skyfacet.system.machine import usable_cores
 from skyfacet.transform import FacetModel, Layout, Subgrid, Workspace, join_contributions
+from skyfacet.transform.components import ComponentSummer, FacetComponents
 from skyfacet.transform.towers import scratch_bytes
 from skyfacet.workers.packing import packer
 from skyfacet.workers.peers import MESSAGE_BYTES
 from skyfacet.workers.reserve import HEAP_BYTES
+from skyfacet.workers.served_model import most_components
 
 T = TypeVar("T")
 
@@ -99,6 +101,7 @@ class _FaintModel:
 
     layout: Layout
     pack: Pack
+    listed: FacetComponents | None = None  # of each facet, if they are few enough to be sent once
     nbytes: int = 0
     subgrids: int = 0
 
@@ -108,6 +111,12 @@ class _FaintModel:
 
     def _image(self, subgrid: Subgrid) -> NDArray[np.complex128]:
         """Its time includes the hosts' packing, which so counts among the cores' work."""
+        if self.listed:
+            summer, lists = (
+                ComponentSummer(self.layout, subgrid),
+                [self.listed] * self.layout.facet_count,
+            )
+            return join_contributions(self.layout, subgrid, map(summer.contribution, lists))
         one, received = np.resize(_FAINT_NOISE, (1, subgrid.y.bins, subgrid.x.bins)), []
         for facet in range(self.layout.facet_count):
             self.nbytes += (sent := self.pack([facet], one)).nbytes
@@ -153,15 +162,32 @@ def job_of(step: Step, plan: Plan, store: Store) -> Job:
     return replace(job, sample_bytes=plan.sample_bytes, terms=model and model.image(store).terms)
 
 
+def _scattered(job: Job, count: float) -> FacetComponents | None:
+    """Return so many faint components of one facet, or None if they would not be listed."""
+    if count > most_components(job):
+        return None
+    pixels = np.zeros((job.layout.facet_size,) * 2, np.float32)
+    pixels.flat[np.random.default_rng(0).integers(0, pixels.size, math.ceil(count))] = 1e-12
+    return FacetComponents.of(job.layout, 0, pixels)
+
+
 class _Sampler:
     """Runs stretches of the units of one step."""
 
-    def __init__(self, step: Step, plan: Plan, table: SimulatedTable, store: Store) -> None:
+    def __init__(
+        self,
+        step: Step,
+        plan: Plan,
+        table: SimulatedTable,
+        store: Store,
+        components: float = math.inf,
+    ) -> None:
         self._plan, self._table, self._store = plan, table, store
         self._operation = operation = operation_of(step)
         assert isinstance(operation, Map | Reduce)
         self._workspace, self._cache = Workspace(), dict[str, Any]()
         self._source, self._job = source_of(step, table, store), job_of(step, plan, store)
+        self._listed = _scattered(self._job, components / plan.layout.facet_count)
 
     def fold_seconds(self) -> float:
         layout = self._plan.layout
@@ -208,7 +234,10 @@ class _Sampler:
     def _run(self, members: list[ChunkOrPart]) -> tuple[_TimedUnit, float, tuple[Any, ...], int]:
         """Return the unit, its seconds, its terms for the facets, and the bytes to write."""
         job, operation = self._job, self._operation
-        chunks, model = list(map(self._source.chunk, members)), _FaintModel(job.layout, packer(job))
+        chunks, model = (
+            list(map(self._source.chunk, members)),
+            _FaintModel(job.layout, packer(job), self._listed),
+        )
         unit = _TimedUnit(
             job=job,
             store=self._store,
@@ -258,9 +287,14 @@ def _call_sampler(method: str, *arguments: int) -> Any:
     return getattr(_inherited[0], method)(*arguments)
 
 
-def measure(step: Step, plan: Plan, table: SimulatedTable, store: Store) -> PassCosts:
-    """Run a few of a step's units, chosen by their cost, and scale their figures to the pass."""
-    _inherited[:] = [_Sampler(step, plan, table, store)]
+def measure(
+    step: Step, plan: Plan, table: SimulatedTable, store: Store, components: float = math.inf
+) -> PassCosts:
+    """Run a few of a step's units, chosen by their cost, and scale their figures to the pass.
+
+    Any model has so many `components`, which are its pixels that are not zero.
+    """
+    _inherited[:] = [_Sampler(step, plan, table, store, components)]
     calls = [("sample", unit) for unit in spread_by_cost(plan, SAMPLED_UNITS)] + [("fold_seconds",)]
     with multiprocessing.get_context("fork").Pool(min(usable_cores(), len(calls))) as processes:
         *samples, fold_seconds = processes.starmap(_call_sampler, calls, chunksize=1)

@@ -347,6 +347,8 @@ class _Gridder(_Worker):
         """Return when every facet will have sent its part of the model."""
         workload, runtime = attempt.workload, self.runtime
         attempt.reading = workload.copy_among(attempt.hosts, attempt.id)
+        if not work.model_bytes:  # it has been listed
+            attempt.reading.clear()
         now, received = self.now(), work.model_bytes * attempt.reading.total()
         ready = self.machine.link_in.carry(now, received) if received else now
         folds = workload.fold_seconds_of_unit / max(workload.shards.terms, 1)
