@@ -132,6 +132,16 @@ def test_a_slow_node_is_cleared_when_it_is_quick_again():
     assert network.alarms("a", int(ALARM_GAP)) == 1
 
 
+def test_among_many_nodes_a_slow_one_is_done_without_for_longer():
+    network = Network("abcdefghijklmnopqrstuvwx")
+    network.slow_down("a")
+    assert network.alarms("a", 1 + int(FIRST_HOLD)) == 1
+    network.links.clear_if_recovered("a", QUICK, network.now)
+    assert network.links.slow
+    network.links.clear_if_recovered("a", QUICK, network.now + 2 * FIRST_HOLD)
+    assert not network.links.slow
+
+
 def test_a_false_alarm_is_withdrawn_and_no_other_follows_for_long():
     network = Network("abc")
     network.slow_down("a")

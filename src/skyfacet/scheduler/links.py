@@ -37,6 +37,9 @@ SLOWER = 5.0
 FIRST_HOLD, LONGEST_HOLD = 10.0, 600.0
 """Seconds for which a node stays slow, since it looks better when idle. They double each time."""
 
+SPARED_NODES = 8
+"""Beyond so many nodes the first hold grows with them, since one's absence costs less and less."""
+
 BUSY_RATE = 40e6
 """Bytes a second, in and out together, from which a link is busy rather than slow."""
 
@@ -88,7 +91,8 @@ class SlowLinkDetector:
         if not (examination.shows_slow_link and self.may_raise_alarm(nodes, now)):
             return False
         self._checking, self._next_alarm = node, now + ALARM_GAP
-        self.slow[node] = now + min(FIRST_HOLD * 2 ** min(self._offences[node], 10), LONGEST_HOLD)
+        first = FIRST_HOLD * max(nodes / SPARED_NODES, 1)
+        self.slow[node] = now + min(first * 2 ** min(self._offences[node], 10), LONGEST_HOLD)
         self._offences[node] += 1
         return True
 
