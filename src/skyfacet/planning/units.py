@@ -23,6 +23,7 @@ SHORTEST_UNIT = 0.1  # seconds, for all its sets of subgrids
 MAX_UNITS_PER_SECOND = 40  # each costs the coordinator, and every facet worker, some calls
 UNHURRIED_GRIDDERS = 200  # so few stay below that rate in any pass that lasts
 _SERIAL_SECONDS = 0.4e-3  # of the coordinator or a host for a unit, on the scale of a plan's costs
+_BINDING_SECONDS = 1e-3  # the same for the slower of them, once that is twice a gridder's share
 UNITS_PER_GRIDDER = 0.8  # at any price
 _MAX_UNITS_PER_GRIDDER, _LONG_ENOUGH = 100, 15.0  # unless each would take more than these seconds
 
@@ -289,6 +290,10 @@ class WorkUnitCutter:
             both = self.costs.seconds(halves.boxes(self.chunks)).reshape(-1, 2)
             saved = np.minimum(overrun[late], seconds[late] - both.max(axis=1))
             price = (both.sum(axis=1) - seconds[late]) * late.sum() / self.gridders
+            if self.gridders > UNHURRIED_GRIDDERS:  # so each pays for all the cuts that save more
+                added = _BINDING_SECONDS * (1 + (-saved).argsort(kind="stable").argsort())
+                slack = 2 * seconds.sum() / self.gridders - _BINDING_SECONDS * len(seconds)
+                price += np.clip(added - slack, 0, added)
             late[late] = worth = price < saved
             units = UnitPartition.joined([units.only(~late), halves.only(worth.repeat(2))])
         return units
