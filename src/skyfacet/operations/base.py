@@ -6,9 +6,11 @@ to be called again, so they change nothing but memory and newly named objects. `
 kinds from which an operation derives.
 """
 
+import pickle
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, fields, replace
+from functools import cached_property
 from typing import Any, ClassVar, Literal, NamedTuple, Self
 
 import numpy as np
@@ -111,6 +113,19 @@ class Job:
     def __post_init__(self) -> None:
         object.__setattr__(self, "layout", self.operation.layout(self.layout))
 
+    def for_unit(self, **own: int | str) -> "Job":
+        """Return a copy with one unit's own values. All that the units share is pickled once."""
+        job = object.__new__(Job)
+        vars(job).update(vars(self), _of_unit=(self._pickled, own), **own)
+        return job
+
+    @cached_property
+    def _pickled(self) -> bytes:
+        return pickle.dumps({each.name: getattr(self, each.name) for each in fields(self)})
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickled_job, vars(self).get("_of_unit") or (self._pickled, {})
+
     @property
     def keeps_doubles(self) -> bool:
         return self.operation.keeps_doubles(self.layout)
@@ -124,6 +139,12 @@ class Job:
         if not self.by_plane:
             return Shards(self.layout.facet_count)
         return self.operation.shards(self.layout.facet_count, self.terms, self.term_copies)
+
+
+def _unpickled_job(shared: bytes, own: dict[str, int | str]) -> Job:
+    job = object.__new__(Job)
+    vars(job).update(pickle.loads(shared), **own)
+    return job
 
 
 @dataclass(frozen=True)

@@ -467,8 +467,7 @@ class Pass(ABC, Generic[S, O]):
     ) -> T:
         self._used.add(attempt.gridder)
         plan, solving = self.schedule.plan, "gains" in self.job.operation.makes
-        job = replace(
-            self.job,
+        job = self.job.for_unit(
             sample_bytes=plan.unit_sample_bytes(attempt.unit, solving),
             model_bytes=plan.unit_model_bytes(attempt.unit),
             neighbour=self._neighbours.get(attempt.gridder.node, ""),
