@@ -765,3 +765,39 @@ class TestWaitingEnds:
                 schedule.checkpoint_to_commit(action.incarnation, (REF,), np.arange(20) < 1)
                 schedule.on_checkpoint_save_ended(action.incarnation, now)
         assert schedule.can_suspend_without_loss
+
+
+def crowd_near_its_end(slowness: float, nodes: int = 10) -> tuple[InvertSchedule, list, list]:
+    """Four gridders on each node have done a unit in 1 s, but node 0's took `slowness` seconds.
+
+    One of those has just begun another unit, with the last of all queued behind it.
+    """
+    gridders = [Worker(f"g{each}", f"n{each // 4}", 4 * GIB) for each in range(4 * nodes)]
+    schedule = inverting(len(gridders) + 2)
+    for unit, gridder in enumerate(gridders):
+        report, ends = UnitGriddedReport(0, 10, 1, 1, UnitCoreTime()), slowness if unit < 4 else 1
+        schedule.on_unit_gridded(schedule.begin(unit, gridder, 0.0), report, ends)
+    last = [schedule.begin(len(gridders) + each, gridders[0], 10.0) for each in range(2)]
+    return schedule, gridders, last
+
+
+def test_idle_gridders_repeat_what_a_slow_node_has_only_just_begun() -> None:
+    schedule, gridders, (running, queued) = crowd_near_its_end(3)
+    assert feed(schedule, gridders[1], 10.1) is None  # which is as slow
+    repeats = [feed(schedule, gridder, 10.1) for gridder in gridders[4:7]]
+    assert [each and each.unit for each in repeats] == [queued.unit, running.unit, None]
+    schedule.actions.clear()
+    finish(schedule, repeats[1], 11.1)
+    assert ReleaseAttemptOrder(running) in schedule.actions
+
+
+def test_a_unit_at_the_usual_pace_is_repeated_only_once_it_is_late() -> None:
+    schedule, gridders, (running, queued) = crowd_near_its_end(1)
+    assert feed(schedule, gridders[4], 10.0).unit == queued.unit
+    assert feed(schedule, gridders[5], 11.5) is None
+    assert feed(schedule, gridders[5], 12.0).unit == running.unit
+
+
+def test_a_few_gridders_repeat_only_overdue_units() -> None:
+    schedule, gridders, _ = crowd_near_its_end(3, nodes=8)
+    assert feed(schedule, gridders[4], 10.1) is None

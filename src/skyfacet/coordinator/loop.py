@@ -79,7 +79,7 @@ ATTENTION_SECONDS = 1.0
 """How often the runs that get a task are chosen again, even if the queue has not changed."""
 
 TICK_SECONDS = 0.25
-GRIDDERS_PER_TICK, MAX_TICKS_BETWEEN_ROUNDS = 160, 8
+GRIDDERS_PER_TICK, MAX_TICKS_BETWEEN_ROUNDS = 400, 8
 """A gridder is offered a unit whenever it ends one. Besides that, all of them are looked over, at
 about this many for each tick, and at least once in so many ticks."""
 

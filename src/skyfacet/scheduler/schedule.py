@@ -8,7 +8,7 @@ import heapq
 import math
 from abc import ABC, abstractmethod
 from collections import Counter, defaultdict, deque
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import count
 
@@ -29,6 +29,7 @@ from skyfacet.scheduler.placement import FacetMemoryDemand, Homes, assign_facets
 from skyfacet.scheduler.racks import separate_copies
 from skyfacet.scheduler.residency import FacetLocations
 from skyfacet.scheduler.stragglers import BrokenConnections, LaggingWorkerDetector
+from skyfacet.scheduler.tail import MANY_GRIDDERS, LateUnits, Queued, may_repeat
 
 OVERDUE = 3.0
 """A unit is given to a second gridder once it has taken this many times what was expected."""
@@ -145,6 +146,7 @@ class Schedule(ABC):
         self._writing: Counter[Worker] = Counter()  # those, by gridder
         self._by_unit: dict[int, list[UnitAttempt]] = {}  # only those whose result we still want
         self._cost_done = self._seconds_taken = 0.0
+        self._late, self._overdue = LateUnits(), list[int]()
         self._shunned: dict[Worker, float] = {}
         self._times_shunned: Counter[Worker] = Counter()
         self._rebalance_due = now + REBALANCE_SECONDS
@@ -261,7 +263,7 @@ class Schedule(ABC):
         if self._withholds_units(now):
             return False
         has_one = self.quarantined is not None or self._has_pending_unit()
-        return has_one or self._overdue_unit(now) is not None
+        return has_one or self._unit_to_repeat(now) is not None
 
     def _withholds_units(self, now: float) -> bool:
         return self.winding_down or now < self.paused_until
@@ -288,7 +290,8 @@ class Schedule(ABC):
             self.quarantined = None
         if not self._has_pending_unit():
             # One that still writes may be the very gridder that is overdue.
-            return self._overdue_unit(now) if idle and not self._writing[gridder] else None
+            is_free = idle and not self._writing[gridder]
+            return self._unit_to_repeat(now, self._late.is_slow(gridder.node)) if is_free else None
         _, unit = self._pending[0]
         if self._by_home:
             crowd = gridders or len(self._by_gridder)
@@ -424,6 +427,7 @@ class Schedule(ABC):
         if not attempt.adopted:  # or most of its time was spent before this pass began
             self._cost_done += attempt.cost
             self._seconds_taken += now - attempt.since
+            self._late.record(attempt.gridder, self._queued(attempt), now)
             for name, seconds in vars(spent).items():
                 self.spent[name] += seconds
         if not self._needs_computing(attempt.unit):
@@ -475,18 +479,37 @@ class Schedule(ABC):
             if self._by_home:
                 self._by_home.remove(unit)
 
-    def _overdue_unit(self, now: float) -> int | None:
-        """Return a unit whose only attempt is overdue, so that it can be tried elsewhere too.
+    def _unit_to_repeat(self, now: float, only_overdue: bool = False) -> int | None:
+        """Return a unit whose only attempt is overdue, or would end after that of an idle gridder.
 
-        Only the oldest such attempt is looked at.
+        Among many gridders, the attempts are looked over only now and then.
         """
-        if not self._cost_done:
-            return None
-        for attempt in self.running.values():
+        if (gridders := len(self._by_gridder)) <= MANY_GRIDDERS:
+            return next(self._overdue_units(now), None)
+        repeats = len(self.running) - len(self._by_unit)
+        is_tail = may_repeat(gridders, self.active_attempt_count, repeats)
+        if now >= self._late.due:
+            self._overdue = list(self._overdue_units(now))[::-1]
+            queues = ((at, map(self._queued, own)) for at, own in self._by_gridder.items() if own)
+            self._late.review(queues if is_tail else (), now)
+        for units in self._overdue, self._late.units if is_tail and not only_overdue else []:
+            while units and len(self._by_unit.get(units[-1], ())) != 1:
+                units.pop()
+            if units:
+                return units[-1]
+        return None
+
+    def _overdue_units(self, now: float) -> Iterator[int]:
+        """Yield the units of the oldest attempts that have no rival, while those are overdue."""
+        for attempt in self.running.values() if self._cost_done else ():
             if self._by_unit.get(attempt.unit) == [attempt]:
                 expected = attempt.cost * self._seconds_taken / self._cost_done
-                return attempt.unit if now - attempt.since > 1 + OVERDUE * expected else None
-        return None
+                if now - attempt.since <= 1 + OVERDUE * expected:
+                    return
+                yield attempt.unit
+
+    def _queued(self, attempt: UnitAttempt) -> Queued:
+        return Queued(attempt.unit, float(self.plan.costs[attempt.unit]), attempt.since)
 
     # Keeping facets resident
 

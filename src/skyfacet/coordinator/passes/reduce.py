@@ -52,7 +52,7 @@ from skyfacet.workers.gridder import Gridder
 from skyfacet.workers.peers import PULLS
 
 UNPACED_HOSTS = 16
-PERIOD_PER_HOST = 0.04
+PERIOD_PER_HOST = 0.008
 """Seconds between calls to a facet worker, for each host beyond those, so that calls stay few.
 Among very many gridders, every host counts.
 Nothing is held back while no unit is being gridded, as at the end of a pass."""
