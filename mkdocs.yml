@@ -60,6 +60,7 @@ nav:
       - docs/calibration.md
       - docs/selfcal.md
       - docs/quality.md
+      - docs/deep-fields.md
       - docs/limits.md
       - docs/beams.md
       - docs/formats.md

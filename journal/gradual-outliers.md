@@ -108,3 +108,7 @@ On an east-west array, a jet makes every antenna loud while the fan beam lies al
 
 Rows are compared within one **neighbourhood**: a chunk, halved until it spans about 290 by 290 uv cells. Above 16,384 pixels that grows with the image, to 1,700 by 1,700 at 65,536. No plan cuts one, so outliers do not depend on the cluster.
 Chunks that were pushed in time order can leave a row with fewer than 31 neighbours. It is then also compared with its whole chunk's stored data and, in self-calibration, with the last refinement's levels.
+
+## Neighbourhoods
+
+Rows are compared within one **neighbourhood**, which is a chunk or a compact part of one. No plan cuts a neighbourhood, so outliers depend neither on the cluster nor on a fault.

@@ -75,6 +75,7 @@ OPTIONS: dict[str, Row | TestedBy] = {
     "--continue": Row("--continue ../half.fits"),
     "--primary-beam": Row("--primary-beam airy:25m"),
     "--pointing": Row("--pointing {near}"),
+    "--add-to": TestedBy("test_deep_fields.py::test_a_night_is_added_with_one_read"),
     "--strict": TestedBy("test_quality.py::test_strict_fails_for_a_poor_image"),
     "--compare-with": TestedBy("test_quality.py::test_a_good_image_has_one_verdict_everywhere"),
     "--mode": Row("--mode amplitude"),
@@ -126,7 +127,7 @@ class Way(NamedTuple):
 
     line: str
     refused: str = ""  # the options that mean nothing in it
-    rows: Mapping[str, Row] = {}  # in place of the usual ones
+    rows: Mapping[str, Row | TestedBy] = {}  # in place of the usual ones
     as_before: str = ""  # options that the job's first way has tried, and that take the same path
     handed_on: str = ""  # options that another way runs, so that this one need only accept them
 
@@ -151,6 +152,7 @@ BY_DEFAULT = {  # self-calibration has extended components, and finds the source
     "--multiscale": Row("--no-multiscale"),
     "--regions": Row("--regions ../bright.reg", "--directions 0"),
 }
+FIRST_GAINS = {"--gains": TestedBy("test_deep_fields.py::test_each_file_takes_its_own_h5parm")}
 NO_SET = f"{FILE} --to-ms -"
 WAYS = {
     "dirty": Way(
@@ -182,7 +184,7 @@ WAYS = {
     "refine": Way(f"{SOLVE} --refine 3", "--bands", MODEL_AWAY, f"{FILES} {PLANNING}"),
     "selfcal": Way(
         f"selfcal {IMAGE} --cycles 2 --cycle 2:nmiter=3 --nmiter 1",
-        rows=BY_DEFAULT,
+        rows=BY_DEFAULT | FIRST_GAINS,
         handed_on="--column --field --weights-from --settings --priority --independent "
         f"{SELECTING} {PLANNING} --weight --taper --min-uv --max-uv --seconds --reference "
         "--min-snr --min-baselines --solve-min-uv --directions --outside --extended --outliers "
@@ -191,7 +193,9 @@ WAYS = {
     "branch": Way(
         f"selfcal {IMAGE} --from {{parent}}:2 --cycle 3:nmiter=3 --nmiter 1",
         f"{SELECTING} --centre --line-channels --model --bands",
-        BY_DEFAULT | {"--cycle": Row("--cycle 3:nmiter=2"), "--min-snr": Row("--min-snr 1000")},
+        BY_DEFAULT
+        | FIRST_GAINS
+        | {"--cycle": Row("--cycle 3:nmiter=2"), "--min-snr": Row("--min-snr 1000")},
         f"{FILES} {PLANNING} --to-ms --to-column --write-flags --copy-to --primary-beam --pointing "
         "--niter --nmiter --gain --mgain --threshold --auto-threshold --auto-mask --negative",
     ),

@@ -79,6 +79,18 @@ def test_every_example_runs(guide, home):
         follow(guide)
 
 
+def test_the_guide_to_deep_fields(home):
+    sky = Simulation("demo", 1, antennas=24, dumps=8, channels=16, size=256, field=2, noise=0.1)
+    with local_cluster(home, nodes=1, cores_per_node=2):
+        for day, name in enumerate(["monday", "tuesday"]):
+            write_simulation(sky, Path(f"{name}.ms"))
+            with table(f"{name}.ms", readonly=False, ack=False) as main:
+                main.putcol("TIME", main.getcol("TIME") + 86164 * day)
+            subprocess.check_output(["skyfacet", "ingest", f"{name}.ms", "--name", name])
+        follow("deep-fields")
+    assert Path("deep-quality.json").exists()
+
+
 def test_the_readmes_two_commands_need_no_cluster_and_write_what_it_says(home):
     array = {"antennas": 24, "dumps": 8, "channels": 16, "size": 256, "field": 2}
     write_simulation(Simulation("demo", 1, **array, gain_phase=20), Path("obs.ms"))

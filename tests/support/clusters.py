@@ -196,11 +196,16 @@ def kill_coordinator_and_facet_workers(cluster: LocalCluster) -> None:
 
 
 def kill_as_steps_begin(
-    cluster: LocalCluster, client: Any, run: str, roles: dict[str, str]
+    cluster: LocalCluster,
+    client: Any,
+    run: str,
+    roles: dict[str, str],
+    submit: Callable[[], object] = lambda: None,
 ) -> list[float]:
     """For each step named, kill that role on the leader. Returns all the progress that was seen.
 
-    Each step waits at its start until it has been seen, so no kill can land in a later one.
+    Each step waits at its start until it has been seen, so no kill can land in a later one. A run
+    that `submit` queues cannot pass any step unseen.
     """
     seen, holds = [0.0], cluster.holds
 
@@ -218,6 +223,7 @@ def kill_as_steps_begin(
         return False
 
     with holds.gated(run):
+        submit()
         for name, role in roles.items():
             wait_for(partial(is_waiting, name), name)
             cluster.process(cluster.leader().node, role).send_signal(signal.SIGKILL)

@@ -228,7 +228,8 @@ class Case:
             owner=client.owner, pointing=pointing, fingerprint=name, contents=contents
         )
         observation = client.open(name, new)
-        client.put_chunks(observation, dict(enumerate(chunks)))
+        for index, chunk in enumerate(chunks):
+            client.put_chunk(observation, index, chunk)
         client.seal(observation, len(chunks))
 
     def observe(self) -> tuple[Pointing, Contents, Chunk]:
@@ -281,17 +282,18 @@ class Case:
         )
 
     def noise_over_thermal(self, run: Finished) -> float:
-        """Return the rms of a restored image's empty sky, over that of a dirty image of the noise.
-
-        If sources fill the image, its faintest tenth counts as empty.
-        """
-        truth = self._image(self.sources, run.beam)
-        empty = truth <= max(NOISE / 3, np.quantile(truth, 0.1))
+        """Return the `empty_rms` of a restored image, over that of a dirty image of the noise."""
         thermal = NOISE
         if self.weighting != NATURAL or self.missing:
             noise = replace(self, sources=(Source(0, 0, 0),), interference=0)
             thermal = math.sqrt(np.mean(noise._dirty_image() ** 2))
-        return math.sqrt(np.mean((run.image - truth)[empty] ** 2)) / thermal
+        return self.empty_rms(run) / thermal
+
+    def empty_rms(self, run: Finished) -> float:
+        """Return the error of the empty sky in Jy/beam, or if there is none, its faintest tenth."""
+        truth = self._image(self.sources, run.beam)
+        empty = truth <= max(NOISE / 3, np.quantile(truth, 0.1))
+        return math.sqrt(np.mean((run.image - truth)[empty] ** 2))
 
     def _dirty_image(self) -> np.ndarray:
         request = self.request | {"cleaning": Cleaning(niter=1, threshold=1e3)}

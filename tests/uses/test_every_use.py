@@ -86,6 +86,11 @@ KINDS = {
     "continued": Kind(
         lambda c: cleaned(c, continue_from=given(BRIGHT)), f"{ONE_CLEAN} list", cleans=True
     ),
+    "deep": Kind(
+        lambda c: cleaned(c, continue_from=given(BRIGHT), gains=[solved(c)]),
+        f"{ONE_IMAGE} model mask-model mosaic list",
+        cleans=True,
+    ),
     "subtracted and cleaned": Kind(
         lambda c: cleaned(c, subtract=given(BRIGHT), gains=solved(c)),
         f"{ONE_CLEAN} column",
@@ -224,10 +229,11 @@ def test_each_user_takes_a_run_rightly_or_refuses_it(place, tmp_path, monkeypatc
     case, groups = Case(client, path, kind, done(client, kind.submit(client))), kind.users.split()
     outcomes = {each: outcome_of(user, case) for each, user in USERS.items()}
 
+    groups += ["settings"] * (name != "deep")  # whose list of one night's gains no option gives
     groups += ["verdict"] * (kind.cleans and kind.planes == ("",) and kind.stokes == "I")
 
     def wanted(user):
-        return "right" if {user, user.partition(":")[0]} & {*groups, "settings"} else "refused"
+        return "right" if {user, user.partition(":")[0]} & {*groups} else "refused"
 
     assert {k: found for k, found in outcomes.items() if not found.startswith(wanted(k))} == {}
     check_deletion(open_store(str(cluster.home / "store")), case)
@@ -260,5 +266,6 @@ def test_the_table_has_every_user_of_a_run():
         if name not in BLIND and (name == "export" or each.name in inputs)
     }
     covered = {each for user in USERS.values() for each in user.covers.split(", ")}
+    covered |= {"selfcal --gains"}  # which takes files as `ingest` does
     covered |= {"verify run", "delete runs", "delete --model"}
     assert wanted == covered | {f"export {each}" for each in MODIFIERS.split()}

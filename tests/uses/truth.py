@@ -162,7 +162,8 @@ class Case:
 
     def gains_of(self, run):
         """As [row, channel, antenna], or 1 if the run has none."""
-        if not (solved := self.client.status(run).description.gains):
+        made = self.client.status(run).description
+        if not (solved := made.nightly_gains.get("obs", made.gains)):
             return np.ones((*self.data.shape, SIZES["antennas"]))
         return self.client.gain_table(solved).evaluate(column(self.path, "TIME"), HERTZ)
 

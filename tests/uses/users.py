@@ -130,6 +130,11 @@ def gains(case):
     return found, case.image_of(case.corrected)
 
 
+def nightly_gains(case):
+    found = case.client.image(case.result(invert(case.client, gains=[case.run])))
+    return found, case.image_of(case.corrected)
+
+
 def predict_gains(case):
     """The correction turns it back into the model, as it turns the data into the corrected."""
     found, model = np.zeros_like(case.data), Model.from_array(SKY, IMAGE.pixel)
@@ -318,6 +323,7 @@ USERS = {
         for form, job in product(FORMS, MASKED_JOBS)
     },
     "gains:invert": User(gains, "invert --gains"),
+    "gains:nightly": User(nightly_gains, "invert --gains"),
     "gains:dynspec": User(dynspec_gains, "dynspec --gains"),
     "gains:predict": User(predict_gains, "predict --gains"),
     "gains:ingest": User(h5parm_applied, "ingest --gains"),

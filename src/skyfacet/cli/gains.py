@@ -1,7 +1,8 @@
 """The options that name gains, and the files that a table of them is written to."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from itertools import chain
 from pathlib import Path
 from typing import Annotated
 
@@ -11,14 +12,29 @@ import typer
 from skyfacet.cli.files import files_among
 from skyfacet.client import Client
 from skyfacet.client.inputs import is_h5parm
+from skyfacet.client.nights import NO_GAINS, paired
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Direction, check_direction
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import SkyCircle
 
 Applied = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--gains",
+        metavar="RUN",
+        help="Correct by this run's gains, or by GAINS.h5. Or repeat it, for each observation.",
+    ),
+]
+AppliedFirst = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--gains", metavar="GAINS.h5", help="First correct the files by this, or each by its own."
+    ),
+]
+AddTo = Annotated[
     str | None,
-    typer.Option("--gains", metavar="RUN", help="Correct by this run's gains, or by GAINS.h5."),
+    typer.Option(metavar="RUN", help="Image these with that run's data, and go on from its model."),
 ]
 Table = Annotated[
     Path | None,
@@ -109,6 +125,35 @@ def for_ingest(applied: str | None, names: Sequence[str]) -> str | None:
 
     is_whole_field = not has_many_directions(applied)
     return applied if is_whole_field and len(files_among(names)) == len(names) else None
+
+
+def with_names(
+    arguments: Sequence[str],
+    applied: Sequence[str] | None,
+    names_of: Callable[[Sequence[str], str | None], list[str]],
+    only_files: bool = False,
+) -> tuple[list[str], str | list[str | None] | None]:
+    """Return a job's observations, and the gains that are left for its run to apply.
+
+    Args:
+        arguments: Names of observations, and files.
+        applied: The values of --gains: at most one, or else one for each argument.
+        names_of: Ingests any files among some arguments, with an H5parm if it is given one.
+        only_files: Whether the run itself can apply none.
+    """
+    applied = applied or [NO_GAINS]
+    parts = [(arguments, None if applied[0] == NO_GAINS else applied[0])]
+    if applied[1:]:
+        parts = [([name], own) for name, own in paired(arguments, applied).items()]
+    left = [None if for_ingest(own, some) else own for some, own in parts]
+    if any(each and (only_files or (applied[1:] and is_h5parm(each))) for each in left):
+        raise BadInputError(
+            "Here, gains are applied as data are ingested: name each Measurement Set itself, with "
+            "one direction of an H5parm, such as `skyfacet export RUN --gains` writes."
+        )
+    found = [names_of(some, for_ingest(own, some)) for some, own in parts]
+    each_own = [own for names, own in zip(found, left, strict=True) for _ in names]
+    return [*chain(*found)], each_own if applied[1:] and any(left) else left[0]
 
 
 def check_outputs(table: Path | None, plot: Path | None) -> None:

@@ -22,8 +22,8 @@ from skyfacet.cli import (
     side_files,
     sizing,
 )
-from skyfacet.cli.service import connect_with_workers, expect_transfers, service_exists
-from skyfacet.client import Client, RunStatus, display
+from skyfacet.cli.service import connect_with_workers, service_exists
+from skyfacet.client import Client, RunStatus, cycles, display, wording
 from skyfacet.client.inputs import h5parms_of, h5parms_of_run, protect, protect_h5parms
 from skyfacet.client.options import (
     AnyCleaning,
@@ -94,6 +94,7 @@ def invert(
     clean: AnyCleaning,
     mask: cleaning.Mask = None,
     continue_from: Continue = None,
+    add_to: gains.AddTo = None,
     primary_beam: cleaning.PrimaryBeam = "auto",
     aim: Pointed,
     strict: quality.Strict = False,
@@ -135,22 +136,27 @@ def invert(
         ]
     if clash:
         raise BadInputError("An image and the PSF would overwrite each other: name two files.")
-    given = subtract, continue_from, applied, mask, primary_beam, compare_with, _file
+    given = subtract, continue_from, *(applied or ()), mask, primary_beam, compare_with, _file
     inputs = side_files.files_read(*given, sets=files.files_among(names))
     protect(inputs, written)
     sky = None if subtract is None else model_named(subtract)
     start = None if continue_from is None else model_named(continue_from)
     window = None if mask is None else model_named(mask, "mask")
     sizing.check(size, scale)
-    h5parm = gains.for_ingest(applied, names)
     read = stokes_read(stokes, parang)
-    expect_transfers(min(channels_out * intervals_out // 4, _PLANES_AT_ONCE) * bool(output))
-    names = files.observation_names(
-        names, column, field, read, h5parm, selection=selection, weights=weights_from
+    names, left = gains.with_names(
+        names,
+        applied,
+        lambda some, h5parm: files.observation_names(
+            some, column, field, read, h5parm, selection=selection, weights=weights_from
+        ),
     )
     with connect_with_workers() as (client, ensure_workers):
         cleaning.check_beam(client, client.find(names, stokes), primary_beam, aim)
-        image = sizing.geometry(client, names, size, scale, stokes, height, follow)
+        if add_to:
+            image = cycles.image_of(client, add_to, size, wording.pixel(scale), height)
+        else:
+            image = sizing.geometry(client, names, size, scale, stokes, height, follow)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
             status = client.invert(
@@ -170,7 +176,8 @@ def invert(
                 weighting=weighting,
                 psf=with_psf or bool(psf),
                 subtract=sky,
-                gains=None if h5parm else applied,
+                gains=left,
+                add_to=add_to,
                 cleaning=clean,
                 mask=window,
                 continue_from=start,

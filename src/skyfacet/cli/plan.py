@@ -9,7 +9,7 @@ import typer
 
 from skyfacet.api.schemas import NewInvert, NewSelfcal, PlanRequest, SelfcalPlanRequest
 from skyfacet.cli import cleaning, files, jobs, outputs, quality, selecting, settings, sizing
-from skyfacet.cli.gains import Regions, for_ingest, regions_in
+from skyfacet.cli.gains import AddTo, Applied, Regions, regions_in, with_names
 from skyfacet.cli.runs import Json
 from skyfacet.cli.selfcal import Count, Each, Origin, Start, cycles_asked, parent_and_its_data
 from skyfacet.cli.service import connect_with_workers
@@ -49,7 +49,7 @@ def plan(
     weighting: Weights,
     subtract: jobs.Subtract = None,
     residual: Annotated[bool, typer.Option("--residual", help="As with --subtract.")] = False,
-    gains: Annotated[str | None, typer.Option(metavar="RUN", help="Correct by its gains.")] = None,
+    applied: Applied = None,
     channels_out: selecting.ChannelsOut = 1,
     intervals_out: selecting.IntervalsOut = 1,
     cube: outputs.Cube = False,
@@ -60,6 +60,7 @@ def plan(
     clean: Annotated[dict[str, Any], _CLEANING],
     mask: cleaning.Mask = None,
     continue_from: jobs.Continue = None,
+    add_to: AddTo = None,
     aim: Pointed,
     psf: outputs.PsfOutput = None,
     with_psf: jobs.MakePsf = False,
@@ -111,10 +112,10 @@ def plan(
         "rest_frequency": quantities.frequency.read(rest_frequency),
     }
     has_planes = channels_out * intervals_out > 1 or fit_order is not None or any(planes.values())
-    if selfcal and (has_planes or stokes or gains or subtract or continue_from):
+    if selfcal and (has_planes or stokes or add_to or subtract or continue_from):
         raise BadInputError(
             "A self-calibration makes one image, with its own model and gains: leave out --stokes, "
-            "--gains, --subtract, --continue and the options of cubes."
+            "--add-to, --subtract, --continue and the options of cubes."
         )
     if residual and has_planes:
         raise BadInputError("A cube's plan needs the real model: give --subtract, not --residual.")
@@ -125,23 +126,25 @@ def plan(
         if text is not None
     }
     sizing.check(size, scale)
-    h5parm = for_ingest(gains, names)
     parent, its_data = parent_and_its_data(origin)
-    names = files.observation_names(
+    read = stokes_read(stokes, parang)
+    names, gains = with_names(
         names,
-        column,
-        field,
-        stokes_read(stokes, parang),
-        h5parm,
-        preferred=its_data,
-        selection=selection,
-        weights=weights_from,
+        applied,
+        lambda some, h5parm: files.observation_names(
+            some, column, field, read, h5parm, its_data, selection, weights_from
+        ),
+        only_files=selfcal,
     )
     with connect_with_workers() as (client, ensure_workers), ExitStack() as uploads:
+        nightly = dict[str, str]()
+        if add_to or isinstance(gains, list):
+            (names, nightly), gains = client.nights(names, gains, add_to, stokes), None
+            models |= {"continue_from": add_to} if add_to else {}
         found = client.find(names, stokes)
         chunks, members = sum(each.accepted.chunks for each in found), [each.name for each in found]
-        if parent:
-            image = cycles.image_of(client, parent, size, wording.pixel(scale), height)
+        if earlier := parent.run if parent else add_to:
+            image = cycles.image_of(client, earlier, size, wording.pixel(scale), height)
         else:
             image = sizing.geometry(client, names, size, scale, stokes, height)
         ensure_workers()
@@ -167,8 +170,9 @@ def plan(
             "parang": parang,
             "weighting": weighting,
             "gains": uploads.enter_context(
-                client.gains_uploader(members, None if h5parm else gains, selection, keep=False)
+                client.gains_uploader(members, gains, selection, keep=False)
             ),
+            "nightly_gains": nightly,
             "pointing": aim,
             "options": options,
         }

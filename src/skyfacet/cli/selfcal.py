@@ -64,6 +64,7 @@ def selfcal(
     cycle: Each = None,
     origin: Origin = None,
     model: Start = None,
+    applied: gains.AppliedFirst = None,
     column: files.Column = None,
     field: files.Field = None,
     weights_from: files.WeightsFrom = None,
@@ -99,16 +100,20 @@ def selfcal(
     judge = quality.Judge(strict, compare_with, primary_beam, aim)
     judge.require(not detach)
     sets = [*files.files_among(names), *(to_ms or ())]
-    inputs = side_files.files_read(
-        model, mask, regions, primary_beam, compare_with, _file, sets=sets
-    )
+    given = model, *(applied or ()), mask, regions, primary_beam, compare_with, _file
+    inputs = side_files.files_read(*given, sets=sets)
     protect(inputs, [output, *side_files.found_beside(output)])
     sky = None if model is None else jobs.model_named(model)
     window = None if mask is None else jobs.model_named(mask, "mask")
     sizing.check(size, scale)
     parent, its_data = parent_and_its_data(origin)
-    names = files.observation_names(
-        names, column, field, preferred=its_data, selection=selection, weights=weights_from
+    names, _ = gains.with_names(
+        names,
+        applied,
+        lambda some, h5parm: files.observation_names(
+            some, column, field, None, h5parm, its_data, selection, weights_from
+        ),
+        only_files=True,
     )
     with connect_with_workers() as (client, ensure_workers):
         cleaning.check_beam(client, client.find(names), primary_beam, aim)
@@ -119,7 +124,7 @@ def selfcal(
         done = parent.cycle if parent else 0
         chosen = cycles_asked(context, count, cycle, final, solving, done)
         if parent:
-            image = cycles.image_of(client, parent, size, wording.pixel(scale), height)
+            image = cycles.image_of(client, parent.run, size, wording.pixel(scale), height)
         else:
             image = sizing.geometry(client, names, size, scale, height=height, follow=follow)
         ensure_workers()

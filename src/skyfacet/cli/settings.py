@@ -15,10 +15,12 @@ from skyfacet.cli.runs import RunId
 from skyfacet.cli.service import connect
 from skyfacet.client import wording
 from skyfacet.client.cycles import cycle_text
+from skyfacet.client.nights import NO_GAINS
 from skyfacet.data import quantities
 from skyfacet.errors import BadInputError
 
-_NOT_OPTIONS = ("kind", "owner", "observation", "combined", "runs")
+_NOT_OPTIONS = ("kind", "owner", "observation", "combined", "runs", "nightly_gains")
+_SEVERAL_GAINS = "invert", "selfcal", "plan"
 _RENAMED = {
     "psf": "make-psf",
     "continue_from": "continue",
@@ -49,7 +51,8 @@ def _load_settings_file(context: typer.Context, path: Path | None) -> Path | Non
             )
         if isinstance(value, dict):
             raise BadInputError(f"{path} makes {key} a table: write it as {key} = VALUE.")
-        context.default_map[options[key]] = _as_command_text(value)
+        is_one = key == "gains" and context.info_name in _SEVERAL_GAINS and isinstance(value, str)
+        context.default_map[options[key]] = _as_command_text([value] if is_one else value)
     return path
 
 
@@ -83,6 +86,11 @@ def settings(run: RunId) -> None:
     if stokes:  # which finds NAME.Q and the others from NAME
         names = [*dict.fromkeys(re.sub(r"\.[QUV]$", "", name) for name in names)]
     options = as_options(request | {"stokes": stokes or None})
+    if nightly := request.get("nightly_gains"):
+        if not names[1:]:
+            raise BadInputError("A list of one night's gains has no option: give it in Python.")
+        by_name = {re.sub(r"\.[QUV]$", "", k) if stokes else k: v for k, v in nightly.items()}
+        options["gains"] = [by_name.get(name, NO_GAINS) for name in names]
     if "regions" in options:
         centre = status.description.selection.centre or status.observations[0].pointing.direction
         options["regions"] = json.dumps([each | {"centre": centre} for each in options["regions"]])

@@ -548,6 +548,11 @@ class Client(Jobs):
                 f"Run {run} corrected each direction of an H5parm by itself, so it has no one set "
                 f"of corrected data: for its model's, use `predict --model {run} --gains FILE.h5`."
             )
+        if made.nightly_gains:
+            raise BadInputError(
+                f"Run {run} took each observation's gains from another run: export that one, or "
+                f"for a residual, an invert of one night with its gains and --subtract {run}."
+            )
         solved, calibrated = made.gains, made.is_calibrated
         if not (calibrated or residual):
             raise BadInputError(

@@ -76,11 +76,11 @@ def parent_named(api: Api, text: str) -> Parent:
 
 
 def image_of(
-    api: Api, parent: Parent, size: int | None, pixel: float | None, height: int | None = None
+    api: Api, run: str, size: int | None, pixel: float | None, height: int | None = None
 ) -> ImageGeometry:
-    """Return a branched run's image geometry, taking a missing size or pixel from its parent."""
-    if (own := api.status(parent.run).description.image) is None:
-        raise BadInputError(f"Run {parent.run} has no cycles: branch from a selfcal run.")
+    """Return the image of a run that goes on from another, which gives a missing size or pixel."""
+    if (own := api.status(run).description.image) is None:
+        raise BadInputError(f"Run {run} has no image to go on from: name one that has cleaned.")
     if size is None:
         height, size = height or own.sides[0], own.sides[1]
     return ImageGeometry.rectangle(size, height or size, own.pixel if pixel is None else pixel)

@@ -28,6 +28,7 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.client.api import Api, new_id
 from skyfacet.client.inputs import is_h5parm
+from skyfacet.client.nights import added_to, paired
 from skyfacet.data.contents import band_centre_and_width
 from skyfacet.data.planes import SpectralFrame
 from skyfacet.data.selection import EVERYTHING, Selection
@@ -144,7 +145,8 @@ class Jobs(Api):
         weighting: Weighting = NATURAL,
         psf: bool = False,
         subtract: AnyModel | None = None,
-        gains: str | Path | None = None,
+        gains: str | Path | Sequence[str | None] | None = None,
+        add_to: str | None = None,
         cleaning: Cleaning | None = None,
         mask: AnyModel | None = None,
         continue_from: AnyModel | None = None,
@@ -166,9 +168,15 @@ class Jobs(Api):
         polynomial to take out of each pixel's spectrum. A `spectral_frame`, "barycentric" or
         "lsrk", aligns the sub-bands of all times in that frame. With `follow`, the observation may
         still be open, and the run completes after its seal. `parang` turns Q and U from the feeds'
-        frame to the sky's.
+        frame to the sky's. A list of `gains` has a run or None for each observation. With `add_to`,
+        they join the observations of that run, and cleaning goes on from its model.
         """
-        options = options or RunOptions()
+        options, nightly = options or RunOptions(), dict[str, str]()
+        if add_to or not isinstance(gains, str | Path | None):
+            if add_to and (continue_from is not None or not cleaning):
+                raise BadInputError("--add-to cleans on from its run: give --niter, no --continue.")
+            names, nightly = self.nights(names, gains, add_to, stokes)
+            gains, continue_from = None, add_to or continue_from
         if parang:
             self.find(names, stokes_read(stokes, parang))  # which says if Q or U is missing
         name, *combined = (each.name for each in self.find(names, stokes))
@@ -198,6 +206,7 @@ class Jobs(Api):
                 cleaning=cleaning,
                 mask=None if mask is None else stored(mask),
                 gains=applied,
+                nightly_gains=nightly,
                 combined=combined,
                 selection=selection,
                 channels_out=channels_out,
@@ -495,6 +504,26 @@ class Jobs(Api):
                 if (found := self.observation(candidate)).pointing.stokes == stokes:
                     return found
         raise NotFoundError(f"There is no Stokes {stokes} of {name}: ingest it with --stokes.")
+
+    def nights(
+        self,
+        names: str | Sequence[str],
+        gains: str | Path | Sequence[str | None] | None,
+        add_to: str | None = None,
+        stokes: str | None = None,
+    ) -> tuple[list[str], dict[str, str]]:
+        """Return the names that an `invert` with these arguments reads, and its `nightly_gains`."""
+        names = [names] if isinstance(names, str) else names
+        listed = [gains] * len(names) if isinstance(gains, str | Path | None) else gains
+        if any(map(is_h5parm, listed)):
+            raise BadInputError(
+                "Among several gains, an H5parm is applied as its data are ingested: name the "
+                "Measurement Set itself, or give --gains to `ingest`."
+            )
+        nights = paired(names, [str(each) if each else None for each in listed])
+        nights = added_to(self, add_to, nights) if add_to else nights
+        holders = ((self.find(name, stokes), own) for name, own in nights.items())
+        return [*nights], {each.name: own for found, own in holders for each in found if own}
 
     def gains_uploader(
         self,

@@ -11,7 +11,7 @@ INPUT_FIELDS = *SKY_FIELDS, "mask", "gains", "runs"
 
 def named_inputs(request: Mapping[str, Any]) -> set[str]:
     """Return the ids of the models and runs that a request names, given as it is stored."""
-    ids = set[str]()
+    ids = set[str](request.get("nightly_gains", {}).values())
     for value in filter(None, map(request.get, INPUT_FIELDS)):
         if isinstance(value, Mapping):
             ids.add(value["run"])

@@ -28,6 +28,7 @@ from skyfacet.operations.residual import Residual
 from skyfacet.operations.shapes import Accumulator, Facet
 from skyfacet.operations.unit import Unit
 from skyfacet.science.calibration.gains.gain_table import GainTable
+from skyfacet.science.calibration.gains.nightly import NightlyGains
 from skyfacet.science.calibration.residuals.subtraction import Residuals, SolverSums
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import read_region
@@ -122,7 +123,7 @@ class Delta(Residual):
         manifest, statistics = super().conclude(gathered)
         return Result(manifest, {k: v for k, v in statistics.items() if k != "tolerance"})
 
-    def _gain_table(self, job: Job, store: Store) -> GainTable | None:
+    def _gain_table(self, job: Job, store: Store) -> GainTable | NightlyGains | None:
         return gain_table(self.gains, job, store)
 
     def _pages(self, job: Job, store: Store) -> tuple[Ref, ...]:

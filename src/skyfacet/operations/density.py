@@ -22,10 +22,11 @@ from skyfacet.operations.unit import Unit
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration.gains.gain_table import GainTable
+from skyfacet.science.calibration.gains.nightly import NightlyGains
 from skyfacet.science.weighting import Weighting, factors
 from skyfacet.science.weighting.density import DensityShard, DensityUnit
 from skyfacet.science.weighting.weight_grid import LARGEST_TILE, WeightGrid
-from skyfacet.state.artifacts import StoredDensity
+from skyfacet.state.artifacts import StoredDensity, StoredNights
 from skyfacet.state.gains import open_gains
 from skyfacet.store import Ref, Store, read_shared
 
@@ -130,12 +131,27 @@ class _ShardSums:
         return self.facet.write(folder, sums.astype("<f8").data.cast("B")) if sums.any() else None
 
 
-def gain_table(gains: Input | None, job: Job, store: Store) -> GainTable | None:
+def gain_table(gains: Input | None, job: Job, store: Store) -> GainTable | NightlyGains | None:
     """Open the gains that an input names, if there is one, to correct a job's data."""
     if regional := regional_gains(gains, job, store):
         return regional.common
-    stored = gains.read(store).gains if gains else None
+    found = gains.read(store) if gains else None
+    if found and found.nights:
+        return _open_nights(found.nights, job, store)
+    stored = found and found.gains
     return open_gains(store, stored, job.observation.pointing) if stored else None
+
+
+def _open_nights(stored: StoredNights, job: Job, store: Store) -> NightlyGains:
+    def open_table(number: int) -> GainTable:
+        table = gain_table(Input(None, stored.tables[number]), job, store)
+        assert isinstance(table, GainTable)
+        if table.screens:  # which look ahead through a unit, where other nights may follow
+            own = [each for each in stored.nights if each.table == number]
+            table.screens.is_own = lambda sampling: any(each.holds(sampling) for each in own)
+        return table
+
+    return NightlyGains(stored.nights, open_table, stored.kept)
 
 
 def common_scale(bands: Sequence[BandDensity], store: Store) -> float:

@@ -9,6 +9,7 @@ from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result, V
 from skyfacet.operations.density import gain_table
 from skyfacet.operations.shapes import Map
 from skyfacet.science.calibration.gains.corrupting import Corruption
+from skyfacet.science.calibration.gains.gain_table import GainTable
 from skyfacet.state.records import VISIBILITY_BYTES
 from skyfacet.store import Ref, Store
 
@@ -42,6 +43,7 @@ class Predict(Map):
 
     def corruption(self, job: Job, store: Store) -> Corruption | None:
         table = gain_table(self.gains, job, store)
+        assert table is None or isinstance(table, GainTable)  # a predict has one observation
         return Corruption(table, job.layout.image) if table else None
 
     def may_be_read(self, job: Job, written: Tally, sums: PredictedSums) -> bool:

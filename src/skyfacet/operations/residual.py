@@ -92,7 +92,10 @@ class Residual(Invert):
         bounds = widest(
             decode(Contents, read_shared(store, ref)).noise if ref else None for ref in refs
         )
-        gains = self.gains.read(store).gains if bounds and self.gains else None
+        found = self.gains.read(store) if bounds and self.gains else None
+        if found and found.nights:  # whose amplitudes may be anything
+            return None
+        gains = found and found.gains
         if not (bounds and gains and gains.amplitudes_applied):
             return bounds
         mean = 1.0 if gains.solving.calibration.normalise else gains.summary.mean_amplitude

@@ -61,12 +61,13 @@ def describe(run: Run) -> RunDescription:
         model=_whole_model(run),
         continuum_order=asked.get("fit_order"),
         gains=None if is_uploaded else gains,
+        nightly_gains=asked.get("nightly_gains", {}),
         has_uploaded_gains=is_uploaded,
         leaves_changes=gains != run.id and LIGHT_CURVES in run.provenance.inputs,
         watched=tuple(
             each.removeprefix(WATCHED) for each in run.provenance.inputs if each.startswith(WATCHED)
         ),
-        is_calibrated=bool(gains) or run.kind in ("solve", "selfcal"),
+        is_calibrated=bool(gains or asked.get("nightly_gains")) or run.kind in ("solve", "selfcal"),
         outliers=rejection.threshold if rejection else 0.0,
         outliers_min_uv=asked.get("calibration", {}).get("min_uv", 0.0),
         regions=tuple({own["name"]: 0 for e in with_regions for own in e.get("regions", ())}),

@@ -25,6 +25,7 @@ from skyfacet.science.calibration.gains.directions import (
     SubtractedTransient,
     SurveyedSky,
 )
+from skyfacet.science.calibration.gains.nightly import Night
 from skyfacet.store import Ref
 
 ArtifactKind = Literal["image", "density", "gains", "sources", "visibilities", "planes"]
@@ -137,6 +138,15 @@ class StoredGains:
     screen_tiles: tuple[Ref, ...] = ()  # as the chain's `screen` describes them
 
 
+@dataclass(frozen=True)
+class StoredNights:
+    """The gains of several observations, which each have their own."""
+
+    nights: tuple[Night, ...]
+    tables: tuple[Ref, ...]  # manifests that have `gains`
+    kept: int  # how many of them a gridder has room to keep open
+
+
 class ChunkRange(NamedTuple):
     """The byte range of a stored object that holds a predicted chunk, as complex64
     [row, channel] or in the form of `skyfacet.state.predictions.packing`.
@@ -198,6 +208,7 @@ class Manifest:
     spared: tuple[Spared, ...] = ()
     transients: tuple[SubtractedTransient, ...] = ()
     shares: tuple[Ref, ...] = ()  # that its outliers have lost: the pages of `state.shares`
+    nights: StoredNights | None = None  # in place of `gains`, and only as an input
 
     @property
     def source_columns(self) -> int:

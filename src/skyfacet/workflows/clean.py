@@ -79,6 +79,8 @@ class Clean(Workflow):
     given_spectra: Input | None = None  # the part of the starting model that holds in those lines
     earlier_terms: int = 1  # that other runs have fitted to the rest of it
     given_terms: int = 1  # of the whole starting model
+    outliers: float = 0.0  # their threshold in every pass, as for `Invert`
+    starts_deltas: bool = False  # the starting model has the form of those that rounds write
     may_steer: bool = False  # by coarse kernels on a sample, and by deltas in place of reads
 
     def needs_finer(self, history: StepHistory) -> bool:
@@ -107,7 +109,9 @@ class Clean(Workflow):
     def recipe(self, history: StepHistory) -> Candidate:
         """Take the run's steps in turn, and return the candidate whose image it gives."""
         cleaner = self.cleaner(history)
-        candidate = cleaner.dirty_image(Candidate(model=self.model, gains=self.gains))
+        candidate = cleaner.dirty_image(
+            Candidate(model=self.model, gains=self.gains, outliers=self.outliers)
+        )
         candidate = cleaner.major_cycles(candidate, CLEANING, self.data)
         return cleaner.with_a_model(cleaner.no_worse_than_before(cleaner.restore(candidate)))
 
@@ -300,8 +304,9 @@ class Cleaner(Generic[C]):
 
     def delta_for(self, candidate: C, wanted: Residual, data: Dataset) -> Delta | None:
         """Return the delta that can stand in for a read. With a finer kernel, none is as exact."""
+        given = self.settings.model if self.settings.starts_deltas else None
         may = self.settings.may_steer and not self.settings.needs_finer(self.history)
-        return as_delta(candidate, wanted, data) if may else None
+        return as_delta(candidate, wanted, data, given) if may else None
 
     def weigh(self, candidate: C) -> C:
         """Make the first density, if the weights need one."""
@@ -344,7 +349,9 @@ class Cleaner(Generic[C]):
         )
         operation = invert_or_residual(candidate.model, invert)
         if isinstance(operation, Residual) and candidate.outliers:
-            return replace(operation, levels_hold=candidate.builds_on_solve)
+            operation = replace(operation, levels_hold=candidate.builds_on_solve)
+            if self.settings.starts_deltas:  # which keep the outliers of the last read
+                return ResidualWithShares(**vars(operation))
         return operation
 
     def minor_cycle(

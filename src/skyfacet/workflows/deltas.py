@@ -22,19 +22,26 @@ _MAY_DIFFER = "model", "levels_hold", "psf", "tolerance"
 _OF_A_READ = "thermal_noise", "scatter", "rejected_fraction"
 
 
-def as_delta(candidate: Candidate, wanted: Residual, data: Dataset) -> Delta | None:
-    """Return the delta that gives the `wanted` residual of these data, if there is one."""
+def as_delta(
+    candidate: Candidate, wanted: Residual, data: Dataset, given: Input | None = None
+) -> Delta | None:
+    """Return the delta that gives the `wanted` residual of these data, if there is one.
+
+    It starts from the model of a round, or from a `given` one that has the same form.
+    """
     base = candidate.residual
     made = base.operation
     if not isinstance(made, Residual) or base.expired or base.data != data or data.thin:
         return None
     settings = {each.name: getattr(wanted, each.name) for each in fields(Residual)}
-    if any(getattr(made, name) != settings[name] for name in settings.keys() - _MAY_DIFFER):
+    is_first = bool(given) and made.model == given  # which alone has bounded its error
+    same = settings.keys() - _MAY_DIFFER - ({"precision"} if is_first else set())
+    if any(getattr(made, name) != settings[name] for name in same):
         return None
     shares = shares_of(base)
     if wanted.survey or (wanted.outliers and not shares):
         return None
-    if not (_has_grown_from(candidate, made.model) and _knows_the_noise(candidate)):
+    if not (_has_grown_from(candidate, made.model, given) and _knows_the_noise(candidate)):
         return None
     inherited = tuple(
         (name, base.statistics[name]) for name in _OF_A_READ if name in base.statistics
@@ -94,12 +101,13 @@ def _round_of_residual(candidate: Candidate) -> StepOutcome | None:
     return next((e for e in candidate.rounds if e.operation.inputs["residual"] == name), None)
 
 
-def _has_grown_from(candidate: Candidate, earlier: Input | None) -> bool:
-    """Return whether rounds alone lead from a round's model, still stored, to the present one."""
+def _has_grown_from(candidate: Candidate, earlier: Input | None, given: Input | None) -> bool:
+    """Return whether rounds alone lead from a stored model to the present one."""
     rounds, model = {each.result: each for each in candidate.rounds}, candidate.model
     while model != earlier and model in rounds:
         model = candidate.before(rounds[model]).model
-    return model == earlier and model in rounds and not rounds[model].expired
+    is_stored = not rounds[model].expired if model in rounds else bool(given) and model == given
+    return model == earlier and is_stored
 
 
 def _knows_the_noise(candidate: Candidate) -> bool:

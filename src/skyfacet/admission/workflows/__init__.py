@@ -1,11 +1,14 @@
 """From a user's request to its workflow, with a module for each kind."""
 
+from dataclasses import replace
+
 from skyfacet.admission.inputs import InvertInputs
 from skyfacet.admission.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.admission.workflows.clean import clean_workflow
 from skyfacet.admission.workflows.cube import cube_workflow
 from skyfacet.admission.workflows.dynspec import dynspec_workflow
 from skyfacet.admission.workflows.image import image_workflow
+from skyfacet.admission.workflows.nightly_gains import outliers_of_nights, with_nightly_gains
 from skyfacet.admission.workflows.predict import predict_workflow
 from skyfacet.admission.workflows.selfcal import selfcal_workflow
 from skyfacet.admission.workflows.solve import solve_workflow
@@ -39,7 +42,9 @@ def build_workflow(
         return selfcal_workflow(builder, new, inputs)
     named = new.subtract or new.continue_from
     gains: Input | None
-    if upload := builder.uploaded_gains(new.gains):
+    if new.nightly_gains:
+        gains, duties = with_nightly_gains(builder, new, duties_of(new))
+    elif upload := builder.uploaded_gains(new.gains):
         gains, duties = with_uploaded_gains(builder, upload, duties_of(new), named, corrects=True)
     else:
         found = builder.find_gains(new.gains, splits_times=new.intervals_out > 1)
@@ -51,5 +56,6 @@ def build_workflow(
         return cube
     model = builder.find_model(named, new) if named else None
     if new.cleaning:
-        return clean_workflow(builder, new, inputs, duties, [new.cleaning], model, gains)[0]
+        clean = clean_workflow(builder, new, inputs, duties, [new.cleaning], model, gains)[0]
+        return replace(clean, outliers=outliers_of_nights(builder, new))
     return image_workflow(builder, new, inputs, duties, model, gains)

@@ -90,7 +90,7 @@ def duties_of(new: PlanRequest) -> ExtraPassWork:
     """
     return ExtraPassWork(subtracting=new.subtract is not None, antialiasing=True).needing(
         WeighingMemory() if new.weighting != NATURAL else None,
-        CorrectingMemory() if new.gains is not None else None,
+        CorrectingMemory() if new.gains is not None or new.nightly_gains else None,
     )
 
 

@@ -10,6 +10,7 @@ from skyfacet.api.schemas import (
     NewInvert,
     NewSelfcal,
 )
+from skyfacet.data.spectra import TaylorTerms
 from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Input
@@ -90,7 +91,15 @@ def clean_workflow(
         given_terms=given_terms,
         may_steer=_gains_by_steering(builder, inputs, plan, cleanings),
     )
+    if model and workflow.may_steer and isinstance(new, NewInvert) and new.continue_from:
+        workflow = replace(workflow, starts_deltas=_is_like_a_rounds(builder, model, new))
     return workflow, plan, duties
+
+
+def _is_like_a_rounds(builder: WorkflowBuilder, model: StoredImage, new: NewInvert) -> bool:
+    """Return whether a model's planes can be taken from those of a round's, term by term."""
+    usual = TaylorTerms(builder.observation.pointing.frequency, term_count(model))
+    return model.geometry == new.image and model.terms in (None, usual)
 
 
 def _gains_by_steering(

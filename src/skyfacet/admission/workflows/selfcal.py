@@ -151,9 +151,8 @@ def selfcal_workflow(
     if parent and ("dirty" if whole_dirty or not thinned else THIN_DIRTY) in copies:
         clean = replace(clean, inherits_finer=needed_finer(builder, parent))
     workflow = SelfCalibrate(
-        **vars(clean),
+        **vars(replace(clean, outliers=new.strategy.outliers if stages or parent else 0.0)),
         stages=tuple(stages),
-        outliers=new.strategy.outliers if stages or parent else 0.0,
         thinned=thinned,
         first_image=THIN_DIRTY if thinned else "dirty",
         whole_dirty=whole_dirty,

@@ -58,6 +58,7 @@ class RunDescription(ResponseBody):
         description="Of a polynomial that it also takes out of each pixel's spectrum."
     )
     gains: str | None = Field(description="The run whose gains correct its data: maybe itself.")
+    nightly_gains: dict[str, str] = Field({}, description="Or each observation's, by its name.")
     has_uploaded_gains: bool = Field(False, description="Those of an H5parm correct them instead.")
     leaves_changes: bool = Field(description="It took the sources' light curves out of those.")
     watched: tuple[str, ...] = Field(

@@ -71,6 +71,11 @@ class PlanRequest(RequestBody):
     gains: Identifier | None = Field(
         default=None, description="Correct by this run's gains, or by an upload's."
     )
+    nightly_gains: dict[str, Identifier] = Field(
+        default={},
+        description="Instead, the run with each observation's own gains, by that one's name. Any "
+        "that is not named is taken as it is.",
+    )
     combined: list[str] = Field(default=[], description="More observations to image with it.")
     selection: Selection = EVERYTHING
     channels_out: int = Field(default=1, ge=1, description="Sub-bands, each imaged by itself.")
@@ -108,6 +113,15 @@ class PlanRequest(RequestBody):
             raise errors.BadInputError(
                 f"A run may have at most {MAX_PORTIONS} observations, and {MAX_PLANES:,} sub-bands "
                 "times intervals: share them between several runs."
+            )
+        if self.nightly_gains and (self.gains or getattr(self, "follow", False)):
+            raise errors.BadInputError(
+                "Each observation's own gains go with neither other gains nor --follow: leave "
+                "those out."
+            )
+        if strangers := sorted(self.nightly_gains.keys() - {self.observation, *self.combined}):
+            raise errors.BadInputError(
+                f"There are gains for {strangers[0][:64]}, which is not imaged: leave them out."
             )
         if self.subtract and len(self.stokes) > 1:
             raise errors.BadInputError("A model has one Stokes parameter: subtract it from that.")
@@ -316,7 +330,7 @@ class NewSelfcal(PlanRequest):
 
     @model_validator(mode="after")
     def _check_cycles(self) -> Self:
-        if self.plane_count > 1 or self.stokes or self.subtract or self.gains:
+        if self.plane_count > 1 or self.stokes or self.subtract or self.gains or self.nightly_gains:
             raise errors.BadInputError(
                 "Self-calibration makes one image, with its own model and gains: "
                 "leave out channels_out, intervals_out, stokes, subtract and gains."

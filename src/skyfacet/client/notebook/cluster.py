@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Self, TypeAlias
+from typing import Any, Self, TypeAlias
 
 from skyfacet.api.schemas import ObservationInfo
 from skyfacet.client import Client, display, wording
@@ -119,7 +119,8 @@ class Cluster:
         parang: bool = False,
         make_psf: bool = False,
         subtract: Sky | None = None,
-        gains: Run | str | Path | None = None,
+        gains: Run | str | Path | list[Run | str | None] | None = None,
+        add_to: Run | str | None = None,
         mask: Sky | None = None,
         continue_from: Sky | None = None,
         follow: bool = False,
@@ -133,8 +134,13 @@ class Cluster:
 
         A size or a scale that is left out is as `suggest` gives it. With a `height`, the image is
         not square, and `size` is its width. With `follow`, the observation may still be open.
+        A list of `gains` has one for each observation. `add_to` names a deep image that they join.
         """
-        image = self.client.suggest(names, size, wording.pixel(scale), stokes, height, follow).image
+        deep, pixel = _id(add_to), wording.pixel(scale)
+        if deep:
+            image = cycling.image_of(self.client, deep, size, pixel, height)
+        else:
+            image = self.client.suggest(names, size, pixel, stokes, height, follow).image
         with display.progress_bar("Sending the model") as update:
             status = self.client.invert(
                 names,
@@ -155,7 +161,8 @@ class Cluster:
                 psf=make_psf,
                 follow=follow,
                 subtract=None if subtract is None else _model(subtract),
-                gains=gains.id if isinstance(gains, Run) else gains,
+                gains=list(map(_id, gains)) if isinstance(gains, list) else _id(gains),
+                add_to=deep,
                 continue_from=None if continue_from is None else _model(continue_from),
                 cleaning=cleaning,
                 pointing=aim,
@@ -230,7 +237,7 @@ class Cluster:
         origin = parent.id if isinstance(parent, Run) else parent
         start = cycling.parent_named(self.client, origin) if origin else None
         if start:
-            image = cycling.image_of(self.client, start, size, wording.pixel(scale), height)
+            image = cycling.image_of(self.client, start.run, size, wording.pixel(scale), height)
         else:
             pixel = wording.pixel(scale)
             image = self.client.suggest(names, size, pixel, height=height, follow=follow).image
@@ -293,3 +300,7 @@ def _model(sky: Sky, role: Role = "model") -> AnyModel:
     if isinstance(sky, Run):
         return sky.id
     return sky if isinstance(sky, Model | SourceList) else model_named(sky, role)
+
+
+def _id(run: Any) -> Any:
+    return run.id if isinstance(run, Run) else run

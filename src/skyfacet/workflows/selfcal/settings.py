@@ -48,7 +48,6 @@ class SelfcalSettings(Clean):
     """The stored fields of `SelfCalibrate`. A branch reads its parent's, of any version."""
 
     stages: tuple[SelfcalStage, ...]
-    outliers: float = 0.0  # their threshold in every pass, as for `Invert`
     thinned: Dataset | None = None  # a sample of the data, for the cycles that may use one
     first_image: str = "dirty"  # the name of the dirty image from which the cycles begin
     whole_dirty: bool = False  # that is of the sample, so all the data are imaged before it

@@ -135,6 +135,8 @@ class Subtraction:
             model: [row, channel], Jy. It may be overwritten, unless the chunk is swept.
             sums: If they need other gains than the residual, the chunk is swept once for each.
         """
+        if self.gains and (own := self.gains.for_chunk(stored.sampling)) is not self.gains:
+            return replace(self, gains=own).residuals(stored, model, sums)
         if sums.gains and sums.gains is not self.gains:
             singles = stored.as_type(np.complex64), np.asarray(model, np.complex64)
             replace(self, gains=sums.gains, doubles=False).residuals(*singles, sums)

@@ -48,6 +48,9 @@ class ScreenTable:
         data: What it is to correct, if that may have another phase centre than it was solved with.
     """
 
+    is_own: Callable[[Sampling], bool] | None = None
+    """Tells the chunks that it serves, if a unit may have others too."""
+
     def __init__(
         self,
         chain: Chain,
@@ -142,7 +145,8 @@ class ScreenTable:
         return model + out if is_apart else out
 
     def _effects(self, samplings: Sequence[Sampling]) -> Effects:
-        small = takewhile(lambda each: len(each.uvw) <= ROWS_AT_ONCE, samplings)
+        own = takewhile(self.is_own, samplings) if self.is_own else samplings
+        small = takewhile(lambda each: len(each.uvw) <= ROWS_AT_ONCE, own)
         return Effects(self.sky, map(self.rows_of, small))
 
     def _row(self, interval: int) -> Singles:
