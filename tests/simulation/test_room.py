@@ -386,6 +386,34 @@ def test_a_runs_orphans_are_freed_when_it_needs_their_room(victim: str) -> None:
     play(a_crash_leaves_orphans, 4, "invert", victim)
 
 
+def a_leader_is_lost_with_a_predicts_receipts(desk: Desk) -> None:
+    """The paused runs' room is free, so the store itself would refuse no excess."""
+    store, latest, peaks, lost = desk.cluster.store, desk.judge.latest, list[int](), list[None]()
+
+    def name_receipts(fenced: FencedRun, *arguments) -> None:
+        if lost:
+            return name(fenced, *arguments)
+        time.sleep(10)  # in which the other units are written
+        lost.append(store.put("runs/run/predicted/as-of-large-units", bytes(most - held())))
+        this_thread().process.kill()
+
+    def held() -> int:
+        return sum(stored(desk, "runs/run/").values())
+
+    name, FencedRun.name_receipts = FencedRun.name_receipts, name_receipts
+    for number in range(3):
+        pause(desk, desk.submit("clean", f"bystander-{number}"))
+    most = kept_bytes(latest[desk.submit("predict", "run")]) + held()
+    store.leave_room(sum(map(kept_bytes, desk.judge.runs.queued())))
+    store.on_effect.append(lambda _: peaks.append(held()))
+    assert not desk.judge.runs.verify(latest[desk.completed("run").id])
+    assert lost and max(peaks) <= most
+
+
+def test_an_adopted_predict_writes_no_lost_unit_again_in_another_runs_room() -> None:
+    play(a_leader_is_lost_with_a_predicts_receipts, 2)
+
+
 def an_orphan_arrives_before_the_psf_is_copied(desk: Desk) -> None:
     store, arrived = desk.cluster.store, list[None]()
 

@@ -242,6 +242,10 @@ class Pass(ABC, Generic[S, O]):
             self.schedule.adopt(incarnation)
         lost = set(range(self.schedule.plan.shard_count)) - adopted.keys()
         self._own_room.note_lost(("facet", each) for each in lost)
+        if self._units_bytes:
+            held = {unit for each in job.holdings.values() for unit in each.attempts.values()}
+            units = range(self.job.unit_count)
+            self._own_room.note_lost(("unit", each) for each in units if each not in held)
         self._spawn_task(self._await_ledgers(adopted.values()))
         for worker, holding in job.holdings.items():
             self.schedule.actions.extend(
