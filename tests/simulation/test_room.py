@@ -590,6 +590,43 @@ def test_a_late_write_stays_within_its_runs_room() -> None:
     play(puts_arrive_after_their_repeat, 2)
 
 
+def a_late_put_takes_anothers_room(desk: Desk, has_ended: bool) -> None:
+    """Its writer dies before it can tidy up, and a larger object stands for many such."""
+    store, latest, late = desk.cluster.store, desk.judge.latest, set[str]()
+    arrived = list[None]()
+
+    def delay(write: Write) -> None:
+        if write.verb == "put" and "/tiles/" in write.key and not late:
+            late.add(write.key)
+            node = desk.cluster.nodes[write.sender.machine.name]
+            for process in node.supervisor.with_descendants():
+                process.pause(100 if process is write.sender else 105)
+
+    def arrive(write: Write) -> None:
+        if write.verb == "put" and write.key in late and not arrived:
+            arrived.append(None)
+            write.sender.kill()
+
+    store.on_send.append(delay)
+    store.on_effect.append(arrive)
+    before(FencedRun, "write_manifest", lambda *_: has_ended or desk.wait(lambda: arrived))
+    pause(desk, desk.submit("invert", "other"))
+    desk.submit("invert", "run", facets=1, checkpoint_seconds=3000)
+    desk.wait(lambda: arrived)
+    assert bool(latest["run"].finished) == has_ended
+    store.leave_room(kept := kept_bytes(latest["other"]))
+    store.put("runs/run/tiles/as-of-many", bytes(kept))
+    desk._ask(lambda api: api.runs.amend("other", paused=False))
+    desk.wait(lambda: latest["other"].finished, 300)
+    for each in "other", "run":
+        desk._check_image(desk.completed(each), "invert")
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_a_late_write_only_delays_the_run_whose_room_it_takes(has_ended: bool) -> None:
+    play(a_late_put_takes_anothers_room, 2, has_ended)
+
+
 def scratch_is_written_twice(desk: Desk) -> None:
     store, latest, finish = desk.cluster.store, desk.judge.latest, PieceWriter.finish
 
