@@ -84,13 +84,23 @@ def test_the_common_gains_give_back_a_flare_of_the_brightest_source():
     assert error_of_flux(sky, strategy=Strategy(directions=0)) < 0.04
 
 
-class PartlyFlagged(LineSky):
-    """A faint flare, during which three antennas are flagged."""
+class Faint(LineSky):
+    """A flare of 0.02 Jy."""
 
     @cached_property
     def targets(self):
         flare = super().targets["flare"]
         return {"flare": flare._replace(flux=0.02 * flare.flux / flare.flux.max())}
+
+
+@pytest.mark.parametrize("seed", [61843011, 61843017], ids=["its wings", "all of it"])
+def test_the_antennas_own_errors_hide_nothing_of_a_faint_flare(crowded, seed):
+    """Each lost a fifth, when the other sources had the gains' mean as the rest of the sky does."""
+    assert error_of_flux(Faint(seed, flare=True, channels=8, host=0)) < LIMITS["flare"]
+
+
+class PartlyFlagged(Faint):
+    """During the flare, three antennas are flagged."""
 
     @cached_property
     def _observation(self):

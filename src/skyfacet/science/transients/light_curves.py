@@ -48,13 +48,13 @@ def without_flares(
     present = np.flatnonzero(used.any(axis=1))
     if not any(inside) or len(present) < FEWEST_BINS:
         return sums, more
-    seen, variances, gains = _brightness(sums, old, used, present)
+    seen, variances, gains, common_gains = _brightness(sums, old, used, present)
     curves, is_known = seen * gains, known[:, present] != 0
     levels = np.median(curves, axis=1, keepdims=True).clip(1e-30)
     weights = (levels / gains) ** 2 / variances * np.c_[[True, *inside]]
     weights[0, is_known.any(axis=0)] = 0  # the rest of the model holds that very flare
     weights[:, elsewhere[present]] = 0  # what is left of that flare would pass for another
-    common = seen * gains[0]  # without any light curves that the directions' own gains hold
+    common = seen * common_gains  # without any light curves that the directions' own gains hold
     common /= np.median(common, axis=1, keepdims=True).clip(1e-30)
     excess = _flaring_excess(curves / levels, common, weights, is_known)
     is_brief = excess.mean(axis=1) <= MOST_FILLED * excess.max(axis=1)
@@ -63,7 +63,7 @@ def without_flares(
     janskys = fluxes * seen[1:] * excess / (1 + excess)
     scattered = _scattered_light(sums[present], old[present], inside, fluxes)
     excess *= is_known | ((janskys >= scattered) & ~_are_drowned(sums[present], janskys))
-    more[:, present] = excess * levels[1:] / np.median(gains[0])
+    more[:, present] = excess * levels[1:] / np.median(common_gains[1:], axis=1, keepdims=True)
     taken[:, present] = seen[1:] * excess / (1 + excess)
     return _less(sums, taken) if excess.any() else sums, more
 
@@ -108,7 +108,9 @@ def _brightness(
 ) -> Sequence[Floats]:
     """Return the corrected data over the model, its variance, and the power of the old gains.
 
-    Each is [part of the sky, interval that is `present`], from the solutions that are `used`.
+    That power is of all a part's gains, and then of the common ones alone. Each is [part of the
+    sky, interval that is `present`], from the solutions that are `used`. Each part weights the
+    antennas in its own way, so even the common gains have another mean in each.
     """
     parts = np.moveaxis(parts_of(sums)[present, :, :-1], 2, 0) * used[present, :, None]
     totals = parts.sum(axis=2)
@@ -118,9 +120,10 @@ def _brightness(
     variances = np.where(power > 1e-100, scatter / power**2, np.inf).clip(_LEAST_VARIANCE)
     logarithms = np.moveaxis(logarithms_of(old[present], len(parts) - 1).real, 2, 0)
     logarithms[1:] += logarithms[0]
-    means = (logarithms * parts[..., columns.POWER][..., :FAST_TERMS]).sum(axis=(2, 3)) / power
+    powers = parts[..., columns.POWER][..., :FAST_TERMS]
+    means = ((each * powers).sum(axis=(2, 3)) / power for each in (logarithms, logarithms[0]))
     usual = np.median(variances, axis=1, keepdims=True)  # few baselines can agree by chance
-    return 1 + excess, np.maximum(variances, usual), np.exp(2 * means)
+    return 1 + excess, np.maximum(variances, usual), *(np.exp(2 * each) for each in means)
 
 
 def _flaring_excess(curves: Floats, steady: Floats, weights: Floats, known: Mask) -> Floats:
