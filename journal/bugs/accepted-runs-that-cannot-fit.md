@@ -1,6 +1,6 @@
 # Runs were accepted that the store could not hold, and then waited for ever
 
-Scripts: none. State: partly fixed. An admin's run can still lack room for a model of many tiles, or for more major cycles.
+Scripts: none. State: a stated limit remains. An admin may try a run that might not fit, and it fails if it does not.
 
 Found by: a large self-calibration that [filled its store](../what-a-run-keeps.md#the-room), and then by reading and by an independent review of commit 8cf52825.
 
@@ -17,6 +17,10 @@ In the simulation, a cube with a common beam needed room for 37.4 images of 64 p
 **What remains.** A model stores each tile that has any component. A review's clean of two components was so accepted with 5.1 images' room, still lacked room with 5.6, and completed with 6.2. A density does the same.
 To count them in full would refuse large runs whose tiles are mostly empty. Counting one tile mends the case of a single facet: see `test_nor_one_that_has_no_room_for_a_model_of_one_tile`.
 An admin's clean that turns out to need more major cycles than fit still waits and fails. Nothing tells their number beforehand, and to demand room for all would [refuse a run that needs a quarter of that](../one-account.md#the-choice).
+
+**Why that is a limit, and no defect.** Any other user's run is refused unless all that it might store fits, so an admin who wants that certainty submits with a user's token. The manual says that an admin's is accepted on less.
+Such a run takes only spare room, and so stops nobody else's accepted work (`test_such_a_run_leaves_others_the_room_that_it_does_not_need_yet`). It says what it lacks, goes on if that is freed, and otherwise ends with its finished products.
+Refusing it instead would take from the one user of a workstation every clean whose upper estimate is larger than the disk.
 
 **Test.** In `tests/service/test_users.py`, `test_of_two_runs_that_are_submitted_at_once_only_one_gets_the_last_room` and `test_an_admin_may_try_a_run_that_may_end_early_but_not_one_that_cannot_fit`.
 The latter replaces a test which demanded that an image of 16 MiB be accepted for a store of 4 MiB. The last steps are tested by `test_nor_may_an_admin_try_a_clean_that_would_not_fit_if_it_ended_at_once` and `test_a_step_needs_its_room_beside_the_earlier_ones_images`. Also `tests/simulation/test_room.py::test_a_run_that_outgrows_its_room_goes_on_if_some_is_freed_or_else_ends`.

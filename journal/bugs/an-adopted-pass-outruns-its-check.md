@@ -8,4 +8,6 @@ State: fixed. Found by: `test_no_run_stores_more_than_was_kept_for_it`, once oth
 
 **Fix.** In an adopted pass, finishing any facet that was not adopted counts as a repeat. The test is unchanged.
 
-**What is left.** A predict's units that were lost with the old coordinator are still first tries to the new one. By reading, each could pass the room in the same way; that has not been seen.
+**Units had the same fault.** Those of a predict or a scatter that were lost with the old coordinator were first tries to the new one too. No campaign had shown it, since the simulation's chunks are smaller than the slack that is kept for each.
+`test_an_adopted_predict_writes_no_lost_unit_again_in_another_runs_room` lets one object stand for larger ones, and failed. In an adopted pass that stores its units' results, each unit that no gridder still holds now counts as a repeat.
+That costs a look at the last account of the room for each such unit, and nothing in a pass that was not adopted.

@@ -1,6 +1,6 @@
 # A following run stopped an ingest that was sent in step, or lost its room to an unrelated one
 
-Scripts: none. State: partly fixed. A cube whose ingest rests can still lose the room for its scratch.
+Scripts: none. State: a stated limit remains. In a store that cannot hold both, its owner's upload comes before a following cube's scratch.
 
 Found by: an independent review of commit 39f09263. 61a1122a, which kept a follower only one image's room, completes the first case.
 
@@ -32,6 +32,12 @@ A second review found two more.
 **What remains.** A cube whose ingest rests for 20 s, while another of its owner's is refused, gives that one the room for its scratch. It may then fail after the seal. 61a1122a kept it no such room at all.
 No rule can serve both a rest and a sender in step, since their requests are the same until the room is given. For scratch we favour the sender: the estimate is up to one and a half times the data, so keeping it would stop ingests in a store where everything fits.
 `tests/simulation/test_room.py::test_an_ingest_that_merely_rests_leaves_its_cube_the_room_for_scratch` is expected to fail.
+
+**Why that is a limit, and no defect.** Up to the moment of the choice, that test and the case "room for another" of `test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it` show the service the same thing: one ingest stands still while another of its owner's is refused. They demand opposite answers, so no rule passes both.
+The cube gives only what the upload lacks, and asks again at the seal for what it truly needs. So it fails only if the store then cannot hold both the uploads and the cube, and nobody frees room in ten minutes. One of the two must lose.
+A refused upload may be of data that exist nowhere else, while a cube can be submitted again, so the cube loses. Nothing that was stored is lost, and another user's upload takes none of its room unless that user is an admin.
+
+A cube that could work in less scratch, by reading its data several times, would serve both. That was not built.
 
 **Test.** In `tests/service/test_users.py`: `test_nor_is_an_ingest_that_is_sent_in_step_with_it`, `test_a_follower_gives_its_ingest_no_more_than_that_lacks` and `test_an_unrelated_ingest_leaves_a_follower_its_room`.
 Also the cases "for another" of `tests/simulation/test_room.py::test_a_following_cube_has_room_for_its_scratch_unless_its_ingest_needs_it`.

@@ -1,6 +1,6 @@
 # A worker that was given up can still store more than was kept for its run
 
-Scripts: none. State: open.
+Scripts: none. State: a stated limit remains. It can delay another run, but cannot stop it.
 
 Found by: `tests.simulation.room`.
 
@@ -24,4 +24,7 @@ If that run is paused or waiting, it is [freed when any other lacks room](waitin
 
 **On the real system** it has not been shown. The one put that found the store full in seed 9103 [has other possible causes](checkpoints-outlast-their-pass.md).
 
-**Test.** `tests/simulation/test_room.py::test_a_late_write_stays_within_its_runs_room` is expected to fail.
+**It stops no accepted work.** The README had said that it could, so we tried the worst case. A node is paused in a put, which arrives after 100 s, and its writer then dies before it can tidy up. Objects of that run fill the whole room of another, in a store with no other free byte.
+The other run completes with the right image within five minutes of simulated time, whether the first is still in its pass or has ended. No code was changed for that.
+
+**Tests.** That is `tests/simulation/test_room.py::test_a_late_write_only_delays_the_run_whose_room_it_takes`. `test_a_late_write_stays_within_its_runs_room` is still expected to fail.
