@@ -391,11 +391,11 @@ def a_leader_is_lost_with_a_predicts_receipts(desk: Desk) -> None:
     store, latest, peaks, lost = desk.cluster.store, desk.judge.latest, list[int](), list[None]()
 
     def name_receipts(fenced: FencedRun, *arguments) -> None:
-        if lost:
-            return name(fenced, *arguments)
-        time.sleep(10)  # in which the other units are written
-        lost.append(store.put("runs/run/predicted/as-of-large-units", bytes(most - held())))
-        this_thread().process.kill()
+        if not lost:
+            time.sleep(10)  # in which the other units are written
+            lost.append(store.put("runs/run/predicted/as-of-large-units", bytes(most - held())))
+            this_thread().process.kill()
+        name(fenced, *arguments)
 
     def held() -> int:
         return sum(stored(desk, "runs/run/").values())
