@@ -140,6 +140,14 @@ def _clean(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt
         if is_held and ridge == max(ridges.values()) and imager.may_read(reads):
             return imager.forget_below(attempt, major_cycle, ridge / LEAST_LEFT)
         cleaning = replace(cleaning, threshold=max(cleaning.threshold, 2 * ridge))
+    has_time = _has_passes(imager, attempt, stage, screening.PASSES_TO_DEEPEN)
+    if has_time and screening.were_just_found(imager.settings, attempt, cleaning):
+        attempt = replace(attempt, spares_halos=True)
+        return imager.forget_below(attempt, major_cycle, screening.level_of_halos(attempt))
+    if attempt.spares_halos:
+        goes_on = has_time and screening.are_gaining(attempt)
+        attempt = replace(attempt, spares_halos=goes_on, shallow_solves=len(attempt.solves))
+        cleaning = screening.above_halos(attempt, cleaning) if goes_on else cleaning
     lag = 1 + stage.cycle.fused
     return imager.minor_cycle(attempt, major_cycle.label, cleaning, stage.series, lag)
 

@@ -5,10 +5,12 @@ of all the data. If those data then show that a sample was not enough, it goes o
 in every read, as on any other array. See journal/wider-sample.md.
 """
 
+import math
 from dataclasses import replace
 
 from skyfacet.science.calibration.safeguards import AT_THE_NOISE, STILL_CHANGING
 from skyfacet.workflows.candidate import cleaning_of
+from skyfacet.workflows.forecast import label_of
 from skyfacet.workflows.selfcal import cycles, screening
 from skyfacet.workflows.selfcal.attempt import Attempt, MajorCycle
 from skyfacet.workflows.selfcal.imaging import DEEP_GAIN, Imager
@@ -18,6 +20,7 @@ _READS_TO_SOLVE = 2  # one solves, and one applies those gains
 _SURE_DELTAS, _MOST_DELTAS = 2, 4  # those between need a residual that is still falling
 _MISSED = 8.0  # times the wider sample's noise: the read is then noisier than that sample
 _MISSED_READS = 2.0  # that ratio times the sample's share
+_AS_DEEP = 3.0  # times the depth of the old model. The next rounds on more data go on from there
 _ABOVE_NOISE = 1.04  # times the thermal noise: with good gains, a deep clean leaves up to 1.02
 
 
@@ -32,6 +35,7 @@ def is_due(imager: Imager, attempt: Attempt) -> bool:
 def deep_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     """Clean all the data deeply, and solve on them only if the gains prove to need that."""
     [stage] = attempt.stages
+    attempt = _with_new_model_for_screens(imager, attempt, stage)
     attempt = replace(attempt, stages=(), in_cycle=True, is_deepening=True)
     attempt = _on_wider_sample(imager, replace(attempt, sample=imager.settings.wider), stage)
     if not attempt.in_cycle:
@@ -61,6 +65,35 @@ def has_left_nothing(imager: Imager, attempt: Attempt) -> bool:
     is_alike = cleaning_of(round) == imager.settings.cleaning
     is_latest = round.operation.inputs["residual"] == attempt.residual.name
     return bool(is_alike and is_latest and round.statistics.get("nothing_to_gain"))
+
+
+def _with_new_model_for_screens(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
+    """Clean the first sample again from its dirty image, if screens have reshaped its sources.
+
+    The model has followed each of their steps, and keeps a part of each where no baseline lies. A
+    run that reads its data once cannot begin its final clean again. See journal/halos.md.
+    """
+    settings, data, last = imager.settings, attempt.residual.data, attempt.rounds[-1]
+    if not attempt.solves[-1].statistics.get("screens") or settings.anchored or settings.branch:
+        return attempt
+    assert settings.wider
+    depth, cleaning = _AS_DEEP * last.statistics["noise"], stage.cycle.cleaning
+    span = attempt.rounds[0].statistics["peak"] / (depth or math.inf)
+    count = 1 + math.ceil(math.log(max(span, 1)) / math.log(1 / max(1 - cleaning.mgain, 0.1)))
+    reads = (1 + count) * settings.share(data) + settings.share(settings.wider) + FULL_READS
+    if count > cleaning.nmiter or not (cleaning.auto_threshold and imager.may_read(reads)):
+        return attempt
+    series = last.series
+    first = sum((e.kind, e.series) == ("model", series) for e in imager.history.outcomes)
+    name = imager.history.unused(f"residual-{series}-0")
+    attempt = imager.make_residual(replace(attempt, model=None), name, data, series)
+    for label in (label_of(series, first + each) for each in range(count)):
+        attempt = imager.minor_cycle(attempt, label, cleaning, series)
+        is_deep = attempt.last.statistics["threshold"] <= depth * cleaning.auto_threshold
+        attempt = imager.make_residual(attempt, f"residual-{label}", data, series)
+        if is_deep:
+            break
+    return attempt
 
 
 def _on_wider_sample(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
