@@ -52,6 +52,27 @@ def test_errors_match_the_scatter_about_the_truth(peak, shape, threshold):
         assert np.sqrt(np.mean(pulls**2)) == pytest.approx(1, abs=0.27), name
 
 
+@pytest.mark.parametrize("own_width", [0, 1.5])
+def test_sources_that_share_an_island_have_their_own_widths(own_width):
+    y, x = np.ogrid[:96, :96]
+    model, places = np.zeros((96, 96), np.float32), [(44, 42), (50, 52)]
+    for (top, left), flux in zip(places, (900, 600), strict=True):
+        shape = np.exp(-((y - top) ** 2 + (x - left) ** 2) / (2 * own_width**2 + 1e-9))
+        model += flux * shape / shape.sum()
+    model[range(44, 51), range(44, 51)] += 3  # components that join them, as cleaning leaves
+    model[range(44, 51), range(45, 52)] -= 3
+    noise = np.random.default_rng(1).normal(size=model.shape).astype(np.float32)
+    scene = BoxImages(CleaningBox.around((slice(0, 96),) * 2, 96), noise, model, None, WIDTH)
+
+    found = find_sources(scene, restore(scene, BEAM, 1), 1, beam=BEAM)
+
+    assert found["island_sources"].tolist() == [2, 2]
+    for name in "major", "minor":
+        wanted = np.hypot(getattr(BEAM, name), 2.3548 * own_width)
+        np.testing.assert_allclose(found[name], wanted, rtol=0.02)
+    np.testing.assert_allclose(np.sort(found["fit_flux"]), [600, 900], rtol=0.02)
+
+
 @pytest.mark.parametrize("pixels", [np.zeros((9, 9)), np.ones((9, 9)), np.indices((9, 9))[0]])
 def test_what_is_no_gaussian_has_no_fit(pixels):
     assert np.isnan(fit_gaussian(pixels, np.array([4.0, 4.0]), 3, beam_pixels(BEAM, 1), 1)).all()

@@ -44,10 +44,14 @@ class SourcePixels(NamedTuple):
     heights: Pixels  # in the restored image, Jy/beam
     has_background: bool = False  # whose unevenness is then among its components
     middle: Floats | None = None  # (y, x), if it has been fitted
+    profile: Floats | None = None  # then that fit, [y, x] in Jy/beam, which has the beam already
+    corner: NDArray[np.intp] | int = 0  # (y, x) of the profile's first pixel
 
     def moved(self, offset: NDArray[np.intp]) -> "SourcePixels":
         middle = None if self.middle is None else self.middle + offset
-        return self._replace(places=self.places + offset, middle=middle)
+        return self._replace(
+            places=self.places + offset, middle=middle, corner=self.corner + offset
+        )
 
 
 def separate_sources(
@@ -127,7 +131,8 @@ class _Island:
             mine, corner = own[window], np.array([side.start for side in window])
             heights = (image + np.abs(image) * per_height[window])[mine].astype(np.float32)
             components = image[mine] * (flux / image[mine].sum())
-            yield SourcePixels(np.argwhere(mine) + corner, components, heights, True, middle)
+            fit = middle, image * (flux * area / image.sum()), corner
+            yield SourcePixels(np.argwhere(mine) + corner, components, heights, True, *fit)
 
     def _is_large(self, beam: float) -> bool:
         """Return whether it could hold diffuse emission as well as a compact source."""

@@ -443,11 +443,17 @@ def _noise_and_fit(
     noise = local_noise(residual, np.abs(restored[cell] - residual), least_noise)
     region = around(max(_FIT_REACH * extent, 3))
     corner = np.array([side.start for side in region])
-    own = np.zeros_like(scene.residual[region])
-    places = source.places - corner
+    places, values = source.places, source.components
+    if source.profile is not None:
+        places = np.indices(source.profile.shape).reshape(2, -1).T + source.corner
+        values = source.profile.ravel()
+    own, places = np.zeros_like(scene.residual[region]), places - corner
     inside = ((places >= 0) & (places < own.shape)).all(axis=1)
-    own[*places[inside].T] = source.components[inside]
-    pixels = _add_convolved(scene.residual[region].copy(), own, beam_pixels(beam, 1))
+    own[*places[inside].T] = values[inside]
+    if source.profile is None:
+        pixels = _add_convolved(scene.residual[region].copy(), own, beam_pixels(beam, 1))
+    else:
+        pixels = scene.residual[region] + own
     step = math.ceil(min(own.shape) / _FIT_SIDE)
     guess = (middle - corner) / step, math.sqrt(width**2 + area) / step
     both = fit_gaussian(pixels[::step, ::step], *guess, beam_pixels(beam, step), noise)
@@ -460,7 +466,7 @@ def _middle_and_width(
     source: SourcePixels, top: int, flux: float, restored: Pixels, noise: float, beam: float
 ) -> tuple[NDArray[np.float64], float]:
     """Measure a source in pixels. `top` is the number of its highest pixel."""
-    places, components, heights, has_background, fitted = source
+    places, components, heights, has_background, fitted, *_ = source
     weights = _centroid_weights(components * np.sign(heights[top]), noise)
     weights[top] += 1e-30
     weights /= weights.sum()
