@@ -245,10 +245,12 @@ class _Gridder(_Worker):
         self.answer(reply, *self._receipts[job, attempt])
 
     def introduce(self, reply: Reply, *_: object) -> None:
-        jobs = defaultdict[str, dict[int, int]](dict)
+        jobs = {job: WorkerHoldings(job) for job, _ in self._held}
         for (job, id), attempt in self._held.items():
-            jobs[job][id] = attempt.unit
-        self.answer(reply, (1, [WorkerHoldings(job, (), own) for job, own in jobs.items()]))
+            jobs[job].attempts[id] = attempt.unit
+            if attempt is not self._on_core and attempt not in self._waiting:
+                jobs[job].results[id] = attempt.outcome
+        self.answer(reply, (1, list(jobs.values())))
 
     def result(self, reply: Reply, job: str, id: int) -> None:
         if (attempt := self._held.get((job, id))) is None:

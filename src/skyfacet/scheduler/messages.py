@@ -80,6 +80,8 @@ class WorkerHoldings:
     """The unit of each attempt that is running, or whose result has not been released."""
     logged: dict[int, tuple[int, UnitGriddedReport]] = field(default_factory=dict)
     """The unit and the result of each attempt that is only in the log."""
+    results: dict[int, object] = field(default_factory=dict)
+    """What those `attempts` that have ended returned, which saves a call for each."""
 
 
 @dataclass(frozen=True)

@@ -196,6 +196,7 @@ class Pass(ABC, Generic[S, O]):
         self._own_room = PassRoom(self._room, fenced, endings, self._held_bytes, self._not_held)
         self._storing = Counter[int]()  # the attempts at each unit that may be writing
         self._ledgers_read = asyncio.Event()  # of the facets that it has adopted
+        self._inherited_results: dict[int, object] = {}  # by attempt
         self._variables = copy_context()  # its step's, whichever task hands out its units
         self._tasks: set[asyncio.Task[None]] = set()
         self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -252,6 +253,7 @@ class Pass(ABC, Generic[S, O]):
                 DropFacetOrder(each) for each in holding.facets if each != adopted[each.facet]
             )
             if worker in self._fleet.gridders:
+                self._inherited_results |= holding.results
                 for id, unit in sorted(holding.attempts.items()):
                     self._spawn_task(
                         self._run_unit_attempt(self.schedule.begin(unit, worker, self._now(), id))
@@ -487,6 +489,10 @@ class Pass(ABC, Generic[S, O]):
         Whether it is still needed is known only once the adopted facets' ledgers have been read.
         """
         await self._ledgers_read.wait()
+        if attempt.id in self._inherited_results:
+            await self._fleet.pacer.turn((self.job.run, "adopted"))  # thousands are ready at once
+            if attempt.gridder in self._fleet.gridders:
+                return self._inherited_results.pop(attempt.id)
         seconds = PATIENCE + SLOWEST_CORE * attempt.cost
         arguments = self.job.id, attempt.id
         return await self._fleet.call(attempt.gridder, seconds, Gridder.result, *arguments)
