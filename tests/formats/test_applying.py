@@ -8,6 +8,7 @@ import pytest
 
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
+from skyfacet.formats.h5parm.sampling import has_many_directions
 from skyfacet.formats.marks import RUN_ATTRIBUTE
 from skyfacet.formats.recordings import open_chunked_file
 from tests.support.measurement_sets import PLAIN, all_chunks, build, edit
@@ -100,6 +101,12 @@ def test_a_file_of_several_directions_needs_one_to_be_named(path, far):
     for names, complaint in ("FIELD,PEEL", "only one"), ("FEILD", "nothing named FEILD.*FIELD"):
         with pytest.raises(BadInputError, match=complaint):
             factors(path, f"{gains}:{names}")
+
+
+def test_directions_at_one_place_cannot_all_be_applied_and_are_listed(path):
+    gains = write_gains(path, directions=("[PEEL]", "[FIELD]"), places=np.zeros((2, 2)))
+    with pytest.raises(BadInputError, match=r"where each .*PEEL.*FIELD.*g\.h5:NAME"):
+        has_many_directions(gains)
 
 
 def test_our_own_file_needs_a_name_once_it_has_lost_its_first_direction(path):

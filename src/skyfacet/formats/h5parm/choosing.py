@@ -75,10 +75,11 @@ class Choice:
         places = {
             each: known.get(each.encode()[:_DP3_NAME_BYTES]) for each in _direction_axis(tables)
         }
-        if len(places) < len(_direction_axis(tables)) or not all(places.values()):
+        apart = {tuple(each) for each in places.values() if each}  # a model column has no place
+        if len(apart) < len(_direction_axis(tables)):
             raise refusal(
                 self.path,
-                "does not say where each of its directions is",
+                f"does not say where each of its directions is, {_listed(list(places))}",
                 f"name the one to apply to the whole field, as in {self._example(['NAME'])}",
             )
         return {name: (place[0], place[1]) for name, place in places.items() if place}
