@@ -44,6 +44,22 @@ def test_a_recipe_cleans_and_predicts(tmp_path):
     assert np.linalg.norm(data - model) < np.linalg.norm(data)
 
 
+def test_gains_may_be_one_or_several(tmp_path):
+    cabs = Shell(tmp_path / "home", tmp_path).run("cabs")
+    (tmp_path / "cabs.yml").write_text(cabs.replace("command: skyfacet", "command: echo"))
+    given = {"one": "r1", "two": ["r2", "r3"]}
+    steps = {
+        name: {"cab": "skyfacet.invert", "params": {"names": ["obs"], "gains": gains}}
+        for name, gains in given.items()
+    }
+    (tmp_path / "recipe.yml").write_text(yaml.safe_dump({"recipe": {"steps": steps}}))
+    variables = os.environ | {"HOME": str(tmp_path), "COLUMNS": "200"}
+    said = subprocess.check_output(
+        [STIMELA, "run", "cabs.yml", "recipe.yml"], cwd=tmp_path, env=variables, text=True
+    )
+    assert "--gains r1 obs" in said and "--gains r2 --gains r3 obs" in said
+
+
 def test_a_switch_that_may_be_on_by_itself_can_be_turned_off(tmp_path):
     cabs = yaml.safe_load(Shell(tmp_path / "home", tmp_path).run("cabs"))["cabs"]
     inputs = cabs["skyfacet.selfcal"]["inputs"]

@@ -34,6 +34,7 @@ def test_the_list_has_every_field_of_any_request_that_holds_an_id():
 def test_ids_are_found_alone_in_lists_and_in_a_parent():
     request = {"mask": "m", "model": None, "runs": ["a", "b"], "parent": {"run": "p", "cycle": 1}}
     assert named_inputs(request | {"observation": "obs"}) == {"m", "a", "b", "p"}
+    assert named_inputs({"nightly_gains": {"run": "g", "other": "h"}}) == {"g", "h"}
 
 
 @pytest.fixture

@@ -49,7 +49,8 @@ def _parameter(parameter: Any, annotation: Any) -> tuple[str, dict[str, Any]]:
     dtype = _TYPE_NAMES.get(_innermost_type(annotation), "str")
     policies: dict[str, Any] = {"positional": True} if positional else {}
     if parameter.multiple or parameter.nargs != 1:
-        dtype = f"List[{dtype}]"
+        is_often_one = "--gains" in parameter.opts
+        dtype = f"Union[{dtype}, List[{dtype}]]" if is_often_one else f"List[{dtype}]"
         policies["repeat"] = "repeat" if parameter.multiple else "list"
     schema = {"info": parameter.help or "", "dtype": dtype, "required": parameter.required}
     return flags[0].removeprefix("--"), schema | ({"policies": policies} if policies else {})

@@ -6,15 +6,15 @@ from typing import Any
 SKY_FIELDS = "model", "subtract", "continue_from", "parent"
 """The fields of a request that name a sky to begin with, or to take away."""
 
-INPUT_FIELDS = *SKY_FIELDS, "mask", "gains", "runs"
+INPUT_FIELDS = *SKY_FIELDS, "mask", "gains", "nightly_gains", "runs"
 
 
 def named_inputs(request: Mapping[str, Any]) -> set[str]:
     """Return the ids of the models and runs that a request names, given as it is stored."""
-    ids = set[str](request.get("nightly_gains", {}).values())
-    for value in filter(None, map(request.get, INPUT_FIELDS)):
-        if isinstance(value, Mapping):
-            ids.add(value["run"])
+    ids = set[str]()
+    for name in filter(request.get, INPUT_FIELDS):
+        if isinstance(value := request[name], Mapping):
+            ids.update([value["run"]] if name == "parent" else value.values())
         else:
             ids.update([value] if isinstance(value, str) else value)
     return ids
