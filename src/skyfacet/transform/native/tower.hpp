@@ -310,6 +310,7 @@ class Builder {
           for (const auto [first, stop] : reached[next].stretches) wish_for(&in_half(next, first, y + !i), 2 * (stop - first));
         const int share = row_parts / GROUP_PARTS + 1;  // of the next row of the image
         for (const Part* image : {sums, steps}) wish_for(image + size_t(y + 1) * row_parts + count * share, 2 * share);
+        if ((group * GROUP_PARTS + i) * WIDTH >= tower.slabs + tower.above) continue;
         Grid ? row_to_sums(i, reached[i], y) : row_from_sums(i, reached[i], y);
       }
   }
@@ -367,21 +368,31 @@ class Builder {
       }
   }
 
+  // Some points of the image, and then zeros.
+  __attribute__((always_inline)) static Part split(const Complex* points, int count) {
+    const double* const pairs = (const double*)points;
+    const Vector a = partly(pairs, std::min(2 * count, WIDTH)), b = partly(pairs + WIDTH, std::max(2 * count - WIDTH, 0));
+    return {shuffled(a, b, [](int lane) { return 2 * lane; }), shuffled(a, b, [](int lane) { return 2 * lane + 1; })};
+  }
+
   __attribute__((noinline)) void begin_image() {
     clear(line, std::max(u.fft.size, v.fft.size) + 1);
     each_part([&](size_t at, const Vector& z, const Complex* points, int count) {
       steps[at] = phasor(z), sums[at] = Part{};
       if (Grid) return;
-      Part conjugate{};
-      for (int i = 0; i < count; ++i) conjugate.real[i] = points[i].real(), conjugate.imaginary[i] = -points[i].imag();
-      sums[at] = conjugate * phasor(z * tower.height);
+      const Part value = split(points, count);
+      sums[at] = Part{value.real, -value.imaginary} * phasor(z * tower.height);
     });
   }
 
   __attribute__((noinline)) void end_image(bool is_first) {
     each_part([&](size_t at, const Vector& z, Complex* points, int count) {
-      const Part value = sums[at] * phasor(z * tower.height);
-      for (int i = 0; i < count; ++i) points[i] = Complex{value.real[i], value.imaginary[i]} + (is_first ? 0 : points[i]);
+      const Part value = sums[at] * phasor(z * tower.height) + (is_first ? Part{} : split(points, count));
+      if (count < WIDTH)
+        for (int i = 0; i < count; ++i) points[i] = Complex{value.real[i], value.imaginary[i]};
+      else
+        for (int half = 0; half < 2; ++half)
+          ((Unaligned*)points)[half] = shuffled(value.real, value.imaginary, [=](int lane) { return (half * WIDTH + lane) / 2 + lane % 2 * WIDTH; });
     });
   }
 
