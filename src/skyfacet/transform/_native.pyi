@@ -118,6 +118,7 @@ class RowResampler:
         filter: NDArray[np.float64],
         turns: tuple[float, float, float],
         is_single: bool,
+        is_coarse: bool = False,
     ) -> None: ...
     def to_rays(
         self,

@@ -115,7 +115,8 @@ def stored_sizes(rays: NDArray[np.void]) -> NDArray[np.int64]:
 def row_resampler(layout: Layout) -> _native.RowResampler:
     """Make the native object that resamples a row's channels to even steps on its ray, and back."""
     kernel = _row_kernel(_oversampling(layout))
-    return _native.RowResampler(*kernel, layout.turns_per_cell, is_single(layout))
+    precision = is_single(layout), bool(layout.tolerance)
+    return _native.RowResampler(*kernel, layout.turns_per_cell, *precision)
 
 
 def _oversampling(layout: Layout) -> float:

@@ -466,8 +466,8 @@ class RowGridder {
   // Filters those steps, from `first` to `stop`, into the real and the imaginary parts of half steps.
   void to_halves(int first, int stop, Real* out) {
     // The ends of a ray's first and last blocks were never set.
-    std::fill(paired, paired + 2 * first, 0);
-    std::fill(paired + 2 * stop, paired + length, 0);
+    for (int i = 2 * first - L; i > -L; i -= L) at(paired + std::max(i, 0)) = Reals{};
+    for (size_t i = 2 * stop; i < length; i += L) at(paired + i) = Reals{};
     // Only the half steps that channels reach, which stop a filter's reach short of either end.
     for (int i = 2 * (first + PHASE_TAPS / 2 - 2) & -L; i < 2 * (stop - PHASE_TAPS / 2 + 2); i += COUNT * L) {
       _Pragma("GCC unroll 1") for (int phase = 0; phase < 2; ++phase) {
@@ -544,7 +544,7 @@ void to_rays(const RowKernel& kernel, const Ray* rays, size_t count, const doubl
   finish_streaming();
 }
 
-// Terms that are filtered apart stay in double precision, since their sum may cancel.
+// In an exact pass, terms that are filtered apart stay in double precision, since their sum may cancel.
 void from_rays(const RowKernel& kernel, const Ray* rays, size_t count, const double* waves, double* store,
                const SubBand& band, const Terms& terms) {
   RowGridder<float> in_single(kernel, waves);
@@ -552,7 +552,8 @@ void from_rays(const RowKernel& kernel, const Ray* rays, size_t count, const dou
   for (size_t i = 0; i < count; ++i) {
     const Ray &ray = rays[i], &next = rays[std::min(i + 1, count - 1)];
     const bool is_apart = std::abs(ray.steps_per_wave) * terms.reach < STEPS_PER_POWER * (terms.count - 1);
-    if (is_apart) in_double.degrid<true>(ray, band, next, store, terms);
+    if (is_apart && kernel.is_coarse) in_single.degrid<true>(ray, band, next, store, terms);
+    else if (is_apart) in_double.degrid<true>(ray, band, next, store, terms);
     else if (kernel.is_single) in_single.degrid<false>(ray, band, next, store, terms);
     else in_double.degrid<false>(ray, band, next, store, terms);
   }
