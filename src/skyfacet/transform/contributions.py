@@ -6,7 +6,7 @@ Both are smooth, so the few bins around the subgrid hold all of it.
 
 from collections.abc import Iterable, Sequence
 from functools import lru_cache, partial
-from itertools import groupby
+from itertools import groupby, zip_longest
 
 import numpy as np
 from numpy.typing import NDArray
@@ -64,7 +64,9 @@ def join_contributions(
     height, width = (faceting.covered_quanta * band.order for band in (subgrid.y, subgrid.x))
     image = np.zeros((height, width), np.complex128)
     strip = np.zeros((subgrid.y.bins, width), np.complex128)
-    for facet, contribution in zip(range(faceting.facet_count), contributions, strict=True):
+    for facet, contribution in zip_longest(range(faceting.facet_count), contributions):
+        if facet is None or contribution is None:
+            raise ValueError("a subgrid needs one contribution from every facet")
         row, column = divmod(facet, faceting.facets_per_axis)
         own = strip[:, _points_under_facet(column, subgrid.x)]
         along_x(column).to_image(contribution, own, add=True)
