@@ -1,6 +1,7 @@
 """Source lists are drawn as images that have the sources' own visibilities, by direct sum."""
 
 import math
+import pickle
 from dataclasses import replace
 
 import numpy as np
@@ -12,7 +13,7 @@ from skyfacet import reference
 from skyfacet.client.models import SourceList, model_named
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.directions import direction_at
-from skyfacet.data.listed import ListedSource
+from skyfacet.data.listed import ListedSource, SentSources
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.formats.rendering import Baselines, DrawnSources, fineness_for, geometry_for
@@ -355,3 +356,10 @@ def test_what_a_spreadsheet_has_spoilt_is_refused_by_its_cause(tmp_path, text, m
     (tmp_path / "sky.csv").write_text(text, "utf-8")
     with pytest.raises(BadInputError, match=message):
         model_named(tmp_path / "sky.csv")
+
+
+def test_a_list_that_is_sent_to_workers_arrives_whole_and_is_unpacked_once():
+    sources = tuple(ListedSource(f"s{n}", (n, 0.1), (n, 0, 0, 0), 1e9, (-0.7,)) for n in range(3))
+    first, again = (pickle.loads(pickle.dumps(SentSources(sources))) for _ in range(2))
+    assert first == sources and hash(first) == hash(sources) and again is first
+    assert pickle.loads(pickle.dumps(SentSources(sources[1:]))) == sources[1:]

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import math
+import pickle
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from functools import cached_property, lru_cache
+from typing import TYPE_CHECKING, Any
 
 from skyfacet.data.sky import STOKES, Direction, Stokes
 from skyfacet.errors import BadInputError
@@ -61,6 +63,29 @@ class ListedSource:
     def flux(self, stokes: Stokes, frequencies: NDArray[np.float64]) -> NDArray[np.floating]:
         """Return the flux in Jy at some frequencies in Hz."""
         return fluxes_of([self], stokes, frequencies)[0]
+
+
+class SentSources(tuple[ListedSource, ...]):
+    """The list that goes with every call to a worker. Each process pickles and hashes it once."""
+
+    @cached_property
+    def _pickled(self) -> bytes:
+        return pickle.dumps(tuple(self))
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _received, (self._pickled,)
+
+    @cached_property
+    def _hash(self) -> int:
+        return super().__hash__()
+
+    def __hash__(self) -> int:
+        return self._hash
+
+
+@lru_cache(maxsize=2)
+def _received(pickled: bytes) -> SentSources:
+    return SentSources(pickle.loads(pickled))
 
 
 def cost_in_points(sources: Sequence[ListedSource]) -> int:

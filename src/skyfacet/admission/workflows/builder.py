@@ -25,7 +25,7 @@ from skyfacet.api.schemas import (
     RunOptions,
 )
 from skyfacet.data.contents import Contents
-from skyfacet.data.listed import cost_in_points
+from skyfacet.data.listed import cost_in_points, fluxes_of
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import (
     NEARLY_CENTRED,
@@ -107,13 +107,10 @@ def needs_pixels_error(id: str) -> BadInputError:
 
 def _require_finite_spectra(model: StoredImage, data: Pointing) -> None:
     band = data.frequency + abs(data.bandwidth) * np.linspace(-0.5, 0.5, 33)
-    for source in model.listed:
-        with np.errstate(all="ignore"):
-            fluxes = np.abs(source.flux(data.stokes, band[band > 0]))
-        if not (fluxes < _BRIGHTEST).all():
-            raise BadInputError(
-                "A source's spectrum overflows in this band: check its SpectralIndex."
-            )
+    with np.errstate(all="ignore"):
+        fluxes = np.abs(fluxes_of(model.listed, data.stokes, band[band > 0]))
+    if not (fluxes < _BRIGHTEST).all():
+        raise BadInputError("A source's spectrum overflows in this band: check its SpectralIndex.")
 
 
 class WorkflowBuilder:

@@ -16,6 +16,7 @@ from skyfacet.coordinator.passes.per_facet import PerFacetPass
 from skyfacet.coordinator.passes.reduce import ReducePass
 from skyfacet.coordinator.passes.rewrite import RewritePass
 from skyfacet.coordinator.passes.room import ORPHAN_SECONDS
+from skyfacet.data.listed import SentSources
 from skyfacet.errors import UnavailableError
 from skyfacet.operations import operation_of
 from skyfacet.operations.base import Job
@@ -84,7 +85,8 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
     model = await retry_until_available(source.image, store) if source else None
     if model:
         only_listed = bool(model.listed) and not (model.terms or any(model.tiles))
-        job = replace(job, terms=model.terms, listed=model.listed, only_listed=only_listed)
+        listed = SentSources(model.listed) if model.listed else ()
+        job = replace(job, terms=model.terms, listed=listed, only_listed=only_listed)
     if isinstance(operation, Map | Rewrite):
         now, check = context.clock.now(), None
         if isinstance(operation, Map):

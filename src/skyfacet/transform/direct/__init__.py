@@ -39,7 +39,8 @@ def add_sources(
     if not sources:
         return
     waves, hertz = sampling.frequencies / SPEED_OF_LIGHT, tuple(sampling.frequencies.tolist())
-    sky = _as_arrays(tuple(sources), pointing.direction, pointing.stokes, hertz)
+    hashable = sources if isinstance(sources, tuple) else tuple(sources)
+    sky = _as_arrays(hashable, pointing.direction, pointing.stokes, hertz)
     step = max(1, _SAMPLES_IN_CACHE // len(waves))
     for rows in (slice(first, first + step) for first in range(0, len(visibilities), step)):
         check()
@@ -86,7 +87,8 @@ def sums_at(
 
 def can_be_summed(sources: Sequence[ListedSource], centre: Direction, longest: float) -> bool:
     """Return whether the sum is right to 1e-6, on baselines of up to `longest` wavelengths."""
-    return all(neglected_phase(each, centre, longest) <= _CUBIC_PHASE for each in sources)
+    wide = (each for each in sources if not each.is_point)
+    return all(neglected_phase(each, centre, longest) <= _CUBIC_PHASE for each in wide)
 
 
 def neglected_phase(source: ListedSource, centre: Direction, longest: float) -> float:
