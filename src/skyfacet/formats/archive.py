@@ -23,7 +23,7 @@ LABEL = np.dtype([("time", np.float64), ("antennas", np.int32, 2), ("excluded", 
 
 ALL_CHANNELS = slice(None)
 
-ROWS_AT_ONCE = 2**18
+ROWS_AT_ONCE = 2**17
 """The rows whose small columns one process reads at a time. Casacore takes 60 ns for each cell."""
 
 Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]

@@ -57,6 +57,7 @@ MAX_SORTED_ROWS = 2**24
 
 _MAX_DUMPS_IN_SEGMENT = 2**15  # a set in baseline order has a new time in every row
 _EFFICIENT_READ_BYTES = 2**18  # reading so many at a random place does not waste a disk
+_PART_ROWS = 2**16  # at most, since a row of few channels costs casacore as much as 30 samples
 _LABELLED_ROWS = 2**15  # by one process at a time
 _COVERAGE_RUNS = 2**18  # of baselines, in the descriptions of all of an observation's files
 _MIN_COVERAGE_RUNS = 64  # in that of one file
@@ -298,7 +299,7 @@ class _BlockReader:
         archive, setup, channels = self._archive, self._block.setup, self._channels(bands)
         labels, width = self._heads["group"], channels.stop - channels.start
         heads = self._heads[(groups.start <= labels) & (labels < groups.stop)]
-        size = max(PART_SAMPLES, archive.least_read(setup))
+        size = max(min(PART_SAMPLES, _PART_ROWS * width), archive.least_read(setup))
         count = min(len(heads), math.ceil(len(heads) * width / size))
         parts = [(part, ScratchFile()) for part in np.array_split(heads, count)]
         read = partial(_stage_part, archive, setup, self._stokes, channels)
