@@ -8,8 +8,6 @@ Found by: a lead of an independent tester of the core.
 
 **Cause.** The coordinator remembered that it had written that object, until another took its place.
 
-**Fix.** Each round checks the object, and writes it again if it is lost or damaged.
+**Fix.** At first each round checked the object, and wrote it again if it was lost or damaged. [That object is now gone](../packed-tiles.md): facets read the PSF's own tiles if the middle beside them is lost.
 
-**Test.** `tests/simulation/test_lost_results.py::test_a_round_of_cleaning_writes_again_what_it_shares_with_the_last`.
-
-**Cost.** The leader reads that object once for each round.
+**Test.** `tests/operations/test_large_facets.py::test_a_round_is_the_same_if_its_psf_is_a_copy_or_has_lost_its_middle`.

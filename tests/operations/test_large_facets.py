@@ -10,6 +10,7 @@ from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.minor_cycles import robust_deviation
 from skyfacet.state.images import pixel_checksum, read_region
 from skyfacet.state.records import SimulationSpec
+from skyfacet.store import delete_many
 from tests.support.inline import WHOLE, InlineCluster
 
 OPTIONS = {"antennas": 40, "dumps": 4, "channels": 16, "size": 2304, "noise": 1, "w_depth": 1}
@@ -41,16 +42,19 @@ def test_a_rounded_residual_keeps_its_noise_and_is_within_what_it_states(cluster
             assert robust_deviation(ours) == pytest.approx(robust_deviation(theirs), rel=2e-3)
 
 
-def test_a_round_is_the_same_with_a_copied_psf_which_has_no_middle(cluster, edges):
+def test_a_round_is_the_same_if_its_psf_is_a_copy_or_has_lost_its_middle(cluster, edges):
     def copied(original):
         return cluster.run(Copy(original=original, artifact="image", original_kind="any", size=0))
 
     psf, dirty = (cluster.run(kind(band_edges=edges)) for kind in (Psf, Invert))
-    assert sum(key.endswith(".middle") for key in cluster.store.keys("runs/")) == 4 * 3
+    middles = [key for key in cluster.store.keys("runs/") if key.endswith(".middle")]
+    assert len(middles) == 4 * 3
     round = MinorCycle(cleaning=Cleaning(niter=200), residual=dirty, psf=psf, band_edges=edges)
     model, other = cluster.run(round), copied(cluster.run(replace(round, psf=copied(psf))))
 
+    delete_many(cluster.store, middles)
     assert cluster.pixels(model).any()
+    assert (cluster.pixels(model) == cluster.pixels(cluster.run(round))).all()
     assert (cluster.pixels(model) == cluster.pixels(other)).all()
     ours, theirs = (list(filter(None, e.image(cluster.store).tiles)) for e in (model, other))
     assert list(map(pixel_checksum, ours)) == list(map(pixel_checksum, theirs))

@@ -7,15 +7,12 @@ import pytest
 from skyfacet.admission import submission as admission
 from skyfacet.api.schemas import NewRegroup
 from skyfacet.coordinator.passes import map as map_pass
-from skyfacet.operations import MinorCycle
-from skyfacet.science.deconvolution import Cleaning
 from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.runs.commits import FencedRun
 from skyfacet.state.upkeep import copying
 from skyfacet.state.upkeep.scrub import scrub
 from skyfacet.store.memory import MemoryStore
 from tests.simulation.scenarios import Desk, play
-from tests.simulation.test_sick_nodes import before
 
 
 def lose_after_the_last_receipts(desk: Desk, part: str, then=lambda key: None) -> list[str]:
@@ -104,24 +101,3 @@ def the_leader_misses_results(desk: Desk) -> None:
 
 def test_no_result_is_called_lost_on_the_leaders_word() -> None:
     play(the_leader_misses_results, 2)
-
-
-def a_clean_loses_the_middle_of_its_psf(desk: Desk) -> None:
-    store, lost = desk.cluster.store, list[str]()
-    desk.cluster.catalog.on_effect.clear(), store.on_effect.clear()
-
-    def lose(*_: object) -> None:
-        for key in [key for key in store.contents.objects if key.startswith("runs/run/psf-")]:
-            lost.append(key)
-            del store.contents.objects[key], store.synced.objects[key]
-
-    before(MinorCycle, "prepare", lose)
-    request = desk._request("invert")
-    cleaning = Cleaning(niter=1000, nmiter=2, mgain=0.3, auto_threshold=0, auto_mask=0)
-    request = request.model_copy(update={"cleaning": cleaning})
-    desk._ask(lambda api: admission.submit(api, "run", request, CLUSTER))
-    assert ended(desk, "run").state == "complete" and lost
-
-
-def test_a_round_of_cleaning_writes_again_what_it_shares_with_the_last() -> None:
-    play(a_clean_loses_the_middle_of_its_psf, 2)

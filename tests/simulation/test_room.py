@@ -113,7 +113,19 @@ def test_a_pause_that_found_no_room_takes_effect_once_there_is_some() -> None:
     play(room_is_freed_for_a_pause, 2)
 
 
+def shrink_as_cleaning_begins(desk: Desk) -> None:
+    """Take away the room that a clean's packed models would leave it for its later steps."""
+    store, taken = desk.cluster.store, list[None]()
+
+    def take(*_: object) -> None:
+        if not taken:
+            taken.append(store.leave_room(store.health().free_bytes - 3 * RESULT))
+
+    before(MinorCycle, "prepare", take)
+
+
 def an_admins_clean_outgrows_the_store(desk: Desk, is_freed: bool) -> None:
+    shrink_as_cleaning_begins(desk)
     desk._ask(lambda api: api.users.add(User("ann")))  # for whom the admin submits it
     desk.cluster.store.leave_room(9 * RESULT + TILE)
     run = desk.submit("clean", "run")
@@ -414,7 +426,7 @@ def test_an_adopted_predict_writes_no_lost_unit_again_in_another_runs_room() -> 
     play(a_leader_is_lost_with_a_predicts_receipts, 2)
 
 
-def an_orphan_arrives_before_the_psf_is_copied(desk: Desk) -> None:
+def an_orphan_arrives_before_a_round(desk: Desk) -> None:
     store, arrived = desk.cluster.store, list[None]()
 
     def arrive(*_: object) -> None:
@@ -427,8 +439,8 @@ def an_orphan_arrives_before_the_psf_is_copied(desk: Desk) -> None:
     assert arrived
 
 
-def test_orphans_are_freed_if_a_step_has_no_room_even_to_prepare() -> None:
-    play(an_orphan_arrives_before_the_psf_is_copied, 2)
+def test_orphans_are_freed_if_one_fills_the_store_as_a_round_begins() -> None:
+    play(an_orphan_arrives_before_a_round, 2)
 
 
 def a_checkpoint_outlasts_its_pass(desk: Desk, loses_leader: bool) -> None:
@@ -509,6 +521,7 @@ def an_orphan_holds_the_room_for_a_grant(desk: Desk) -> None:
     store.put("runs/paused/tiles/late", bytes(20 * RESULT))
     store.leave_room(kept_bytes(latest["paused"]) + 9 * RESULT + 5 * TILE)  # one padded facet
     Room.was_tight = False  # as it is when one step is large beside all that is kept
+    shrink_as_cleaning_begins(desk)
     desk.completed(desk.submit("clean", "run"))
     assert latest["paused"].clearings
 

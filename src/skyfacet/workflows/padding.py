@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from skyfacet.operations import MinorCycle
 from skyfacet.operations.base import PIXEL_BYTES, Operation
 from skyfacet.operations.shapes import Map, Rewrite
-from skyfacet.science.deconvolution.minor_cycles import widest_box
+from skyfacet.state.images.middles import middle_bytes
 from skyfacet.state.space.grants import BLOCK, unknown_padding
 from skyfacet.transform import Layout
 
@@ -20,16 +20,15 @@ def padding_of(layout: Layout) -> float:
 def padding_bytes(steps: Iterable[tuple[Operation, Layout, int]]) -> float:
     """Add up the padding of some steps, given each one's operation, layout and counted bytes.
 
-    Cleaning also stores the middle of each PSF. A round's saved boxes and the list of sources
+    A large PSF's middle is also stored by itself. A round's saved boxes and the list of sources
     depend on the sky, and count as the unknown padding of one model.
     """
-    tiles, middles, model = 0.0, dict[str | None, int](), 0
+    extra, model = 0.0, 0
     for operation, layout, size in steps:
         if not isinstance(operation, Map | Rewrite):
-            tiles += size * padding_of(layout)
+            extra += size * padding_of(layout)
+        if operation.LEAVES_MIDDLE:
+            extra += operation.planes * middle_bytes(layout.facet_size, layout.image.size)
         if isinstance(operation, MinorCycle):
-            side = widest_box(layout.facet_size, layout.image.size)
-            planes = max(len(operation.band_edges), 1)
-            middles[operation.inputs.get("psf")] = PIXEL_BYTES * side**2 * planes
             model = max(model, size)
-    return tiles + sum(middles.values()) + unknown_padding(model)
+    return extra + unknown_padding(model)

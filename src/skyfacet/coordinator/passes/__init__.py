@@ -4,7 +4,6 @@ A pass is a thin shell, which carries out what its schedule decides. None knows 
 """
 
 import random
-import time
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -15,17 +14,14 @@ from skyfacet.coordinator.passes.map import MapPass
 from skyfacet.coordinator.passes.per_facet import PerFacetPass
 from skyfacet.coordinator.passes.reduce import ReducePass
 from skyfacet.coordinator.passes.rewrite import RewritePass
-from skyfacet.coordinator.passes.room import ORPHAN_SECONDS
 from skyfacet.data.listed import SentSources
-from skyfacet.errors import UnavailableError
 from skyfacet.operations import operation_of
 from skyfacet.operations.base import Job
 from skyfacet.operations.shapes import Map, PerFacet, Reduce, Rewrite
 from skyfacet.runtime.streams.addresses import router_of
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.state.runs import Runs
-from skyfacet.state.runs.commits import FencedRun, StepEndedError
-from skyfacet.store import Store
+from skyfacet.state.runs.commits import FencedRun
 
 MOST_RELAYS = 64
 """Their names go with every unit."""
@@ -35,21 +31,6 @@ def _relays(fleet: WorkerFleet, job: str) -> tuple[str, ...]:
     """Choose the facet workers that spread a job's inputs, alike for each of its coordinators."""
     names = sorted(each.name for each in fleet.facet_workers - fleet.sluggish)
     return tuple(random.Random(job).sample(names, min(len(names), MOST_RELAYS)))
-
-
-async def _prepared(operation: PerFacet, job: Job, store: Store) -> Any:
-    """Return an operation's materials. If it cannot store them, its run must look for orphans."""
-    patient_until = time.monotonic() + ORPHAN_SECONDS
-
-    def prepare() -> Any:
-        try:
-            return operation.prepare(job, store)
-        except UnavailableError as error:
-            if error.unwritten_bytes and time.monotonic() > patient_until:
-                raise StepEndedError from error
-            raise
-
-    return await retry_until_available(prepare)
 
 
 async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str) -> Pass[Any, Any]:
@@ -79,7 +60,7 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
         relays=_relays(context.fleet, id) if packs and store.remote else (),
     )
     if isinstance(operation, PerFacet):
-        materials = await _prepared(operation, job, store)
+        materials = await retry_until_available(operation.prepare, job, store)
         return PerFacetPass(context, fenced, job, plan, materials)
     source = operation.model if isinstance(operation, Map | Reduce) else None
     model = await retry_until_available(source.image, store) if source else None

@@ -42,6 +42,11 @@ def write_tile_and_middle(
     return written
 
 
+def middle_bytes(tile: int, size: int) -> int:
+    """Return the most that is stored beside one plane's tiles, given their size and the image's."""
+    return 4 * min(SIDE, size) ** 2 if tile >= _SMALLEST_TILE else 0
+
+
 def read_middle(store: Store, image: StoredImage, side: int) -> NDArray[np.floating]:
     """Read the [y, x] square of `side` pixels, or all that there are, about an image's centre."""
 
