@@ -137,7 +137,7 @@ class Restore(ResidualOperation):
         self, facet: Facet, state: FacetBoxes, orders: tuple[float, float]
     ) -> tuple[list[Ref | None], Ref, ImageChecks]:
         materials, pixel = state.materials, facet.job.layout.image.pixel
-        (noise, least), image, checks = orders, facet.job.layout.image, []
+        (noise, least), image, checks, rows = orders, facet.job.layout.image, [], []
         in_processes = facet.job.slots > 1 and facet.job.layout.image.size > LARGEST_CORE
         points = list(_points_to_list(materials, facet.job.layout.image))
 
@@ -159,20 +159,13 @@ class Restore(ResidualOperation):
             found, seen = _seen_sources(found, image), _seen_part(scene, image)
             return cores, found.tobytes(), ImageChecks.of(pixels, seen, found, noise, scene.beam**2)
 
-        planes, rows = np.empty((1 + bool(materials.joined), *state.model.shape), np.float32), []
+        made = [np.empty(state.model.shape, np.float32) for _ in range(1 + bool(materials.joined))]
         for place, (cores, found, checked) in state.map_boxes(restore):
-            planes[:, *place] = cores
+            for number, core in enumerate(cores):
+                made[number][place] = core
             rows.append(found)
             checks.append(checked)
-        tiles: list[Ref | None] = [facet.write_tile(planes[0])]
-        if materials.joined:
-            tiles += [None] * len(materials.residual.sub_bands)
-            bands = range(len(materials.joined))
-            for some in [bands] if is_small(facet) else (bands[n : n + 1] for n in bands):
-                written = side_by_side(facet.write_tile, _restored_sub_bands(state, some, pixel))
-                for band, tile in zip(some, written, strict=True):
-                    tiles[materials.joined[band]] = tile
-            tiles.append(facet.write_tile(planes[1], blanks=True))
+        tiles = _write_planes(facet, state, made)
         return tiles, facet.write("sources", *rows), ImageChecks.total(checks)
 
     def result(self, gathered: PassResults) -> Result:
@@ -279,6 +272,28 @@ def _points_to_list(materials: CleaningInputs, image: ImageGeometry) -> Iterator
     for l, m, *fluxes in (*varying, *materials.outside):
         if place := on_pixels(image, l, m):
             yield *place, fluxes[-1]
+
+
+def _write_planes(facet: Facet, state: FacetBoxes, made: list[Pixels]) -> list[Ref | None]:
+    """Write a facet's tile of each plane, and restore its sub-bands while others are written.
+
+    `made` has the whole band and any spectral indices. It is emptied, so that they can be freed.
+    """
+    joined, pixel = state.materials.joined, facet.job.layout.image.pixel
+    last = (len(state.materials.residual.sub_bands) + 1) * bool(joined)
+    ready = {plane: made.pop(0) for plane in sorted({0, last})}
+    if joined and is_small(facet):
+        ready |= zip(joined, _restored_sub_bands(state, range(len(joined)), pixel), strict=True)
+
+    def write(plane: int) -> Ref:
+        if plane not in ready:
+            band = joined.index(plane)
+            [ready[plane]] = _restored_sub_bands(state, range(band, band + 1), pixel)
+        return facet.write_tile(ready.pop(plane), blanks=0 < plane == last)
+
+    planes = [*sorted({0, last}), *joined]
+    written = dict(zip(planes, facet.each_plane(write, planes), strict=True))
+    return [written.get(plane) for plane in range(last + 1)]
 
 
 def _restored_sub_bands(state: FacetBoxes, bands: range, pixel: float) -> Pixels:

@@ -73,8 +73,8 @@ class Facet(Protocol):
     def each_plane(self, work: Callable[[T], U], planes: Iterable[T]) -> Iterable[U]:
         """Read, finish or write some planes, a few at once, and return the results in order.
 
-        It suits any work that mostly waits for the store or a peer. `work` must not call `map`,
-        whose threads it may be using.
+        It suits any work that mostly waits for the store or a peer. If the facet `is_small`,
+        `work` must not call `map`, whose threads it may be using.
         """
 
     def write_tile(self, pixels: Pixels, plane: int = 0, blanks: bool = False) -> Ref:

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER, Beam, ImageGeometry
 
+_ROWS_AT_ONCE = 32
 _REACH = 2.5  # widths of the smoothing, where it is 3e-8
 _TAPER = 16  # pixels
 
@@ -56,9 +57,11 @@ def smoothed(
     side = scipy.fft.next_fast_len(size + margin, real=True)
     east, gain = -np.fft.rfftfreq(side), wanted.major * wanted.minor / (own.major * own.minor)
     spectrum = scipy.fft.rfft2(pixels, (side, side))
-    for row, north in zip(spectrum, np.fft.fftfreq(side), strict=True):  # which spares memory
+    for first in range(0, side, _ROWS_AT_ONCE):  # which spares memory
+        rows = slice(first, first + _ROWS_AT_ONCE)
+        north = np.fft.fftfreq(side)[rows, None]
         form = extra[0, 0] * north**2 + 2 * extra[0, 1] * north * east + extra[1, 1] * east**2
-        row *= gain * np.exp(form * (-(np.pi**2) / HALF_POWER))
+        spectrum[rows] *= gain * np.exp(form * (-(np.pi**2) / HALF_POWER))
     whole = scipy.fft.irfft2(spectrum, (side, side))
     return np.ascontiguousarray(whole[: pixels.shape[0], : pixels.shape[1]], np.float32)
 
