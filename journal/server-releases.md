@@ -28,3 +28,10 @@ Allowing only `aes` kept a site as secure as it was on Ceph 16, and less so than
 
 These passed, unchanged: three tests of backups and restores, the tests of racks, power cuts with five members and with five monitors, adding monitors, destroying machines in turn with copies and with a code,
 a rollback of a code's last moments, and two tests of replacing the keys. The rest of the suite was not run there. `tests/site/test_releases.py` checks the choice of flags and tools with scripts that stand for the servers.
+
+## How far each release has been tried
+
+| | tested | partly tested | never run |
+|---|---|---|---|
+| etcd 3.4 to 3.7 | 3.4.23 | 3.5.30 | 3.6 and 3.7, whose sources we have read |
+| Ceph 16 to 20 | 16.2.15 | 20.2.4 | 17 to 19 |
