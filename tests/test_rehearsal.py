@@ -41,6 +41,16 @@ def test_the_command_takes_a_run_to_its_end_and_prints_json(kind, stage):
     assert figures["retired_workers"] == 0
 
 
+def test_a_listed_model_spares_a_predict_most_of_its_time_on_slow_links():
+    command = [sys.executable, "-m", "benchmarks.rehearsal", "predict", "--nodes=4", "--cores=2"]
+    command += [*TINY, "--set=size=2048", "--small-every=0", "--link=0.1"]
+    dense, listed = (
+        subprocess.check_output(command + more, cwd=Path(__file__).parents[1]).splitlines()[-1]
+        for more in ([], ["--components=100"])
+    )
+    assert json.loads(listed)["roofline_hours"] < json.loads(dense)["roofline_hours"] / 2
+
+
 def test_a_rehearsal_behind_an_ionosphere_reaches_its_end():
     command = [sys.executable, "-m", "benchmarks.rehearsal", "selfcal", "--nodes=2", "--cores=2"]
     command += [*TINY, "--screens", "--small-every=0"]

@@ -32,7 +32,7 @@ from skyfacet.store import Store, read
 from skyfacet.system import allocator
 from skyfacet.system.machine import usable_cores
 from skyfacet.transform import FacetModel, Layout, Subgrid, Workspace, join_contributions
-from skyfacet.transform.components import ComponentSummer, FacetComponents
+from skyfacet.transform.components import COMPONENT_BYTES, ComponentSummer, FacetComponents
 from skyfacet.transform.towers import scratch_bytes
 from skyfacet.workers.packing import packer
 from skyfacet.workers.peers import MESSAGE_BYTES
@@ -63,6 +63,7 @@ class PassCosts:
     slow_bytes: float = 0.0  # that each unit adds to those, if it refines a bandpass
     written_bytes: float = 0.0  # of a prediction
     fold_seconds: float = 0.0  # of one core, for one w-plane of one facet
+    listed_bytes: float = 0.0  # of one term of one facet, which each gridder fetches once
 
 
 class _Sample(NamedTuple):
@@ -112,11 +113,9 @@ class _FaintModel:
     def _image(self, subgrid: Subgrid) -> NDArray[np.complex128]:
         """Its time includes the hosts' packing, which so counts among the cores' work."""
         if self.listed:
-            summer, lists = (
-                ComponentSummer(self.layout, subgrid),
-                [self.listed] * self.layout.facet_count,
-            )
-            return join_contributions(self.layout, subgrid, map(summer.contribution, lists))
+            summer, facets = ComponentSummer(self.layout, subgrid), range(self.layout.facet_count)
+            made = (summer.contribution(facet, self.listed) for facet in facets)
+            return join_contributions(self.layout, subgrid, made)
         one, received = np.resize(_FAINT_NOISE, (1, subgrid.y.bins, subgrid.x.bins)), []
         for facet in range(self.layout.facet_count):
             self.nbytes += (sent := self.pack([facet], one)).nbytes
@@ -188,6 +187,11 @@ class _Sampler:
         self._workspace, self._cache = Workspace(), dict[str, Any]()
         self._source, self._job = source_of(step, table, store), job_of(step, plan, store)
         self._listed = _scattered(self._job, components / plan.layout.facet_count)
+
+    @property
+    def listed_bytes(self) -> int:
+        listed = self._operation.model and self._listed
+        return COMPONENT_BYTES * listed.values.shape[1] if listed else 0
 
     def fold_seconds(self) -> float:
         layout = self._plan.layout
@@ -315,4 +319,5 @@ def measure(
         slow_bytes=mean.slow_bytes,
         written_bytes=mean.written_bytes * by_size,
         fold_seconds=fold_seconds,
+        listed_bytes=_inherited[0].listed_bytes,
     )

@@ -9,7 +9,7 @@ import random
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache
 from itertools import chain, groupby, takewhile
 from operator import itemgetter
@@ -222,6 +222,7 @@ class _Gridder(_Worker):
         super().__init__(runtime, machine)
         self._waiting = deque[_Attempt]()
         self._on_core: _Attempt | None = None
+        self._has_lists_of = ""  # a job
         self._held: dict[tuple[str, int], _Attempt] = {}  # until they fail or are released
         self._receipts: dict[tuple[str, int], tuple[Receipt, float]] = {}  # and when each is true
 
@@ -349,8 +350,14 @@ class _Gridder(_Worker):
         """Return when every facet will have sent its part of the model."""
         workload, runtime = attempt.workload, self.runtime
         attempt.reading = workload.copy_among(attempt.hosts, attempt.id)
-        if not work.model_bytes:  # it has been listed
-            attempt.reading.clear()
+        if listed := workload.costs.listed_bytes:
+            terms = (
+                attempt.job.terms.count if attempt.job.terms and not workload.shards.terms else 1
+            )
+            work = replace(work, model_bytes=listed * terms, model_calls=1)
+            if self._has_lists_of == attempt.job.id:
+                attempt.reading.clear()
+            self._has_lists_of = attempt.job.id
         now, received = self.now(), work.model_bytes * attempt.reading.total()
         ready = self.machine.link_in.carry(now, received) if received else now
         folds = workload.fold_seconds_of_unit / max(workload.shards.terms, 1)
