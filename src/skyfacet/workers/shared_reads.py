@@ -134,7 +134,7 @@ def from_homes(job: str, ref: Ref, homes: Sequence[str]) -> Data | None:
     return None if missing or checksum(out.data) != ref.checksum else out
 
 
-@dataclass
+@dataclass(eq=False)
 class _SharingStore:
     """A store with the `find_shared` that `store.read_shared` looks for."""
 
