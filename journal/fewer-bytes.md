@@ -30,7 +30,7 @@ So no one format serves, and single precision serves nowhere. A source in the ve
 
 The step is a share of the contribution's rms, so the error does not depend on how its power is spread. Each facet's share follows from the layout's own window and tapers, and so inner facets take fewer bits.
 Rounding may add a fifth of a coarse pass's tolerance, or a tenth of an exact kernel's error along one axis, which is 3e-9. In 235 random geometries with one to three samples, images changed by at most 0.22 of that, and predictions by 0.55 or by their last digit.
-A kernel for results that cancel sends doubles, and so does a pass that would need over 49 bits. The rounding is the same whichever worker sends it, and whether it comes from an outbox or a log.
+A kernel for results that cancel sends doubles, and so does a model that would need over 49 bits. The rounding is the same whichever worker sends it, and whether it comes from an outbox or a log.
 
 | share of the doubles, on 384 pixels and 64 facets | model | sums of noise |
 |---|---|---|
@@ -48,6 +48,14 @@ Packing a bin takes 6 ns and unpacking it 3, in scalar code on a crowded Xeon. B
 
 **A density's patches** travel as a bit for each cell and the values that are not zero, if at least half are empty. That loses nothing. The bandpass's sums already travelled so, and one native loop now adds both, three times as fast when they are sparse.
 We did not measure the density's gain by itself. Sums for gains were left alone: the usual schedule solves only on samples, where they are 0.13 TB beside about 6.6 MB for each unit.
+
+## Exact sums
+
+Exact passes on 64 facets need 51 bits below the rms, so at first they sent doubles. We had judged that by noise, which fills every bin. The true plan's units do not.
+With the same step, six real units on each of two gridders of a thinned dirty image sent 18.9 MB each for 35.5. The gridder's CPU time rose from 0.36 s a unit to 0.41, and the host's from 0.06 to 0.08, in one pair of runs.
+Eight such gridders would have sent 800 MB/s, which is more than a node's share of a rack's uplink. An exact model is dense in its bins, and still travels as doubles unless it is [listed](listed-components.md).
+
+A block that needs over 56 bits now drops its own lowest. Before, one bright bin made the whole contribution's step coarser.
 
 ## What each change gains
 

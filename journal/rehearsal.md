@@ -89,3 +89,13 @@ The run was accepted in 1.1 s and planned in 129 s, and its estimate is 2.74 hou
 | `MinorCycle` | 13 | 8 | 15 |
 
 Each is [uncertain by 10 to 20 s](uptime.md#estimates). A machine that fails every hour adds about 0.4%. That table has not been made again with today's cheaper calls and passes.
+
+## Details that left the guide
+
+For a cube, one real plane of eight dumps and 24 sources gives a plane's steps and fixed time, and three patches with the rows of every dump give the time of a row. All planes are rehearsed, shortened by one factor. One that lends its gridder keeps its finished passes.
+
+A lost machine is the one with the median of the unsaved work, so the unluckiest replays about twice as much. Gridders' logs are taken to be empty. The store does not rebuild lost copies, and exporting gains and lists of sources is left out.
+
+`python -m benchmarks.rehearsal.check PRESET` holds the rehearsal against real runs. On two cores it was within 6% of two runs of a minute or more,
+and 14 to 40% too short for four of 4 to 17 s.
+On separate machines it was [within 20% once, and up to 80% too long once](streams-on-separate-machines.md). On [starved ones](selfcal-behind-a-screen-on-32-machines.md), passes took two to four times its estimate.

@@ -53,7 +53,7 @@ def main() -> int:
     )
     parser.add_argument("--shards", action="store_true", help="make each plane of a facet a shard")
     parser.add_argument("--parcels", action="store_true", help="offer units as to many hosts")
-    parser.add_argument("--packed", action="store_true", help="send contributions in few bits")
+    parser.add_argument("--packed", action="store_true", help="exchange as between machines")
     parser.add_argument("--vast", action="store_true", help="have workers plan every run")
     parser.add_argument("--upgrades", action="store_true", help="keep changing nodes' builds")
     parser.add_argument("--episode", type=int, help="play only this one")
