@@ -248,9 +248,7 @@ class Imager(Cleaner[Attempt]):
         has_rival = candidate.alone and candidate.verdict is Verdict.PENDING
         if has_rival and any(each.name == CORRECTED_DIRTY for each in candidate.steps):
             return None  # a clean that has begun again must go as deep as cleaning alone did
-        # A cycle that has left its wider sample to solve on all the data must use those gains.
-        counted = (each for each in candidate.solves if not (solves and each.data.thin))
-        applied = {each.series for each in counted if each is not residual}
+        applied = {each.series for each in candidate.solves if each is not residual}
         wanted = [series] if solves else [each.series for each in candidate.solves[-1:]]
         before, earlier = rounds[-1], cleaning_of(rounds[-1])
         as_deep = earlier == replace(
