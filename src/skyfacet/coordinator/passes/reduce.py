@@ -202,6 +202,9 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         if incarnation.facet >= shards.summing:
             self.schedule.on_facet_succeeded(incarnation, self._now())  # it has no more to do
             return self.schedule.on_facet_loaded(incarnation, np.ones(self.job.unit_count, bool))
+        if "gains" in self.operation.makes and self.schedule.awaited.get(incarnation.facet):
+            # It will begin to write its result unasked: see `ResidentFacet.begin_finishing`.
+            await self._own_room.before_try(("unasked", incarnation.facet))
         # Once a commit under way has ended, nothing but this incarnation can replace the
         # checkpoint, so it will not be deleted while it is read.
         async with self._committing:
