@@ -289,7 +289,7 @@ def _write_planes(facet: Facet, state: FacetBoxes, made: list[Pixels]) -> list[R
         if plane not in ready:
             band = joined.index(plane)
             [ready[plane]] = _restored_sub_bands(state, range(band, band + 1), pixel)
-        return facet.write_tile(ready.pop(plane), blanks=0 < plane == last)
+        return facet.write_tile(ready.pop(plane), plane, 0 < plane == last)
 
     planes = [*sorted({0, last}), *joined]
     written = dict(zip(planes, facet.each_plane(write, planes), strict=True))
