@@ -42,7 +42,7 @@ def _run(arguments: list[str]) -> int | None:
     listed = COMMANDS.get(arguments[0])
     with ending_own_service():
         if listed and listed.needs and "--help" not in arguments:
-            start_own_service_early(will_work=listed.needs == "workers")
+            start_own_service_early(listed.needs == "workers", listed.libraries(arguments))
         imports.skip_unused_imports()
         imports.defers_schemas = True
         with imports.uncollected():

@@ -9,7 +9,7 @@ A cluster that `up` started is never replaced, only waited for.
 from __future__ import annotations
 
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from importlib import import_module
 from typing import TYPE_CHECKING
@@ -42,11 +42,11 @@ def service_exists() -> bool:
     return in_use(home) and not in_use(home / TEMPORARY) and in_use(home)
 
 
-def start_own_service_early(will_work: bool) -> None:
+def start_own_service_early(will_work: bool, libraries: Sequence[str] = ()) -> None:
     """If there is no service, have this command's own do its imports while the command does."""
     with suppress(OSError, RuntimeError):  # whatever is wrong with the home will be met again
         if not service_exists():
-            _own_service(will_work)
+            _own_service(will_work, libraries)
 
 
 def expect_transfers(at_once: int) -> None:
@@ -112,9 +112,9 @@ def connect_with_workers() -> Iterator[tuple[Client, Callable[[], None]]]:
         yield client, ensure_workers
 
 
-def _own_service(will_work: bool) -> EmbeddedService:
+def _own_service(will_work: bool, libraries: Sequence[str] = ()) -> EmbeddedService:
     global _own
-    _own = _own or EmbeddedService(default_home(), will_work)
+    _own = _own or EmbeddedService(default_home(), will_work, libraries)
     return _own
 
 

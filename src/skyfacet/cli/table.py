@@ -2,6 +2,10 @@
 
 from typing import Literal, NamedTuple
 
+_FOR_CLEANING = tuple(
+    f"scipy.{each}" for each in ("special", "fft", "ndimage", "linalg", "optimize")
+)
+
 
 class Listed(NamedTuple):
     """A command: its function, and what it starts for itself at once if there is no service."""
@@ -13,6 +17,11 @@ class Listed(NamedTuple):
     @property
     def name(self) -> str:
         return self.function.replace("_", "-")
+
+    def libraries(self, arguments: list[str]) -> tuple[str, ...]:
+        """Guess which slow imports its workers will need, in order. A wrong guess costs 0.1 s."""
+        cleans = self.name == "selfcal" or any(each.startswith("--niter") for each in arguments)
+        return _FOR_CLEANING if cleans else ("scipy.linalg",) * (self.name == "solve")
 
 
 PANELS = {

@@ -11,7 +11,7 @@ from skyfacet.system.tether import signal_when_parent_dies
 
 
 def main() -> None:
-    parent, line, will_work = map(int, sys.argv[1:])
+    parent, line, will_work = map(int, sys.argv[1:4])
     signal_when_parent_dies(signal.SIGKILL)
     if os.getppid() != parent:
         return
@@ -21,7 +21,7 @@ def main() -> None:
     with uncollected(), finding_own_rules():
         from skyfacet.embedded.keeper import Keeper
         from skyfacet.embedded.messages import Line
-    Keeper(Line.of(line), bool(will_work)).run()
+    Keeper(Line.of(line), bool(will_work), sys.argv[4:]).run()
     os._exit(0)  # unloading the modules would only keep the command waiting
 
 

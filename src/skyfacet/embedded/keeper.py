@@ -6,7 +6,7 @@ import os
 import select
 import socket
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 from importlib import import_module
@@ -45,9 +45,9 @@ _FAILING = 3  # processes of one kind lost in quick succession, of which none ha
 class Keeper:
     """The parent of a command's APIs, coordinator and workers, which obeys that command."""
 
-    def __init__(self, command: Line, will_work: bool) -> None:
+    def __init__(self, command: Line, will_work: bool, libraries: Sequence[str]) -> None:
         self._command = command
-        self._preparations = _preparations() if will_work else iter(())
+        self._preparations = _preparations(libraries) if will_work else iter(())
         self._home = self._log = Path()
         self._apis: dict[ManagedProcess, LaunchSpec] = {}
         self._engine: Engine | None = None
@@ -97,6 +97,7 @@ class Keeper:
     def _work(self, order: Work) -> None:
         from skyfacet.embedded.engine import Engine
 
+        self._preparations = iter(())  # which would now keep the workers' forks waiting
         try:
             if not self._engine:
                 self._engine = Engine(order, self._home, self._log, self._command, self._locks)
@@ -135,10 +136,11 @@ class Keeper:
             _call_in_fork(partial(home.tidy, self._home, has_worked=bool(self._engine)))
 
 
-def _preparations() -> Iterator[object]:
+def _preparations(libraries: Sequence[str]) -> Iterator[object]:
     """Do what the forks would each have to, a little at a time, so that no order waits long."""
     yield import_module("skyfacet.embedded.engine")
     yield own_build()
+    yield from map(import_module, libraries)
 
 
 def _call_in_fork(work: Callable[[], None]) -> None:

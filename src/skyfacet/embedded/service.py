@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import threading
+from collections.abc import Sequence
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 from pathlib import Path
@@ -27,8 +28,12 @@ class EmbeddedService:
     Its keeper is replaced if it is killed, and serves at the same URLs. Threads may share this.
     """
 
-    def __init__(self, home: Path, will_work: bool = False) -> None:
-        """Start the keeper, without waiting. With `will_work`, it imports the workers' code too."""
+    def __init__(self, home: Path, will_work: bool = False, libraries: Sequence[str] = ()) -> None:
+        """Start the keeper, without waiting. With `will_work`, it imports the workers' code too.
+
+        Until workers are wanted, it then imports `libraries`, which each would have to later.
+        """
+        self._libraries = libraries
         self.home, self.token, self._will_work = home, secrets.token_urlsafe(), will_work
         self._listeners = [_listen()]  # one for each process of the API
         self._lock, self._is_closed = threading.Lock(), False
@@ -133,7 +138,13 @@ class EmbeddedService:
             handed = [theirs.fileno()]
             with theirs:
                 process = subprocess.Popen(
-                    python_module("skyfacet.embedded", os.getpid(), *handed, int(self._will_work)),
+                    python_module(
+                        "skyfacet.embedded",
+                        os.getpid(),
+                        *handed,
+                        int(self._will_work),
+                        *self._libraries,
+                    ),
                     env=os.environ | ONE_BLAS_THREAD | ONE_ARENA,
                     stdin=subprocess.DEVNULL,
                     stdout=subprocess.DEVNULL,
