@@ -42,3 +42,29 @@ Every answer was checked. The worst error was 2.7e-7, and the images were within
 
 The three observations went in step, so ingests and self-calibrations hardly overlapped. And a miniature's self-calibration costs far more for each visibility than the true one's.
 We did not go on to 32 machines. They could only show whether a rate that is ten times too low stays level.
+
+## What bounds it
+
+    python -m benchmarks.day --at-once 2 --rounds 1 --small-jobs-per-second 0.1
+
+We ran this once on each version, with seed 8802 and the same bright sky, on four cores of a crowded Xeon. The site had four machines in namespaces, with Ceph and three copies. Two observations of 0.28 GB were sent, and every answer was checked.
+Other tests of ours shared the cores for the last third of the earlier code's run, so its seconds are somewhat too many.
+
+| | ed3e8ad10, which has the release's speed | ccc236480 |
+|---|---|---|
+| MB/s for each core | 0.50 | 0.67 |
+| the slowest 1% of 36 uploads, s | 1.6 | 0.7 |
+| seconds of ingest, of self-calibration, and of the rest | 21, 210, 31 | 16, 169, 19 |
+| CPU seconds: gridders | 263 | 259 |
+| facet workers | 170 | 90 |
+| the coordinator | 58 | 43 |
+| APIs and OSDs | 109 | 80 |
+| five voters, the supervisors and Ray, which cost the same when idle | 323 | 265 |
+
+**That is at most 1.3 times the release's rate, where the aim was twice.** 40 MB/s on 8 cores allows 200 CPU seconds a GB for everything.
+
+- **The miniature's self-calibration is the bound.** It is over four fifths of an observation's time. The gridders alone spend 460 CPU seconds a GB, which is 3,700 ns a visibility, where the true run's self-calibration takes about 200.
+  An observation of 64 channels and 4 dumps has little for thinning and averaging to remove.
+- **The stream by itself would fit in that allowance,** at 23 CPU seconds a GB for [a push](checking-uploads.md#a-push-in-turn-with-the-releases-code). On the eight machines above it was the links that held it to 16 to 21 MB/s.
+
+So a faster ingest cannot bring this benchmark near its aim, and a day at 40 MB/s has still not been shown. That needs observations with the true run's shape, on links of 10 Gbit/s.

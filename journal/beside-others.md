@@ -70,3 +70,5 @@ On 32 cores, what is left is mostly not arithmetic.
 - **The cube's step for its planes fell from 8.8 s to 5.1, but its files fell further behind.** Writing 16 at once in place of 4 gained nothing on three cores, where each took 15 to 20 ms either way, and its gain on 32 is not known. A third of the client's Python is astropy's making of headers.
 - **That step did not fall for the snapshots:** 4.1 s and then 4.7, although a plane takes half the CPU in a warm process. Each gridder makes only about four planes there. With 32 gridders on three cores, a fifth of their time went on their first plane's imports and set-up, and a fifth on bounding errors.
 - **The solve's ingest and start take longer than DP3's whole run.**
+
+[Later timelines](whole-commands-on-32-cores.md) found what was serial, and have the present figures.

@@ -115,3 +115,16 @@ So the code with caches wins by 6%, and needs half the room. But the passes' exc
 **Three copies, with caches, stay the default at every size.** A site can never change its pool, and that margin is too thin to choose for it. The code without caches is the worst choice. Faults were not part of this comparison.
 
 The other design is 7062bd612. Over 20 OSDs with a spare got 4+2 unless the site's file said otherwise, and from then on the pool itself settled the matter, so that a site could grow.
+
+## A push in turn with the release's code
+
+Seven machines in namespaces, with TLS and 4+2, shared four cores of a crowded Xeon. Each sent its share of 0.5 GB of `wedge` to its own API, three times on one site, after a push to warm it. The last observation was imaged, and erred by 5e-8 on both.
+These are the CPU seconds of the APIs and the OSDs for a GB, less their idle rate. They leave out the senders.
+
+| | APIs | OSDs | in all |
+|---|---|---|---|
+| ed3e8ad10, which has the release's speed | 15.9, 17.1, 17.8 | 12.7, 13.9, 15.6 | 28.6, 31.0, 33.5 |
+| bf601033a | 13.2, 13.1, 13.4 | 9.4, 9.8, 10.4 | 22.6, 22.9, 23.9 |
+
+**That is 0.74 of the CPU time by the medians, and 0.79 by the best of each. The aim of 0.6 is still missed.** The two sites ran one after the other, and other work of ours shared the cores during some pushes of both.
+Pushes this small also carry fixed costs, so neither row is what a large one costs. We found nothing more to take from the API while every chunk is read back.

@@ -35,3 +35,5 @@ A list is summed if its fringes number under 2,000 for each pixel that a drawing
 The limit rose from 256 sources to 4,096, which take 1.2 MB of the model's record in the catalog. If a user's quota refuses that, the list is drawn.
 That fallback hid a mistake. The API's limit of 256 KiB refused any list of over about 900, and only the benchmark showed that 2,000 were still being drawn. A model's description may now take 2 MiB.
 A list of over 256 is summed only for its cost, and not for its accuracy, since the list goes with each call to a gridder.
+
+The client's own time now [counts too](whole-commands-on-32-cores.md#what-each-change-gained), for a list of over 256. It draws on one core, so each source is charged as 1e7 fringes.

@@ -40,6 +40,7 @@ Those on four cores are single runs on a crowded Xeon.
 | A FITS header needs no astropy (25b54221e) | an export of 129 planes, from 3.7 s to 2.6. A small invert no longer waits 0.4 s for the import |
 | A command's own gridders fault in no reserve (fabc75e81) | 19 GB, and 18 busy cores after the pass. Stopping fell from 0.27 s to 0.19 |
 | A fork finds the digest of the rules while the keeper imports (fa0b93eed) | a first submit, from 0.25 s to 0.13 |
+| The keeper imports SciPy while a clean's or a solve's data are ingested | a tiny clean on four cores, by 0.3 to 0.8 s in three turns. A solve gained nothing that showed |
 | Senders are told the nodes (f9f799aff) | 50 ms before each one's first batch, by a profile |
 | A sample's amplitudes take fewer passes (805547f1b) | from 6.3 ms to between 4.1 and 5.3 for a chunk. They were a quarter of a snapshot |
 
