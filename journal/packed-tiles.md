@@ -28,17 +28,36 @@ Every tile is still read back before it is named, and every image that a run can
 
 ## What each change gains
 
-These are single runs of the four facets above, on a crowded machine. The first column is 31a3362e3.
+These are single runs of the four facets above, on a crowded machine. Each column has the changes of those before it, and the last also has others' changes to the schedule.
 
-| seconds | before | packed tiles, four planes at once, and the PSF's middle | and the last facet's early start |
+| seconds | 31a3362e3 | packed tiles, four planes at once, and the PSF's middle | the last facet's early start | a byte for each sub-band |
+|---|---|---|---|---|
+| finishing a thinned residual that solves | 10.6 to 12.5 | 5.1 | 2.7 to 3.1 | 2.4 to 2.7 |
+| the MB that its facet writes | 117 | 49 | 42 | 34 |
+| finishing a PSF | 6.1 to 6.5 | 5.4 to 5.6 | 5.4 to 6.2 | 5.5 to 6.2 |
+| the coordinator's preparing of the first round | 7.4 | 0.15 | | |
+| the whole first round, with one core for each facet | 16.2 | 6.3 | 6.1 | 6.8 |
+| a later round | 11.1 to 11.8 | 8.4 | 6.5 to 8.5 | 7.9 to 8.9 |
+| of which cleaning its boxes | 4.7 to 5.9 | 5.9 | 4.5 | 5.9 to 7.3 |
+
+The 49 and 42 MB are of different steps, and so no gain. A later round read 66 MB of the PSF for each facet, and now reads none.
+With sub-bands of two bytes, the rounds found the same residuals to the three digits printed, in 377, 411 and 381 iterations for 377, 410 and 381. We have no such pair for one byte, which a test bounds by its stated tolerance.
+
+**This store cannot show two of the changes**, since it has no OSDs and loses no nodes. The local OSD's gain is arithmetic, and a test of the placement shows that one worker fewer moves one facet.
+Planes in parallel gain nothing here either, where the link is the limit. They are meant for a store whose requests wait for starved machines.
+
+## The limit, and what stands in the way
+
+| | seconds now | the limit | how that is counted |
 |---|---|---|---|
-| finishing a thinned residual that solves | 10.6 to 12.5 | 5.1 | 2.7 to 3.1 |
-| finishing a PSF | 6.1 to 6.5 | 5.4 to 5.6 | the same |
-| the coordinator's preparing of the first round | 7.4 | 0.15 | the same |
-| the same for each later round | 0.6 | under 0.08 | the same |
-| writing a round's model | 2.65 | 0.25, summed over four planes that overlap | the same |
+| finishing a thinned residual | 2.5 | 1.1 | 34 MB, four times over, at 120 MB/s. Folding and rounding take the one core 0.6 s more |
+| finishing an exact image | 5.0 | 3.9 | the same for 117 MB |
+| a round, without its boxes | 1.6 to 2 | about 0.5 | the survey's 0.4 s, and one put. The trace does not account for the rest, which is probably the wait for the facet with the most to clean |
 
-The second round read 66 MB of the PSF for each facet, and now reads none. The rounds found the same residuals to the three digits printed, with 377, 411 and 381 iterations for 377, 410 and 381.
+Exact images are bound by the link, and the run on 64 machines wrote eight. Only fewer of them, or a promise that lets thinned PSFs and dirty images be rounded, would shorten that.
+A round now waits for its boxes. In the true run a host has 64, and only 64 of the 500 nodes clean, so smaller facets for cleaning would be the next step.
+
+The mid-size run, whose facets are small and whose store is a folder, gains only from the early start and from keeping the PSF. That gain was not measured: one try on 32 cores failed by our own script, and a starved host timed out the other.
 
 ## What we did not do, and wrong guesses
 
