@@ -51,7 +51,8 @@ def compare(client: Client, case: Case) -> dict[str, float]:
 
     def done(label: str, status: RunStatus) -> RunStatus:
         run = client.wait(status.id)
-        said = f"{label}: {run.seconds:.1f} s"
+        peak = max(each.statistics.get("gridder_peak_bytes", 0) for each in run.steps)
+        said = f"{label}: {run.seconds:.1f} s, {peak / 2**20:.0f} MiB in a gridder"
         if run.quality:
             reads, (noise, errors) = sum(each.data_read for each in run.cycles), measured(run)
             said += f", {reads:.1f} reads, {run.quality.sources} sources, {noise * 1e3:.3f} mJy"

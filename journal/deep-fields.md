@@ -34,6 +34,14 @@ The fourth night's cost includes its calibration, and is set against one self-ca
 |---|---|---|---|---|
 | 2, with interference and Briggs weights | `solve --refine 4` | 0.99 | 0.51 | 1 |
 | | `selfcal --model` | 1.00 | 0.80 | 1 |
+| 3, with interference, 128 antennas, 8.3 million visibilities a night and 512 pixels | `solve --refine 4` | 1.00 | 0.43 | 1 |
+| | `selfcal --model` | 1.00 | 0.95 | 1 |
+| 1, whose noise was not measured apart | `solve --refine 4` | | 0.44 | 1 |
+| | `selfcal --model` | | 0.79 | 1 |
+
+The aim was under half of the time. A solve about meets it, and a self-calibration of the night does not, since it cleans for cycles as though it had no model.
+At the larger size the last addition took 8.3 s and its solve 5.5, against 32.3, and a gridder's peak was 366 MiB, against 315.
+The saving will be less for arrays of 256 antennas or more, whose joint run already reads the data only once. That was not measured, nor was any run on several machines.
 
 **The position is that of the first night.** A tilt of the antennas' phases that never changes is a shift of the sky, which no calibration can see. One run on four nights averages four such errors, whereas later nights are tied to the first one's model.
 At first that looked like a failure: the error over the whole image was 1.5 times the joint run's. The empty sky had the same noise, and cleaning afresh with the same gains changed nothing.

@@ -36,10 +36,12 @@ Fields with a wrong flux scale or position, and a sixth of all, were given their
 
 **The miss** was seed 5041: six antennas behind an ionosphere, with fluxes 19% wrong at 1.03 times the noise. The gains of so few antennas are free to fit a third of the data, so the image shows nothing. That led to the rule `few_antennas`.
 
+At 512 pixels and the suggested scale, self-calibrations of four real sets were doubtful (VLBA and MWA, at 1.5 and 1.8 times the noise) or poor (ALMA at 2.1, and the all-sky LWA at 86). A survey whose images never reach the thermal noise will want its own limits on the figures.
+
 ## What it cannot see
 
 - A wrong flux scale or position, without a reference. A shift is measured in the beam's mean width, which is lenient across a long beam: seed 5059 passed with fluxes 13% low at the true places.
 - Noise that is too high but white. It passes for thermal.
 - A flare's strip at 14 and 45 times the noise was only doubtful, by its warning, since the residual lacks it.
-- Peak over total flux found little. Cleaning restores a smeared point as a point with a faint halo, so the warning `smeared` usually comes first. Extended sources lower it too, so it never makes an image poor.
-- The planes of a cube are not judged.
+- Peak over total flux found little, apart from [a bug in the catalogue](bugs/catalogue-widens-neighbours.md), which was mended after these trials. Cleaning restores a smeared point as a point with a faint halo, so the warning `smeared` usually comes first. Extended sources lower it too, so it never makes an image poor.
+- The planes of a cube are not judged. Most of a line cube's planes have nothing to clean, and so no pass that measures their thermal noise.
