@@ -186,3 +186,11 @@ Above 30 times the noise, a point's index is biased by under 0.05, or 0.07 if it
 
 A deep clean takes some noise into its model, so the residual looks quieter than the restored image really is. The thresholds allow for that, so that with both `--auto-mask` and `--auto-threshold`, a crowded field is not cleaned far below its noise.
 They use the residual's noise, but no less than the lower of the restored image's noise and the thermal noise.
+
+## Points and diffuse sources
+
+- Two runs with the same plan [nearly always find the same components](repeatable-cleaning.md).
+- With `--auto-mask`, a bright point keeps its flux, since it is fitted between pixels. It can be [up to 2% too faint](between-pixels.md) with `--no-negative`, with `--multiscale` on one band, or at the edge of the image or of a mask.
+- On joined sub-bands, `--multiscale` adds Gaussians of 3, 6, 12 beams and so on, up to 150 pixels. To have them in a narrow band, give `--sub-bands 2 --spectral-terms 1`.
+- With those Gaussians and `--auto-mask`, each diffuse source is also [fitted within its outline](diffuse-flux.md), which recovers flux that no baseline measures.
+  The source must lie within the image, and be under half as wide and under about 230 pixels.
