@@ -44,4 +44,4 @@ At 512 pixels and the suggested scale, self-calibrations of four real sets were 
 - Noise that is too high but white. It passes for thermal.
 - A flare's strip at 14 and 45 times the noise was only doubtful, by its warning, since the residual lacks it.
 - Peak over total flux found little, apart from [a bug in the catalogue](bugs/catalogue-widens-neighbours.md), which was mended after these trials. Cleaning restores a smeared point as a point with a faint halo, so the warning `smeared` usually comes first. Extended sources lower it too, so it never makes an image poor.
-- The planes of a cube are not judged. Most of a line cube's planes have nothing to clean, and so no pass that measures their thermal noise.
+- The planes of a cube are not judged, and a clean with `--subtract` runs as a cube of one plane. Most of a line cube's planes have nothing to clean, and so no pass that measures their thermal noise.

@@ -204,6 +204,7 @@ def test_strict_fails_for_a_poor_image_once_it_is_written(client, job):
         f"invert sky {DEEP} --channels-out 2 --strict",
         f"invert sky {IMAGE} --compare-with a-catalogue.ecsv",
         f"invert sky {DEEP} --compare-with a-catalogue.ecsv -o a.fits",  # which it would replace
+        f"invert sky {DEEP} --subtract some-run --strict",
         f"selfcal sky {IMAGE} --strict --detach",
         f"selfcal sky {IMAGE} --compare-with absent.ecsv",
     ],
@@ -212,4 +213,9 @@ def test_what_would_judge_nothing_is_refused_before_any_run(client, capsys, line
     Table({"ra": [1], "dec": [2], "flux": [3]}).write("a-catalogue.ecsv")
     before = len(client.runs())
     assert exit_code(line) == 1
-    assert capsys.readouterr().err.count("\n") == 1 and len(client.runs()) == before
+    said = capsys.readouterr().err
+    assert (
+        re.search(r"--strict|\.ecsv", said)
+        and said.count("\n") == 1
+        and len(client.runs()) == before
+    )

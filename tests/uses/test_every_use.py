@@ -230,7 +230,8 @@ def test_each_user_takes_a_run_rightly_or_refuses_it(place, tmp_path, monkeypatc
     outcomes = {each: outcome_of(user, case) for each, user in USERS.items()}
 
     groups += ["settings"] * (name != "deep")  # whose list of one night's gains no option gives
-    groups += ["verdict"] * (kind.cleans and kind.planes == ("",) and kind.stokes == "I")
+    is_whole = kind.planes == ("",) and kind.given is None
+    groups += ["verdict"] * (kind.cleans and is_whole and kind.stokes == "I")
 
     def wanted(user):
         return "right" if {user, user.partition(":")[0]} & {*groups} else "refused"

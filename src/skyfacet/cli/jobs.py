@@ -119,7 +119,7 @@ def invert(
     clash = psf and output and psf.resolve() == output.resolve()
     has_planes = channels_out * intervals_out > 1
     judge = quality.Judge(strict, compare_with, primary_beam, aim)
-    judge.require(bool(clean) and not (detach or has_planes), stokes or "I")
+    judge.require(bool(clean) and not (detach or has_planes or subtract), stokes or "I")
     if not clean or has_planes or subtract:
         cleaning.require_no_beam(primary_beam, cleaning.ONLY_ONE_CLEAN)
     elif not (output or compare_with):

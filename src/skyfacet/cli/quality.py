@@ -50,8 +50,8 @@ class Judge:
         """Refuse options that would judge nothing."""
         if (self._strict or self._reference) and not will_have_verdict:
             raise BadInputError(
-                "--strict and --compare-with judge one cleaned image, once its run is complete: "
-                "leave them out, or for a detached run give them to `skyfacet export`."
+                "--strict and --compare-with judge one finished image that is cleaned without "
+                "--subtract: leave them out, or for a detached run give them to `skyfacet export`."
             )
         if self._reference:
             require_comparable(stokes)

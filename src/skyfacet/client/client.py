@@ -296,7 +296,8 @@ class Client(Jobs):
         status = self.status(run)
         if (found := status.quality) is None:
             raise BadInputError(
-                f"Run {run} has no verdict: name a complete run that has cleaned a single image."
+                f"Run {run} has no verdict: name a complete run that has cleaned a single image, "
+                "without --subtract."
             )
         if compare_with is None:
             return found
