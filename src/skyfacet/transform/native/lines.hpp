@@ -1,5 +1,11 @@
 // Pruned FFTs along the lines of an array, for facets and contributions. Each lane takes one line.
 
+template <int Index>
+inline __attribute__((always_inline)) void store_pair(double* to, const Vector& pairs) {
+  typedef double Number __attribute__((vector_size(16), aligned(8)));
+  *(Number*)to = Number{pairs[2 * Index], pairs[2 * Index + 1]};
+}
+
 // WIDTH lines of an array. Past the array's end its last line repeats, which does no harm.
 class Sheaf {
  public:
@@ -8,14 +14,20 @@ class Sheaf {
       starts[lane] = lines.start + std::min(first + lane, lines.count - 1) * lines.line_stride;
   }
 
-  Vector real(int point) const { return gather(point, 0, std::make_index_sequence<WIDTH>()); }
-  Vector imaginary(int point) const { return gather(point, 1, std::make_index_sequence<WIDTH>()); }
+  Vector real(int point) const { return gather(point, std::make_index_sequence<WIDTH>()); }
 
-  void store(int point, const Part& part) const {
-    typedef double Number __attribute__((vector_size(16), aligned(8)));
-#pragma GCC unroll 8
-    for (int lane = 0; lane < WIDTH; ++lane)
-      *(Number*)at(point, lane) = Number{part.real[lane], part.imaginary[lane]};
+  // Each number is moved whole. Those of the even lanes make one vector, and the odd ones another.
+  __attribute__((always_inline)) Part load(int point) const {
+    Vector pairs[2] = {repeated(at(point, 0)), repeated(at(point, 1))};
+    each_constant<WIDTH, 2>([&](auto lane) INLINE_LAMBDA {
+      pairs[lane % 2] = shuffled(pairs[lane % 2], repeated(at(point, lane)), [=](int i) { return i + (i / 2 == lane / 2) * WIDTH; });
+    });
+    return Part{pairs[0], pairs[1]}.zipped();
+  }
+
+  __attribute__((always_inline)) void store(int point, const Part& part) const {
+    const Part pairs = part.zipped();
+    each_constant<WIDTH>([&](auto lane) INLINE_LAMBDA { store_pair<lane / 2>(at(point, lane), lane % 2 ? pairs.imaginary : pairs.real); });
   }
 
   void store(int point, const Vector& real) const {
@@ -25,15 +37,16 @@ class Sheaf {
 
   // The points of a column are too far apart for the processor to foresee.
   void fetch_ahead(int point) const {
-    for (int lane : {0, WIDTH / 2, WIDTH - 1}) __builtin_prefetch(at(point + 12, lane), 0, 2);
+    if (step > 16)
+      for (int lane : {0, WIDTH / 2, WIDTH - 1}) __builtin_prefetch(at(point + 12, lane), 0, 2);
   }
 
  private:
   double* at(int point, int lane) const { return (double*)(starts[lane] + point * step); }
 
   template <size_t... Lane>
-  Vector gather(int point, int part, std::index_sequence<Lane...>) const {
-    return Vector{at(point, Lane)[part]...};
+  Vector gather(int point, std::index_sequence<Lane...>) const {
+    return Vector{*at(point, Lane)...};
   }
 
   char* starts[WIDTH];
@@ -64,14 +77,14 @@ void to_image(const Pruned& plan, const Lines grid, const Lines image, bool add,
   for (int first = 0; first < grid.count; first += WIDTH) {
     const Sheaf from(grid, first), to(image, first);
     for (int j = 0; j < grid.points; ++j)
-      from.fetch_ahead(j), line[j] = {from.real(j), from.imaginary(j)};
+      from.fetch_ahead(j), line[j] = from.load(j);
     clear(line + grid.points, plan.fft.size - grid.points);
     transform(plan.fft, line);
     for (int s = 0; s < image.points; ++s) {
       to.fetch_ahead(s);
       const Part part = line[places[s]].times(factors[s].real(), factors[s].imag());
       if (screen) to.store(s, to.real(s) + (part * phasor(screen_at(*screen, s, first))).real);
-      else to.store(s, add ? part + Part{to.real(s), to.imaginary(s)} : part);
+      else to.store(s, add ? part + to.load(s) : part);
     }
   }
 }
@@ -88,8 +101,8 @@ void to_grid(const Pruned& plan, const Lines image, const Lines grid, const Scre
     clear(line, plan.first_point);
     for (int s = 0; s < image.points; ++s) {
       from.fetch_ahead(s);
-      Part part{from.real(s), screen ? Vector{} : -from.imaginary(s)};
-      if (screen) part = part * phasor(screen_at(*screen, s, first));
+      Part part = screen ? phasor(screen_at(*screen, s, first)) : from.load(s);
+      part = screen ? Part{part.real * from.real(s), part.imaginary * from.real(s)} : Part{part.real, -part.imaginary};
       given[s] = part.times(factors[s].real(), factors[s].imag());
     }
     clear(given + image.points, plan.fft.size - plan.first_point - image.points);
