@@ -22,7 +22,7 @@ SUPPORTS: tuple[tuple[int, int], ...] = ((8, 8), (10, 8), (10, 9))
 """The kernels on offer, as their taps along u and v and their taps along w."""
 
 WIDER_SUPPORTS: tuple[tuple[int, int], ...] = ((12, 8), (12, 9))
-"""Those that keep aliases out with a coarser grid. They gain nothing where that is no concern."""
+"""Those that keep aliases out with a coarser grid. See journal/twelve-taps.md."""
 
 
 class FineKernel(NamedTuple):

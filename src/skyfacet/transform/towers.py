@@ -9,7 +9,7 @@ at `order` points in each quantum of the padded facets, with heights measured fr
 Layers are 1 / (s max|n - 1|) apart. At the default accuracy, s is 1.875 for a kernel of 8 taps
 along w, and 1.5625 for one of 9, which suits data that are very sparse or deep in w. Along u and v
 the kernel has 8 taps on a grid oversampled about twice, or 10 at 1.5 times, which suits sparse
-data.
+data. With 12 at 1.5 times it lets in no more of a source outside the image than 10 do at twice.
 """
 
 import math
