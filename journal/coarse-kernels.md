@@ -27,7 +27,7 @@ These are the worst of four geometries, with each of points, rays and lattices f
 | 8; 1.25, 1.25, 1.3 and 1.5 | 1.3e-4 | 4.8e-5 | 2.9e-5 | 2e-4 |
 
 The corner's error is three times the kernel's own along one axis. So the tolerances are twice the 4e-6 and 1e-4 that we had first assumed. In 44 random geometries the worst were 6.4e-6 and 1.3e-4.
-The second kernel replaced the first. On one dense unit, with both sharing a core, its towers took 42 ns for 49. That was with rays at 1.3, where it erred by 9.4e-6, which left too little margin.
+The second kernel replaced the first. Both windows have since [gained a bin](shifted-bands.md#accuracy). On one dense unit, with both sharing a core, its towers took 42 ns for 49. That was with rays at 1.3, where it erred by 9.4e-6, which left too little margin.
 
 **Short rays.** A ray sums a model's terms before its filter only if it has 50 steps for each power, and otherwise filters each apart in double precision. A coarse kernel asks for 24 or 12.
 One scan suggested 16 and 4, but another geometry then erred by 2.5e-4 with 4. With 24 and 12, forty random cases add nothing to the errors above.

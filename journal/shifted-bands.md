@@ -23,7 +23,7 @@ These are the planner's figures for the self-calibration, with the same kernels.
 | its wider sample | 7 to 3 | 34,200 to 30,600 | 9.0 to 6.6 TB | 4,100 to 1,800 | 201,000 to 187,000 |
 | 16,384 pixels and 14 dumps, on 64 machines | 3 to 2 | 5,160 to 4,390 | 328 to 243 GB | | 6,630 to 6,090 |
 
-On the earlier plans' own units, the FFTs have 0 to 13% fewer points in the true read, and its towers took 71 ns for 74. In the smaller run's thinned pass they had 10 to 30% fewer, before the extra bins below.
+On the earlier plans' own units, the FFTs have 0 to 13% fewer points in the true read, and its towers took 71 ns for 74. In the smaller run's thinned pass they have up to 10% fewer, and its towers took 5% less. That was 10 to 30% fewer on other units, before the extra bins below.
 [Twelve taps](twelve-taps.md) has the whole passes.
 
 ## Accuracy
