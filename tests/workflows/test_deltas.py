@@ -237,6 +237,16 @@ def test_what_the_first_sample_missed_is_no_divergence_but_may_need_all_the_data
     assert {each.series for each in state.history.outcomes} <= {"", "1", "2", "final"}
 
 
+@pytest.mark.parametrize("max_reads", [None, 7])
+def test_the_model_of_a_sample_with_holes_is_made_again_unless_reads_are_limited(max_reads):
+    state = begun(max_reads).until("model-2-2", **CALM).end(**CALM | {"rms": 30})
+    steps = ended(state.end(**CALM).end(**CALM).end(**CALM | {"threshold": 9})).history.outcomes
+    passes = [e.operation for e in steps if e.data == WHOLE and e.kind == "image"]
+    first_solve = next(n for n, each in enumerate(passes) if isinstance(each, ResidualAndSolve))
+    assert passes[0].inputs["gains"].startswith("residual-1")
+    assert (passes[0].model is None, first_solve) == ((False, 0) if max_reads else (True, 2))
+
+
 def test_data_that_are_noisier_than_their_sample_are_solved_on_before_any_deep_clean():
     state = begun().until("model-2-4", **CALM).end(**CALM | {"rms": 1.5})
     assert kinds_of(ended(state).history.outcomes)[:2] == [ResidualWithShares, ResidualAndSolve]

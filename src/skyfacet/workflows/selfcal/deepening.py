@@ -40,6 +40,8 @@ def deep_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     attempt = _on_wider_sample(imager, replace(attempt, sample=imager.settings.wider), stage)
     if not attempt.in_cycle:
         return attempt
+    if attempt.sample not in (None, imager.settings.wider):  # the first had holes
+        attempt = _with_new_model_of_all_data(imager, attempt, stage)
     is_ready = imager.reads_once(attempt) and _has_settled(imager, attempt)
     if imager.may_read(_READS_TO_SOLVE) and not is_ready:
         return _solving_in_every_read(imager, attempt, stage)
@@ -92,6 +94,26 @@ def _with_new_model_for_screens(imager: Imager, attempt: Attempt, stage: Selfcal
         is_deep = attempt.last.statistics["threshold"] <= depth * cleaning.auto_threshold
         attempt = imager.make_residual(attempt, f"residual-{label}", data, series)
         if is_deep:
+            break
+    return attempt
+
+
+def _with_new_model_of_all_data(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> Attempt:
+    """Clean them from their dirty image, as deeply as the first sample, and end with a round.
+
+    What the old model has in that sample's holes fades only slowly, and the gains take a part of
+    it. A new one is both quicker and nearer the truth: see journal/fewer-passes.md.
+    """
+    settings, cleaning = imager.settings, stage.cycle.cleaning
+    if settings.anchored or settings.branch or settings.max_reads:
+        return attempt
+    depth, attempt = _AS_DEEP * attempt.rounds[-1].statistics["noise"], replace(attempt, model=None)
+    for _ in range(cleaning.nmiter):
+        attempt = _with_residual(imager, attempt, stage)
+        label = label_of(stage.series, _latest(imager, stage).place + 1)
+        attempt = imager.minor_cycle(attempt, label, cleaning, stage.series)
+        found = attempt.last.statistics
+        if found["threshold"] <= depth or not found["iterations"]:
             break
     return attempt
 

@@ -163,7 +163,9 @@ class Imager(Cleaner[Attempt]):
         if not (self._is_large_array(attempt) and attempt.rounds):
             return False
         round, solve, thermal = attempt.rounds[-1], attempt.solves[-1], self.thermal_noise(attempt)
-        is_unsolved = solve.data.thin and not self.reads_once(attempt)
+        is_unsolved = solve.data.thin and not (
+            self.reads_once(attempt) and self._has_widened(attempt)
+        )
         if round.data.thin or is_unsolved or solve.statistics.get("moved_sky") or not thermal:
             return False
         found, sigmas = round.statistics, cleaning_of(round).auto_mask or 0
