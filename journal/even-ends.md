@@ -38,3 +38,19 @@ Pickling had been a tenth of the coordinator's own time. We did not rehearse it 
 **The aim for a lost leader was 15 s, and is missed.** The new coordinator starts after 10 s. It then spends 14 s on 17,000 handshakes, 4 s on as many calls and 5 s in its own Python, while the hosts have nothing to pull.
 Gridders go on with their units meanwhile. Between two processes with 2,000 connections, a first contact cost the caller 1.3 ms, of which 0.5 were outside OpenSSL. The rehearsal still charges 0.8.
 So one connection for each worker cannot meet the aim. It would take one connection and one greeting for each node, or standbys that stay connected, at about 700 MB each. Adopting facets before all gridders have answered would gain about 7 s, by the rehearsal's timeline. None of these was built.
+
+## The true run
+
+This is one rehearsal of the self-calibration at 240f566cc, with `--small-every 0` and a dense model.
+
+| estimated hours on 500 nodes of 8 cores | in all | roofline | its limit |
+|---|---|---|---|
+| planning, and the export | 0.19 | | one core, and one client |
+| 13 thinned passes | 0.35 | 0.21 | their starts and ends. No one part needs over 60% of them |
+| cleaning and restoring | 0.15 | | the 64 hosts |
+| the density and the PSF | 0.39 | 0.38 | disks |
+| the read | 0.51 | 0.49 | cores |
+| the delta | 0.18 | 0.16 | cores |
+| all | **1.77** | 1.25 | |
+
+The coordinator's loop is 50% busy, and the gridders 69%.

@@ -49,4 +49,15 @@ The next table is one machine of the 64, talking to itself through TLS: its face
 
 The roofline is the unit's own arithmetic, about 0.45 s. The rest is cutting its sums for 64 hosts, and making the model's images.
 
+`benchmarks.exchange --set size=12288 --set dumps=48` ran in turn on 32 quiet cores of an EPYC, with every answer within 1.1e-7. ed3e8ad10 has the release's speed, and the later code is 228b197e7, with all its other changes.
+
+| | the residual, s | its gridders busy | the predict, s | its gridders busy |
+|---|---|---|---|---|
+| ed3e8ad10, with 64 points | 31.0, 25.7, 26.6 | 48 to 56% | 17.2, 15.7, 17.0 | 44 to 46% |
+| the same model, with `--sparse` | 14.8, 15.1, 15.3 | 80% | 10.4, 9.8, 9.5 | 81 to 86% |
+| a dense model, in one run | 20.9 | 49% | 17.0 | 37% |
+
+**That is 1.8 and 1.7 times, where the aim was 2.** Gridders are now the limit. A dense model gained 1.3 times in the residual, and nothing in the predict, whose hosts still used 84 core-seconds for 18.5 GB.
+That is the next thing to profile. The benchmark's default size did not fit in our time on that machine.
+
 **The true run's final model may be too long.** A million sources of several pixels each exceed the limit, so its exact read would still pull. Its first cycles have only the bright ones. The rehearsal takes every model to be dense, unless it is given `--components`.
