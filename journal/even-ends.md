@@ -29,10 +29,12 @@ These are single rehearsals of one thinned residual with a dense model, on 1,000
 | estimated seconds | units | the step | the coordinator is busy | the busiest host needs | a lost leader adds |
 |---|---|---|---|---|---|
 | before | 32,422 | 78 to 80 | 56 to 59 | 60 | 45 |
-| no late unit is halved once calls make the pass; a job is pickled once | 14,428 | 72 | 34 | 32 | 27 |
+| a first rule against halving late units; a job is pickled once | 14,428 | 72 | 34 | 32 | 27 |
 | a greeting's answer has the finished units | 14,428 | | | | 24 |
+| **the present rule, and all else at 2c0523b81** | 19,630 | **58** | 36 | 37 | **41** |
 
-The planner had kept units long for the coordinator's sake, and then halved over half of them to even the pass's end. That row is from a first rule, which refused all such cuts or none. The present one makes the best few.
+The planner had kept units long for the coordinator's sake, and then halved over half of them to even the pass's end. The first rule refused all such cuts or none, and left units too long. The present one makes the best few, but its row also has the faster towers.
+The middle rows' leaders were struck by a script, and the others by `--faults`. Long units hid much of the loss, since gridders went on with them. So the step with a lost leader takes 99 s for 125, but the loss itself has hardly changed.
 Pickling had been a tenth of the coordinator's own time. We did not rehearse it by itself. What is left is spread thinly: no other function has over 5%.
 
 **The aim for a lost leader was 15 s, and is missed.** The new coordinator starts after 10 s. It then spends 14 s on 17,000 handshakes, 4 s on as many calls and 5 s in its own Python, while the hosts have nothing to pull.
