@@ -43,16 +43,19 @@ So one connection for each worker cannot meet the aim. It would take one connect
 
 ## The true run
 
-This is one rehearsal of the self-calibration at 240f566cc, with `--small-every 0` and a dense model.
+These are single rehearsals of the self-calibration at 240f566cc, with `--small-every 0` and a dense model.
 
-| estimated hours on 500 nodes of 8 cores | in all | roofline | its limit |
-|---|---|---|---|
-| planning, and the export | 0.19 | | one core, and one client |
-| 13 thinned passes | 0.35 | 0.21 | their starts and ends. No one part needs over 60% of them |
-| cleaning and restoring | 0.15 | | the 64 hosts |
-| the density and the PSF | 0.39 | 0.38 | disks |
-| the read | 0.51 | 0.49 | cores |
-| the delta | 0.18 | 0.16 | cores |
-| all | **1.77** | 1.25 | |
+| estimated hours | 500 nodes of 8 cores | roofline | its limit | 1,000 of 16 | roofline | its limit |
+|---|---|---|---|---|---|---|
+| planning, and the export | 0.19 | | one core, and one client | 0.19 | | the same |
+| 13 thinned passes | 0.35 | 0.21 | their starts and ends | 0.23 | 0.08 | the coordinator and the hosts |
+| cleaning and restoring | 0.15 | | the 64 hosts | 0.09 | | the same |
+| the density and the PSF | 0.39 | 0.38 | disks | 0.22 | 0.18 | disks, and the coordinator |
+| the read | 0.51 | 0.49 | cores | 0.23 | 0.18 | uplinks |
+| the delta | 0.18 | 0.16 | cores | 0.10 | 0.07 | the coordinator |
+| all | **1.77** | 1.25 | | **1.08** | 0.51 | |
+| the coordinator's loop is busy | 50% | | | 70% | | |
+| gridders are busy | 69% | | | 33% | | |
 
-The coordinator's loop is 50% busy, and the gridders 69%.
+**The coordinator misses its aim of half on 1,000 nodes**, where its loop also stalled once for 3 s. It needs about 1.8 ms for each unit, and a whole pass has over 150,000. Shorter passes only raise its share.
+Most of that time is spent once for each call, so one call for all of a node's gridders is what we would build next.
