@@ -51,6 +51,25 @@ So each has a socket of its own. The keeper sees which one hangs, and the client
 That is 190 ns for each visibility with 8 channels, where the disk needs 10. A cache of those columns in a scratch file would also have spared the senders their reads, but it grows with the set, so it would have been a second path. It was not built.
 What is still serial is 0.35 µs a row: sorting the rows into groups, and looking for repeats.
 
+## Beside WSClean and DP3
+
+These are seconds on 32 cores at ccc236480, with seed 5207, and with no service unless a row says so. The two programs took turns, and our answers passed their checks.
+Earlier tables timed two commands on one node, with other seeds, so their ratios are not strictly comparable.
+
+| row | visibilities | ours | theirs | times as fast |
+|---|---|---|---|---|
+| dirty | 4.0e7 | 3.4, 3.5, 3.6 | 5.3, 5.0, 5.1 | 1.4 |
+| solve | 1.3e7 | 3.2, 3.4, 3.3 | 3.0, 2.8, 2.9 | 0.88 |
+| solve, on a running cluster | 1.3e7 | 4.2, 3.2, 2.9 | 3.3, 3.2, 3.2 | 1.0 |
+| predict-2000 | 1.3e7 | 5.8, 5.5 | 5.2, 5.0 | 0.9 |
+| snapshots, `--scale 4` | 2.1e8 | 18.8 | 8.6 | 0.46 |
+| sparse | 3.0e5 | 6.5, 6.4, 6.2 | 1.6, 1.6, 1.6 | 0.25 |
+
+The missing turns did not fit in the time allowed. **The solve's ratio owes much to its size.** With seed 4101, which has half the visibilities, single runs gave 0.48 before the first of these changes, and 0.44 after the first few.
+
+On four cores of a Xeon whose load was above its cores, `benchmarks.whole_commands` inverted its set of 60 MB in 3.3, 2.8 and 3.3 s with no service.
+On a running cluster it took 2.4, 4.4 and 2.1 s, in turn with 513317c5's 2.8, 2.8 and 3.7. So half of the release's time was not shown.
+
 ## What did not help, or was not built
 
 | | |
