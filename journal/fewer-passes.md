@@ -60,6 +60,11 @@ The table is of the last pair. Leaving out the thinned pass saved 2.5 s, and the
 
 **The aim of 25 s was missed by this change alone.** Streaming is now 15 s of the 33. The rest is rounds, searches and the fitting of gains, on a few cores.
 
+## M87
+
+In three turns on four crowded cores, 513317c5 took 28.4, 32.2 and 37.9 s, and d48eec8df took 11.9, 22.7 and 16.2. That is twice as fast by the medians, and 1.4 times in the worst pair.
+Both made 53 steps, and their residuals and fluxes agree to seven digits. So none of that gain is the schedule's.
+
 ## The true run
 
 One rehearsal of 500 nodes at f98e82dfa gave **1.91 hours**, with no screens, small runs or ingest. Its roofline is 1.37 hours without planning and the export.

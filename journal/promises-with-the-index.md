@@ -28,7 +28,7 @@ The earlier promises stand. The documents and the API's descriptions add these, 
 The run's last residual was then within 5.8e-8 of the data less its model and that same effect. The screens' values and pixels came from the client's own code.
 
 **Large arrays.** A residual that rejects outliers can be judged only if its run has stored their shares. Of the seven runs with interference in the first four records, one did, and its read and its delta erred by 2.4e-8.
-The other six went on to solve in every read, and made 4 to 9 residuals of all the data. One of those met no fault. In the last check, four skies of this kind in four stored their shares, so **the one-read schedule now seems to give up more often on them**. That costs only time, and we did not trace it.
+The other six went on to solve in every read, and made 4 to 9 residuals of all the data. One of those met no fault. In the last check, four skies of this kind in four stored their shares, so **the one-read schedule now seems to give up more often on them**. That costs only time, and [was traced later](fewer-passes.md).
 A run in the last record had no interference and rejected no outliers. It too solved in every read, and its last residual erred by 3.7e-8.
 
 ## The records

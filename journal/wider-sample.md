@@ -11,6 +11,8 @@ Thinning by antennas / 128 therefore adds 1.5% to the noise, which is the scatte
 
 ## The schedule
 
+[Later changes](fewer-passes.md) have shortened it.
+
 1. The first cycles use the thin sample, as before.
 2. The last cleans and solves on the wider one, until its residual is within a tenth of its thermal noise, or has stalled, and the gains are still.
    It gives up at once if its first residual is over 8 times that noise, since the read then proved noisier than the wider sample on seven skies of nine. A sample of under a quarter of the data is allowed more in proportion. That pass and its round are then left out.
