@@ -85,6 +85,18 @@ The sample changed their sums by -2.4%, -0.4% and +1.7%, which shows no bias but
 
 Two skies with a Gaussian of 20 pixels had 100% and 103% of its flux in the model, where the release had 87% and 97%. Two with a flare and one with a variable source were no worse. One with a faint line was found to have it, but its noise was 1.07 for 1.01.
 
+**That is within the scatter between skies.** The sky was not kept, so we drew five with ten points and a line of three channels, on 265 to 318 antennas with two dumps and 128 channels. Each cell has the empty sky's noise over the thermal noise, and the reads.
+
+| seed | 61844000 | 001 | 002 | 003 | 004 | mean |
+|---|---|---|---|---|---|---|
+| 513317c5 | 1.00, 6.5 | 1.35, 8.9 | 1.00, 12.6 | 1.23, 12.5 | 1.01, 6.5 | 1.12, 9.4 |
+| 5b2dad866 | 1.00, 5.4 | 1.14, 8.2 | 1.07, 8.8 | 1.03, 6.7 | 1.01, 5.9 | 1.05, 7.0 |
+
+Seed 002 shows how it happens, and has 0.99 without its line. The line makes the samples' residuals noisy, so the run goes on to solve on all the data. The residual of that very pass is within a tenth of the thermal noise, so the run ends, and never uses those gains.
+Making it use them (09875a618) gave 0.98, but in 18.8 reads, since the run then also began its final clean again and compared it with cleaning alone. That would cost every run that falls back a read or more, and was taken out.
+
+The whole image's error was higher than the release's on four of the five, by 3 to 8% on three and by half on seed 000. On seed 002 most of its excess over the noise is a shift of the whole sky. A large array keeps the place that its first sample gives the sky, which is the likely cause; seed 000 was not taken apart.
+
 **One sky was worse at first.** `dishes` 8111 has 300 antennas and `--max-reads 6`, and had an error of 1.65 for 1.44. All of the excess is in rings around its brightest source, which the two runs left a tenth of a pixel apart, and which both restore badly. Another seed had 2.05 for 2.31. With the final rules the first has 1.38.
 At first its wider passes also took every spare read, so they now leave three.
 

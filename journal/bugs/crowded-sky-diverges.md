@@ -1,6 +1,6 @@
 # Self-calibration diverged on a steady, crowded sky
 
-State: partly fixed. Found by: an independent review, on arrays that were larger than any in [the trial of harm](../no-harm-trial.md).
+State: fixed. That a crowded sky of few dumps can end above the noise is a stated limit. Found by: an independent review, on arrays that were larger than any in [the trial of harm](../no-harm-trial.md).
 
 **How it showed.** With 40 points on 128 antennas, the residual fell to 3.5 times the noise, and rose again once there were directions. The run gave up its gains, and ended at 5.7 times the noise.
 Of the first 16 crowded skies of the trial, three diverged, and one of those ended at 24 times.
@@ -183,7 +183,22 @@ The last was built first, but would swing for ever on one small array, and a fla
 
 **What is left.** The two draws over 1.3 end on a swing of the mean by two or three times the noise, which does not grow. The trial counts the worse of them as diverged.
 It begins when amplitudes are first applied, whose noise on the core's antennas moves that mean. The gains then take about 0.7 of it and cleaning about 1.2, from the same residual, and together that is nearly twice.
-Clark's last sweep overshoots it even by its own PSF, since its patch lacks the pedestal. That was not mended.
+Clark's last sweep overshoots it even by its own PSF, since its patch lacks the pedestal.
+
+We then printed the mean after every sweep. It changes its sign in most of them, by about two times the noise, and does so with the true gains too. It never grows: the dirty image's mean is 550 times the noise, and the worst draw's residual ends with an rms of 1.2.
+Three ways to stop it were tried. Figures are the empty sky's noise over the thermal noise, and the reads.
+
+| a sweep on a pedestal | the worst draw | the true gains | mean of six draws |
+|---|---|---|---|
+| as it is | 1.47, 14 | 1.12, 8 | 1.15, 14.5 |
+| scales its positive and negative components apart, for the least misfit to the data | 1.46, 14 | 1.12, 8 | |
+| the same, for the least residual | 1.58, 28 | 1.21, 8 | |
+| cleans heights that are lowered by the pedestal of what it will find (bf9266799) | 1.34, 16 | 1.19, 9 | 1.14, 18.2 |
+
+The first fails since few baselines see the mean, so the misfit hardly depends on it. The second stalls. The third does end the swings within a round, but the gains still move the mean by up to five times the noise between rounds, and it gains nothing in the mean. None was kept.
+
+So this draw counts as diverged only because its last cycle ends at 1.5 times its lowest rms, on one such swing. Its whole error is 2.01, where the other five have 1.70 to 1.93, and 1.19 for 1.09 to 1.17 once the sky's place, scale and level are fitted.
+None of [40 new crowded skies](../no-harm-trial.md#after-the-schedule-of-one-read) diverges, where seven do at 513317c5.
 
 ### Seed 77053121: too few beams
 

@@ -47,4 +47,11 @@ On both sides of the edge the seed now keeps no gains, and ends at 1.17 sigmas a
 The harm is draw 11, the only one in draws 1 to 28. It keeps no gains, but its fluxes are 17.4% off without the interference and 9.5% with it, where 513317c5 had 12.0% and 10.2%.
 Slight false gains are still often kept, since on five antennas the residuals of two cleans differ by more than the 2% that gains must show.
 
+**Draw 11 is within the scatter.** Twenty new draws, numbers 101 to 120, were run once at both commits. The fluxes of one draw differ by up to 17% of the sky between the two, and more often in our favour.
+
+| | mean error, sigmas | mean error of fluxes | worst | draws in which it is over 5% of the sky worse than the other |
+|---|---|---|---|---|
+| 513317c5 | 1.66 | 15.6% | 24.2% | 6 |
+| 31a3362e3 | 1.47 | 11.8% | 22.1% | 1 |
+
 **Tests.** `tests/science/test_small_arrays.py`, and `tests/workflows/test_comparison.py` for the weak amplitudes.
