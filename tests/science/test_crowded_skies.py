@@ -92,6 +92,13 @@ def test_cleaning_does_not_overshoot_a_pedestal_of_many_short_baselines():
     assert run.has_gains and not has_diverged(run) and case.noise_over_thermal(run) < 1.3
 
 
+def test_a_sky_that_sources_fill_ends_a_few_times_above_the_noise():
+    """A limit, in docs/limits.md. It has 4.3 times the noise, and an error of 18 sigmas for 71."""
+    case = Case.crowded(61842018)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and case.noise_over_thermal(run) < 6 and case.errors(run).image < 25
+
+
 def test_a_pedestal_is_continued_so_that_a_smooth_model_gets_its_true_image():
     distances = np.hypot(*np.indices((256, 256)) - 128)
     whole = np.float32(1 / np.hypot(1, distances / 2))
