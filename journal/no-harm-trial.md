@@ -275,3 +275,41 @@ We suspected [the floor on cleaning](bugs/small-image-is-cleaned-below-its-noise
 | 34086284 | compact 6x230x128 30 deg 10% natural max-uv thinned | 30.71 | 33.70 |
 
 Default self-calibration of the four real sets, at 9fb9d495, gave the residuals and fluxes of 513317c5. Three were the same to every digit, and UV Ceti's within 0.03%.
+
+## After the schedule of one read
+
+Seeds from 61842000 were drawn once, and nothing was tuned on them. All 340 skies were run at 31a3362e3 and again at 5b2dad866, and none differs between the two by more than the allowances for harm. That takes about 70 minutes of one core.
+513317c5 ran the 40 crowded ones, but of the older kind only the first 19 and the misses below.
+
+| | 300 of the older kind | 40 crowded: 513317c5 | now |
+|---|---|---|---|
+| worse than cleaning alone | **1** | 0 | 0 |
+| good gains given up | 1 of 64 | 7 of 37 | 0 of 37 |
+| within 1.5 times the true gains' error | 280 | 14 | **17** |
+| diverged | **3** | 7 | 0 |
+| within 1.3 times the thermal noise | 282 | 27 | 36 |
+
+**The misses of the older kind.** Each triple is the error of cleaning alone, of self-calibration and of the true gains. Seeds lack their first five digits.
+
+| seed | sky | miss | now | 513317c5 |
+|---|---|---|---|---|
+| 004 | 26 east-west, 8 dumps, 15 degrees | harm. The sky lies 0.04 beams off, where cleaning alone has 0.02 | 2.84, 3.29, 1.00 | the same miss, at 3.29 |
+| 243 | 22 east-west, a line and diffuse emission | keeps no gains | 17.7, 3.46, 3.28 | the same miss, at 3.38 |
+| 008 | 6 in a Y, diffuse emission | counts as diverged | 1.94, 1.94, 2.39 | does not, at 1.89 |
+| 076 | 7 compact, a far source | likewise | 7.51, 1.60, 6.99 | the same miss, at 1.64 |
+| 267 | 5 east-west, a far source | likewise | 554, 1.49, 546 | the same miss, at 1.43 |
+
+Among the first 19, only seed 007 has over 5% more error than at 513317c5: 2.27 for 2.06.
+
+**Crowded skies beside 513317c5.** Twelve are better and seven worse. All seven make fewer reads. Each is one draw.
+
+| seed | 001 | 004 | 006 | 008 | 011 | 017 | 020 |
+|---|---|---|---|---|---|---|---|
+| error at 513317c5 | 6.01 | 3.12 | 1.73 | 12.5 | 1.20 | 3.21 | 1.27 |
+| now | 6.85 | 3.67 | 1.83 | 13.2 | 1.26 | 3.49 | 1.46 |
+
+**Why so few crowded skies are near the true gains.** We fitted a shift and a scale of the whole sky to the errors of the other 23. The sky lies up to 0.04 beams off, and its scale up to 0.9%. Without those, 19 of the 23 are within 1.5 times the true gains' error, to which nothing was fitted.
+With peaks of thousands of sigmas, so slight a shift is most of an image's error, and in one dump it is exactly a set of antenna phases. So this rate says little of such skies, and we did not change it.
+The other four are seeds 001, 007, 018 and 029, at 1.6 to 6.8 times. Three have beams of about 20 pixels on 128, and the fourth has two dumps. `test_a_sky_that_sources_fill_ends_a_few_times_above_the_noise` bounds the worst.
+
+**The four real sets** were self-calibrated by the command, with Briggs weights of 0, at 5b2dad866 and at 513317c5. Their residuals' rms, models' fluxes and peaks agree within 0.03%. `lwa` has an empty model in both.
