@@ -2,8 +2,7 @@
 
 Run it again whenever the workflow gets a new kind of step, or decides by a new statistic. It takes
 about three minutes on four cores, and saves nothing unless the image meets every aim of quality.
-With `--screens` it takes twice as long, and saves its verdict whatever that is, since that run's
-bright points have rings.
+With `--screens` it takes twice as long.
 """
 
 import json
@@ -58,7 +57,7 @@ def main() -> None:
         image, beam = client.image(run.id), client.manifest(run.id).image.beam
         verdict = true_sky(client, recipe).judge(image, beam, refracted=arguments.screens)
     print(f"{len(run.steps)} steps in {run.seconds:.0f} s: {verdict}", *run.warnings, sep="\n")
-    if verdict.misses and not arguments.screens:
+    if verdict.misses:
         sys.exit("The recording is left as it was.")
     steps = [step.model_dump(include={"name", "kind", "thin", "statistics"}) for step in run.steps]
     about = {"verdict": str(verdict), "pixels": image.size, "cores": setting.local_cores(arguments)}

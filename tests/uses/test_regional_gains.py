@@ -1,5 +1,6 @@
 """All the directions of an H5parm, in predicts and images, against direct sums."""
 
+import math
 import shutil
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -17,9 +18,12 @@ from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
+from skyfacet.formats.h5parm.sampling import SampledH5parm
 from skyfacet.formats.ms import write_simulation
+from skyfacet.store import checksum
 from skyfacet.transform import regions
 from skyfacet.transform.layout import FORMAT_VERSION, Faceting
+from tests.support.inline_runs import InlineService
 from tests.support.jobs import cluster_for_commands
 from tests.support.measurement_sets import edit
 from tests.support.wsclean import column
@@ -199,6 +203,31 @@ def test_the_command_cleans_through_them_and_ends_with_their_exact_residual(case
     assert np.abs(found).max() < 0.05 * SKY.max()
     with pytest.raises(BadInputError, match="no one set of corrected data"):
         command("export", run.id, "--to-ms", case.path)
+
+
+class Restarting(InlineService):
+    """Loads every facet from its checkpoint after each unit."""
+
+    def run(self, operation, restarts=True):
+        return super().run(operation, restarts)
+
+    def upload_gains(self, h5parm):
+        values = np.ravel(list(h5parm.values()))
+        side = 2 * math.ceil(math.sqrt(len(values)) / 2)
+        data, models = np.pad(values, (0, side**2 - len(values))).tobytes(), self._context.models
+        models.accept("gains", side, "float64", data)
+        parts = ImageGeometry(side, 1e-8), SIMULATION.pointing, side, "float64", [checksum(data)]
+        models.commit("gains", *parts, solutions=h5parm.axes)
+        return "gains"
+
+
+def test_a_checkpoint_holds_every_region_of_its_facet(case):
+    chunks = map(SIMULATION.chunk, range(SIMULATION.chunk_count))
+    service = Restarting(SIMULATION.pointing, SIMULATION.contents, chunks)
+    sampled = SampledH5parm(case.file, SIMULATION.pointing, [SIMULATION.contents], Selection())
+    asked = {"gains": service.upload_gains(sampled), "options": RunOptions(facets=4)}
+    run = service.clean(image=IMAGE, **asked)
+    assert reference.error(run.image, case.corrected_image(case.data)) < 1e-6
 
 
 def test_one_psf_holds_for_every_region_whatever_the_weights(case):
