@@ -68,6 +68,8 @@ These had a limit on reads, so that they were thinned and judged as vast data ar
 The second is the rehearsal's `--screens`, whose replay on the true plan reads the data five times. That has not been run to its end, so there is no figure in hours.
 The second run's excess is rings around the points, and an earlier run of it, at 1.39, had 1.07 to 1.10 beyond 25 pixels from any. Their cause was not traced. The model may keep what it fitted before the screens were known, since such a run's final clean does not begin again.
 
+[Halos](halos.md) has since traced both, and shows that the next paragraph was a wrong guess.
+
 **A sample is too small for screens.** Each antenna has about 50 unknowns in each interval. Solving on one part in k should add about (antennas x intervals x unknowns x k) / (2 x beams) to the image's variance. That gives 0.35 for the second run, which had 0.33, but 0.5 for the first, which had far less once it was cleaned.
 For the true run it gives 0.8, so expect that to solve on all its data too. Solving screens over longer intervals would mend this, and was not tried.
 

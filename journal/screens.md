@@ -80,3 +80,10 @@ That run gave the same image, to the bit, when a gridder, a facet worker and the
 ## Cost
 
 At first a screen cost 116 to 2,700 ns a visibility on true units, and images of 16,384 pixels or more got none. [Long rays](screens-on-long-rays.md) has what mended both.
+
+## Their form
+
+A screen's phase goes as 1/f and has up to 2.5 cycles across the image, and its log amplitude goes as f² and has up to 1.5. Each scale is shrunk by as much as its noise explains. What all the antennas share is left to the sky, so a screen takes no source's changes.
+One pass lists the model, the next solves, and the third applies them. A refinement keeps them, and a plain solve drops them.
+
+[Halos](halos.md) later mended most of what limited strong screens and thinned data.
