@@ -48,6 +48,7 @@ On 32 threads of an EPYC, at 31a3362e3, as the middle of three runs:
 | `standin` | 3.29 | 2.66 | 0.27 | 0.36 | 76 | 2.4 |
 
 `standin` is its towers. They took 52 ns with 8 processes and 75 with 32, so we take those threads for 16 cores.
+In turn with 31a3362e3 on three new seeds, bfbb78b8d inverted it in 2.64, 2.51 and 2.39 s, for 3.21, 2.97 and 2.97. Predicts took 3.03, 2.81 and 2.55 s, for 3.17, 2.89 and 2.67. No error was over 1.7e-7.
 `wedge` has no large part: resampling rows is a quarter of it, merging a seventh, and copying and checking the chunks another seventh.
 
 ## Rows of few channels

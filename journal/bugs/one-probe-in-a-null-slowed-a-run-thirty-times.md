@@ -14,4 +14,10 @@ That has no rays, and grids each channel by itself.
 | before | 6 | 5 | 3 |
 | now, as with 12 more seeds | 14 | 0 | 0 |
 
+On 32 cores that seed's steps now take 21 s in all, like the others'.
+
+**The benchmark still rejects that seed,** with an error of 3.8e-6. That is its estimate of the L2 error from 48 pixels. One of them missed by 1.5e-8 Jy, beside a peak of 0.94, and none lay on the model's peaks, so it put the model's rms at 7e-4.
+We predicted the same model on a twentieth of those samples, and imaged its error at every pixel. The model's rms was 4.7e-3, and the L2 error 7e-8. That pixel was among the worst 0.01%, and erred alike at 31a3362e3 with ten taps.
+So we take the image to be right, although we did not check all the pixels of the run itself. The check is unchanged. It should also draw pixels by the model's power.
+
 **What is left.** A model that the baselines really resolve out still pays that price. Rays would need steps in double precision and longer filters to reach 1e-8.
