@@ -33,7 +33,7 @@ Those on four cores are single runs on a crowded Xeon.
 | change | by itself |
 |---|---|
 | **A command's own API has a process for every two senders** (d3d07ffdd). It had one, whose interpreter lock bounded every ingest with no service | the sending above, from 5.3 s to 2.1 |
-| **The small columns are read by forks as a set is opened** (11daed4a6, 858875826) | for 4.4e6 rows of 8 channels, the command's own CPU time in opening fell from 6.5 s to 1.9. The whole ingest on four cores fell from 9.7 s to 7.0 |
+| **The small columns are read by forks as a set is opened** (11daed4a6) | for 4.4e6 rows of 8 channels, the command's own CPU time in opening fell from 6.5 s to 1.9. The whole ingest on four cores fell from 9.7 s to 7.0 |
 | **A long list is summed if the client would be slow to draw it** (853af7d62). The choice had left out that the client draws on one core | a predict of 2,000 points on four cores, from 11.4 s to 5.0 |
 | A model that is only a list is not transformed (5984aaf98) | its blank pixels were 57% of a solve's pass, by a profile |
 | That list is pickled once for all of a pass's calls (07ac8b77b) | the coordinator was 80% busy during that predict; not timed alone |
@@ -63,18 +63,22 @@ Earlier tables timed two commands on one node, with other seeds, so their ratios
 | solve, on a running cluster | 1.3e7 | 4.2, 3.2, 2.9 | 3.3, 3.2, 3.2 | 1.0 |
 | predict-2000 | 1.3e7 | 5.8, 5.5 | 5.2, 5.0 | 0.9 |
 | snapshots, `--scale 4` | 2.1e8 | 18.8 | 8.6 | 0.46 |
+| predict-2000, at bfbb78b8d | 1.3e7 | 5.2, 5.1, 5.4 | 5.2, 5.2, 5.1 | 1.0 |
+| snapshots, `--scale 2`, likewise | 1.1e8 | 8.5, 6.9, 7.4 | 4.5, 4.4, 4.5 | 0.61 |
 | sparse | 3.0e5 | 6.5, 6.4, 6.2 | 1.6, 1.6, 1.6 | 0.25 |
 
 The missing turns did not fit in the time allowed. **The solve's ratio owes much to its size.** With seed 4101, which has half the visibilities, single runs gave 0.48 before the first of these changes, and 0.44 after the first few.
 
 On four cores of a Xeon whose load was above its cores, `benchmarks.whole_commands` inverted its set of 60 MB in 3.3, 2.8 and 3.3 s with no service.
 On a running cluster it took 2.4, 4.4 and 2.1 s, in turn with 513317c5's 2.8, 2.8 and 3.7. So half of the release's time was not shown.
+On 8 quiet cores, at bfbb78b8d, it took 3.1, 2.5 and 2.7 s with no service, and 1.6, 1.8 and 1.7 on a cluster. Predicts took 3.1, 3.2 and 2.9 s, and 2.2, 2.2 and 2.1.
 
 ## What did not help, or was not built
 
 | | |
 |---|---|
 | finding the digest of the rules in a thread of the API | the look-ups beside it slowed by as much as the submit gained |
+| smaller parts for sets of few channels (858875826), which stay | on 32 cores that set's invert took 7.0 and 6.9 s before, and 7.4 and 7.0 after. Its sending still keeps five cores busy, probably because the command sorts each block again |
 | compiling the methods of 422 dataclasses only when they are called | it would save 0.16 s of the keeper's 1.0, and has to patch the standard library |
 | letting a command's first pass follow its ingest | At this size the senders have nearly all their requests under way at once, and the disk takes them together, so few chunks are accepted early. The pass is 0.8 s of 5.7, which bounds the gain. [Following](following.md) also serves only plain dirty images |
 | a cube's scratch without syncs or read-backs | it would save about a second of 9. But a checkpoint names that scratch, and progress must be durable |
