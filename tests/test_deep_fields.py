@@ -119,7 +119,7 @@ def test_a_source_that_one_nights_gains_subtract_must_be_outside_the_image(clien
     replace(Night.of(SMALL, 6)[5], sources=(*SOURCES, Source(100, 20, 2.0))).send(client, "far")
     both = [gains["a"], solved(client, "far", *[Refinement(search=True)] * 4)]
     assert client.gain_table(both[1]).directions
-    client.cancel(client.invert(["a", "far"], IMAGE, gains=both).id)
+    done(client, client.invert(["a", "far"], IMAGE, gains=both))
     with pytest.raises(BadInputError, match="only some nights"):
         client.invert(["a", "far"], replace(IMAGE, size=256), gains=both)
 
