@@ -7,13 +7,14 @@ and what we guessed wrong.
 |---|---|
 | **Bugs** | [one page each](bugs/README.md) |
 | **Since 513317c5** | [the new packages and format 6](format-6.md), [five seams](seams.md), [the native build](native-build.md), [the suite's schedule](suite-schedule.md), [one page of limits](limits.md), [a review of the fixes](review-of-wrong-answers.md), [a review of format 6](review-of-format-6.md), [what the rehearsal left out](true-pass.md), [the standing benchmarks](standing-benchmarks.md), [upgrading to 513317c5](upgrading-to-513317c5.md) |
-| **Speed, since 513317c5** | [where the time goes](where-the-time-goes.md), [calls over streams](streams.md), [one read and then deltas](deltas.md), [a wider sample in place of repairs](wider-sample.md), [coarse kernels](coarse-kernels.md), [one store for a model's terms](one-store.md), [directions by a carrier](carrier.md), [finishing a step](finishing-steps.md), [a predict's fixed seconds](predicts-fixed-seconds.md), [writing columns](writing-columns.md), [what an upload costs](checking-uploads.md), [the way out](exports.md), [rounded chunks](rounded-chunks.md), [fast minor cycles](fast-minor-cycles.md), [steered planes](steered-planes.md), [beside other programs](beside-others.md), [screens](screens.md), [a review of streams and writes](review-of-streams-and-writes.md), [one of deltas and kernels](review-of-deltas-and-kernels.md), [the promises with streams](promises-with-streams.md), [fewer bytes between machines](fewer-bytes.md), [thin lattices](thin-lattices.md), [idle cores](idle-cores.md), [faint fluxes](faint-fluxes.md), [one grid for a small plane](one-grid.md), [screens on vast images](screens-on-long-rays.md), [an index of history](history.md), [a slow leader](slow-leader.md), [a review of the index and uploads](review-of-the-index-and-uploads.md), [one of packing and lattices](review-of-packing-and-lattices.md), [the promises with the index](promises-with-the-index.md), [the figures beside the release](speed-since-513317c5.md) |
+| **Speed, since 513317c5** | [calls over streams](streams.md), [one read and then deltas](deltas.md), [a wider sample in place of repairs](wider-sample.md), [coarse kernels](coarse-kernels.md), [one store for a model's terms](one-store.md), [directions by a carrier](carrier.md), [finishing a step](finishing-steps.md), [a predict's fixed seconds](predicts-fixed-seconds.md), [writing columns](writing-columns.md), [what an upload costs](checking-uploads.md), [the way out](exports.md), [rounded chunks](rounded-chunks.md), [fast minor cycles](fast-minor-cycles.md), [steered planes](steered-planes.md), [beside other programs](beside-others.md), [screens](screens.md), [a review of streams and writes](review-of-streams-and-writes.md), [one of deltas and kernels](review-of-deltas-and-kernels.md), [the promises with streams](promises-with-streams.md), [fewer bytes between machines](fewer-bytes.md), [thin lattices](thin-lattices.md), [idle cores](idle-cores.md), [faint fluxes](faint-fluxes.md), [one grid for a small plane](one-grid.md), [screens on vast images](screens-on-long-rays.md), [an index of history](history.md), [a slow leader](slow-leader.md), [a review of the index and uploads](review-of-the-index-and-uploads.md), [one of packing and lattices](review-of-packing-and-lattices.md), [the promises with the index](promises-with-the-index.md), [the figures beside the release](speed-since-513317c5.md) |
+| **Where the time goes** | [a self-calibration on 64 machines](where-the-time-goes.md), [whole commands on 32 cores](whole-commands-on-32-cores.md), [a gridder](gridders-limits.md); and what followed: [fewer passes](fewer-passes.md), [packed tiles and quicker finishing](packed-tiles.md), [a sparse model as a list](listed-components.md), [shared reads](shared-reads.md), [even ends of passes](even-ends.md), [a band for each facet](shifted-bands.md), [twelve taps](twelve-taps.md) |
 | **Since 61a1122a** | [format 5](format-5.md), [a run's description](run-description.md), [checked predicts](checked-predicts.md), [one admission](one-admission.md), [the site's quorum](quorum-of-the-site.md), [mixed disks](mixed-disks.md), [one account of the room](one-account.md), [late campaigns](late-campaigns.md), [self-calibration beside the releases](selfcal-beside-the-releases.md), [models in a frame](models-in-a-frame.md), [sources that gains subtract](sources-that-gains-subtract.md), [changing skies](changing-skies.md), [what the fixes cost](cost-of-the-fixes.md) |
 | **The transform** | [padding and window](padding-and-window.md), [precision](precision.md), [the error budget](accuracy-budget.md), [w-planes](w-planes.md) |
 | **Its speed** | [the baseline](baseline.md), [rows in single precision](rows.md), [towers](towers.md), [sparse towers and crowded tiles](sparse-towers.md), [the kernel's width](kernel-width.md), [condensing](condensing.md), [gridding along rays](rays.md), [the inner loops, and a ninth tap](inner-loops.md), [a lattice that is never stored](swept-lattice.md), [units](units.md), [units in polar terms](polar-units.md), [every run behind the figures of 111f88ec](figures-at-111f88ec.md), [whole runs against it](against-111f88ec.md), [beside the releases, ducc0 and WSClean](beside-the-releases.md), [removed benchmarks](removed-benchmarks.md) |
 | **A pass** | [a lean service](lean-service.md), [the fixed seconds of a short pass](short-passes.md), [superseded figures](superseded-figures.md), [pull against push](pull-against-push.md), [the exchange alone](exchange.md), [what a predict waits for](predict-waits.md), [packing its results](packed-predictions.md), [packing for a local disk](packing-for-a-disk.md), [the last profiles](last-profiles.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md), [forty users](sharing.md), [a hostile user](hostile-user.md), [keeping finished facets](finished-facets.md), [one table of failures](one-table-of-failures.md) |
-| **Imaging** | [cubes](cubes.md), [mosaics](mosaics.md), [polarisation](polarisation.md), [lines and flares in cubes](line-science.md), [flares of steady sources](flaring-sources.md), [nights in one frame](spectral-frames.md), [a pixel's spectrum](pixel-spectra.md), [runs of several steps](steps.md), [operations and workflows](operations-and-workflows.md), [weights, the beam and residuals](weighting.md), [cleaning](cleaning.md), [a sky with a spectrum](spectra.md), [joined minor cycles](joined-cleaning.md), [crowded fields](crowded-fields.md), [diffuse flux](diffuse-flux.md), [model and residual in the workers](resident-tiles.md), [cleaning that repeats](repeatable-cleaning.md), [direct sums](direct-sums.md) |
-| **Calibration** | [solving for gains](gains.md), [a chain of gains, outliers and directions](gain-chain.md), [the cycles of self-calibration](selfcal.md), [a recipe for real skies](recipe.md), [doing no harm to real data](do-no-harm.md), [a trial of random cases](no-harm-trial.md), [how much it reads](passes.md), [extended skies](balanced-solves.md), [centring the sky](centring.md), [steady errors and the sky's place](steady-errors.md), [points between pixels](between-pixels.md), [points on the edge](points-on-the-edge.md), [a readable self-calibration](readable-selfcal.md), [the survey of the sky](sky-survey.md), [its known misses](known-misses.md), [gradual outliers](gradual-outliers.md), [one sweep over a chunk](one-sweep.md), [sky among the outliers](sky-among-outliers.md), [the flux of lines and flares](flux-of-lines-and-flares.md), [restoring lines and flares](restored-transients.md), [flares on strips](flares-on-strips.md), [faint flares on east-west arrays](flares-on-ridges.md), [flares on few antennas](flares-on-few-antennas.md), [where the PSF and the box end](cut-psf-and-edges.md), [tight limits on reads](tight-limits.md), [the schedule of a large array](schedule.md), [the noise at ingest](noise-at-ingest.md) |
+| **Imaging** | [cubes](cubes.md), [mosaics](mosaics.md), [polarisation](polarisation.md), [lines and flares in cubes](line-science.md), [flares of steady sources](flaring-sources.md), [nights in one frame](spectral-frames.md), [a pixel's spectrum](pixel-spectra.md), [runs of several steps](steps.md), [operations and workflows](operations-and-workflows.md), [weights, the beam and residuals](weighting.md), [cleaning](cleaning.md), [a sky with a spectrum](spectra.md), [joined minor cycles](joined-cleaning.md), [crowded fields](crowded-fields.md), [diffuse flux](diffuse-flux.md), [model and residual in the workers](resident-tiles.md), [cleaning that repeats](repeatable-cleaning.md), [direct sums](direct-sums.md), [a verdict on every image](verdict.md), [adding a night to a deep image](deep-fields.md) |
+| **Calibration** | [solving for gains](gains.md), [a chain of gains, outliers and directions](gain-chain.md), [the cycles of self-calibration](selfcal.md), [a recipe for real skies](recipe.md), [doing no harm to real data](do-no-harm.md), [a trial of random cases](no-harm-trial.md), [how much it reads](passes.md), [extended skies](balanced-solves.md), [centring the sky](centring.md), [steady errors and the sky's place](steady-errors.md), [points between pixels](between-pixels.md), [points on the edge](points-on-the-edge.md), [a readable self-calibration](readable-selfcal.md), [the survey of the sky](sky-survey.md), [its known misses](known-misses.md), [gradual outliers](gradual-outliers.md), [one sweep over a chunk](one-sweep.md), [sky among the outliers](sky-among-outliers.md), [the flux of lines and flares](flux-of-lines-and-flares.md), [restoring lines and flares](restored-transients.md), [flares on strips](flares-on-strips.md), [faint flares on east-west arrays](flares-on-ridges.md), [flares on few antennas](flares-on-few-antennas.md), [where the PSF and the box end](cut-psf-and-edges.md), [tight limits on reads](tight-limits.md), [the schedule of a large array](schedule.md), [the noise at ingest](noise-at-ingest.md), [halos behind a screen](halos.md), [all the directions of an H5parm](regions.md), [realistic skies and a peer](selfcal-measured.md) |
 | **Real data** | [wrong answers that exited 0](wrong-answers.md) |
 | **Nodes** | [starting Ray](starting-ray.md), [failover](failover.md), [losing a node in seconds](quick-failover.md), [slow machines and repeated faults](slow-and-repeated-faults.md), [timing links](timing-links.md), [a node that has just come back](returning-nodes.md), [losing a machine at 65,536 pixels](losing-large-facets.md), [the last trials of recovery](last-recovery-trials.md), [commands without a service](commands-without-a-service.md), [the API under load](api-back-pressure.md), [status calls and fixed seconds](status-latency.md), [required fences](required-fences.md), [responses to faults](responses-to-faults.md) |
 | **Ways in** | [the viewer's pyramid](viewer-pyramid.md), [cut-outs and the client for notebooks](notebooks.md), [units, suggestions, settings and the site](options.md), [a new user's walk](new-user.md), [from a file to an image in one command](one-command.md) |

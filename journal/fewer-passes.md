@@ -74,7 +74,7 @@ One rehearsal of 500 nodes at f98e82dfa gave **1.91 hours**, with no screens, sm
 | planning | 235 | 233 | | | |
 | the first sample's passes | 815 | 798 | 70 | 500 | two passes fewer and a density more. The new recording has dearer solves |
 | the wider sample's | 754 | 563 | 110 | 400 | one pass fewer, and a density more |
-| rounds and restoring | 842 | 548 | | | one round fewer. The rest is others' work on each round |
+| rounds and restoring | 842 | 548 | | | one round fewer. The rest comes from [quicker rounds](packed-tiles.md) |
 | densities of all the data | 1,321 | 853 | 200 | 830 | one for two |
 | the PSF | 507 | 509 | 200 | 470 | |
 | the read | 2,638 | 1,992 | 600 | 1,910 | no filling of the caches. The cores now bind it |

@@ -103,3 +103,16 @@ With barely 2K + 4 planes, one of high order can also pass for a line of 20 sigm
 A flare that [the survey](../docs/selfcal.md#the-survey) does not find loses its mean too, and a share to the gains of its dumps, with no warning. On an east-west array the model then takes [about three quarters](flares-on-ridges.md), as that of a plain clean does.
 With about 8 antennas it takes nearly all. In empty sky, with N antennas, the gains' share is about 2 / N on average, and depends on the flare's place: by linear least squares on 60 skies with 32 antennas, it was 1 to 17%.
 [The journal](line-science.md) has more skies, and worse ones.
+
+## The table that left the guide
+
+After a self-calibration, the aims for one more command are planes within 10% of the thermal noise, line fluxes within 4%, absorption within 5% and flares within 7%.
+These are the worst errors that `benchmarks.line_science` found in dirty planes, cleaned planes and dynamic spectra, on two to four simulated skies with 32 antennas. One of those skies was also used in development.
+
+| sky, and what was given | excess noise | flux |
+|---|---|---|
+| lines, with `selfcal --line-channels`, also beside sources with gains of their own | 5.1% | 3.2% |
+| lines, with only `--fit-order 1` | 7.2% | 7.1% |
+| lines, with neither | 5.1% | 4.3% |
+| a flare | none | 3.2% |
+| a flare of a bright steady source | none | 4.0% |

@@ -83,3 +83,20 @@ Runs that share an observation are now refused, and so are bands over 1% apart. 
 - In Q and U, all or none must have had `--parang`. Data that [cannot be given it](../docs/polarisation.md), such as those that CASA has turned, are taken to be in the sky's frame, with a warning. Their observations must still be stored.
 - A primary beam cannot be given as a FITS cube.
 - Pointings are taken to have independent noise. Two runs that share an observation or its regrouped copy are refused, and so are two of one pointing whose data overlap under different names. Once an observation has been deleted, only an identical ingest is noticed.
+
+## The figures that left the guide
+
+These are the worst errors among 60 sources, in seven simulated pointings whose noise differs by three times. The rim is where the nearest pointing's beam is between 12% and 40%.
+
+| width of the band | flux in the overlaps | flux at the rim | noise, against the least possible |
+|---|---|---|---|
+| 10%, on two skies | 0.6% | 1.9% | +0.6% |
+| 30% | 0.5% | 2.1% | +0.5% |
+| 50%, on three skies | 0.6% | 1.7 to 3.0% | +0.6 to +2.2% |
+
+These are whole commands on two cores, three times each, by `python -m benchmarks.mosaics`. reproject interpolates bilinearly here, and neither smooths nor measures the noise.
+
+| seven images of | `skyfacet mosaic` | `reproject_and_coadd` |
+|---|---|---|
+| 384 pixels a side | 1.7 to 1.9 s | 2.1 to 2.4 s |
+| 2,048 pixels a side | 10.6 to 11.4 s | 41 to 46 s |

@@ -83,3 +83,12 @@ The file is refused if it lacks an antenna or a selected channel that has unflag
 | drawing on an image | otherwise | every source must lie within the image, which `predict` and `solve` choose themselves. A point between pixels needs a margin of three pixels or more, and baselines within the uv grid. A power law across an octave takes about nine images of memory, and more if the sources cancel. A drawing is tried on about 64 of the selected samples, within any uv limits, and is made finer or refused if it errs there |
 
 A drawing holds only for the band and the baselines that it was made for. If its id is given to a job on other data, as by `skyfacet settings`, it is refused beyond those: give the list again. The drawings of 61a1122a and earlier are not checked.
+
+## Smaller differences
+
+These are beside WSClean 3.1 and DP3 6.6. [The guide](../docs/wsclean.md#how-the-results-compare) has the larger ones.
+
+- With `-pol IU -weight natural`, WSClean drops U in cells where all of I is flagged.
+- If two sets' channels interleave, WSClean counts the channel after each sub-band twice.
+- WSClean's own source list gives its `MODEL_DATA` only to 5e-5, because it rounds positions.
+- DP3 leaves out the w term's change across a Gaussian, so Gaussians are compared at w = 0.

@@ -57,3 +57,22 @@ that departure is divided by the beam in each [sub-band](../docs/cleaning.md), a
 
 - The pixel is blank if sub-bands in which the beam is under 2% could change it by 5% and by 3 times its noise. In a band of 60%, that begins where the mean beam is about 12%.
 - Rotation within one sub-band cannot be seen, nor any in an image or a plane that has no sub-bands. If the angle turns by a radian in one, give more `--sub-bands`, or make a mosaic of a cube.
+
+## The figures that left the guide
+
+`python -m benchmarks.polarisation` sees eight points through each antenna's own Jones matrix, with no gain errors, and cleans eight planes of Q, U and V. These are the worst figures of four skies on which nothing was tuned, with 16 antennas and both kinds of feed:
+
+| | with `--parang` | one of them without |
+|---|---|---|
+| noise over the thermal | 1.00 | 20 |
+| polarisation of unpolarised sources | 0.06% | 0.7% |
+| error in an angle | 0.4 degrees | 90 degrees |
+| error in a rotation measure | 0.06 rad/m² | 52 rad/m² |
+| error in a polarised flux | 0.12% | 93% |
+
+`python -m benchmarks.polarisation --wsclean` times both programs in turn, here on two cores. WSClean is given data that need no turning.
+
+| samples of each parameter | pixels | Skyfacet, after an ingest of under 2 s | WSClean |
+|---|---|---|---|
+| 23,000 | 128 | 10.7 to 12.1 s | 6.3 to 7.0 s |
+| 1.1 million | 512 | 30 to 40 s | 90 and 98 s |

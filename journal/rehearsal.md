@@ -99,3 +99,20 @@ A lost machine is the one with the median of the unsaved work, so the unluckiest
 `python -m benchmarks.rehearsal.check PRESET` holds the rehearsal against real runs. On two cores it was within 6% of two runs of a minute or more,
 and 14 to 40% too short for four of 4 to 17 s.
 On separate machines it was [within 20% once, and up to 80% too long once](streams-on-separate-machines.md). On [starved ones](selfcal-behind-a-screen-on-32-machines.md), passes took two to four times its estimate.
+
+## What is extrapolated
+
+| part | how |
+|---|---|
+| the table of chunks | Ingest's code cuts every eighth dump, which stands for its neighbours. |
+| a unit's time and bytes | The real operation runs here, on a stretch of each of four units. |
+| a pass | Two units for each gridder are rehearsed (`--units-each`). The rest go at the pace of whatever was busiest. |
+| later steps of one kind | They take the first one's time. |
+| decisions, and the time of minor cycles | They are those of a recorded run of 2,000 antennas and 1,024 pixels, scaled by the pixels. It read all the data once, and `--repair` adds three reads. `--screens` replays [one behind an ionosphere](halos.md#the-true-run). A suspected line is tested (`--no-suspects`). |
+| links, disks, Ceph and Ray | They have 10 Gbit/s, 1 GB/s, and the costs that were measured above. A call between workers [costs each end](streams.md#the-rehearsal) 1 ms and 1 ns a byte. |
+| the model | It is dense, unless `--components` makes it [a list](listed-components.md). |
+| cores | They are as fast as this machine's (`--slowness`), and nodes differ by 10% (`--spread`). |
+| a self-calibration's export | One client writes its 16 images in turn, at 1.7 s a GB. |
+| racks | Each has 40 nodes and an uplink of 200 Gbit/s (`--uplink`). A node's peers are taken to be spread evenly over the racks. |
+| caches | Every chunk that a node fetches is also written to its disk, but not by the one exact read. Data that are read again come 92% from there. |
+| an ingest | It takes a fixed share of every node's cores, link and disk, and of the uplinks. |

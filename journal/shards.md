@@ -88,3 +88,12 @@ No worker took over 690 MiB in a pass, or 1,060 MiB in a minor cycle. A second r
 
 Whole facets are no slower. On one node of three cores, in two alternate rounds, an invert of `demo` took 0.56 and 0.52 s before and 0.54 and 0.52 s after.
 Two dumps of `standin`, with 400 channels and 2,048 pixels, took 2.23 and 1.99 s before, and 2.17 and 1.98 s after. Both were generated as they streamed.
+
+## The rules that left the guide
+
+A unit is told of two copies of each term, in different racks, and goes on with the other if it loses one.
+So a pass goes on while a shard is rebuilt, unless some term has no copy left. A spare copy that finds no room is left out. A unit that the missing shard may lack waits in its outbox.
+
+The main shard finishes last. It checks that each sub-band has the weight that it has counted itself, and writes their mean.
+In the same way, all facets share the sums for a large bandpass, which the last facet fits after its own work.
+A minor cycle needs all the planes of a facet on one node, in single precision.

@@ -72,3 +72,9 @@ where the plan exchanges 12 GB for each term. That its passes take 20 s, with gr
 [Comparisons with earlier releases](beside-the-releases.md) are there, and [those of weights, gains and time order](figures-at-111f88ec.md) too. The benchmarks that made the latter were last in 88d38364.
 Passes of `wedge` and `standin` were meant to become 1.6 and 1.3 times as fast as 111f88ec's, and reached 1.2 and 1.1. The transform was meant to become twice as fast, and reached [1.4 to 1.7](swept-lattice.md#what-it-gained).
 A residual pass that solves was meant to become 4 times as fast, and reached [2.0 to 2.9](one-sweep.md#the-whole-pass). A self-calibration in a quarter of the CPU time was [not shown](schedule.md).
+
+## What their figures count
+
+- `calibrated_pass` plans with one sub-band in each unit, as the true run does. Its time is the coordinator's, from the pass's loading to its finish.
+- `journey` counts bytes for each visibility, and leaves out what the idle site uses, and the work of etcd and Ceph's monitors. Its CPU time leaves out the senders, and needs a quiet machine.
+- `day` keeps six observations under way (`--at-once`), and sends the next when one is deleted, so no backlog can grow. Its clients share the site's cores.

@@ -108,3 +108,7 @@ That is over loopback. A tile is 256 KB and a screenful about 30 of them, so a s
 The first viewing of an image reads all of it once, and leaves a **pyramid** beside it in the
 store. That is a twelfth of the image's size, and as much again if someone asks for troughs. It
 does not count against quotas, is made again if it is damaged, and is deleted with its run.
+
+## The times that left the guide
+
+By `python -m benchmarks.viewer`, the first viewing of 65,536 pixels took 19 to 22 s with one API process over loopback, and later ones under a second.

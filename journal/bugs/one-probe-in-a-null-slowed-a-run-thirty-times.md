@@ -1,5 +1,7 @@
 # One probe in a null slowed a run thirty times
 
+State: fixed.
+
 **What happened.** `benchmarks.calibrated_pass` timed out on about one seed in four, under the release's code too. Its answers were right.
 With seed 586638985, a PSF took 230 ns for each visibility, where the same units take 8 outside the service.
 
