@@ -1,6 +1,7 @@
 """Objects that every worker wants are read from the store once, and come right whatever fails."""
 
 import pickle
+import threading
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -19,13 +20,16 @@ from skyfacet.workers.shared_reads import PIECE_BYTES, Relay, sharing_store
 
 NODES = tuple(f"node{number}" for number in range(6))
 DATA = np.random.default_rng(0).bytes(7 * PIECE_BYTES // 2)
+COUNTING = threading.Lock()
 
 
 class CountingStore(MemoryStore):
     read_bytes = 0
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
-        self.read_bytes += len(found := super().get(key, length, start))
+        found = super().get(key, length, start)
+        with COUNTING:
+            self.read_bytes += len(found)
         return found
 
 
@@ -40,7 +44,8 @@ class Site:
         self.faults: dict[str, str] = {}
 
     def send(self, name: str, method, *arguments) -> Future:
-        self.sent[name, method.__name__] += 1
+        with COUNTING:
+            self.sent[name, method.__name__] += 1
         if self.faults.get(name) == "silent":
             return Future()
         return self._threads.submit(self._answer, name, method.__name__, *arguments)
