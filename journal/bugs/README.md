@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 617 bugs, 562 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 4 are only partly fixed, and 2 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 618 bugs, 563 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 4 are only partly fixed, and 2 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -667,3 +667,4 @@ Of 617 bugs, 562 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [The catalogue's Gaussians were too wide for sources that share an island](catalogue-widens-neighbours.md) | fixed |
 | [One probe in a null slowed a run thirty times](one-probe-in-a-null-slowed-a-run-thirty-times.md) | fixed |
 | [A bright point half-way between two pixels was restored with ripples](ripples-around-a-point-between-two-pixels.md) | fixed |
+| [Two new tests could fail by chance](two-tests-could-fail-by-chance.md) | fixed |
