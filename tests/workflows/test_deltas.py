@@ -315,3 +315,13 @@ def test_whatever_is_found_a_delta_has_its_inputs_and_a_limit_is_kept(data, max_
     reads = (each.data for each in state.history.outcomes if each.reads_visibilities)
     assert sum(map(state.workflow.share, reads)) <= (max_reads or np.inf)
     assert not state.latest("image").data.thin
+
+
+@pytest.mark.parametrize("max_reads", [4, 5])
+def test_a_run_that_gives_up_its_sample_keeps_its_limit_and_tells_that_it_has_no_rival(max_reads):
+    state = submitted(max_reads, **JUDGED).until("gains-1-1", **CALM)
+    state = ended(state.end(**CALM | {"flagged_fraction": 1}), rms=3, converged=0, flux_lost=0.9)
+    reads = (each.data for each in state.history.outcomes if each.reads_visibilities)
+    assert sum(map(state.workflow.share, reads)) <= max_reads
+    assert any("unproven" in each for each in state.run.warnings)
+    assert state.name == "image" and "gains" in state.run.agenda.aliases

@@ -43,6 +43,11 @@ BURST_LEFT_OUT = RunWarning(
 _INTERFERENCE = RunWarning(
     "outliers_left_out", "Outliers, such as interference makes, are left out of that image."
 )
+_NO_RIVAL = RunWarning(
+    "out_of_reads",
+    "The limit on reads left none to compare this image with cleaning alone, so any gains are "
+    "unproven: raise --max-reads.",
+)
 _NO_STEP = 1e-6
 _PASSES_WITHOUT_INTERFERENCE = 3  # one measures it, and then a round needs two residuals
 
@@ -146,6 +151,8 @@ def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
     attempt = imager.restore(attempt, name, **_rival(imager, attempt))
     evidence = _evidence(imager, attempt)
     if not attempt.alone and not judge.needs_no_comparison(evidence):
+        if not imager.may_read(imager.settings.share(attempt.residual.data)):
+            return replace(attempt, verdict=Verdict.SETTLED).warn(_NO_RIVAL)
         imager.history.rename(attempt.last, _FIRST_IMAGE)
         alone = _clean_alone(imager, replace(attempt, warnings=()), attempt.residual.data)
         alone = imager.restore(alone, "uncalibrated-image")  # which measures its residual
