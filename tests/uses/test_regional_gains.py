@@ -278,6 +278,16 @@ def test_a_job_that_cannot_apply_them_is_refused_and_leaves_no_upload(case, aske
     assert case.client.models() == before
 
 
+def test_a_direction_that_has_no_solution_at_all_is_refused(case):
+    """It would flag every other, so a predict had no gains, and did not say so."""
+    case.tables["amplitude"][2][:, :, :, 2] = np.nan
+    before = case.client.models()
+    for job in case.imaged, lambda: case.predicted(Model.from_array(DENSE, IMAGE.pixel)):
+        with pytest.raises(BadInputError, match=r"only flagged gains .* direction \[P2\]"):
+            job()
+    assert case.client.models() == before
+
+
 def test_an_upload_of_gains_is_no_model_and_suits_no_other_job(case):
     with case.client.gains_uploader(["obs"], case.file, Selection()) as id:
         with pytest.raises(BadInputError, match="holds gains"):

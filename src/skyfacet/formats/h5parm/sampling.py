@@ -13,7 +13,7 @@ from skyfacet.data.sky import Pointing
 from skyfacet.data.solutions import SolutionAxes
 from skyfacet.errors import BadInputError
 from skyfacet.formats.h5parm.choosing import Choice
-from skyfacet.formats.h5parm.layout import Floats, nearest_in
+from skyfacet.formats.h5parm.layout import Floats, nearest_in, refusal
 from skyfacet.formats.h5parm.reading import H5parm, opened, read_values
 from skyfacet.science.calibration import common_antennas
 
@@ -84,7 +84,12 @@ class SampledH5parm(H5parm):
         """Yield those of each direction, as `axes` describes them."""
         with opened(self.path) as file:
             for name in self._every or [None]:
-                yield self._values_of(file, name)
+                values = self._values_of(file, name)
+                if not values[..., 0].any():
+                    where = f" in its direction {name[:40]}" if name else ""
+                    problem = f"has only flagged gains for these data{where}"
+                    raise refusal(self.path, problem, "solve again, or leave those out of the file")
+                yield values
         self.check_unchanged()
 
     def _values_of(self, file: h5py.File, direction: str | None) -> Floats:
