@@ -108,7 +108,7 @@ Those from 9431 on were run only after the rules had been chosen. Some of the ea
 | 9435 | 280 | 0.98, -1.2%, 42, 15.2 | 0.98, -3.4%, 39, 8.4 |
 | 9436 | 1,000 | 1.01, +5.0%, 30, 2.7 | 1.01, +7.7%, 27, 2.8 |
 
-The faint sums differ by 0.2% on average, with a scatter of 3%. Seed 9415 now misses the aim for diffuse flux, with -11% for -1%, and was not traced.
+The faint sums differ by 0.2% on average, with a scatter of 3%. Seed 9415 now misses the aim for diffuse flux, with -11% for -1%, and was not traced. [Ten similar skies](review-of-bands-and-new-features.md#the-diffuse-flux-of-seed-9415) show no such loss.
 
 ## Not done
 

@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 618 bugs, 563 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 4 are only partly fixed, and 2 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 619 bugs, 565 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 4 are only partly fixed, and 1 is open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -663,7 +663,8 @@ Of 618 bugs, 563 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [An adopted pass wrote lost facets again while it was still checking its room](an-adopted-pass-outruns-its-check.md) | fixed |
 | [The trap at a checkpoint's commit never sprang](a-trap-that-never-sprang.md) | fixed |
 | [A cube counts fewer samples off the grid than a plain invert](a-cube-counts-fewer-off-the-grid.md) | fixed |
-| [A late comparison can pass the limit on reads](a-late-comparison-passes-the-limit-on-reads.md) | open |
+| [A late comparison passed the limit on reads](a-late-comparison-passes-the-limit-on-reads.md) | fixed |
+| [A direction with no solutions took away all of an H5parm's gains](a-dead-direction-takes-away-all-gains.md) | fixed |
 | [The catalogue's Gaussians were too wide for sources that share an island](catalogue-widens-neighbours.md) | fixed |
 | [One probe in a null slowed a run thirty times](one-probe-in-a-null-slowed-a-run-thirty-times.md) | fixed |
 | [A bright point half-way between two pixels was restored with ripples](ripples-around-a-point-between-two-pixels.md) | fixed |

@@ -1,10 +1,16 @@
-# A late comparison can pass the limit on reads
+# A late comparison passed the limit on reads
 
-State: open. Found by: a trial of the workflow with random findings in place of data.
+State: fixed. 31a3362e3 has the same code.
 
-**How it showed.** One of 374 such runs made 4.19 reads under `--max-reads 4`. It has not been seen on data, and it changes no image.
+**How it showed.** A mock run with `--max-reads 4` read its data 4.19 times. An independent review brought that about in 7 of 51 mock runs, by flagging the first sample's gains. It was never seen on data.
 
-**Cause.** That run gave up its sample in cycle 1, and then had to be compared with cleaning alone. `_clean_alone`, in `workflows/selfcal/comparison.py`, makes its first residual without asking whether a read is left.
-So the limit can be passed by up to one read. That code is older than [the shorter schedule](../fewer-passes.md), but the fault was not reproduced before it.
+**Cause.** A limited run judges its gains on its sample. If it has given that sample up, it judges them last, when its cycles have used every read. Cleaning alone then made its first residual without asking.
+It had no read for a round either, so the rival was a dirty image, and the user got that if the gains were dropped.
 
-[An earlier overrun](comparison-overruns-the-limit-on-reads.md) in the comparison is fixed. No test holds this one.
+**Fix.** With no read left, the run keeps its image, and warns that any gains are unproven. That warning is `out_of_reads`, so the image is at best doubtful.
+
+[An earlier overrun](comparison-overruns-the-limit-on-reads.md) had another cause.
+
+**Test.** `tests/workflows/test_deltas.py::test_a_run_that_gives_up_its_sample_keeps_its_limit_and_tells_that_it_has_no_rival`
+
+**Cost.** Such gains are not held against cleaning alone. Keeping reads for that would take them from the cycles of every run that gives up its sample.
