@@ -54,3 +54,12 @@ A third of each imaging pass was its finishing, in which 9.7 GB of tiles go to C
 Both runs printed the same residuals and phases as far as the first got. No image was judged.
 
 The two runs held their machines for 167 core-hours. Next time, give the gridders 2.6 GiB, read the run's warnings before its first pass, and see how much time the machines lose before trusting a figure.
+
+## A third run, of a quarter of the pixels
+
+**The question** is the same, but the rehearsal now knows of screens, and gives the run above 1.3 hours, or 345 core-hours. The budget has room only for 8,192 pixels and half of the channels, on 24 machines with six gridders each, of which a rack of three is lost.
+
+    python -m benchmarks.large_selfcal karoo --seed 7433 --set size=8192 --set channels=2000 --set dumps=14 \
+        --set sources=300 --set field=3.3 --set ionosphere=10
+
+**The estimate**, written before the machines were started, is **2,220 s**. It is the rehearsal's with `--screens --nodes 24 --cores 6 --rack-nodes 3 --link 160 --generating 150`, whose schedule was recorded before screened runs came to need one read. The code is 83a68916.
