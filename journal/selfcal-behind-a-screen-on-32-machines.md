@@ -65,16 +65,16 @@ The two runs held their machines for 167 core-hours. Next time, give the gridder
 **The estimate**, written before the machines were started, is **2,220 s**. It is the rehearsal's with `--screens --nodes 24 --cores 6 --rack-nodes 3 --link 160 --generating 150`, whose schedule was recorded before screened runs came to need one read. The code is 83a68916.
 
 **It ended after 3,049 s, at 1.01 times the thermal noise.** So the aim for the noise is met, and the estimate was missed by 37%, where the aim was 25%. The machines were held for 170 core-hours.
-Fluxes were within 1%. **The worst artefact was 166 sigma, where the aim is 50.** That is 4.5% of the brightest source, and the run warned that sources had lost about 3% of their peaks. Its counts were not verified.
+Fluxes were within 1%. **The worst artefact was 166 sigma, where the aim is 50.** That is 45 mJy, beside sources of 1 Jy, and the run warned that sources had lost about 3% of their peaks. Its counts were not verified.
 
-The rack, with three OSDs and a monitor, was destroyed at 345 s, as a thinned residual began. That pass took 34 s, and the next five 26 to 30. The rest of the run had 21 machines, which accounts for about a third of the miss.
+The rack, with three OSDs and a monitor, was destroyed at 345 s, as a thinned residual began. That pass took 34 s, and the next five 25 to 31. The rest of the run had only 21 machines, which the estimate had not allowed for.
 
 | seconds | estimate | measured |
 |---|---|---|
-| density, PSF and dirty image of all the data | 127 | 205, with 27 of planning |
-| the thinned cycles | 16 passes | 332, for 14 passes |
-| a whole read that solves | 276 | 411 to 421, three times, of which 82 to 86 were finishing |
-| a whole read that does not | 150 to 209 | 221 to 240, five times |
+| density, PSF and dirty image of all the data | 127 | 205, with 27 s of planning |
+| the thinned cycles | about 400, for 18 passes | 338, for 14 passes |
+| a whole read that solves | 276 | 411 to 422, three times, of which 82 to 86 were finishing |
+| a whole read that does not | 150 to 209 | 222 to 240, five times |
 
 **It read the data nine times.** This observation is too small to count as vast, and it did not take the wider sample. It solved on all the data, and then cleaned them again from an empty model. We did not trace why.
 Nor did we trace the long finishing of the reads that solve screens. Meanwhile the machines were 79% idle, and each sent 49 MB/s.
