@@ -16,6 +16,8 @@ So fixed costs weigh far more here than they would there. The 1.1e11 visibilitie
     python -m benchmarks.rehearsal selfcal --nodes 64 --cores 8 --gib 31.3 --rack-nodes 4 --link 160 --generating 200 \
         --spread 0.2 --small-every 0 --set size=16384 --set channels=4000 --set dumps=14 --set field=3.3
 
+**The answer.** The run took 1,253 s before the changes and 929 s after them, on slower machines. That is 6.4 and 3.8 times the limit, where the aim is 2. Each is one run, and both images had 1.01 times the thermal noise.
+
 ## How the tables are measured
 
 Every machine samples its own counters twice a second. It has finished a phase when it has done 95% of its computing and sending in it, beyond what it does at rest.
@@ -94,3 +96,73 @@ The image had 1.01 times the thermal noise and met every aim against the true sk
 **Why the last were last.** Tails are short while a pass streams, at 1 to 5 s. In about half of those phases the last machines had lost two to three times the usual time to other tenants.
 The long tails are in finishing and in minor cycles, where the last machines had little more work or stolen time than the others. They were waiting for Ceph, in which every write needs six machines, so the slowest OSD sets the time.
 One machine had a slow link. It was set aside three times and taken back each time, and a facet moved each time.
+
+## After the changes, at 12dd91a1
+
+The command, the seed and the sizes were the same. The changes were [shared reads](shared-reads.md), [listed models](listed-components.md), [packed tiles](packed-tiles.md), [fewer passes](fewer-passes.md) and [shifted bands](shifted-bands.md).
+**These were other machines, and slower ones.** Generating took 178 ns on the leader, where it had taken 118, and 11% of the time was stolen, where it had been 8%. Seven machines began with a third to a half of their time stolen.
+
+**The run took 929 s, which is 3.8 times its limit of 246 s** on these machines, counted as before. The image again had 1.01 times the noise and met every aim, and its counts were not verified.
+The records of two machines were too large to fetch, so the table has 62. One of the two was among the most starved. The machines were held for 212 core-hours.
+
+| phase | seconds | machines | half, s | 90%, s | last, s | computing, % | sending, % | disk, % | stolen, % | idle, % | awaiting facets, % | awaiting store, % | MB/s sent by each | work of the last, % | stolen from the last, % |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| before density | 82 | 62 | 0 | 0 | 0 | 1 | 5 | 1 | 9 | 85 |  |  | 3 | 0 | 8 |
+| density: stream | 27 | 62 | 21 | 23 | 24 | 34 | 12 | 2 | 16 | 37 | 0 | 0 | 16 | 95 | 29 |
+| density: finish | 18 | 61 | 9 | 11 | 17 | 2 | 6 | 1 | 11 | 80 |  |  | 6 | 313 | 28 |
+| thin-psf: stream | 8 | 60 | 7 | 7 | 7 | 26 | 20 | 2 | 15 | 37 | 0 | 0 | 50 | 75 | 31 |
+| thin-psf: finish | 12 | 62 | 5 | 6 | 10 | 4 | 11 | 5 | 22 | 59 |  |  | 50 | 123 | 47 |
+| thin-dirty: stream | 9 | 60 | 8 | 8 | 8 | 38 | 18 | 1 | 16 | 27 | 0 | 12 | 48 | 77 | 41 |
+| thin-dirty: finish | 10 | 62 | 4 | 6 | 8 | 4 | 10 | 4 | 17 | 65 |  |  | 45 | 111 | 46 |
+| model-1-1 | 27 | 61 | 8 | 11 | 27 | 5 | 16 | 1 | 11 | 67 |  |  | 15 | 137 | 19 |
+| gains-1-1: stream | 13 | 62 | 8 | 10 | 11 | 35 | 10 | 1 | 19 | 35 | 8 | 0 | 7 | 121 | 22 |
+| gains-1-1: finish | 9 | 5 | 2 | 5 | 8 | 1 | 5 | 1 | 15 | 77 |  |  | 3 | 214 | 50 |
+| residual-1-1: stream | 15 | 61 | 12 | 13 | 13 | 30 | 16 | 1 | 15 | 38 | 1 | 0 | 24 | 91 | 26 |
+| residual-1-1: finish | 11 | 62 | 4 | 6 | 10 | 3 | 7 | 2 | 13 | 75 |  |  | 16 | 134 | 13 |
+| model-2-1 | 10 | 60 | 6 | 7 | 9 | 8 | 19 | 1 | 10 | 62 |  |  | 5 | 133 | 23 |
+| residual-2-1: stream | 12 | 61 | 10 | 11 | 12 | 37 | 10 | 1 | 19 | 32 | 3 | 0 | 26 | 88 | 32 |
+| residual-2-1: finish | 11 | 62 | 4 | 6 | 10 | 3 | 8 | 3 | 19 | 67 |  |  | 18 | 140 | 33 |
+| model-2-2 | 12 | 61 | 6 | 8 | 10 | 7 | 17 | 1 | 11 | 63 |  |  | 6 | 123 | 39 |
+| residual-2-2: stream | 14 | 62 | 11 | 12 | 13 | 35 | 10 | 1 | 12 | 42 | 2 | 0 | 26 | 90 | 32 |
+| residual-2-2: finish | 8 | 62 | 3 | 4 | 7 | 5 | 8 | 3 | 13 | 70 |  |  | 23 | 122 | 42 |
+| model-3-1 | 7 | 62 | 5 | 5 | 6 | 3 | 18 | 1 | 12 | 66 |  |  | 6 | 123 | 13 |
+| outliers: stream | 11 | 62 | 8 | 10 | 10 | 39 | 9 | 1 | 16 | 34 | 3 | 0 | 16 | 105 | 23 |
+| outliers: finish | 3 | 6 | 0 | 3 | 3 | 1 | 5 | 1 | 10 | 82 |  |  | 3 | 473 | 49 |
+| thin-image | 15 | 62 | 11 | 12 | 14 | 4 | 16 | 3 | 13 | 64 |  |  | 26 | 110 | 48 |
+| model-4-1 | 7 | 62 | 5 | 5 | 7 | 9 | 11 | 1 | 9 | 70 |  |  | 6 | 102 | 38 |
+| psf-2: stream | 12 | 62 | 10 | 11 | 11 | 33 | 13 | 1 | 14 | 39 | 0 | 0 | 76 | 69 | 39 |
+| psf-2: finish | 11 | 62 | 5 | 7 | 9 | 3 | 10 | 4 | 16 | 66 |  |  | 46 | 116 | 47 |
+| residual-4-1: stream | 23 | 62 | 19 | 20 | 21 | 51 | 13 | 1 | 12 | 23 | 1 | 0 | 32 | 76 | 34 |
+| residual-4-1: finish | 20 | 62 | 10 | 13 | 19 | 2 | 6 | 2 | 9 | 81 |  |  | 16 | 134 | 35 |
+| model-4-2 | 20 | 62 | 9 | 11 | 18 | 6 | 16 | 1 | 14 | 62 |  |  | 11 | 110 | 40 |
+| psf: stream | 91 | 62 | 83 | 86 | 87 | 24 | 11 | 1 | 13 | 50 | 0 | 0 | 49 | 96 | 20 |
+| psf: finish | 41 | 62 | 14 | 26 | 37 | 2 | 7 | 2 | 12 | 77 |  |  | 14 | 151 | 13 |
+| residual-4-2: stream | 188 | 62 | 179 | 181 | 182 | 61 | 10 | 2 | 10 | 17 | 0 | 2 | 26 | 93 | 16 |
+| residual-4-2: finish | 11 | 62 | 5 | 6 | 10 | 3 | 12 | 5 | 16 | 64 |  |  | 60 | 144 | 31 |
+| before model-4-3 | 8 | 38 | 1 | 3 | 7 | 2 | 30 | 2 | 11 | 55 |  |  | 4 | 272 | 4 |
+| model-4-3 | 12 | 62 | 8 | 9 | 10 | 11 | 14 | 1 | 11 | 63 |  |  | 17 | 112 | 29 |
+| residual-4-3: stream | 82 | 62 | 77 | 78 | 79 | 69 | 12 | 1 | 8 | 10 | 1 | 0 | 53 | 86 | 16 |
+| residual-4-3: finish | 24 | 62 | 7 | 11 | 22 | 2 | 8 | 3 | 11 | 76 |  |  | 33 | 114 | 13 |
+| model-4-4 | 6 | 62 | 5 | 6 | 6 | 3 | 20 | 3 | 8 | 66 |  |  | 13 | 94 | 4 |
+| image | 12 | 62 | 9 | 9 | 11 | 6 | 11 | 3 | 10 | 71 |  |  | 38 | 104 | 32 |
+| the whole run | 912 | 62 | 857 | 858 | 860 | 28 | 10 | 2 | 11 | 50 |  |  | 24 | 93 | 18 |
+
+| seconds | before | after |
+|---|---|---|
+| a residual on the thin sample, with its finishing | 60 to 77 | 22 to 26 |
+| all rounds of minor cycles, and restoring | 286 | 128 |
+| all finishing | 203 | 189 |
+| accepting and planning the run | 64 | 98 |
+| other pauses between steps | 53 | 8 |
+| the streams of the density, PSF, read and delta of all the data | 250 | 388 |
+| TB sent | 3.8 | 1.4 |
+
+**The passes over all the data were slower.** The read computed for 1.5 times as long, which is the ratio of the two times for generating, so we put that down to the cores. The PSF's pass took three times as long, and the cores explain only half of that.
+Its hosts waited for their pulls from gridders, and the leader four times tried to move the facets of a starved machine. We cannot rule out that a change made this worse.
+
+## What stands in the way
+
+- **Starved machines set every short phase.** The last tenth had lost 20 to 50% of their time in most phases, where all had lost 11%. Half of the machines finish an image in 4 s, and the last in 10. Each holds a facet and an OSD, and only a gridder's units are repeated elsewhere. Facets leave a slow host only in the middle of a long pass.
+- **Exact images go to Ceph at the links' rate**, and are read back before the next step begins. Storing them beside that step was not tried.
+- **The run is planned on one machine**, for 82 s, while 85% of the cores idle. We did not profile that. The rehearsal plans stored data of this size in 4 s, so most of it is probably the summarising of generated chunks.
+- **The long passes compute**, for 61 to 69% of the time, and send for 10 to 12%. In the true run they are most of the time, so it is [the gridders' arithmetic](gridders-limits.md) that matters there.
