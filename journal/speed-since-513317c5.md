@@ -2,11 +2,82 @@
 
 **The question.** The new kernels, deltas, streams and cleaning were timed in parts, on a few cores of a crowded machine. What do whole runs gain on 32 quiet cores?
 
-**The answer.** At e84a6fb6, a mid-size self-calibration is 1.65 to 1.8 times as fast as the release's, with 14 to 25% less CPU time. Predicts are 1.6 to 1.7 times as fast. Plain inverts gain little or nothing.
-At the earlier ea7638f7, the self-calibration had gained 1.2 times, and the calibrated pass 1.15 times in the one quiet pair of runs.
+**The answer.** At 12dd91a1, a mid-size self-calibration is 1.9 to 2.1 times as fast as the release's, with 27 to 36% less CPU time. Predicts are 1.4 times as fast, and plain inverts 1.1 to 1.3 times.
+The self-calibration had gained 1.2 times at ea7638f7, and about 1.7 at e84a6fb6. A small calibrated pass is 1.2 times as fast in its one quiet pair of runs.
 
 Each comparison had a fresh VM with 32 AMD EPYC processors and AVX2. The two commits took turns for three rounds, the older first, with no warm-up, and both used each round's new seed.
 Every run is here. Every run that ended by itself passed its check, except that one sky missed the aim for artefacts under both commits. "Waiting" is how long the VM's processors waited for the host's, summed over a round. [The guide](../docs/performance.md) has the commands.
+
+## A mid-size self-calibration, at 12dd91a1
+
+The seeds were 47120661 to 47120663, and the simulated data were stored first. The columns are as [at e84a6fb6](#a-mid-size-self-calibration-at-e84a6fb6). All six runs met every aim.
+
+| seed ends in | commit | waiting, s | seconds | CPU, s | reads | streaming, s | finishing, s | model, s | the rest, s | error over noise | worst artefact, sigmas | bright, faint and diffuse flux, % |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 661 | 513317c5 | 67 (22) | 84 | 876 | 4.37 | 35.0 | 28.9 | 14.4 | 5.3 | 1.02 | 19 | -0.8, -4.8, +0.5 |
+| | 12dd91a1 | 20 (5) | 40 | 613 | 2.79 | 17.7 | 10.9 | 7.7 | 3.8 | 1.02 | 16 | -0.8, -5.5, 0.0 |
+| 662 | 513317c5 | 3 (1) | 70 | 768 | 4.39 | 29.5 | 25.5 | 10.1 | 5.1 | 1.02 | 29 | +0.5, +3.2, +0.2 |
+| | 12dd91a1 | 1 (1) | 36 | 563 | 2.81 | 16.5 | 9.9 | 6.5 | 3.2 | 1.01 | 11 | +0.6, +1.3, +0.2 |
+| 663 | 513317c5 | 30 (20) | 75 | 833 | 4.39 | 30.7 | 27.3 | 11.1 | 5.4 | 1.01 | 14 | -0.4, +1.1, -0.4 |
+| | 12dd91a1 | 11 (0) | 35 | 531 | 2.80 | 15.6 | 10.0 | 6.6 | 3.1 | 1.01 | 16 | -0.4, +0.1, -0.3 |
+
+**The one round that was quiet for both gives 1.94 times.** The others give 2.1, but there the release had the busier host. Only about half of the cores are busy, as before.
+Faint sources are again fainter than the release's, by 0.7 to 1.9%. That is nearer to the truth on two skies, and further from it on one.
+
+## A plain invert and predict, at 12dd91a1
+
+These were in the same rounds. During them the VM counted 30, 1 and 9 s as stolen under 513317c5, and 15, 0 and 10 s under 12dd91a1. Errors are in units of 1e-7.
+
+| seconds | 513317c5 | 12dd91a1 | ratio of the medians | errors at 513317c5 | at 12dd91a1 |
+|---|---|---|---|---|---|
+| `wedge`, generating and ingesting | 12.91, 11.23, 12.16 | 12.59, 10.08, 11.17 | 1.09 | | |
+| `wedge`, invert | 1.38, 1.27, 1.33 | 1.50, 1.18, 1.22 | 1.09 | 0.3, 0.4, 0.4 | 0.3, 0.3, 0.4 |
+| `wedge`, predict | 3.23, 2.68, 2.98 | 2.28, 1.90, 2.09 | 1.43 | 1.8, 1.6, 1.7 | 1.7, 1.6, 1.7 |
+| `standin`, generating and ingesting | 9.67, 8.24, 8.54 | 7.88, 7.48, 8.94 | 1.08 | | |
+| `standin`, invert | 3.75, 2.85, 3.25 | 2.39, 2.43, 3.02 | 1.34 | 0.5, 0.3, 0.3 | 0.4, 0.3, 0.3 |
+| `standin`, predict | 4.89, 3.84, 4.05 | 2.75, 2.87, 3.33 | 1.41 | 1.3, 1.7, 1.6 | 1.4, 1.6, 1.7 |
+
+`wedge`'s invert was the slower in the first round, and `standin`'s ingest in the third. In the quiet round, `standin`'s invert gained only 1.17 times.
+The predicts' ratios are below those at e84a6fb6. The release was faster in these rounds, and our medians were 5 to 6% slower.
+
+## The main job against a0e91b4, at bcd428eb
+
+    python -m benchmarks.main_job cored --set dumps=16 --nodes 4 --cores-per-node 8
+
+a0e91b4 has no `wedge`, so this half of `cored` took its place. Each commit used its own simulator and benchmark, with the same versions of the libraries asked for. The seeds were 58230711 to 58230713.
+Waiting was 919, 65 and 1 s for a0e91b4, and 612, 1 and 3 s for bcd428eb, so **only the third round is a fair comparison.**
+
+| seconds | a0e91b4 | bcd428eb | ratio in the third round | errors at a0e91b4 | at bcd428eb |
+|---|---|---|---|---|---|
+| `standin`, generating and ingesting | 10.19, 8.21, 6.74 | 10.12, 7.77, 8.46 | 0.80 | | |
+| `standin`, invert | 14.95, 13.42, 9.36 | 3.15, 2.58, 2.43 | 3.9 | 0.8, 0.7, 0.5 | 0.3, 0.3, 0.3 |
+| `standin`, predict | 19.86, 12.14, 8.60 | 4.43, 2.80, 2.75 | 3.1 | 0.8, 0.8, 0.9 | 1.4, 1.4, 1.7 |
+| `cored`, generating and ingesting | 6.38, 5.86, 5.08 | 8.96, 7.04, 7.12 | 0.71 | | |
+| `cored`, invert | 7.06, 6.07, 4.89 | 2.68, 1.61, 1.63 | 3.0 | 0.5, 0.5, 0.5 | 0.4, 0.8, 0.6 |
+| `cored`, predict | 7.84, 5.07, 4.45 | 3.51, 1.90, 1.87 | 2.4 | 0.9, 1.0, 1.0 | 1.5, 1.7, 1.7 |
+
+Generating and ingesting is still slower than at a0e91b4, which did not read its writes back. The two parts were not timed apart.
+
+**ducc0's times were lost.** bcd428eb's `standin` ran through `benchmarks.beside_ducc`, which times our passes as the main job does, and ducc0's after each.
+Our own filter of the output dropped ducc0's lines, and there was no time to repeat the runs. So [the older comparison](beside-the-releases.md) is still the last.
+
+## A twelfth of the calibrated pass, at bcd428eb
+
+    python -m benchmarks.calibrated_pass --set dumps=1 --set channels=1000 --set size=2048 --nodes 4 --cores-per-node 8
+
+These 6.8e7 visibilities were in the same rounds, with the same seeds and waiting. ed3e8ad1 stood in for the release, and all six runs were checked.
+
+| seed ends in | commit | the pass, s | of which fixed | visibilities/s | gridders busy | all steps, s | error |
+|---|---|---|---|---|---|---|---|
+| 711 | ed3e8ad1 | 2.40 | 0.82 | 2.8e7 | 39% | 43.4 | 4.7e-8 |
+| | bcd428eb | 1.72 | 0.50 | 3.9e7 | 45% | 28.9 | 1.5e-7 |
+| 712 | ed3e8ad1 | 2.00 | 0.64 | 3.4e7 | 37% | 32.4 | 7.3e-8 |
+| | bcd428eb | 1.35 | 0.41 | 5.0e7 | 48% | 19.9 | 8.7e-8 |
+| 713 | ed3e8ad1 | 1.75 | 0.58 | 3.9e7 | 39% | 29.1 | 1.2e-7 |
+| | bcd428eb | 1.47 | 0.48 | 4.6e7 | 46% | 21.8 | 1.8e-7 |
+
+In the quiet round the pass is 1.19 times as fast, and all the steps 1.33 times. The errors are larger than the release's on all three seeds, and a fifth of the bound at most.
+A third of this pass is fixed time, so its rate says little about the full one's.
 
 ## A mid-size self-calibration, at e84a6fb6
 
@@ -25,7 +96,7 @@ Waiting is for the whole round, which includes the plain passes below. In bracke
 The quiet rounds give 1.65 and 1.77 times. The first gives 1.93, but there the release had a busier host, and it also read the data once more.
 Streaming gains from [the wider sample](wider-sample.md), and finishing from [the use of idle cores](idle-cores.md). The weights alone are read more often than before, and on average only 15 of the 32 cores are busy.
 
-**The first sky misses the aim for artefacts under both commits,** with 72 sigma. We did not trace it. The other four runs met every aim of `true_sky.py`.
+**The first sky misses the aim for artefacts under both commits,** with 72 sigma. It was [traced and fixed later](bugs/ripples-around-a-point-between-two-pixels.md). The other four runs met every aim of `true_sky.py`.
 
 ## A plain invert and predict, at e84a6fb6
 
@@ -58,7 +129,7 @@ There was time only for 1.4e8 visibilities, and for 72 s a run. That limit was t
 | | 6ba3c183 | 1 | stopped | | | | | |
 
 In two pairs the pass was 1.4 to 1.5 times as fast, and all the steps 1.5 times. Fixed costs weigh more at this size, so that says little about the full one.
-**On the third seed neither commit printed its steps within the limit,** although both kept 20 cores or more busy on average. So the slow part came before the check. One seed in three was slow at ea7638f7 too, and neither case has been traced.
+**On the third seed neither commit printed its steps within the limit,** although both kept 20 cores or more busy on average. So the slow part came before the check. One seed in three was slow at ea7638f7 too, and this case was [traced and fixed later](bugs/one-probe-in-a-null-slowed-a-run-thirty-times.md).
 
 ## A plain invert and predict, at ea7638f7
 
@@ -118,9 +189,8 @@ The other runs took 169 to 244 s. We do not know whether the self-calibration or
 
 ## Not timed
 
-The full calibrated pass and M87 were not timed at e84a6fb6, for lack of time.
-`benchmarks.exchange` did not fit in the time. Its only comparison is [one pair of runs](streams.md#real-passes) on a crowded host, with just the transport changed.
-No push was timed after [the read-back was restored](checking-uploads.md), so the figures of 13.5 CPU s/GB, and of 14.8 and 19.1 bytes a visibility, describe no present code.
+The full calibrated pass and M87 were not timed at e84a6fb6 or later, for lack of time.
+[The exchange](listed-components.md), [a push](checking-uploads.md) and [whole commands beside WSClean](whole-commands-on-32-cores.md) were timed in turn on their own pages.
 
 ## Figures that left the guide
 
