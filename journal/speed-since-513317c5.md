@@ -58,8 +58,14 @@ Waiting was 919, 65 and 1 s for a0e91b4, and 612, 1 and 3 s for bcd428eb, so **o
 
 Generating and ingesting is still slower than at a0e91b4, which did not read its writes back. The two parts were not timed apart.
 
-**ducc0's times were lost.** bcd428eb's `standin` ran through `benchmarks.beside_ducc`, which times our passes as the main job does, and ducc0's after each.
-Our own filter of the output dropped ducc0's lines, and there was no time to repeat the runs. So [the older comparison](beside-the-releases.md) is still the last.
+**ducc0's first times were lost.** bcd428eb's `standin` ran through `benchmarks.beside_ducc`, which times our passes as the main job does, and ducc0's after each.
+Our own filter of the output dropped ducc0's lines. We repeated the three runs on the same source, each with a new seed, and waiting was 2, 2 and 10 s.
+ducc0 had the benchmark's default settings, and looser ones were not tried. Its predicts erred by 3.1e-7 to 3.6e-7, and ours by 1.6e-7 to 1.9e-7. The inverts' errors were not kept.
+
+| seconds | Skyfacet | ducc0 |
+|---|---|---|
+| invert | 2.34, 2.41, 2.34 | 17.4, 17.1, 17.9 |
+| predict | 2.73, 2.73, 3.12 | 9.6, 9.5, 10.0 |
 
 ## A twelfth of the calibrated pass, at bcd428eb
 
