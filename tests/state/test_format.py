@@ -23,7 +23,7 @@ from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.workflows import WORKFLOWS
 
 LISTED = Path(__file__).with_name("formats") / f"{FORMAT_VERSION}.txt"
-LAST_RELEASED = 5
+LAST_RELEASED = 6
 
 
 def decoded_types() -> Iterator[object]:

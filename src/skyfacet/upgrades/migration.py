@@ -1,4 +1,4 @@
-"""How what formats 2 to 5 stored is read as the present format.
+"""How what formats 2 to 6 stored is read as the present format.
 
 Nothing that has finished is rewritten, so an upgrade cannot harm it, takes no time, and works as
 well on a backup that is restored later. Each function here is given what any of these formats

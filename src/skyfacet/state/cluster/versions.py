@@ -7,12 +7,13 @@ from contextlib import suppress
 from skyfacet.catalog import ABSENT, Catalog, Change, CommitGuard, Entry, is_nearly_full
 from skyfacet.errors import BadInputError
 
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 """The format that this code writes. Raise it with any change to a stored record or to a request,
 even a new field, since the last version would drop that. `tests/state/test_format.py` checks this.
 
 Formats 1 (748e812) and 2 (30df955) had no number in the catalog. Formats 2, 3 (111f88ec), 4
-(61a1122a) and 5 (513317c5) are opened in place, and format 1 can only be copied: see `upgrades`.
+(61a1122a), 5 (513317c5) and 6 (6f4d27a4) are opened in place, and format 1 can only be copied: see
+`upgrades`.
 """
 
 _KEY = "format"
