@@ -1,6 +1,7 @@
 """`ingest --bits`: the rounded values are the data, and everything that is made of them says so."""
 
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from skyfacet.client.models import Model
 from skyfacet.errors import AlreadyIngestedError, BadInputError, ConflictError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.simulate import Simulation
+from skyfacet.state.chunks import format as chunk_format
 from skyfacet.state.chunks.format import encode_chunk
 from tests.support import service as alone
 from tests.support.clusters import local_cluster
@@ -28,8 +30,12 @@ def path(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def client(tmp_path_factory, path):
-    home = tmp_path_factory.mktemp("home")
+def home(tmp_path_factory):
+    return tmp_path_factory.mktemp("home")
+
+
+@pytest.fixture(scope="module")
+def client(home, path):
     with local_cluster(home, 1, 1) as cluster, Client(home=cluster.home) as connected:
         connected.ingest(path, "whole")
         with pytest.MonkeyPatch.context() as patch:
@@ -93,6 +99,21 @@ def test_an_ingest_is_repeated_only_with_the_same_bits(client, path):
         client.ingest(path, "halves", sender=(1, 2))
     with pytest.raises(BadInputError, match="between 8 and 16"):
         client.ingest(path, "new", bits=4)
+
+
+def test_chunks_that_were_rounded_evenly_are_recognised_and_mended(client, path, home, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(chunk_format, "encode_chunk", partial(encode_chunk, evenly=True))
+        id = client.ingest(path, "earlier", bits=10, processes=1).id
+    before = client.chunk("earlier", 0).visibilities
+    with pytest.raises(AlreadyIngestedError, match="all sound"):
+        client.ingest(path, "earlier", bits=10)
+    objects = [each for each in home.glob(f"**/observations/{id}/chunks/*/*") if each.is_file()]
+    assert objects and all(each.read_bytes()[22] == 1 for each in objects)
+    for each in objects:
+        each.unlink()
+    client.ingest(path, "earlier", bits=10)
+    np.testing.assert_array_equal(client.chunk("earlier", 0).visibilities, before)
 
 
 @pytest.mark.parametrize(("stated", "status"), [(0, 400), (12, 400), (10, 204)])

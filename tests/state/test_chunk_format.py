@@ -77,7 +77,7 @@ def test_every_wrong_length_is_refused(chunk):
         ((b"SKYCHUNK", 5, 3, 2, 0), "one weight"),
         ((b"SKYCHUNK", 5, 3, 3, -1), "first channel"),
         ((b"SKYCHUNK", 5, 3, 3 + (2 << 32), 0), "0 or 1"),
-        ((b"SKYCHUNK", 0, 0, 2 << 48, 0), "version 2"),
+        ((b"SKYCHUNK", 0, 0, 3 << 48, 0), "version 3"),
     ],
 )
 def test_a_wrong_header_is_refused(header, complaint):

@@ -150,6 +150,8 @@ def _preferring(connection: Connection, urls: tuple[str, ...]) -> Iterator[None]
 
 def _send_batch(api: Api, job: SendTask) -> BatchOutcome:
     observation = job.observation
+    bits = observation.pointing.bits
+    evenness = (False, True) if bits else (False,)  # an earlier release may have sent a chunk
 
     def is_needed(index: int, chunk: Chunk) -> bool:
         if index in job.missing:
@@ -158,7 +160,7 @@ def _send_batch(api: Api, job: SendTask) -> BatchOutcome:
             found = api.chunk_checksum(observation, index, stored=True)
         except NotFoundError:
             return True  # the service refuses it, unless it is the chunk that was accepted
-        if found != checksum(*encode_chunk(chunk, observation.pointing.bits)):
+        if found not in (checksum(*encode_chunk(chunk, bits, evenly)) for evenly in evenness):
             remedy = f"run `skyfacet abandon {observation.name}` and start again"
             raise ConflictError(
                 f"The data have changed since the ingest of {observation.name} began: "
@@ -166,9 +168,22 @@ def _send_batch(api: Api, job: SendTask) -> BatchOutcome:
             )
         return False
 
+    def send(chunks: dict[int, Chunk]) -> None:
+        """Upload chunks. A damaged one is mended only by the bytes that were first accepted."""
+        try:
+            api.put_chunks(observation, chunks)
+        except ConflictError:
+            if not bits or chunks.keys() <= job.missing:
+                raise
+            for index, chunk in chunks.items():
+                if len(chunks) > 1:
+                    send({index: chunk})
+                else:
+                    api.put_encoded(observation, {index: encode_chunk(chunk, bits, evenly=True)})
+
     def deliver(parcel: dict[int, Chunk]) -> BatchOutcome:
         if new := {index: chunk for index, chunk in parcel.items() if is_needed(index, chunk)}:
-            api.put_chunks(observation, new)
+            send(new)
         return BatchOutcome(len(parcel), len(new))
 
     wanted = job.missing | job.compared

@@ -3,6 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
+FLAGGED: int  # the code of a weight of 0
+MOST_BITS: int
+
 def round_weights(
     weights: NDArray[np.float32], largest: NDArray[np.float32], codes: NDArray[np.uint8]
 ) -> None:
@@ -13,10 +16,15 @@ def widen_weights(
 ) -> None:
     """Fill in the [row, column] weights for which these codes stand."""
 
+def raise_bits(
+    values: NDArray[np.complex64], codes: NDArray[np.uint8], bits: NDArray[np.uint8]
+) -> None:
+    """Raise each row's bits until its step is below its noise, or else set them to 0."""
+
 def round_values(
     values: NDArray[np.complex64],
     codes: NDArray[np.uint8],
-    bits: int,
+    bits: NDArray[np.uint8],
     steps: NDArray[np.float32],
     numbers: NDArray[np.uint8],
 ) -> None:
@@ -26,7 +34,7 @@ def widen_values(
     steps: NDArray[np.float32],
     numbers: NDArray[np.uint8],
     codes: NDArray[np.uint8],
-    bits: int,
+    bits: NDArray[np.uint8],
     out: NDArray[np.complex64],
 ) -> None:
     """Fill in the [row, channel] values for which these steps and numbers stand."""

@@ -5,68 +5,142 @@ visibility is multiplied by the root of that share, so that all of a row have th
 real and imaginary parts are then rounded to multiples of the row's step, which is the largest of
 them over 2^(bits - 1) - 1. The values that are read back are the observation's data from then on.
 
+A row has as many bits as keep its step below its noise, and at least those that were asked for.
+It is kept whole, and has 0 for its bits, if that takes over 20, if it has too few samples to show
+its noise, or if one of its weights is too small for any code.
+
     weights
         largest     float32 [row]
         codes       uint8 [row, weight column]  The share has the bits (2032 - code) << 19. 255
                                                 is for 0, and for any share below about 1 / 60,000.
+        bits        uint8 [row]
+        whole       float32 [whole row, weight column]
     visibilities
         steps       float32 [row]
-        numbers     [row, channel, (real, imaginary)], each of `bits` bits, lowest bit first, and
+        numbers     [row, channel, (real, imaginary)], each of its row's bits, lowest bit first, and
                     then 8 bytes of zeros. Each is its count of steps plus 2^(bits - 1) - 1.
+        whole       complex64 [whole row, channel]
 
+Chunks that were rounded evenly have no field `bits`, and every row has those that were asked for.
 A flagged visibility is read back as 0. See journal/rounded-chunks.md.
 """
+
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk
+from skyfacet.errors import BadInputError
 from skyfacet.state.chunks import _native
 from skyfacet.store import Bytes
 
-
-def section_sizes(shape: tuple[int, int], weight_columns: int, bits: int) -> tuple[int, int]:
-    """Return the bytes of the weights and of the visibilities of [row, channel] samples."""
-    rows, channels = shape
-    return rows * (4 + weight_columns), 4 * rows + (rows * channels * 2 * bits + 7) // 8 + 8
+_WHOLE = 0  # the bits of a row that is not rounded
 
 
-def round_samples(chunk: Chunk, bits: int) -> tuple[Bytes, Bytes]:
+class Rounding(NamedTuple):
+    """How a chunk's samples are rounded. With 0 bits they are not."""
+
+    bits: int = 0
+    is_even: bool = False  # no row has more, as in the chunks of formats up to 6
+
+
+class RoundedLayout(NamedTuple):
+    """Where the fields of one rounded chunk lie in its last two sections."""
+
+    shape: tuple[int, int]  # rows and channels
+    weight_columns: int
+    bits: NDArray[np.uint8]  # [row]
+    is_even: bool
+
+    @classmethod
+    def read(
+        cls, weights: Bytes, shape: tuple[int, int], weight_columns: int, rounding: Rounding
+    ) -> Self:
+        """Find the layout from the bytes that begin with a chunk's weights."""
+        rows, start = shape[0], shape[0] * (4 + weight_columns)
+        if rounding.is_even:
+            return cls(shape, weight_columns, np.full(rows, rounding.bits, np.uint8), True)
+        if len(weights) < start + rows:
+            raise BadInputError("This chunk is cut short: send it again.")
+        bits = np.frombuffer(weights, np.uint8, rows, start)
+        if not ((bits == _WHOLE) | ((rounding.bits <= bits) & (bits <= _native.MOST_BITS))).all():
+            raise BadInputError(
+                f"Give each row from {rounding.bits} to {_native.MOST_BITS} bits, or 0."
+            )
+        return cls(shape, weight_columns, bits, False)
+
+    @property
+    def whole_rows(self) -> NDArray[np.intp]:
+        return np.flatnonzero(self.bits == _WHOLE)
+
+    @property
+    def rounded_sizes(self) -> tuple[int, int]:
+        """The bytes of the weights and of the visibilities that come before the whole rows."""
+        rows, channels = self.shape
+        numbers = (int(self.bits.sum()) * channels * 2 + 7) // 8 + 8
+        return rows * (4 + self.weight_columns + (not self.is_even)), 4 * rows + numbers
+
+    @property
+    def section_sizes(self) -> tuple[int, int]:
+        """The bytes of the weights and of the visibilities, without padding."""
+        (weights, values), whole = self.rounded_sizes, len(self.whole_rows)
+        return weights + 4 * whole * self.weight_columns, values + 8 * whole * self.shape[1]
+
+    def weights(self, section: Bytes) -> NDArray[np.float32]:
+        """Return the [row, weight column] weights of a section."""
+        weights = np.empty((self.shape[0], self.weight_columns), np.float32)
+        _native.widen_weights(self._floats(section), self._codes(section), weights)
+        self._copy_whole_rows(section, self.rounded_sizes[0], weights)
+        return weights
+
+    def visibilities(self, weights: Bytes, values: Bytes) -> NDArray[np.complex64]:
+        """Return the [row, channel] visibilities of the two sections."""
+        visibilities = np.empty(self.shape, np.complex64)
+        numbers = np.frombuffer(values, np.uint8, offset=4 * self.shape[0])
+        _native.widen_values(
+            self._floats(values), numbers, self._codes(weights), self.bits, visibilities
+        )
+        self._copy_whole_rows(values, self.rounded_sizes[1], visibilities)
+        return visibilities
+
+    def _floats(self, section: Bytes) -> NDArray[np.float32]:
+        return np.require(np.frombuffer(section, "<f4", self.shape[0]), requirements="A")
+
+    def _codes(self, weights: Bytes) -> NDArray[np.uint8]:
+        rows = self.shape[0]
+        codes = np.frombuffer(weights, np.uint8, rows * self.weight_columns, 4 * rows)
+        return codes.reshape(rows, self.weight_columns)
+
+    def _copy_whole_rows(self, section: Bytes, offset: int, out: NDArray[Any]) -> None:
+        rows, columns = self.whole_rows, out.shape[1]
+        found = np.frombuffer(section, out.dtype.newbyteorder("<"), len(rows) * columns, offset)
+        out[rows] = found.reshape(-1, columns)
+
+
+def round_samples(chunk: Chunk, rounding: Rounding) -> tuple[bytes, bytes]:
     """Return the sections of a chunk's weights and visibilities, without padding.
 
     Raises:
         BadInputError: if a sample is not fit to be stored, which rounding would hide.
     """
     chunk.check()
-    shape, columns = chunk.sampling.shape, chunk.weights.shape[1]
-    weights, values = (np.zeros(n, np.uint8).data for n in section_sizes(shape, columns, bits))
-    (largest, codes), (steps, numbers) = _fields(weights, shape[0]), _fields(values, shape[0])
-    codes, single = codes.reshape(-1, columns), np.ascontiguousarray(chunk.weights, np.float32)
-    single.max(axis=1, out=largest)
-    _native.round_weights(single, largest, codes)
-    visibilities = np.ascontiguousarray(chunk.visibilities, np.complex64)
-    _native.round_values(visibilities, codes, bits, steps, numbers)
-    return weights, values
-
-
-def widen_weights(section: Bytes, shape: tuple[int, int]) -> NDArray[np.float32]:
-    """Return the [row, weight column] weights of a section."""
-    (largest, codes), weights = _fields(section, shape[0]), np.empty(shape, np.float32)
-    _native.widen_weights(largest, codes[: weights.size], weights)
-    return weights
-
-
-def widen_visibilities(
-    weights: Bytes, values: Bytes, shape: tuple[int, int], weight_columns: int, bits: int
-) -> NDArray[np.complex64]:
-    """Return the [row, channel] visibilities of the two sections."""
-    rows, visibilities = shape[0], np.empty(shape, np.complex64)
-    codes = _fields(weights, rows)[1][: rows * weight_columns].reshape(rows, weight_columns)
-    _native.widen_values(*_fields(values, rows), codes, bits, visibilities)
-    return visibilities
-
-
-def _fields(section: Bytes, rows: int) -> tuple[NDArray[np.float32], NDArray[np.uint8]]:
-    """View a section as a float for each row, and the bytes that follow."""
-    floats = np.require(np.frombuffer(section, "<f4", rows), requirements="A")
-    return floats, np.frombuffer(section, np.uint8, offset=4 * rows)
+    weights = np.ascontiguousarray(chunk.weights, "<f4")
+    values = np.ascontiguousarray(chunk.visibilities, "<c8")
+    largest, codes = weights.max(axis=1), np.empty(weights.shape, np.uint8)
+    _native.round_weights(weights, largest, codes)
+    bits = np.full(len(values), rounding.bits, np.uint8)
+    if not rounding.is_even:
+        _native.raise_bits(values, codes, bits)
+        bits[((codes == _native.FLAGGED) & (weights > 0)).any(axis=1)] = _WHOLE
+    layout = RoundedLayout(chunk.sampling.shape, weights.shape[1], bits, rounding.is_even)
+    steps = np.zeros(len(values), "<f4")
+    numbers = np.zeros(layout.rounded_sizes[1] - steps.nbytes, np.uint8)
+    _native.round_values(values, codes, bits, steps, numbers)
+    whole = layout.whole_rows
+    sections = (
+        (largest, codes, bits[:0] if rounding.is_even else bits, weights[whole]),
+        (steps, numbers, np.where(weights[whole] > 0, values[whole], np.complex64(0))),
+    )
+    first, second = (b"".join(each.tobytes() for each in fields) for fields in sections)
+    return first, second

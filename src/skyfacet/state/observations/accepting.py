@@ -24,7 +24,7 @@ from skyfacet.errors import (
     UnavailableError,
 )
 from skyfacet.state.chunks import table as chunk_table
-from skyfacet.state.chunks.format import bits_of, decode_chunk, split_chunks
+from skyfacet.state.chunks.format import decode_chunk, rounding_of, split_chunks
 from skyfacet.state.chunks.objects import StoredChunk, locate
 from skyfacet.state.chunks.table import ROW
 from skyfacet.state.cluster.users import CLUSTER, User
@@ -187,7 +187,7 @@ class Accepting:
         summaries = {}
         with self._describing_for.setdefault(observation.owner, threading.Lock()):
             for index, data in chunks.items():
-                if bits_of(data) not in (0, observation.pointing.bits):
+                if rounding_of(data).bits not in (0, observation.pointing.bits):
                     raise BadInputError("Round chunks only to the `bits` that the pointing gives.")
                 with self._describing:
                     chunk_table.check_chunk(chunk := decode_chunk(data), contents)
