@@ -64,6 +64,11 @@ class ChunkSelector:
         """Return whether a chunk with these coordinates holds any selected sample."""
         return bool(self._wanted_channels(sampling).any() and self._rows_in_time(sampling).any())
 
+    def count(self, sampling: Sampling) -> int:
+        """Return how many samples are selected in a chunk with these coordinates."""
+        rows = int(self._rows_in_time(sampling).sum())
+        return rows and rows * int(self._wanted_channels(sampling).sum())
+
     def sampling(self, sampling: Sampling) -> Sampling:
         """Return a chunk's coordinates after selection, with rows at other times unweighted."""
         in_time, weighted = self._rows_in_time(sampling), sampling.weighted_rows

@@ -45,10 +45,10 @@ class NoiseSums:
     closest: Scatter = field(default_factory=Scatter)  # of samples that all but coincide in uv
     variances: float = 0.0  # sum W^2 / w
     weights: float = 0.0  # sum W
-    samples: int = 0
+    samples: int = 0  # that are selected
     outliers: float = 0.0  # of those, each by the share that it lost
     visibilities: int = 0  # that the chunks count for in a tally
-    flagged: float = 0.0  # of the `samples`, as they are stored; estimated from some rows
+    flagged: float = 0.0  # of the `samples`, by the data or by their gains
 
     def __add__(self, other: Self) -> "NoiseSums":
         return NoiseSums(

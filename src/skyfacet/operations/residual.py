@@ -1,7 +1,7 @@
 """Residual: the image of the data minus a model, by a predict and an invert in one pass."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from itertools import compress
 
@@ -9,9 +9,10 @@ import numpy as np
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.contents import Contents
+from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.noise import NoiseBounds, widest
 from skyfacet.data.rejection import Rejection
-from skyfacet.operations.base import Dataset, PassResults, Result
+from skyfacet.operations.base import Dataset, Input, Job, PassResults, Result
 from skyfacet.operations.contributions import Gridding
 from skyfacet.operations.invert import Invert
 from skyfacet.operations.surveyed import with_whole_model
@@ -19,8 +20,10 @@ from skyfacet.operations.unit import Unit
 from skyfacet.science.calibration.residuals.subtraction import SolverSums, Subtraction
 from skyfacet.science.calibration.solving.antenna_sums import weights_beside
 from skyfacet.science.thermal_noise import image_noise, noise_sums
+from skyfacet.state.artifacts import StoredGains
+from skyfacet.state.chunks.sources import whole_source
 from skyfacet.state.records import decode
-from skyfacet.store import read_shared
+from skyfacet.store import Store, read_shared
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -68,14 +71,21 @@ class Residual(Invert):
         """Grid the residuals of a unit's chunks, and add each to a solver's sums on the way."""
         weigh, total = unit.cached(self.chunk_weigher), unit.job.observation.accepted.visibilities
         image, subtraction = unit.job.layout.image, subtraction.before(unit.samplings)
+        count_selected = unit.cached(_selection_counter)
 
         def residuals() -> Iterator[Chunk]:
             for stored, model in with_whole_model(unit, self.model, self.survey):
                 found = subtraction.residuals(stored, model, solver)
                 chunk = weigh(found.chunk)
                 sums = noise_sums(chunk, stored.weights, image, total, found.neighbourhoods)
-                size = chunk.tally.visibilities
-                sums = replace(sums, samples=model.size, outliers=found.rejected, visibilities=size)
+                selected = count_selected(stored.sampling)
+                sums = replace(
+                    sums,
+                    samples=selected,
+                    outliers=found.rejected,
+                    visibilities=chunk.tally.visibilities,
+                    flagged=selected - _count_weighted(found.chunk),
+                )
                 yield replace(chunk, whole=replace(chunk.tally, noise=sums))
 
         return unit.invert(residuals())
@@ -89,18 +99,42 @@ class Residual(Invert):
     def _noise_bounds(self, gathered: PassResults) -> NoiseBounds | None:
         """Return the bounds that the ingest put on the noise, as the gains would correct them."""
         store, refs = gathered.store, [each.contents for each in gathered.job.observation.originals]
-        bounds = widest(
-            decode(Contents, read_shared(store, ref)).noise if ref else None for ref in refs
+        stored = [decode(Contents, read_shared(store, ref)).noise if ref else None for ref in refs]
+        found = self.gains.read(store) if all(stored) and self.gains else None
+        if not (found and found.nights):
+            return _corrected(widest(stored), found.gains if found else None)
+        tables = dict(enumerate(Input(None, ref).read(store).gains for ref in found.nights.tables))
+        nights = zip(stored, found.nights.nights, strict=False)  # partners of Q or U come last
+        return widest(
+            own if night.table is None else _corrected(own, tables[night.table])
+            for own, night in nights
         )
-        found = self.gains.read(store) if bounds and self.gains else None
-        if found and found.nights:  # whose amplitudes may be anything
-            return None
-        gains = found and found.gains
-        if not (bounds and gains and gains.amplitudes_applied):
-            return bounds
-        mean = 1.0 if gains.solving.calibration.normalise else gains.summary.mean_amplitude
-        spread = math.exp(4 * min(gains.summary.amplitude_rms, 3) ** 2)  # the mean of 1 / |g g|^2
-        return bounds[0] / spread / mean**4, bounds[1] * spread / mean**4
+
+
+def _corrected(bounds: NoiseBounds | None, gains: StoredGains | None) -> NoiseBounds | None:
+    """Return the bounds on some data's noise once these gains have corrected them."""
+    if not (bounds and gains and gains.amplitudes_applied):
+        return bounds
+    mean = 1.0 if gains.solving.calibration.normalise else gains.summary.mean_amplitude
+    spread = math.exp(4 * min(gains.summary.amplitude_rms, 3) ** 2)  # the mean of 1 / |g g|^2
+    return bounds[0] / spread / mean**4, bounds[1] * spread / mean**4
+
+
+def _selection_counter(job: Job, store: Store) -> Callable[[Sampling], int]:
+    """Return a function that counts a chunk's selected samples. The others have no weight either.
+
+    A chunk does not name its observation, but no other's selection takes more of it than its own.
+    """
+    data = job.observation
+    if not data.selection.has_conditions:
+        return lambda sampling: math.prod(sampling.shape)
+    cuts = [ChunkSelector(data.selection, whole_source(store, e).contents) for e in data.originals]
+    return lambda sampling: max(each.count(sampling) for each in cuts)
+
+
+def _count_weighted(chunk: Chunk) -> int:
+    repeats = chunk.sampling.shape[1] // chunk.weights.shape[1]
+    return int(np.count_nonzero(chunk.weights > 0)) * repeats
 
 
 def thermal_noise_of(gathered: PassResults, bounds: NoiseBounds | None = None) -> dict[str, float]:

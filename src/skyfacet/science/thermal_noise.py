@@ -116,17 +116,17 @@ def _sums_of_neighbourhood(
     weights = data_weights[rows].astype(np.float64) * used
     variances, factor = _safe_divide(imaging**2, weights), row_count / len(rows)
     totals = float(variances.sum()) * factor, float(imaging.sum()) * factor
-    stored = data_weights[rows]
-    flagged = (1 - int(np.count_nonzero(stored)) / stored.size) * row_count * channels
     chance = min(
         max(MEASURED_NEIGHBOURHOODS * chunk.visibilities.size / visibilities, _LEAST_CHANCE), 1
     )
     if sampling.lot >= chance:
-        return NoiseSums(Scatter(), Scatter(), *totals, flagged=flagged)
+        return NoiseSums(Scatter(), Scatter(), *totals)
 
     residuals = np.where(used, chunk.visibilities[rows], 0).astype(complex)
     cells = np.outer(uv @ [1, 1j], waves * image.size)
     width, reach = min(max(channels // _MIN_BLOCKS, 1), _MAX_AVERAGED), _FRINGE_CHANNELS
+    gaps = np.flatnonzero(np.r_[True, ~used.any(axis=0), True])
+    width = min(width, max(int(np.diff(gaps).max()) // 4, 1))  # so that three fit between gaps
     tracks = runs if channels < 3 else np.arange(len(rows))
     series = [residuals, weights, variances, cells, np.broadcast_to(tracks[:, None], used.shape)]
     if channels < 3:
@@ -143,7 +143,6 @@ def _sums_of_neighbourhood(
         _histogram(scales, importance / (1 + (steps / _CLOSE) ** 4)),
         _histogram(scales, importance / (1 + (steps / _CLOSEST) ** 4)),
         *totals,
-        flagged=flagged,
     )
 
 

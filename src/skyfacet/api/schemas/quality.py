@@ -48,7 +48,7 @@ class Quality(ResponseBody):
     peak_over_total: float | None = Field(
         default=None, description="The median of the bright, unblended sources. A point has 1."
     )
-    flagged: float | None = Field(default=None, description="The share of the stored samples.")
+    flagged: float | None = Field(default=None, description="Of the selection, gains included.")
     outliers: float | None = Field(default=None, description="The share that the run rejected.")
     gains_flagged: float | None = Field(default=None, description="The share of its own gains.")
     antennas: float | None = Field(default=None, description="For which it has solved gains.")
