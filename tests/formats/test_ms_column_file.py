@@ -96,8 +96,12 @@ def test_writes_may_be_short_and_need_not_be_direct(path, monkeypatch):
 
 
 def test_a_column_that_casacore_would_misread_is_not_committed(path, monkeypatch):
-    before, write = files(path), column_file.write_all
-    monkeypatch.setattr(column_file, "write_all", lambda f, data, at: write(f, data, at + 4096))
+    class Misplaced(column_file.SharedFile):
+        def write(self, data: memoryview, offset: int) -> None:
+            super().write(data, offset + 4096)
+
+    before = files(path)
+    monkeypatch.setattr(column_file, "SharedFile", Misplaced)
     with pytest.raises(BadInputError, match="not read as it was written"):
         write_model_column(path, predictions(path, gain=2))
     assert files(path) == before

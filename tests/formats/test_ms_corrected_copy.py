@@ -2,13 +2,14 @@
 
 import fcntl
 import shutil
+from contextlib import ExitStack
 
 import numpy as np
 import pytest
 from casacore.tables import makescacoldesc, msconcat, table
 
 from skyfacet.errors import BadInputError
-from skyfacet.formats.ms import MeasurementSet, check_copy, write_corrected_copy
+from skyfacet.formats.ms import MeasurementSet, check_copy, corrected_copy, write_corrected_copy
 from tests.formats.test_ms_corrected import MIXED, WIDE, cells, correction, expected
 from tests.formats.test_ms_model import predictions
 from tests.formats.test_ms_ownership import add_column
@@ -101,6 +102,22 @@ def test_two_exports_do_not_share_a_draft(tmp_path):
         with pytest.raises(BadInputError, match="Another export"):
             write_corrected_copy(path, tmp_path / "new.ms", wanted)
     assert draft.exists()
+
+
+def test_a_copy_whose_draft_was_deleted_does_not_publish_or_delete_the_next_ones(tmp_path):
+    wanted, new = correction(path := build(tmp_path / "a.ms"), 2), tmp_path / "new.ms"
+    with ExitStack() as second:
+
+        def overtaken(predicted):
+            shutil.rmtree(tmp_path / "new.ms.skyfacet.partial")
+            drafts.append(second.enter_context(corrected_copy._beside(new)))
+            shutil.copytree(path, drafts[0])
+            yield from predicted
+
+        drafts = []
+        with pytest.raises(BadInputError, match="was deleted"):
+            write_corrected_copy(path, new, wanted, overtaken(predictions(path)))
+        assert not new.exists() and files(drafts[0]).keys() == files(path).keys()
 
 
 def test_the_copy_of_a_joined_set_does_not_say_that_it_has_parts(tmp_path):

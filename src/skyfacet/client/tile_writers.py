@@ -15,7 +15,7 @@ import threading
 from collections.abc import Generator, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from multiprocessing import connection, reduction
 from typing import Self
 
@@ -29,6 +29,7 @@ from skyfacet.client.parallel import in_threads
 from skyfacet.errors import DamagedError, SkyfacetError, UnavailableError
 from skyfacet.formats.output import Place
 from skyfacet.formats.pixel_file import PlaneOfFile
+from skyfacet.formats.shared_file import SharedFile
 from skyfacet.store import checksum
 from skyfacet.system.tether import command_that_dies_with_parent
 
@@ -86,8 +87,9 @@ class _Process:
     def write(self, tile: StoredTile, place: Place, writer: PlaneOfFile) -> bool | Exception:
         """Return True once it is written, or else the error, or False if the child has ended."""
         try:
-            self._line.send((tile, place, writer))
-            reduction.send_handle(self._line, writer.descriptor, self._child.pid)
+            self._line.send((tile, place, writer.layout, writer.plane))
+            with writer.file.descriptor() as descriptor:
+                reduction.send_handle(self._line, descriptor, self._child.pid)
             os.set_blocking(self._line.fileno(), True)  # which a default timeout has just undone
             return self._line.recv()
         except (EOFError, OSError):
@@ -187,14 +189,13 @@ def _serve(line: connection.Connection) -> None:
     with suppress(UnavailableError):  # downloads are more patient
         api.nodes()  # so that all share the work
     while True:
-        tile, place, writer = line.recv()
-        descriptor = reduction.recv_handle(line)
+        tile, place, layout, plane = line.recv()
         try:
-            replace(writer, descriptor=descriptor).write((*place, tile.fetch(api)))
+            with SharedFile(os.fdopen(reduction.recv_handle(line), "r+b", buffering=0)) as file:
+                PlaneOfFile(file, layout, plane).write((*place, tile.fetch(api)))
             outcome: bool | Exception = True
         except (SkyfacetError, OSError) as error:
             outcome = error
-        os.close(descriptor)
         line.send(outcome)
 
 

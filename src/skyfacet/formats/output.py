@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.errors import BadInputError, require_zarr_extra
+from skyfacet.formats.shared_file import SharedFile, is_at
 
 if TYPE_CHECKING:
     from skyfacet.formats.pixel_file import PlaneOfFile
@@ -136,24 +137,18 @@ def is_uvfits(path: Path) -> bool:
 
 
 @contextmanager
-def atomic_output(path: str | Path, replace: bool, resumable: bool = False) -> Iterator[Path]:
-    """Yield a place to build a file or folder, which becomes `path` once whole and durable.
-
-    A `resumable` file is kept if the block fails for any reason but its disk, and the next
-    attempt finds it in that place.
-    """
+def atomic_output(path: str | Path, replace: bool) -> Iterator[Path]:
+    """Yield a place to build a file or folder, which becomes `path` once whole and durable."""
     path = Path(path)
     check_destination(path, replace)
     with reporting_write_errors(path), ExitStack() as stack:
-        draft = stack.enter_context(_lasting_draft(path)) if resumable else None
-        if draft is None:
-            scratch = stack.enter_context(
-                TemporaryDirectory(".partial", f".{path.name}.", path.parent)
-            )
-            _scratches.add(scratch)
-            stack.callback(_scratches.discard, scratch)
-            draft = Path(scratch, "draft")
-        yield draft
+        scratch = stack.enter_context(TemporaryDirectory(".partial", f".{path.name}.", path.parent))
+        _scratches.add(scratch)
+        stack.callback(_scratches.discard, scratch)
+        stack.callback(os.close, held := os.open(scratch, os.O_PATH))
+        yield (draft := Path(scratch, "draft"))
+        if not is_at(held, draft.parent):  # Zarr makes the folders that it misses
+            raise draft_was_deleted(path)
         make_durable([*draft.rglob("*"), draft])
         check_destination(path, replace)
         draft.replace(path)
@@ -161,36 +156,65 @@ def atomic_output(path: str | Path, replace: bool, resumable: bool = False) -> I
 
 
 @contextmanager
-def _lasting_draft(path: Path) -> Iterator[Path | None]:
-    """Yield the one draft that every attempt at a file shares, or None if it cannot be had.
+def atomic_file(path: str | Path, resumable: bool) -> Iterator[SharedFile]:
+    """Yield an open file, which itself replaces `path` once it is whole and durable.
+
+    A `resumable` one is kept if the block fails for any reason but its disk, and the next attempt
+    finds in it what had been written.
+    """
+    path = Path(path)
+    check_destination(path, replace=True)
+    lasting = path.with_name(f".{path.name}.partial") / "draft"
+    if not (resumable and (file := _locked_draft(lasting))):
+        with atomic_output(path, True) as draft, SharedFile(draft.open("x+b", buffering=0)) as file:
+            yield file
+        return
+    with reporting_write_errors(path), file, _kept_unless_its_disk_fails(file, lasting, path):
+        yield file
+        file.sync()
+        if not file.is_at(lasting):
+            raise draft_was_deleted(path)
+        # Any attempt may take that name at any moment, so the file is known again under its own.
+        with atomic_output(path, True) as draft:
+            if not file.is_at(lasting.rename(draft)):
+                raise draft_was_deleted(path)
+
+
+def draft_was_deleted(path: Path) -> BadInputError:
+    return BadInputError(f"The draft of {path} was deleted while it was written: export it again.")
+
+
+def _locked_draft(draft: Path) -> SharedFile | None:
+    """Open the one draft that every attempt at a file shares, or return None if it cannot be had.
 
     That is so while another process writes it, and if someone else could have put it there.
     """
-    draft = path.with_name(f".{path.name}.partial") / "draft"
-    with ExitStack() as stack:
-        is_ours = False
-        with suppress(OSError):
-            draft.parent.mkdir(0o700, exist_ok=True)
-            folder = draft.parent.lstat()
-            if folder.st_uid == os.geteuid() and folder.st_mode & ~0o7700 == stat.S_IFDIR:
-                file = stack.enter_context(draft.open("ab"))
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                # Its last holder may have given it its final name since it was opened.
-                is_ours = os.path.samestat(os.fstat(file.fileno()), draft.stat())
-        if not is_ours:
-            yield None
-            return
-        try:
-            yield draft
-        except OSError:
+    with suppress(OSError), ExitStack() as unless_ours:
+        draft.parent.mkdir(0o700, exist_ok=True)
+        folder = draft.parent.lstat()
+        if folder.st_uid == os.geteuid() and folder.st_mode & ~0o7700 == stat.S_IFDIR:
+            descriptor = os.open(draft, os.O_RDWR | os.O_CREAT, 0o666)
+            file = unless_ours.enter_context(SharedFile(os.fdopen(descriptor, "r+b", buffering=0)))
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if file.is_at(draft):  # its last holder may have published it since it was opened
+                unless_ours.pop_all()
+                return file
+    return None
+
+
+@contextmanager
+def _kept_unless_its_disk_fails(file: SharedFile, draft: Path, path: Path) -> Iterator[None]:
+    try:
+        yield
+    except BaseException as error:
+        if file.is_at(draft) and isinstance(error, OSError):
             draft.unlink(missing_ok=True)
-            raise
-        except BaseException:
+        elif file.is_at(draft):
             log.warning("Export %s again to go on, or else delete %s.", path, draft.parent)
-            raise
-        finally:
-            with suppress(OSError):  # unless the draft is still in it
-                draft.parent.rmdir()
+        raise
+    finally:
+        with suppress(OSError):  # unless a draft is still in it
+            draft.parent.rmdir()
 
 
 def discard_drafts() -> None:

@@ -6,7 +6,6 @@ the file have its checksum, which is so whatever a crash or a power cut has left
 
 import ctypes
 import math
-import os
 from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
@@ -18,7 +17,8 @@ import xxhash
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.formats.output import Part, Piece, Place, Tiles, atomic_output, checked_pieces, within
+from skyfacet.formats.output import Part, Piece, Place, Tiles, atomic_file, checked_pieces, within
+from skyfacet.formats.shared_file import SharedFile, write_at
 
 RECORD_BYTES = 2880
 
@@ -69,9 +69,9 @@ class PixelLayout:
 
 @dataclass(frozen=True)
 class PlaneOfFile:
-    """One plane of an open file. Another process can write it too, given the descriptor."""
+    """One plane of an open file."""
 
-    descriptor: int
+    file: SharedFile
     layout: PixelLayout
     plane: int
 
@@ -85,24 +85,25 @@ class PlaneOfFile:
         step = max(1, _BLOCK_BYTES // max(pixels.shape[1] * stored.itemsize, 1))
         for top in range(0, len(pixels) if pixels.size else 0, step):
             block = pixels[top : top + step].astype(stored, order="C")
-            for run, start in self.layout.runs(block, self.plane, y + top, x):
-                write_at(self.descriptor, run, start)
+            with self.file.descriptor() as descriptor:
+                for run, start in self.layout.runs(block, self.plane, y + top, x):
+                    write_at(descriptor, run, start)
             yield y + top + len(block)
 
 
 class PixelFile:
     """An open file of a `PixelLayout`. Threads may share it, if each has its own planes."""
 
-    def __init__(self, descriptor: int, layout: PixelLayout) -> None:
-        self._descriptor, self._layout = descriptor, layout
+    def __init__(self, file: SharedFile, layout: PixelLayout) -> None:
+        self._file, self._layout = file, layout
         self._stored = np.dtype(layout.dtype).newbyteorder(">")
-        self.has_head = os.pread(descriptor, len(layout.head), 0) == layout.head
+        self.has_head = file.read(len(layout.head), 0) == layout.head
         """Whether it was opened with this header in it, and so may hold some of the pixels."""
 
     def fill(self, plane: int, pieces: Iterable[Piece]) -> None:
         """Write a plane from pieces that cover it once. Of `Tiles`, only those that it lacks."""
         layout, kept, flushed = self._layout, 0, 0
-        target = PlaneOfFile(self._descriptor, layout, plane)
+        target = PlaneOfFile(self._file, layout, plane)
         if isinstance(pieces, Tiles):
             done = {
                 each
@@ -143,7 +144,7 @@ class PixelFile:
                 found = np.empty((len(held), len(columns)), self._stored)
                 y, x = held.start - window[0].start, columns.start - window[1].start
                 for run, start in self._layout.runs(found, plane, y, x):
-                    if os.preadv(self._descriptor, [run], start) < len(run):
+                    if not self._file.read_into([run], start):
                         return False
                 block[held.start - top :, columns.start - place[1] :][
                     : len(held), : len(columns)
@@ -156,8 +157,8 @@ class PixelFile:
     def end_with(self, tail: bytes) -> None:
         """Write all that follows the last pixel."""
         end = self._layout.offset(self._layout.planes, 0, 0)
-        write_at(self._descriptor, memoryview(tail), end)
-        os.ftruncate(self._descriptor, end + len(tail))
+        self._file.write(memoryview(tail), end)
+        self._file.truncate(end + len(tail))
 
     def _span(self, place: Place, side: int) -> tuple[range, ...]:
         """Return the rows and the columns of the square that a tile has within the window."""
@@ -176,8 +177,8 @@ class PixelFile:
         if end - start < _FLUSH_BYTES and stop < self._layout.sides[0]:
             return first
         span = ctypes.c_int64(start), ctypes.c_int64(max(end - start, 1))
-        with suppress(AttributeError):  # it is only on Linux
-            ctypes.CDLL(None).sync_file_range(self._descriptor, *span, _START_WRITING)
+        with suppress(AttributeError), self._file.descriptor() as descriptor:  # only on Linux
+            ctypes.CDLL(None).sync_file_range(descriptor, *span, _START_WRITING)
         return stop
 
 
@@ -188,14 +189,11 @@ def writing_pixels(path: str | Path, layout: PixelLayout, of_tiles: bool) -> Ite
     A large one that is made `of_tiles` goes on from what an earlier attempt has left.
     """
     resumable = of_tiles and layout.pixel_bytes >= RESUMABLE_BYTES
-    with (
-        atomic_output(path, replace=True, resumable=resumable) as draft,
-        draft.open("r+b" if draft.exists() else "w+b", buffering=0) as opened,
-    ):
-        file = PixelFile(opened.fileno(), layout)
+    with atomic_file(path, resumable) as opened:
+        file = PixelFile(opened, layout)
         if not file.has_head:
             opened.truncate(0)
-            write_at(opened.fileno(), memoryview(layout.head), 0)
+            opened.write(memoryview(layout.head), 0)
         yield file
 
 
@@ -206,14 +204,8 @@ def is_written(path: str | Path, layout: PixelLayout, tiles: Tiles, tail: bytes)
     path, end = Path(path), layout.offset(1, 0, 0)
     with suppress(OSError):
         if path.is_file() and not path.is_symlink():
-            with path.open("rb") as opened:
-                file = PixelFile(opened.fileno(), layout)
-                if file.has_head and os.pread(opened.fileno(), len(tail) + 1, end) == tail:
+            with SharedFile(path.open("rb", buffering=0)) as opened:
+                file = PixelFile(opened, layout)
+                if file.has_head and opened.read(len(tail) + 1, end) == tail:
                     return all(file.holds(0, tiles, place) for place in tiles.checksums)
     return False
-
-
-def write_at(descriptor: int, data: memoryview, start: int) -> None:
-    while data:
-        done = os.pwrite(descriptor, data, start)
-        data, start = data[done:], start + done

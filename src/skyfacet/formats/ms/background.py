@@ -50,10 +50,3 @@ def map_ahead(work: Callable[[A], R], items: Iterable[A], most: int) -> Iterator
         for item in items:
             yield from backlog.add(work, item)
         yield from backlog.finish()
-
-
-def write_all(descriptor: int, data: memoryview, offset: int) -> None:
-    """Write bytes at a place in a file, which other threads may be writing elsewhere."""
-    while data:
-        done = os.pwrite(descriptor, data, offset)
-        data, offset = data[done:], offset + done

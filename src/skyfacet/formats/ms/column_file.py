@@ -21,7 +21,8 @@ from numpy.typing import DTypeLike, NDArray
 
 from skyfacet.formats import _native
 from skyfacet.formats.archive import Rows
-from skyfacet.formats.ms.background import Backlog, write_all
+from skyfacet.formats.ms.background import Backlog
+from skyfacet.formats.shared_file import SharedFile
 
 _BLOCK_BYTES = 2**23
 _WRITES_AT_ONCE = 12
@@ -52,8 +53,9 @@ class ColumnFile:
         self._is_given, self._lock = np.zeros(shape[0], bool), threading.Lock()
         self._blocks, self._spare = dict[int, _Block](), list[NDArray[np.uint8]]()
         self._backlog = Backlog[None](_WRITES_AT_ONCE)
-        self._file = path.open("xb", buffering=0)
-        _reserve(self._file.fileno(), self._file_bytes)
+        self._file = SharedFile(path.open("xb", buffering=0))
+        with self._file.descriptor() as descriptor:
+            _reserve(descriptor, self._file_bytes)
         self._set_direct(True)
 
     def put(self, rows: Rows, cells: NDArray) -> None:
@@ -109,17 +111,17 @@ class ColumnFile:
         pages = buffer[: size + -size % mmap.PAGESIZE]
         pages[size:] = 0
         try:
-            write_all(self._file.fileno(), pages.data, number * _BLOCK_BYTES)
+            self._file.write(pages.data, number * _BLOCK_BYTES)
         except OSError as error:
             if error.errno != errno.EINVAL:  # by which a file system refuses such direct writes
                 raise
             self._set_direct(False)
-            write_all(self._file.fileno(), pages.data, number * _BLOCK_BYTES)
+            self._file.write(pages.data, number * _BLOCK_BYTES)
         self._spare.append(buffer)
 
     def _set_direct(self, is_direct: bool) -> None:
-        with suppress(OSError):
-            fcntl.fcntl(self._file, fcntl.F_SETFL, os.O_DIRECT * is_direct)
+        with suppress(OSError), self._file.descriptor() as descriptor:
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT * is_direct)
 
 
 def _aligned(size: int) -> NDArray[np.uint8]:

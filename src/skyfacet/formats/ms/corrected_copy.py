@@ -11,6 +11,7 @@ not suit one. The original is only read.
 """
 
 import fcntl
+import secrets
 import shutil
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
@@ -41,7 +42,13 @@ from skyfacet.formats.ms.tables import (
     weights_of_sigmas,
 )
 from skyfacet.formats.ms.turned import note_turned
-from skyfacet.formats.output import check_destination, make_durable, reporting_write_errors
+from skyfacet.formats.output import (
+    check_destination,
+    draft_was_deleted,
+    make_durable,
+    reporting_write_errors,
+)
+from skyfacet.formats.shared_file import is_at
 
 _KINDS = {"DATA": "complex", "FLAG": "boolean", WEIGHTS: "float", "SIGMA_SPECTRUM": "float"}
 _VALUE_BYTES = 8 + 1 / 8 + 4 + 4
@@ -73,8 +80,8 @@ def write_corrected_copy(
     """
     new = Path(new)
     _check_place(Path(path), new)
-    with open_to_read(Path(path)) as main, reporting_write_errors(new), _beside(new) as scratch:
-        corrector, folder = Corrector(main, corrections, None, scratch), scratch / "draft"
+    with open_to_read(Path(path)) as main, reporting_write_errors(new), _beside(new) as folder:
+        corrector = Corrector(main, corrections, None, scratch := folder.parent)
         rows = np.flatnonzero(np.isin(main.getcol("FIELD_ID"), corrector.fields))
         whole = corrector.target.room(_VALUE_BYTES) + _ROW_BYTES * main.nrows()
         require_room(new.parent, whole * len(rows) // main.nrows())
@@ -108,7 +115,11 @@ def _check_place(path: Path, new: Path) -> None:
 
 @contextmanager
 def _beside(new: Path) -> Iterator[Path]:
-    """Make an empty folder beside a new set. Its name is fixed, so a killed export's is reused."""
+    """Yield the place of a new set's draft, in a folder beside it.
+
+    The folder's name is fixed, so that a killed export's draft is found and deleted. The draft's is
+    not, since a user may delete the folder under a stopped export, and begin another.
+    """
     scratch = new.absolute().with_name(f"{new.name}.skyfacet.partial")
     scratch.mkdir(exist_ok=True)
     with (scratch / "lock").open("a") as lock:
@@ -116,12 +127,19 @@ def _beside(new: Path) -> Iterator[Path]:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise BadInputError(f"Another export is writing {new}: choose another name.") from None
+        draft = scratch / f"draft-{secrets.token_hex(4)}"
         try:
-            shutil.rmtree(scratch / "draft", ignore_errors=True)
-            yield scratch
+            for left in scratch.glob("draft*"):
+                shutil.rmtree(left, ignore_errors=True)
+            yield draft
+        except Exception:
+            if not is_at(lock.fileno(), scratch / "lock"):
+                raise draft_was_deleted(new) from None
+            raise
         finally:
-            shutil.rmtree(scratch / "draft", ignore_errors=True)  # while the lock can be found
-            shutil.rmtree(scratch, ignore_errors=True)
+            shutil.rmtree(draft, ignore_errors=True)  # while the lock can be found
+            if is_at(lock.fileno(), scratch / "lock"):
+                shutil.rmtree(scratch, ignore_errors=True)
 
 
 def _copy_other_columns(view: Table, folder: Path, new: Path) -> None:

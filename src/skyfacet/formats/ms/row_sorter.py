@@ -5,7 +5,6 @@ a scratch file. A slab is later put together from its shares. So the work of Pyt
 number of shares, and not with how many slabs each chunk's rows are scattered over.
 """
 
-import os
 import tempfile
 import threading
 import weakref
@@ -13,15 +12,16 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.formats import _native
-from skyfacet.formats.ms.background import Backlog, map_ahead, write_all
+from skyfacet.formats.ms.background import Backlog, map_ahead
 from skyfacet.formats.ms.tables import Table, segments
+from skyfacet.formats.shared_file import SharedFile
 
 SLAB_SAMPLES = 2**22
 """The most samples in a slab, at 9 bytes each, and about as many as are sorted at once, at 16."""
@@ -97,7 +97,7 @@ class RowSorter:
         self._bands, self._band_numbers = list[Band](), dict[tuple[int, bytes], int]()
         self._waiting, self._samples = list[_Chunk](), 0
         self._backlog, self._lock = Backlog[None](_SLABS_AT_ONCE), threading.Lock()
-        self._files: dict[int, BinaryIO] = {}
+        self._files: dict[int, SharedFile] = {}
         self._ends = defaultdict[int, int](int)  # of the files
         self._shares = defaultdict[int, list[_Share | _StoredShare]](list)  # by slab
         weakref.finalize(self, _close_all, self._files)
@@ -169,12 +169,13 @@ class RowSorter:
             number = self._file_of(slab)
             with self._lock:
                 if number not in self._files:
-                    self._files[number] = tempfile.TemporaryFile(buffering=0, dir=self._folder)  # noqa: SIM115
+                    made = tempfile.TemporaryFile(buffering=0, dir=self._folder)  # noqa: SIM115
+                    self._files[number] = SharedFile(made)
                 offset = self._ends[number]
                 self._ends[number] += sum(each.nbytes for each in share)
                 self._shares[slab].append(_StoredShare(offset, *map(len, share)))
             for array in share:
-                write_all(self._files[number].fileno(), array.view(np.uint8).data, offset)
+                self._files[number].write(array.view(np.uint8).data, offset)
                 offset += array.nbytes
 
     def _assembled(self, number: int) -> Slab:
@@ -196,7 +197,7 @@ class RowSorter:
     def _load(self, slab: int, stored: _StoredShare) -> _Share:
         share = _Share(np.empty(stored.stretches, STRETCH), np.empty(stored.values, np.complex64))
         file, parts = self._files[self._file_of(slab)], [each.view(np.uint8).data for each in share]
-        if os.preadv(file.fileno(), parts, stored.offset) != sum(map(len, parts)):
+        if not file.read_into(parts, stored.offset):
             raise OSError("a scratch file is cut short")
         return share
 
@@ -208,7 +209,7 @@ def _copy(source: NDArray, starts: NDArray, sizes: NDArray, to: NDArray, places:
     _native.copy_stretches(flat[0], size * starts, size * sizes, flat[1], size * places)
 
 
-def _close_all(files: dict[int, BinaryIO]) -> None:
+def _close_all(files: dict[int, SharedFile]) -> None:
     for file in files.values():
         with suppress(OSError):  # what a full disk did not take is no longer wanted
             file.close()
