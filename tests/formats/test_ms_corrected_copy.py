@@ -2,7 +2,6 @@
 
 import fcntl
 import shutil
-from contextlib import ExitStack
 
 import numpy as np
 import pytest
@@ -105,19 +104,14 @@ def test_two_exports_do_not_share_a_draft(tmp_path):
 
 
 def test_a_copy_whose_draft_was_deleted_does_not_publish_or_delete_the_next_ones(tmp_path):
-    wanted, new = correction(path := build(tmp_path / "a.ms"), 2), tmp_path / "new.ms"
-    with ExitStack() as second:
-
-        def overtaken(predicted):
-            shutil.rmtree(tmp_path / "new.ms.skyfacet.partial")
-            drafts.append(second.enter_context(corrected_copy._beside(new)))
-            shutil.copytree(path, drafts[0])
-            yield from predicted
-
-        drafts = []
-        with pytest.raises(BadInputError, match="was deleted"):
-            write_corrected_copy(path, new, wanted, overtaken(predictions(path)))
-        assert not new.exists() and files(drafts[0]).keys() == files(path).keys()
+    second = corrected_copy._beside(new := tmp_path / "new.ms")
+    with pytest.raises(BadInputError, match="was deleted"), corrected_copy._beside(new) as draft:
+        draft.mkdir()
+        shutil.rmtree(draft.parent)
+        (theirs := second.__enter__()).mkdir()
+        draft.rename(new)
+    assert theirs.exists() and not new.exists()
+    second.__exit__(None, None, None)
 
 
 def test_the_copy_of_a_joined_set_does_not_say_that_it_has_parts(tmp_path):
