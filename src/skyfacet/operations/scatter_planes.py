@@ -65,8 +65,8 @@ class ScatterPlanes(Reduce):
         return bool(self.centre) or self._reaches_grid(sampling, None)
 
     def grid(self, unit: Unit) -> Gridding:
-        store, axes = unit.cached(self._store_and_axes)
-        writer = PieceWriter(store, pieces_folder(unit.job.run), axes, self.object_bytes)
+        axes = unit.cached(self._axes)
+        writer = PieceWriter(unit.store, pieces_folder(unit.job.run), axes, self.object_bytes)
         own, tally = unit.job.observation.pointing.direction, Tally()
         shift = PhaseShift(own, self.centre) if self.centre else None
         wanted = [self._reaches_grid(each, shift) for each in unit.samplings]
@@ -88,13 +88,13 @@ class ScatterPlanes(Reduce):
         return Gridding(unit.job.layout, tally, sums=sums)
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
-        _, axes = self._store_and_axes(facet.job, facet.store)
+        axes = self._axes(facet.job, facet.store)
         if sums is None:
             return _ScratchList(facet, axes.band_count, ScratchTable.empty(axes.count))
         return _ScratchList(facet, axes.band_count, ScratchTable.from_array(axes.count, sums))
 
     def result(self, gathered: PassResults) -> Result:
-        store, axes = self._store_and_axes(gathered.job, gathered.store)
+        store, axes = gathered.store, self._axes(gathered.job, gathered.store)
         _, encoded, sums = zip(*gathered.parts, strict=True)
         pages = (decode(list[Page], each) for each in encoded)
         scratch = Scratch.of(axes.band_count, [*chain(*pages)], reduce(np.add, sums))
@@ -122,8 +122,8 @@ class ScatterPlanes(Reduce):
         gains = gain_table(self.gains, job, store)
         return Subtraction(job.layout.image, gains, doubles=job.keeps_doubles)
 
-    def _store_and_axes(self, job: Job, store: Store) -> tuple[Store, PlaneAxes]:
-        return store, decode(PlaneAxes, read(store, self.axes))
+    def _axes(self, job: Job, store: Store) -> PlaneAxes:
+        return decode(PlaneAxes, read(store, self.axes))
 
 
 @dataclass(frozen=True)

@@ -68,6 +68,7 @@ class UnitGriddedReport:
     logged: bool = False  # they will probably be in the gridder's log, after their release too
     read: Mapping[str, int] = field(default_factory=dict)  # bytes of chunks, by statistic
     missed: MissedHosts = ()
+    written: tuple[str, ...] = ()  # the keys of the objects that its sums name
 
 
 @dataclass(frozen=True)

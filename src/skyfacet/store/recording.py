@@ -1,6 +1,7 @@
 """A store that notes what is written through it."""
 
 from collections.abc import Iterator
+from typing import Any
 
 from skyfacet.store import Bytes, Health, Store
 
@@ -11,6 +12,10 @@ class RecordingStore:
     def __init__(self, store: Store) -> None:
         self.written: list[str] = []
         self._store = store
+
+    def __getattr__(self, name: str) -> Any:
+        """Pass on the ways of reading that only some stores have."""
+        return getattr(self._store, name)
 
     @property
     def remote(self) -> bool:

@@ -111,7 +111,8 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         super().adopt(job)
         for gridder in sorted(job.holdings.keys() & self._fleet.gridders):
             for id, (unit, result) in job.holdings[gridder].logged.items():
-                self.schedule.adopt_logged_unit(id, unit, gridder, result)
+                if not (result.written and self._folder):  # those may never have been confirmed
+                    self.schedule.adopt_logged_unit(id, unit, gridder, result)
 
     def tick(self) -> None:
         self.schedule.tick(self._now())
@@ -149,6 +150,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             bundles = self.schedule.plan.unit_bundles(attempt.unit)
             result = await self._call_gridder(attempt, Gridder.grid, hosts, bundles, attempt.unit)
         await self._report_missed_hosts(attempt, result.missed)
+        await self._confirm(result.written)
         self.schedule.counts.update(result.read)
         read = Counter(result.read)
         # A node whose cache is full must not displace one that does hold these chunks.
