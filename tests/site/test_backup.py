@@ -13,11 +13,12 @@ import pytest
 from astropy.io import fits
 
 from skyfacet.catalog import IS_TENTATIVE
-from skyfacet.errors import ConflictError, DamagedError, UnavailableError
+from skyfacet.errors import BadInputError, ConflictError, DamagedError, UnavailableError
 from skyfacet.site import etcd_backup
 from skyfacet.site.disks import Disk
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.cluster.users import User, Users
+from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.state.runs import Runs
 from skyfacet.store.memory import MemoryStore
 from tests.support.catalog_load import checked_load
@@ -80,6 +81,26 @@ def test_a_restore_tells_the_runs_whatever_has_become_of_the_store(tmp_path):
         restore_and_start(cluster, file)
         [warning] = Runs(open_catalog(cluster.url), store).get("run").warnings
         assert "restored from a backup" in warning
+
+
+@pytest.mark.parametrize("step", [-1, 1])
+def test_a_restore_writes_no_record_into_a_catalog_of_another_format(tmp_path, step):
+    file, store, number = tmp_path / "backup", MemoryStore(), b"%d" % (FORMAT_VERSION + step)
+    with EtcdCluster(tmp_path, 1) as cluster:
+        catalog, [server] = open_catalog(cluster.url), cluster.servers
+        Runs(catalog, store).submit(one_pass("run", observe(catalog, store), plan_of()))
+        catalog.commit({}, {"format": number, "store": b"identity"})
+        etcd_backup.back_up(cluster.members, file)
+        server.kill()
+        if step > 0:
+            with pytest.raises(BadInputError, match="later version"):
+                cluster.restore(file, 0)
+            assert not list(server.directory.glob("replaced-*"))
+        else:
+            assert cluster.restore(file, 0).is_upgraded
+            server.start()
+            cluster.wait_until_whole()
+            assert int(open_catalog(cluster.url).get("format").value) == FORMAT_VERSION
 
 
 def test_a_restore_names_the_admins_that_it_brings_back_and_ends_every_token(tmp_path, capfd):

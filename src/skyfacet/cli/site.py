@@ -159,7 +159,9 @@ def restore(site: Path, host: str, directory: Path, file: Path) -> None:
             f"A restore must rewrite {site}: run it as root, or as that folder's owner."
         )
     place = directory.absolute() / "etcd", found.members.index(host)
-    generation, admins = etcd_backup.restore(file, *place, found.etcd, found.generation)
+    generation, admins, is_upgraded = etcd_backup.restore(
+        file, *place, found.etcd, found.generation
+    )
     generations.write_into(site, generation)
     print(
         f"Restored, as generation {generation}. Copy {site} to every machine, and then start "
@@ -170,6 +172,11 @@ def restore(site: Path, host: str, directory: Path, file: Path) -> None:
         f"are: {', '.join(admins) or 'none'}. Repeat any later removal before you issue new "
         "tokens, as docs/runbook.md says."
     )
+    if is_upgraded:
+        print(
+            "The backup is of an earlier version, and the restored catalog has been upgraded. "
+            "To go back to that version, restore the backup again with its own command."
+        )
 
 
 @commands.command()

@@ -26,8 +26,10 @@ from skyfacet.site.disks import Disk
 from skyfacet.site.etcd import QUOTA_BYTES, Member
 from skyfacet.site.releases import ETCDCTL
 from skyfacet.site.seats import Seats
+from skyfacet.state.cluster.identity import upgrade_catalog
 from skyfacet.state.cluster.nodes import LEADER, LEASE, NODES, ROSTERS
 from skyfacet.state.cluster.users import Users
+from skyfacet.state.cluster.versions import has_earlier_format, is_format_1
 from skyfacet.state.runs import Runs
 from skyfacet.store.memory import MemoryStore
 
@@ -73,6 +75,7 @@ def back_up_disk(directory: Path, file: Path, *, trust_disk: bool = False) -> No
 class Restored(NamedTuple):
     generation: str  # which the site's file must now have
     admins: list[str]  # of the snapshot, some of whom may have lost that right since
+    is_upgraded: bool  # from an earlier format, whose release will now refuse it
 
 
 def restore(
@@ -104,7 +107,7 @@ def restore(
             catalog = EtcdCatalog([member.client], "skyfacet", member.keys.client_context())
             seats = Seats(member.call, [me.peer_url])
             seats.tidy()  # the backup may be of an earlier restore that was never copied
-            _note_restore(catalog)
+            is_upgraded = _note_restore(catalog)
             seats.close_until_copied()
             admins = [user.name for user in Users(catalog).all() if user.admin]
         disk = Disk.of_etcd(draft)
@@ -120,17 +123,25 @@ def restore(
     disk.leave_voucher()
     if os.geteuid() == 0 and (owner := directory.parent.stat()).st_uid != 0:
         disk.give_to(owner.st_uid, owner.st_gid)
-    return Restored(generation, admins)
+    return Restored(generation, admins, is_upgraded)
 
 
-def _note_restore(catalog: EtcdCatalog) -> None:
+def _note_restore(catalog: EtcdCatalog) -> bool:
     """Make sure that no fence or token from before the restore is valid, and tell the runs.
 
     The store's marks cannot show them a restore in which the store goes back too.
+
+    Returns:
+        Whether that took an upgrade. Format 1 can only be converted, so its records are left alone.
     """
     delete_all(catalog, [LEADER, LEASE, *catalog.versions(NODES), *catalog.versions(ROSTERS)])
+    if (is_earlier := has_earlier_format(catalog)) and is_format_1(catalog):
+        return False
+    is_upgraded = is_earlier and catalog.get("store") is not None
+    upgrade_catalog(catalog)
     Users(catalog).revoke_all()
     Runs(catalog, MemoryStore()).warn_of_restore()
+    return is_upgraded
 
 
 @contextmanager

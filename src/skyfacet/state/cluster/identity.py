@@ -91,8 +91,18 @@ def establish_store(url: str, catalog: Catalog) -> str:
             continue
         identity = _claim(store, founder.value.decode())
         catalog.commit({"store": entry.version if entry else ABSENT}, {"store": identity.encode()})
-    record_format(catalog, partial(_upgrading, catalog))
+    upgrade_catalog(catalog)
     return entry.value.decode()
+
+
+def upgrade_catalog(catalog: Catalog) -> None:
+    """Give a catalog the present format. Whatever writes a record must have called this.
+
+    Raises:
+        BadInputError: if this version cannot read it.
+    """
+    require_known_format(catalog)
+    record_format(catalog, partial(_upgrading, catalog))
 
 
 def _upgrading(catalog: Catalog) -> Change:

@@ -27,7 +27,7 @@ def require_known_format(catalog: Catalog) -> None:
 
 
 def _require_known(catalog: Catalog, entry: Entry | None) -> None:
-    if entry is None and _is_format_1(catalog):
+    if entry is None and is_format_1(catalog):
         raise BadInputError(
             "These data were stored by an earlier version of Skyfacet, and are unchanged: "
             "copy them to a new home or catalog with `skyfacet site convert`."
@@ -109,7 +109,7 @@ def keys_of_format_1(catalog: Catalog) -> Iterator[str]:
     return (key for key, is_later in _formats(catalog) if not is_later)
 
 
-def _is_format_1(catalog: Catalog) -> bool:
+def is_format_1(catalog: Catalog) -> bool:
     """Return whether there are records of format 1, and none of format 2 to be stranded."""
     found = False
     for _, is_later in _formats(catalog):
