@@ -13,6 +13,7 @@ from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import ConflictError, NotFoundError, UnavailableError
 from skyfacet.state.changes import changed_records
 from skyfacet.state.cluster.users import CLUSTER
+from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.state.index import HEAD, SUMMARIES, Index, name_in
 from skyfacet.state.index.keeping import BATCH, IndexKeeper, discard, first_difference
 from skyfacet.state.index.summaries import MOST_FOLDERS, ROWS
@@ -224,7 +225,9 @@ def test_a_deletion_is_refused_though_the_index_is_cleared_while_it_reads(site, 
 @pytest.mark.parametrize("harm", ["a row", "a summary", "junk", "the totals", "an unmarked record"])
 def test_a_scrub_finds_a_wrong_index_and_has_it_built_again(site, harm):
     run = site.runs.cancel(site.submit("run").id)
-    site.catalog.commit({}, {"format": b"6", "recent/run": b"as the last release kept it"})
+    site.catalog.commit(
+        {}, {"format": b"%d" % FORMAT_VERSION, "recent/run": b"as the last release kept it"}
+    )
     bring_index_up_to_date(site.runs)
     assert first_difference(site.runs) is None and not site.catalog.scan("recent/")
     totals = site.catalog.get(HEAD).value

@@ -117,6 +117,7 @@ class EtcdCatalog:
         requests = puts + deletes or [{"request_range": {"key": self._key("")}}]
         transaction = {"compare": [*compare, self._same_restore], "success": requests}
         timeout = GET_SECONDS if IS_TENTATIVE.get() else WORK_SECONDS
+        self._space.note_written(sum(len(key) + len(value) for key, value in put.items()))
         reply = self._members.once(partial(self._post, "txn", transaction, timeout))
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 

@@ -28,6 +28,9 @@ RESERVE = 1 / 8
 MEASURE_SECONDS = 10.0
 """How long a measurement of the space in use is trusted."""
 
+MEASURE_SHARE = 1 / 1000
+"""Nor is it trusted once this process has itself written this share of the quota."""
+
 DEFER_SECONDS = 30.0
 """A process leaves the reclaiming to whichever began it for this long, or up to ten times that."""
 
@@ -44,13 +47,18 @@ class EtcdSpace:
         self._urls = list(urls)
         self._quota: float | None = None
         self._free_share, self._measured = 1.0, -math.inf
+        self._written = 0  # bytes, since that measurement
         self._reclaiming = threading.Lock()
         self._deferred: tuple[str, float] | None = None  # at which revision, and until when
 
+    def note_written(self, size: int) -> None:
+        self._written += size
+
     def is_nearly_full(self, url: str, share_of_reserve: float) -> bool:
         """Return whether this member, or the one that last answered, has only that much left."""
-        if time.monotonic() - self._measured > MEASURE_SECONDS:
-            self._measured = time.monotonic()
+        has_grown = self._written > MEASURE_SHARE * (self._quota or math.inf)
+        if has_grown or time.monotonic() - self._measured > MEASURE_SECONDS:
+            self._measured, self._written = time.monotonic(), 0
             with suppress(*_FAILURES):
                 if self._quota is None:
                     metrics = self._http.get(f"{url}/metrics", timeout=_QUICK_SECONDS).text

@@ -71,9 +71,16 @@ class QueueWatch:
 
     async def _build(self) -> bool:
         records = await retry_until_available(self._keeper.records_to_build_from)
-        if records is not None and await self._take_in(dict.fromkeys(records)):
+        if records is None:
+            return True
+        is_done = True
+        for first in range(0, max(len(records), 1), BATCH):
+            if not await retry_until_available(self._keeper.has_room_to_build):
+                return False
+            is_done &= await self._take_in(dict.fromkeys(records[first : first + BATCH]))
+        if is_done:
             await retry_until_available(self._keeper.end_building)
-        return records is None
+        return False
 
     async def _take_in(self, marks: Mapping[str, int | None]) -> bool:
         items, is_done = list(marks.items()), True

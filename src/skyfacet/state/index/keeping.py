@@ -6,7 +6,7 @@ read beside that version still hold, and a commit that is late or is repeated ch
 
 from collections.abc import Iterator, Mapping
 
-from skyfacet.catalog import ABSENT, MAX_KEYS, Catalog, Prefix
+from skyfacet.catalog import ABSENT, MAX_KEYS, Catalog, Prefix, is_nearly_full
 from skyfacet.errors import UnreadableError
 from skyfacet.state.changes import MARKS
 from skyfacet.state.index import CLEARED, HEAD, SUMMARIES, Head, every_record, head_in, totals_after
@@ -16,6 +16,9 @@ from skyfacet.state.runs import Runs
 
 BATCH = 64
 """How many things are read at once."""
+
+_RESERVES_LEFT = 1.25
+"""Building stops with so many times the catalog's reserve left, before any user is refused."""
 
 _SPARE_KEYS = 4  # in a commit: the totals, the leader's fence, and those of the catalog's guards
 
@@ -41,7 +44,13 @@ class IndexKeeper:
                 entry.version if entry else ABSENT, Head(), {}, {CLEARED: b""}, old
             ):
                 return []
-        return None if head.is_built else every_record(self._catalog)
+        if head.is_built:
+            return None
+        return every_record(self._catalog) if self.has_room_to_build() else []
+
+    def has_room_to_build(self) -> bool:
+        """Return whether the catalog can take more of an index, which readers can do without."""
+        return not is_nearly_full(self._catalog, _RESERVES_LEFT)
 
     def end_building(self) -> None:
         """Let readers use the index, unless it was discarded meanwhile and so lacks summaries."""
