@@ -1,12 +1,14 @@
 """Commits that share a transaction."""
 
+import shutil
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
+from tenacity import stop_after_attempt
 
-from skyfacet.catalog import ABSENT
+from skyfacet.catalog import ABSENT, sqlite
 from skyfacet.catalog.sqlite import SqliteCatalog
 from skyfacet.errors import UnavailableError
 from tests.support.clusters import wait_for
@@ -44,3 +46,30 @@ def test_none_is_confirmed_if_the_transaction_fails(catalog, tmp_path):
         assert isinstance(future.exception(), UnavailableError)
     assert not catalog.scan("")
     assert catalog.commit({}, {"later": b""})
+
+
+def opened_on(file_system, path, monkeypatch):
+    monkeypatch.setattr(sqlite, "file_system_of", lambda _: file_system)
+    return SqliteCatalog(path)
+
+
+@pytest.mark.parametrize("made_on", ["ext4", "nfs4"])
+def test_machines_that_share_a_catalog_need_no_shared_memory(tmp_path, monkeypatch, made_on):
+    first = opened_on(made_on, tmp_path / "catalog", monkeypatch)
+    first.commit({}, {"first": b""})
+    for file in tmp_path.glob("catalog*"):  # as a crash leaves them, with a commit in the log
+        shutil.copy(file, tmp_path / file.name.replace("catalog", "shared"))
+    both = [opened_on(each, tmp_path / "shared", monkeypatch) for each in ("lustre", "ext4")]
+    for number, each in enumerate(both):
+        each.commit({}, {f"{number}": b""})
+    assert list(both[0].scan("")) == ["0", "1", "first"]
+    assert not (tmp_path / "shared-wal").exists()
+
+
+def test_another_machine_waits_while_the_log_is_in_use(tmp_path, monkeypatch):
+    local = opened_on("ext4", tmp_path / "catalog", monkeypatch)
+    local.commit({}, {"kept": b""})
+    monkeypatch.setattr(sqlite._choose_journal.retry, "stop", stop_after_attempt(2))
+    with pytest.raises(UnavailableError, match="locked"):
+        opened_on("nfs4", tmp_path / "catalog", monkeypatch)
+    assert local.get("kept")

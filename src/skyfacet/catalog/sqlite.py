@@ -1,10 +1,14 @@
-"""A catalog in one SQLite file, on a local disk.
+"""A catalog in one SQLite file.
 
 Many processes may open it, but one that is paused in mid-commit blocks every other writer.
 Processes that may be paused should go through `socket_client` instead.
 
 Commits that wait for the same fsync go into one transaction. Each is still judged on its own, in
 order, and none is answered until all are durable.
+
+SQLite's write-ahead log is indexed in shared memory, so two machines that used it would overwrite
+each other's commits. It is used only by a catalog that was made on a local disk, and has not been
+opened from another machine since. Others rely on the file system's locks alone.
 """
 
 import sqlite3
@@ -12,7 +16,7 @@ import threading
 import weakref
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import CancelledError, Future
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -20,12 +24,19 @@ from tenacity import retry, retry_if_exception, stop_after_delay, wait_random
 
 from skyfacet.catalog import ABSENT, Entry, check_commit, check_keys, key_range, prefixes_in
 from skyfacet.errors import UnavailableError
+from skyfacet.system.machine import file_system_of
 
 BUSY_SECONDS = 10.0
 
+_LOCAL = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "ramfs", "overlay"}
+
+# With an exclusive lock, the log is read without its shared index.
+_LEAVE_LOG = """
+PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA journal_mode = DELETE;
+"""
 _SETUP = """
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = FULL;
+PRAGMA synchronous = EXTRA;
 CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB, version INTEGER);
 CREATE TABLE IF NOT EXISTS latest (id INTEGER PRIMARY KEY, version INTEGER);
 """
@@ -54,8 +65,8 @@ class SqliteCatalog:
 
     def __init__(self, path: Path) -> None:
         # Two connections, so that reads do not queue behind a commit's fsync.
-        self._writer = _Connection(path)
-        self._reader = _Connection(path)
+        self._writer = _Connection(path, is_first=True)
+        self._reader = _Connection(path, is_first=False)
         self._gathering = _Batch()
         self._joining = threading.Lock()
 
@@ -116,16 +127,18 @@ class SqliteCatalog:
 class _Connection:
     """An SQLite connection that threads share under a lock."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_first: bool) -> None:
         self._path = path
         self._lock = threading.Lock()
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
+            if is_first:
+                _choose_journal(path)
             self._database = sqlite3.connect(
                 path, timeout=BUSY_SECONDS, isolation_level=None, check_same_thread=False
             )
             weakref.finalize(self, self._database.close).atexit = False
-            _set_up(self._database)
+            _while_locked(self._database.executescript)(_SETUP)
         except (sqlite3.DatabaseError, OSError) as error:
             raise self.unavailable(error) from error
 
@@ -144,18 +157,23 @@ class _Connection:
         return UnavailableError(f"The catalog at {self._path} failed ({reason}): check its disk.")
 
 
-@retry(
+# SQLite does not wait for the locks that setting up needs.
+_while_locked = retry(
     retry=retry_if_exception(lambda error: "locked" in str(error)),
     stop=stop_after_delay(BUSY_SECONDS),
     wait=wait_random(0, 0.05),
     reraise=True,
 )
-def _set_up(database: sqlite3.Connection) -> None:
-    """Create the tables and switch to write-ahead logging.
 
-    SQLite does not wait for the lock that this switch needs.
-    """
-    database.executescript(_SETUP)
+
+@_while_locked
+def _choose_journal(path: Path) -> None:
+    is_local = file_system_of(path) in _LOCAL
+    with closing(sqlite3.connect(path, timeout=0, isolation_level=None)) as database:
+        if not is_local:
+            database.executescript(_LEAVE_LOG)
+        elif database.execute("PRAGMA page_count").fetchone() == (0,):
+            database.execute("PRAGMA journal_mode = WAL")
 
 
 def _apply(database: sqlite3.Connection, change: _Change) -> int | None:

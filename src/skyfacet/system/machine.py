@@ -36,6 +36,13 @@ _LARGEST_GRIDDER_CAP = 12288 * _MIB  # 65,536 pixels with spectra need about 9 G
 _USEFUL_FACET_CAP = 16384 * _MIB  # for one facet of those, with a flat model and a few w-planes
 
 
+def file_system_of(path: Path) -> str:
+    """Return the type of the file system that holds a path, such as `ext4`, or "" if unknown."""
+    path = path.resolve()
+    mounts = {Path(each.mountpoint): each.fstype for each in psutil.disk_partitions(all=True)}
+    return next((mounts[each] for each in (path, *path.parents) if each in mounts), "")
+
+
 def usable_cores() -> int:
     quotas = [limit[0] / limit[1] for limit in _cgroup_limits("cpu.max")]
     return math.ceil(min([len(os.sched_getaffinity(0)), *quotas]))

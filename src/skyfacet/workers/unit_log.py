@@ -25,14 +25,13 @@ from pathlib import Path
 from typing import IO, Any, Self
 
 import numpy as np
-import psutil
 from numpy.typing import NDArray
 
 from skyfacet.operations.contributions import ContributionMessage, Gridding, Pack, as_doubles
 from skyfacet.planning.shards import WHOLE_FACET, Holding
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.store import checksum
-from skyfacet.system.machine import UNIT_LOG
+from skyfacet.system.machine import UNIT_LOG, file_system_of
 from skyfacet.transform.contributions import rows_under_facets
 from skyfacet.workers.peers import MESSAGE_BYTES
 
@@ -285,10 +284,7 @@ def _is_in_memory(folder: str) -> bool:
     """Return whether a folder is on a file system in RAM, where files would take
     workers' memory.
     """
-    path = Path(folder).resolve()
-    mounts = {Path(each.mountpoint): each.fstype for each in psutil.disk_partitions(all=True)}
-    nearest = next((each for each in (path, *path.parents) if each in mounts), None)
-    return nearest is not None and mounts[nearest] in ("tmpfs", "ramfs")
+    return file_system_of(Path(folder)) in ("tmpfs", "ramfs")
 
 
 def _close(descriptor: int, file: IO[bytes]) -> None:
