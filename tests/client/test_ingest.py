@@ -72,6 +72,22 @@ def test_a_resumed_ingest_notices_an_edit_that_the_fingerprint_misses(
 
 
 @pytest.mark.parametrize("processes", [1, 2])
+def test_a_changed_file_adds_no_chunk_that_another_sender_could_seal(
+    service, tmp_path, monkeypatch, processes
+):
+    monkeypatch.setattr(survey, "PROBE_SAMPLES", 1)
+    monkeypatch.setattr(ordering, "MAX_BLOCK_SAMPLES", 240)
+    client, path = service.client, build(tmp_path / "a.ms", blemished=False)
+    before = client.ingest_progress(opened := client.ingest(path, "obs", shard=(1, 2))).received
+    with edit(path) as main:
+        for row in 20, main.nrows() - 20:  # which the fingerprint misses
+            main.putcell("DATA", row, -main.getcell("DATA", row))
+    with pytest.raises(ConflictError, match="have changed"):
+        client.ingest(path, "obs", processes=processes)
+    assert client.ingest_progress(opened).received == before
+
+
+@pytest.mark.parametrize("processes", [1, 2])
 def test_each_stokes_parameter_becomes_an_observation(service, tmp_path, processes):
     def interrupt(done, total):
         if done > total // 2:

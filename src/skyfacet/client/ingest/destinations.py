@@ -36,6 +36,7 @@ class Destination:
     observation: ObservationInfo
     numbering: ChunkNumbering
     received: ReceivedChunks
+    is_unchanged: bool  # the source is known to be just as it was when those were sent
 
 
 class ReceivedChunks:
@@ -82,7 +83,7 @@ def declare_all(api: Api, observations: list[ObservationInfo], source: Source) -
     """
     destinations, windows = [], dict[int, int]()
     for observation in observations:
-        numbering = ChunkNumbering()
+        numbering, is_unchanged = ChunkNumbering(), True
         if source.files:
             description = _as_stokes(source.files.description, observation.pointing.stokes)
             description = description.renumbered(windows) if windows else description
@@ -95,11 +96,12 @@ def declare_all(api: Api, observations: list[ObservationInfo], source: Source) -
                     f"{observation.name} began: repeat it without --shard, which compares every "
                     f"chunk, or run `skyfacet abandon {observation.name}` and start again."
                 )
+            is_unchanged = bool(new.version) and delivery.version == new.version
             given = delivery.window_numbers
             own = {number: given[asked] for number, asked in windows.items()} or given
             numbering, windows = ChunkNumbering(delivery.first_chunk, own), windows or own
         received = ReceivedChunks(api.ingest_progress(observation))
-        destinations.append(Destination(observation, numbering, received))
+        destinations.append(Destination(observation, numbering, received, is_unchanged))
     return destinations
 
 

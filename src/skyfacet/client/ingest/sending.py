@@ -27,6 +27,7 @@ from skyfacet.client.ingest.destinations import (
 from skyfacet.client.ingest.sources import (
     Batch,
     Source,
+    shifted,
 )
 from skyfacet.client.parallel import (
     in_order,
@@ -116,27 +117,41 @@ def send_all(
     processes: int,
     nearby: tuple[str, ...],
 ) -> Generator[BatchOutcome, None, None]:
-    """Send every missing chunk, and yield the outcome of each batch."""
-    by_stokes = {each.observation.pointing.stokes: each for each in destinations}
+    """Send every missing chunk, and yield the outcome of each batch.
 
-    def jobs(lots: Iterable[list[Batch]]) -> Iterator[SendTask]:
+    Files that may have changed are first compared with all the chunks that are there. Otherwise
+    another sender could seal a mixture of two versions, before this one had found the difference.
+    """
+    by_stokes = {each.observation.pointing.stokes: each for each in destinations}
+    there = [
+        each.received.count(shifted(source.indices, each.numbering.first_chunk))
+        for each in destinations
+    ]
+    is_partly_there = 0 < sum(there) < len(there) * len(source.indices)
+    compares_first = is_partly_there and not all(each.is_unchanged for each in destinations)
+    readings = [(True, False), (False, True)] if compares_first else [(bool(source.files), True)]
+
+    def jobs(lots: Iterable[list[Batch]], compares: bool, sends: bool) -> Iterator[SendTask]:
         for batch in chain.from_iterable(lots):
             to = by_stokes[batch.stokes]
             ours = {to.numbering.first_chunk + i for i in batch.indices if i in source.indices}
-            missing = {index for index in ours if index not in to.received}
-            compared = ours - missing if source.files else set()
+            accepted = {index for index in ours if index in to.received}
+            missing, compared = ours - accepted if sends else set(), accepted if compares else set()
             if missing or compared:
                 yield SendTask(to.observation, batch.renumbered(to.numbering), missing, compared)
 
     if processes == 1:
         with _preferring(api.connection, nearby):
-            yield from map(partial(_send_batch, api), jobs(source.batches(map)))
+            for reading in readings:
+                yield from map(partial(_send_batch, api), jobs(source.batches(map), *reading))
         return
     ours = api.connection
     send = partial(_send_in_subprocess, _Service(ours.locate, ours.patience, ours.learnt, nearby))
     with process_pool(processes) as pool:
         spread = partial(in_order, pool, width=processes + 2)
-        yield from in_pool(pool, send, jobs(prefetched(source.batches(spread))), processes + 2)
+        for reading in readings:
+            tasks = jobs(prefetched(source.batches(spread)), *reading)
+            yield from in_pool(pool, send, tasks, processes + 2)
 
 
 @contextmanager
