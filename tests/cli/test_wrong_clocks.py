@@ -3,13 +3,15 @@
 import time
 from dataclasses import replace
 from types import SimpleNamespace
-from unittest import mock
 
 import pytest
 
 from skyfacet.cli import queue
 from skyfacet.client.models import Model, upload_model
+from skyfacet.errors import ConflictError
 from skyfacet.state.cluster.nodes import all_nodes, report
+from skyfacet.state.records import encode
+from skyfacet.state.runs import Runs
 from tests.support.service import NEW, SIMULATION, TOKEN, running_service
 
 DAY = 86400
@@ -78,29 +80,48 @@ def test_an_old_ingest_that_is_sealed_during_the_command_is_kept(service, monkey
     assert len(client.observations()) == 1
 
 
+def recorded(service, like, id, age=0.0, owner="tester", **settings):
+    """Record a run that ended `age` seconds before another, and whose request had `settings`."""
+    run = Runs(service.catalog, service.store).get(like)
+    provenance = replace(run.provenance, settings=settings)
+    run = replace(run, id=id, owner=owner, finished=run.finished - age, provenance=provenance)
+    service.catalog.commit({}, {f"runs/{id}": encode(run)})
+
+
 def test_an_old_model_stays_while_a_run_that_used_it_does(service):
     service.simulate()
-    client = service.client
-    run = client.predict("obs", Model(SIMULATION.image, SIMULATION.model))
-    with mock.patch.object(client, "runs", lambda: [run.model_copy(update={"owner": "bob"})]):
-        assert not list(queue._old_targets(client, time.time() + DAY, None, False))
-    with mock.patch.object(client, "runs", list):
-        assert len(list(queue._old_targets(client, time.time() + DAY, None, False))) == 1
+    client, later = service.client, time.time() + DAY
+    run = client.cancel(client.predict("obs", Model(SIMULATION.image, SIMULATION.model)).id)
+    [model] = client.models()
+    recorded(service, run.id, "bobs", owner="bob", model=model.id)
+    client.delete_run(run.id)
+    assert not list(queue._old_targets(client, later, None, False))
+    client.delete_run("bobs")
+    assert len(list(queue._old_targets(client, later, None, False))) == 1
 
 
-@pytest.mark.parametrize("setting", ["model", "subtract", "gains", "parent"])
+@pytest.mark.parametrize("setting", ["model", "subtract", "gains", "parent", "nightly_gains"])
 def test_an_old_run_stays_while_a_run_that_used_its_results_does(service, setting):
     service.simulate()
     client = service.client
     ended = client.cancel(client.invert("obs", SIMULATION.image).id)
+    for id, used, age in [("a", None, DAY), ("b", "a", DAY), ("idle", "a", DAY), ("new", "b", 0)]:
+        forms = {"parent": {"run": used, "cycle": 1}, "nightly_gains": {"obs": used}}
+        recorded(service, ended.id, id, age, **{setting: used and forms.get(setting, used)})
+    targets = queue._old_targets(client, ended.finished - 1, ended.owner, False)
+    assert [name for name, _ in targets] == ["run idle"]
+    for _, remove in queue._old_targets(client, ended.finished + 1, ended.owner, False):
+        remove()  # each before those that it used, or it would be refused
+    assert not client.runs()
 
-    def run(id, used, age):
-        used = {"run": used, "cycle": 1} if used and setting == "parent" else used
-        provenance = ended.provenance.model_copy(update={"settings": {setting: used}})
-        changes = {"id": id, "finished": ended.finished - age, "provenance": provenance}
-        return ended.model_copy(update=changes)
 
-    runs = [run("a", None, DAY), run("b", "a", DAY), run("idle", "a", DAY), run("new", "b", 0)]
-    with mock.patch.object(client, "runs", lambda: runs):
-        targets = queue._old_targets(client, ended.finished - 1, ended.owner, False)
-        assert [name for name, _ in targets] == ["run idle"]
+def test_what_a_run_has_used_since_it_was_listed_as_old_is_kept(service):
+    service.simulate()
+    client = service.client
+    old = client.cancel(client.invert("obs", SIMULATION.image).id)
+    targets = list(queue._old_targets(client, time.time() + DAY, old.owner, True))
+    recorded(service, old.id, "new", subtract=old.id)
+    assert [name for name, _ in targets] == [f"run {old.id}", "observation obs"]
+    for _, remove in targets:
+        with pytest.raises(ConflictError, match="has used"):
+            remove()

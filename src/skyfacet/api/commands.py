@@ -5,6 +5,9 @@ import re
 FENCE_HEADER = "Skyfacet-Fence"
 """The HTTP header in which a command carries its fence, and a refusal gives the current one."""
 
+FORMAT_HEADER = "Skyfacet-Format"
+"""The HTTP header in which a client says which format it knows: see `earlier_clients`."""
+
 FENCES_PATH = "/fences"
 
 _CREATION_PATH = re.compile(

@@ -3,7 +3,7 @@
 import math
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from functools import partial
 from statistics import median_low
 from typing import Annotated
@@ -14,14 +14,11 @@ from skyfacet.api.schemas import Priority
 from skyfacet.cli.runs import RunId
 from skyfacet.cli.service import connect
 from skyfacet.client import Client
+from skyfacet.client.old_work import Target, old_targets
 from skyfacet.data import quantities
-from skyfacet.data.run_inputs import named_inputs
 from skyfacet.errors import BadInputError, ConflictError
 
 _REPORT_SECONDS = 60.0  # more than the age of any live node's report
-
-Target = tuple[str, Callable[[], None]]
-"""Something to delete: its description, and the function that deletes it."""
 
 
 def pause(run: RunId) -> None:
@@ -104,32 +101,6 @@ def _earliest_clock(client: Client) -> float:
 def _old_targets(
     client: Client, before: float, owner: str | None, observations: bool
 ) -> Iterator[Target]:
-    """Yield the runs and other data that are old enough for `delete --older-than`.
-
-    An observation, a model or a run counts as being as recent as the last kept run that used it.
-    """
     me = client.users.me().name
     owners = {owner} if owner else {me, client.owner} if me == "cluster" else {me}
-
-    def is_old(whose: str, when: float | None) -> bool:
-        return whose in owners and when is not None and when < before
-
-    runs = client.runs()
-    old = {run.id: run for run in runs if is_old(run.owner, run.finished)}
-    kept = [run for run in runs if run.id not in old]
-    in_use, ids_in_use = set[str](), set[str]()
-    while kept:
-        run = kept.pop()
-        used = named_inputs(run.provenance.settings)
-        kept += [old.pop(id) for id in used if id in old]
-        in_use.update(run.observation.split(", "))
-        ids_in_use |= used
-    for id in old:
-        yield f"run {id}", partial(client.delete_run, id)
-    for model in client.models():
-        if is_old(model.owner, model.created) and model.id not in ids_in_use:
-            yield f"model {model.id}", partial(client.delete_model, model.id)
-    for each in client.observations() if observations else ():
-        sealed = each.created if each.state == "sealed" else None  # until then, it is its opening
-        if is_old(each.owner, sealed) and each.name not in in_use:
-            yield f"observation {each.name}", partial(client.delete_observation, each)
+    return old_targets(client, before, owners, observations)

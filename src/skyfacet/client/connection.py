@@ -25,7 +25,7 @@ import httpx
 import tenacity
 from pydantic import ValidationError
 
-from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH, is_command
+from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH, FORMAT_HEADER, is_command
 from skyfacet.api.schemas import (
     CHECKSUM_HEADER,
     ERRORS,
@@ -45,6 +45,7 @@ from skyfacet.errors import (
     UnavailableError,
 )
 from skyfacet.network.hedging import HedgedRequest
+from skyfacet.state.cluster.versions import FORMAT_VERSION
 from skyfacet.store import Bytes, checksum
 from skyfacet.system.machine import loopback_sockets
 
@@ -379,6 +380,7 @@ class Connection:
                 tls = _tls_context() if secure else None
                 transport = BulkTransport(tls) if kind[1] else self.transport
                 client = httpx.Client(transport=transport, verify=tls or False, trust_env=False)
+                client.headers[FORMAT_HEADER] = str(FORMAT_VERSION)
                 self._clients[kind] = client
             return self._clients[kind]
 

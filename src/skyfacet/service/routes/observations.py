@@ -28,6 +28,12 @@ from skyfacet.data.merging import SourceFile
 from skyfacet.errors import BadInputError, ForbiddenError, NotFoundError, StoreFullError
 from skyfacet.reporting.views import observation_info
 from skyfacet.service.access.callers import Caller
+from skyfacet.service.access.earlier_clients import (
+    ClientFormat,
+    format_to_export,
+    require_format,
+    require_format_of_users,
+)
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import (
     BINARY_REQUEST,
@@ -37,6 +43,7 @@ from skyfacet.service.transfers import (
     Download,
     upload,
 )
+from skyfacet.state.chunks import objects as chunk_objects
 from skyfacet.state.chunks.sources import require_affordable_tally
 from skyfacet.state.chunks.table import ROW
 from skyfacet.state.cluster.users import User
@@ -129,12 +136,18 @@ def get_ingest_progress(context: Shared, name: str, id: ObservationId = None) ->
 
 
 @router.get("/{name}/files")
-def get_source_files(context: Shared, name: str, id: ObservationId = None) -> list[SourceFile]:
+def get_source_files(
+    context: Shared, known: ClientFormat, name: str, id: ObservationId = None
+) -> list[SourceFile]:
     """Get the files that a sealed observation came from, in the order of its chunks.
 
     A regrouped copy has its original's one file. If it cannot name one, the answer is 409.
     """
-    return context.observations.source_files(context.observations.get(name, id))
+    files = context.observations.source_files(observation := context.observations.get(name, id))
+    # Every export to a Measurement Set asks this, and nothing else that only exports ask.
+    require_format(known, 6 * any(each.scaled_weights for each in files), f"the weights of {name}")
+    require_format_of_users(context, known, chunk_objects.folder(observation.id), format_to_export)
+    return files
 
 
 @contextmanager

@@ -195,9 +195,14 @@ def folders_in_use(run: Run | None, ticket: QueueEntry | None) -> set[str]:
     """
     folders = set(ticket.needs or ()) if ticket else set()
     if run and ticket:
-        named = named_inputs(run.provenance.settings)
-        folders |= {f"{kind}/{id}/" for kind in ("models", "runs") for id in named}
+        folders |= folders_named(run)
     return folders | folders_of(run.observation) if run and has_prediction(run) else folders
+
+
+def folders_named(run: Run) -> set[str]:
+    """Return the folders of the models and the runs that a run's request names."""
+    named = named_inputs(run.provenance.settings)
+    return {f"{kind}/{id}/" for kind in ("models", "runs") for id in named}
 
 
 def has_prediction(run: Run) -> bool:

@@ -30,6 +30,7 @@ from skyfacet.state.observations import Observations
 from skyfacet.state.records import Observation, Run, decode
 from skyfacet.state.runs import ACTIVE, Runs, folder, folders_in_use, use_key
 from skyfacet.state.runs.keys import kept_key
+from skyfacet.state.upkeep.lineage import Lineage
 from skyfacet.state.upkeep.users import RecordedUsers, records_of
 from skyfacet.store import Store, delete_many
 
@@ -45,19 +46,23 @@ def _was_said_to_be_unused(place: str, record: bytes) -> bool:
 
 
 class Deletion:
-    """The deletion of runs, observations and models. Any process may repeat any step of it."""
+    """The deletion of runs, observations and models. Any process may repeat any step of it.
+
+    With `unless_used`, a thing is kept for a run that has ended too.
+    """
 
     def __init__(self, catalog: Catalog, store: Store) -> None:
         self._catalog = marking(catalog)
         self._store = store
         self._runs = Runs(catalog, store)
         self._index = Index(self._runs)
+        self.lineage = Lineage(catalog)
         self._in_queue, self._ever = (
             RecordedUsers(catalog, "queue/"),
             RecordedUsers(catalog, "runs/"),
         )
 
-    def delete_run(self, id: str, by: User) -> None:
+    def delete_run(self, id: str, by: User, unless_used: bool = False) -> None:
         def attempt() -> Change:
             run, version = self._runs.versioned_or_placeholder(id)
             by.require(run.owner, f"Run {id}")
@@ -66,9 +71,9 @@ class Deletion:
             keys = [f"runs/{id}", f"sweep/{id}", kept_key(id)]
             return {f"runs/{id}": version}, {}, keys
 
-        self._delete(folder(id), f"runs/{id}", f"run {id}", attempt)
+        self._delete(folder(id), f"runs/{id}", f"run {id}", attempt, unless_used)
 
-    def delete_observation(self, name: str, id: str, by: User) -> None:
+    def delete_observation(self, name: str, id: str, by: User, unless_used: bool = False) -> None:
         """Delete a sealed observation that no run needs.
 
         The id keeps a late repeat of the request away from a new observation of the same name.
@@ -81,12 +86,13 @@ class Deletion:
                 raise ConflictError(f"{name} is still being ingested: abandon it instead.")
             return {key: version}, {}, [key]
 
-        self._delete(place, key, name, attempt)
+        self._delete(place, key, name, attempt, unless_used)
 
-    def delete_model(self, id: str, by: User) -> None:
+    def delete_model(self, id: str, by: User, unless_used: bool = False) -> None:
         models = Models(self._catalog, self._store)
         key = f"models/{id}"
-        self._delete(f"{key}/", key, f"the model {id}", lambda: models.deletion_change(id, by))
+        attempt = partial(models.deletion_change, id, by)
+        self._delete(f"{key}/", key, f"the model {id}", attempt, unless_used)
 
     def list_deleted_folders(self) -> list[str]:
         """List the folders of deleted runs, observations and models that may still hold objects."""
@@ -170,7 +176,9 @@ class Deletion:
                 raise ConflictError(f"Run {id} needs {what}: wait for it, or cancel it.")
         return view.basis
 
-    def _delete(self, place: str, key: str, what: str, attempt: Callable[[], Change]) -> None:
+    def _delete(
+        self, place: str, key: str, what: str, attempt: Callable[[], Change], unless_used: bool
+    ) -> None:
         """Move a record to the trash in one commit, unless a queued run needs what it describes.
 
         `attempt` checks the record at `key`, and returns the change that hides it.
@@ -184,6 +192,8 @@ class Deletion:
                     return
                 raise
             basis = self._require_unused(place, what)
+            if unless_used and (users := self.lineage.users_of(place)):
+                raise ConflictError(f"Run {users[0]} has used {what}, and remains.")
             record = self._catalog.get(key)
             trash = {f"trash/{place}": record.value if record else b""}
             self._catalog.commit(
