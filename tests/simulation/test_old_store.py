@@ -18,6 +18,7 @@ from skyfacet.store.hedged import HedgedStore
 from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 
+
 def each_unit_writes_an_object(copy: Container[str]) -> None:
     """So gridders do with outliers' shares and a cube's scratch, which only their sums name.
 
