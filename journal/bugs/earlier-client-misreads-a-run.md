@@ -8,7 +8,7 @@ Found by: an independent tester of 6f4d27a4.
 
 **Cause.** Only the newest client knew the fields that said so, and the service could not tell clients apart.
 
-**Fix.** A client now sends `Skyfacet-Format`. The service holds that against the format that first had what is in question: nightly gains, H5parms of several directions, screens, scaled weights, or partners for `--parang`. It answers 409, with the advice to upgrade, to a deletion of such a run's input, and to the request for an observation's files, with which every export to a Measurement Set begins.
+**Fix.** A client now sends `Skyfacet-Format`. The service holds that against the format that first had what is in question: nightly gains, H5parms of several directions, screens, scaled weights, or partners for `--parang`. It answers 409, with the advice to upgrade, to a deletion of such a run's input, and to the request for an observation's files, with which every export to a Measurement Set begins. It also refuses such a client's `ingest --bits`, whose rounding [could erase a sky](bits-erase-the-continuum-beside-a-maser.md).
 
 **Test.** `tests/service/test_earlier_clients.py`
 

@@ -13,7 +13,7 @@ from skyfacet.formats.ms.simulated import write_simulation
 from skyfacet.state.records import encode
 from skyfacet.state.runs import Runs
 from tests.support.measurement_sets import build
-from tests.support.service import SIMULATION, TOKEN
+from tests.support.service import NEW, SIMULATION, TOKEN
 
 BEARER = {"Authorization": f"Bearer {TOKEN}"}
 
@@ -80,6 +80,18 @@ def test_nor_a_set_whose_weights_were_scaled(service, tmp_path):
     ingest(service.client, observations_of(source, "I", "obs", "tester"), source, 1, None)
     assert as_earlier_client(service, "GET", "/observations/obs/files").status_code == 409
     assert service.client.source_files("obs")[0].scaled_weights
+
+
+def test_an_earlier_client_rounds_no_file(service):
+    rounded = NEW.model_copy(update={"pointing": replace(NEW.pointing, bits=10), "senders": 1})
+    answer = httpx.put(
+        f"{service.url}/observations/obs",
+        content=rounded.model_dump_json(),
+        headers=BEARER | {"Content-Type": "application/json"},
+        trust_env=False,
+    )
+    assert answer.status_code == 409 and "upgrade" in answer.text
+    assert service.client.open("obs", rounded).state == "open"
 
 
 def test_no_client_deletes_a_stokes_parameter_that_a_remaining_run_has_read(service, tmp_path):

@@ -78,11 +78,13 @@ def get_observation(context: Shared, name: str, id: ObservationId = None) -> Obs
 
 @router.put("/{name}")
 def open_observation(
-    context: Shared, caller: Caller, name: str, new: NewObservation
+    context: Shared, caller: Caller, known: ClientFormat, name: str, new: NewObservation
 ) -> ObservationInfo:
     """Begin an ingest, or resume one from the same source. The answer may be already sealed."""
     if abs(new.pointing.declination) > _HIGHEST_DECLINATION:
         raise BadInputError("Give the phase centre in radians, with a declination within pi / 2.")
+    is_rounded_file = bool(new.pointing.bits and new.senders)  # which could lose faint sources
+    require_format(known, 7 * is_rounded_file, "the bits that a row needs")
     recipe = SimulationSpec(**new.recipe.model_dump()) if new.recipe else None
     context.observations.require_own_stokes_siblings(name, caller.owner(new.owner))
     record = record_bytes([name, new.pointing, new.fingerprint, recipe]) + _OBSERVATION_BYTES
