@@ -72,17 +72,23 @@ def format_5(tmp_path_factory):
         yield found
 
 
-@pytest.fixture(params=["format_2", "format_3", "format_4", "format_5"])
+@pytest.fixture(scope="module")
+def format_6(tmp_path_factory):
+    with opened(tmp_path_factory.mktemp("earlier"), "6f4d27a4") as found:
+        yield found
+
+
+@pytest.fixture(params=["format_2", "format_3", "format_4", "format_5", "format_6"])
 def earlier(request):
     return request.getfixturevalue(request.param)
 
 
-@pytest.fixture(params=["format_3", "format_4", "format_5"])
+@pytest.fixture(params=["format_3", "format_4", "format_5", "format_6"])
 def recent(request):
     return request.getfixturevalue(request.param)
 
 
-@pytest.fixture(params=["format_4", "format_5"])
+@pytest.fixture(params=["format_4", "format_5", "format_6"])
 def with_every_kind(request):
     return request.getfixturevalue(request.param)
 
@@ -127,7 +133,7 @@ def test_a_paused_pass_goes_on_from_its_checkpoints_unless_it_has_a_model(
 ):
     client = earlier[1]
     before = client.status(run)
-    goes_on &= request.node.callspec.params["earlier"] != "format_5"  # which records its rules
+    goes_on &= request.node.callspec.params["earlier"] < "format_5"  # which record their rules
     assert 0 < (before.progress if goes_on else before.lost_progress) < 1
     assert client.submit(run, NewInvert(**before.provenance.settings)).paused
     client.resume(run)
@@ -197,7 +203,7 @@ def test_complete_cubes_spectra_and_mosaics_are_verified_and_exported(with_every
     assert difference(shell, "again-mosaic.fits", "mosaic.fits") == 0
 
 
-@pytest.mark.parametrize("commit", ["61a1122a", "513317c5"])
+@pytest.mark.parametrize("commit", ["61a1122a", "513317c5", "6f4d27a4"])
 def test_every_kind_of_run_under_way_completes_as_a_new_one_would_despite_a_fault(tmp_path, commit):
     shell, home = unpack(tmp_path, commit), tmp_path / "home"
     made, tiny = json.loads((tmp_path / "made.json").read_text()), Simulation("demo", 1, **TINY)
@@ -252,7 +258,7 @@ def assert_is_as_if_new(shell: Shell, client: Client, run) -> None:
             assert difference(shell, *(f"{name}/{file}" for name in both)) < 2e-6
 
 
-@pytest.mark.parametrize("commit", ["30df955", "111f88ec", "61a1122a", "513317c5"])
+@pytest.mark.parametrize("commit", ["30df955", "111f88ec", "61a1122a", "513317c5", "6f4d27a4"])
 def test_a_scrub_and_a_backup_change_neither_the_catalog_nor_the_store(tmp_path, commit):
     shell, home = unpack(tmp_path, commit), tmp_path / "home"
     catalog, store = open_catalog(url := f"sqlite://{home}/catalog.sqlite"), home / "store"
