@@ -18,7 +18,7 @@ from skyfacet.cli import files
 from skyfacet.cli.service import ending_own_service
 from skyfacet.cli.table import PANELS
 from skyfacet.client.options import with_options
-from skyfacet.data.options import option_in
+from skyfacet.data.options import option_in, refuse_empty
 from skyfacet.errors import BadInputError, SkyfacetError
 
 
@@ -39,10 +39,11 @@ class _Command(TyperCommand):
         """
         if self.name in ("up", "node"):
             return super().parse_args(ctx, args)
-        _, _, given = self.make_parser(ctx).parse_args(args=list(args))
+        values, _, given = self.make_parser(ctx).parse_args(args=list(args))
         for option, count in Counter(given).items():
             if count > 1 and not (option.multiple or getattr(option, "is_flag", False)):
                 raise BadInputError(f"{option.opts[0]} takes one value: give it only once.")
+            refuse_empty(option.opts[0], values.get(option.name))
         return super().parse_args(ctx, args)
 
     def invoke(self, ctx: Any) -> Any:

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from skyfacet.data.quantities import Dimension
+from skyfacet.errors import BadInputError
 
 
 @dataclass(frozen=True)
@@ -42,3 +43,13 @@ def options_of(source: Callable[..., object]) -> dict[str, inspect.Parameter]:
     """Return the fields of a class, or the parameters of a function, that are options."""
     parameters = inspect.signature(source).parameters
     return {name: each for name, each in parameters.items() if option_in(each)}
+
+
+def refuse_empty(name: str, value: object) -> None:
+    """Raise if an option's text, or any of its texts, is blank, as an unset variable leaves it.
+
+    It would otherwise be taken for no option at all.
+    """
+    values = value if isinstance(value, list | tuple) else [value]
+    if any(isinstance(each, str) and not each.strip() for each in values):
+        raise BadInputError(f"{name} is empty: give it a value, or leave it out.")

@@ -14,6 +14,7 @@ HALF_POWER = 4 * math.log(2)
 SPEED_OF_LIGHT = 299_792_458.0
 SAME_TIME = 1e-3  # seconds: how far the times of a copy of a set may be from its own
 DAYTIME = 6 * 3600  # seconds: a longer pause ends a night
+HIGHEST_DECLINATION = math.pi / 2 + 1e-5  # radians, which allows for a pole at 1.5708
 SMALLEST_IMAGE = 32
 LARGEST_IMAGE = 2**31  # far beyond any cluster's memory, and safe in any arithmetic
 SMALLEST_PIXEL = 1e-15  # radians: far below any telescope's beam, and safe to square

@@ -8,7 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.directions import direction_cosines
-from skyfacet.data.sky import TOPOCENTRIC, UNSTATED_FRAME, Direction
+from skyfacet.data.sky import HIGHEST_DECLINATION, TOPOCENTRIC, UNSTATED_FRAME, Direction
+from skyfacet.errors import BadInputError
 
 _EPOCHS = {"B1950": "B1950", "FK4": "B1950", "B1950_VLA": "B1979.9"}
 """The date at which each of these frames' positions hold, since the frame itself slowly turns."""
@@ -65,6 +66,16 @@ def is_supported(frame: str) -> bool:
 
 
 @lru_cache(maxsize=64)
+def is_on_the_sky(direction: Direction) -> bool:
+    return math.isfinite(direction[0]) and abs(direction[1]) <= HIGHEST_DECLINATION
+
+
+def require_on_the_sky(centre: Direction, file: object) -> None:
+    if not is_on_the_sky(centre):
+        fault = "beyond a pole" if all(map(math.isfinite, centre)) else "not a usable number"
+        raise BadInputError(f"The phase centre of {file} is {fault}: repair it.")
+
+
 def to_j2000(direction: Direction, frame: str) -> J2000:
     """Convert a phase centre from B1950. One in any other frame is returned as it is."""
     if (epoch := _EPOCHS.get(frame.upper())) is None:
@@ -72,7 +83,8 @@ def to_j2000(direction: Direction, frame: str) -> J2000:
     from astropy import units
     from astropy.coordinates import FK4, FK5, SkyCoord  # which is slow to import
 
-    centre = SkyCoord(*direction, unit="rad", frame=FK4(equinox="B1950", obstime=epoch))
+    north = math.copysign(min(abs(direction[1]), math.pi / 2), direction[1])
+    centre = SkyCoord(direction[0], north, unit="rad", frame=FK4(equinox="B1950", obstime=epoch))
     places = centre.directional_offset_by(0 * units.rad, [0, _STEP, -_STEP] * units.rad)
     moved = places.transform_to(FK5(equinox="J2000"))
     new = float(moved.ra.rad[0]), float(moved.dec.rad[0])

@@ -28,7 +28,6 @@ PROBE_SAMPLES = 2**19
 
 _SEARCH_SAMPLES = 2**17
 _WHOLE_STEP = 0.9  # of a dump's stated length: times so far apart are of different dumps
-_ROUNDED_POLE = 1e-5  # radians, which allows for 1.5708
 _LATEST = 1e10  # seconds from MJD 0, which is the year 2175
 
 
@@ -110,8 +109,7 @@ class FileSurvey:
             channel for window in contents.windows for channel in window.channels
         )
         east, north = field.direction
-        if abs(north) > math.pi / 2 + _ROUNDED_POLE:
-            raise BadInputError(f"The phase centre of {archive.path} is beyond a pole: repair it.")
+        frames.require_on_the_sky(field.direction, archive.path)
         north = math.copysign(min(abs(north), math.pi / 2), north)
         centre = frames.to_j2000((east, north), field.frame).direction
         aim = aim or _aim_of(field, centre)

@@ -6,6 +6,7 @@ from typing import Annotated, Any
 
 from pydantic import BaseModel, ConfigDict, Field, GetCoreSchemaHandler, model_validator
 
+from skyfacet.errors import BadInputError
 from skyfacet.system import imports
 
 CHECKSUM_HEADER = "Skyfacet-Checksum"
@@ -15,6 +16,7 @@ _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 """A character that moves a terminal's cursor or reverses text."""
 
 _DEEPEST = 16  # levels of a request's body
+_LARGEST = 2**63
 
 Identifier = Annotated[str, Field(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$")]
 Index = Annotated[int, Field(ge=0, lt=2**31)]
@@ -25,7 +27,8 @@ Owner = Annotated[
 
 
 class RequestBody(BaseModel):
-    """The base of all request bodies, which refuses unknown fields, NaN and very long text.
+    """The base of all request bodies, which refuses unknown fields, NaN, vast integers and
+    very long text.
 
     The limit on text also keeps out half surrogate pairs, which JSON has and UTF-8 has not.
     """
@@ -66,9 +69,14 @@ class RequestBody(BaseModel):
 
 
 def _without_control_characters(given: Any, depth: int = 0) -> Any:
-    """Replace by spaces, in all the text of some JSON, what could harm another user's terminal."""
+    """Replace by spaces, in all the text of some JSON, what could harm another user's terminal.
+
+    Raises `BadInputError` for an integer that no array could hold.
+    """
     if isinstance(given, str):
         return _CONTROL.sub(" ", given)
+    if isinstance(given, int) and not -_LARGEST < given < _LARGEST:
+        raise BadInputError("A whole number is too large: give one of 18 digits at most.")
     if depth > _DEEPEST:  # which validation will refuse
         return given
     if isinstance(given, dict):

@@ -12,7 +12,14 @@ from skyfacet.data.sky import SAME_POINTING, Direction, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Field
 from skyfacet.formats.correlations import SpectralSetup
-from skyfacet.formats.frames import J2000, spectral_frame, to_j2000, uvw_axes
+from skyfacet.formats.frames import (
+    J2000,
+    is_on_the_sky,
+    require_on_the_sky,
+    spectral_frame,
+    to_j2000,
+    uvw_axes,
+)
 from skyfacet.formats.ms.feeds import askap_centre, beam_offset
 from skyfacet.formats.ms.pointings import UNKNOWN_AIMS, antenna_positions, recorded_aims
 from skyfacet.formats.ms.tables import Table, open_subtable, read_column, segments, select
@@ -70,7 +77,7 @@ def read_field(main: Table, number: int, used: NDArray[np.intp]) -> Field:
             raise BadInputError(f"The phase centre of {main.name()} moves: give one that is fixed.")
         # A shift of the phase centre leaves the pointing in one of these, or in both.
         others = [_direction(fields, each, number) for each in ("REFERENCE_DIR", "DELAY_DIR")]
-    given = (each for each in others if each and any(each[0]) and np.isfinite(each[0]).all())
+    given = (each for each in others if each and any(each[0]) and is_on_the_sky(each[0]))
     aims = tuple(each for each in given if separation(each[0], direction) > SAME_POINTING)[:1]
     aims = aims or recorded_aims(main, number, to_j2000(direction, frame).direction)
     antennas = antenna_names(main), _dish_diameters(main)
@@ -132,6 +139,7 @@ def _phase_centre(fields: Table, field: int) -> tuple[Direction, str]:
             "run chgcentre on it again, without -shiftback."
         )
     east, north = fields.getcell("PHASE_DIR", field).ravel()[:2].tolist()
+    require_on_the_sky((east, north), Path(fields.name()).parent)
     return (east, north), _direction_frame(fields, "PHASE_DIR", field)
 
 

@@ -23,8 +23,9 @@ from skyfacet.api.schemas import (
     ObservationInfo,
     Seal,
 )
-from skyfacet.data.contents import Contents
+from skyfacet.data.contents import HIGHEST_FREQUENCY, LOWEST_FREQUENCY, Contents
 from skyfacet.data.merging import SourceFile
+from skyfacet.data.sky import HIGHEST_DECLINATION, Pointing
 from skyfacet.errors import BadInputError, ForbiddenError, NotFoundError, StoreFullError
 from skyfacet.reporting.views import observation_info
 from skyfacet.service.access.callers import Caller
@@ -56,7 +57,6 @@ from skyfacet.store import Bytes
 
 _REMEMBERED_WRITERS = 1000
 _ROW_BYTES = ROW.itemsize + 1000  # with the keys that a chunk's commit writes
-_HIGHEST_DECLINATION = 1.5708  # the pole, however it was rounded
 _OBSERVATION_BYTES = 500  # of a record, beyond what the request gives
 
 router = APIRouter(prefix="/observations", tags=["observations"])
@@ -81,8 +81,7 @@ def open_observation(
     context: Shared, caller: Caller, known: ClientFormat, name: str, new: NewObservation
 ) -> ObservationInfo:
     """Begin an ingest, or resume one from the same source. The answer may be already sealed."""
-    if abs(new.pointing.declination) > _HIGHEST_DECLINATION:
-        raise BadInputError("Give the phase centre in radians, with a declination within pi / 2.")
+    _require_usable(new.pointing, new.contents)
     is_rounded_file = bool(new.pointing.bits and new.senders)  # which could lose faint sources
     require_format(known, 7 * is_rounded_file, "the bits that a row needs")
     recipe = SimulationSpec(**new.recipe.model_dump()) if new.recipe else None
@@ -94,6 +93,19 @@ def open_observation(
         opened = context.observations.open(name, caller.owner(new.owner), *source)
     _remember_writer(context, caller, name)
     return observation_info(opened)
+
+
+def _require_usable(pointing: Pointing, contents: Contents | None) -> None:
+    """Refuse what no run could use. Their classes cannot, since what is stored must still open."""
+    if abs(pointing.declination) > HIGHEST_DECLINATION:
+        raise BadInputError("Give the phase centre in radians, with a declination within pi / 2.")
+    widths = [max(each.widths) for each in contents.windows] if contents else []
+    widest = max([abs(pointing.bandwidth), *widths])
+    if not (LOWEST_FREQUENCY <= pointing.frequency <= HIGHEST_FREQUENCY >= widest):
+        raise BadInputError(
+            "The band's frequency or width is not a usable number of hertz: "
+            "repair the observation's metadata."
+        )
 
 
 @router.put("/{name}/senders/{sender}")
@@ -109,6 +121,7 @@ def declare_files(
 
     It is safe to repeat.
     """
+    _require_usable(new.description.pointing, new.description.contents)
     wanted = Usage(len(encode(new.description)))
     with ExitStack() as writing:
         try:
