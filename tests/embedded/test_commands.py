@@ -2,7 +2,7 @@
 
 import time
 
-from skyfacet.coordinator.housekeeping import SWEEP_SECONDS
+from skyfacet.state.upkeep.deletion import SWEEP_SECONDS
 from tests.cli.test_main_job import IMAGE, assert_model_column, pixels
 from tests.embedded.test_kills import Laptop
 from tests.support.commands import Shell

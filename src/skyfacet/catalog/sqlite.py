@@ -11,14 +11,18 @@ each other's commits. It is used only by a catalog that was made on a local disk
 opened from another machine since. Others rely on the file system's locks alone.
 """
 
+import os
+import shutil
 import sqlite3
 import threading
 import weakref
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import CancelledError, Future
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 from tenacity import retry, retry_if_exception, stop_after_delay, wait_random
 
@@ -28,6 +32,13 @@ from skyfacet.system.machine import file_system_of
 
 BUSY_SECONDS = 10.0
 
+RESERVE_BYTES = 6 * 2**20
+"""Kept in a file beside the catalog, and given up if the disk fills, since even a deletion begins
+with a commit. The log is begun again after 4 MB."""
+
+T = TypeVar("T")
+
+_LACKS_ROOM = sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_SHMSIZE
 _LOCAL = {"ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "ramfs", "overlay"}
 
 # With an exclusive lock, the log is read without its shared index.
@@ -65,8 +76,13 @@ class SqliteCatalog:
 
     def __init__(self, path: Path) -> None:
         # Two connections, so that reads do not queue behind a commit's fsync.
-        self._writer = _Connection(path, is_first=True)
+        self._reserve = path.with_name(f"{path.name}.reserve")
+        self._writer = self._with_reserve(partial(_Connection, path, is_first=True))
         self._reader = _Connection(path, is_first=False)
+        with suppress(OSError):
+            if not self._reserve.exists() and shutil.disk_usage(path).free > 4 * RESERVE_BYTES:
+                with self._reserve.open("xb") as file:
+                    os.posix_fallocate(file.fileno(), 0, RESERVE_BYTES)
         self._gathering = _Batch()
         self._joining = threading.Lock()
 
@@ -108,15 +124,28 @@ class SqliteCatalog:
 
     def _write(self, batch: _Batch) -> None:
         """Write a batch of commits in one transaction. More may join until it has the database."""
-        try:
+
+        def transact() -> list[int | None]:
             with self._writer.held() as database, database:
                 database.execute("BEGIN IMMEDIATE")
                 self._close(batch)
-                versions = [_apply(database, change) for change in batch.changes]
-            batch.versions.set_result(versions)
+                return [_apply(database, change) for change in batch.changes]
+
+        try:
+            batch.versions.set_result(self._with_reserve(transact))
         finally:
             self._close(batch)
             batch.versions.cancel()
+
+    def _with_reserve(self, write: Callable[[], T]) -> T:
+        """Do something that leaves no trace if the disk is full, and then once more with room."""
+        try:
+            return write()
+        except UnavailableError as error:
+            if getattr(error.__cause__, "sqlite_errorcode", None) not in _LACKS_ROOM:
+                raise
+        self._reserve.unlink(missing_ok=True)
+        return write()
 
     def _close(self, batch: _Batch) -> None:
         with self._joining:

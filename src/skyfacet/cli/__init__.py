@@ -23,6 +23,7 @@ def __getattr__(name: str) -> Any:
 
 def main() -> None:
     """Run the command that this process's arguments name, and exit."""
+    _open_closed_streams()
     # Unwind on SIGTERM as on Ctrl-C, so that the command cleans up.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # commands work in processes instead
@@ -34,6 +35,18 @@ def main() -> None:
         _leave_after_interruption()
     gc.freeze()  # or collecting astropy's modules delays the exit by a third of a second
     sys.exit(code)
+
+
+def _open_closed_streams() -> None:
+    """Give /dev/null to each standard stream that is closed, or the next file would take its place.
+
+    What a library then printed would be written into that file.
+    """
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
+        os.set_inheritable(descriptor, True)
+        name = ("stdin", "stdout", "stderr")[descriptor]
+        setattr(sys, name, os.fdopen(descriptor, "w" if descriptor else "r", closefd=False))
+    os.close(descriptor)
 
 
 def _run(arguments: list[str]) -> int | None:

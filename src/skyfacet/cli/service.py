@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING
 
 from skyfacet.embedded.messages import TEMPORARY
 from skyfacet.embedded.service import EmbeddedService
+from skyfacet.errors import SkyfacetError
 from skyfacet.node.processes import in_use
 from skyfacet.system.machine import default_home, usable_cores
 
@@ -44,7 +45,7 @@ def service_exists() -> bool:
 
 def start_own_service_early(will_work: bool, libraries: Sequence[str] = ()) -> None:
     """If there is no service, have this command's own do its imports while the command does."""
-    with suppress(OSError, RuntimeError):  # whatever is wrong with the home will be met again
+    with suppress(OSError, RuntimeError, SkyfacetError):  # whatever is wrong will be met again
         if not service_exists():
             _own_service(will_work, libraries)
 
@@ -95,21 +96,28 @@ def connect_with_workers() -> Iterator[tuple[Client, Callable[[], None]]]:
         with Client() as client:
             yield client, lambda: None
         return
-    own, wants_workers = _own_service(True), False
-    address = _address_of(own)
-
-    def ensure_workers() -> None:
-        nonlocal wants_workers
-        wants_workers = True
-        own.ensure_workers()
-
-    def locate() -> Address:
-        if wants_workers:  # a request may have failed because shared workers stopped
-            own.ensure_workers()
-        return address
-
+    locate = _OwnAddress(_own_service(True))
     with Client(locate=locate) as client:
-        yield client, ensure_workers
+        yield client, locate.ensure_workers
+
+
+class _OwnAddress:
+    """Finds a command's own service. Other processes of the command are given only its address."""
+
+    def __init__(self, service: EmbeddedService) -> None:
+        self._service, self._address, self._wants_workers = service, _address_of(service), False
+
+    def ensure_workers(self) -> None:
+        self._wants_workers = True
+        self._service.ensure_workers()
+
+    def __call__(self) -> Address:
+        if self._wants_workers:  # a request may have failed because shared workers stopped
+            self._service.ensure_workers()
+        return self._address
+
+    def __reduce__(self) -> tuple[Callable[[], Address], tuple[()]]:
+        return self._address, ()
 
 
 def _own_service(will_work: bool, libraries: Sequence[str] = ()) -> EmbeddedService:

@@ -13,16 +13,13 @@ from skyfacet.coordinator.passes.base import retry_until_available
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.images.models import Models
 from skyfacet.state.runs import Runs
-from skyfacet.state.upkeep.deletion import Deletion
+from skyfacet.state.upkeep.deletion import SWEEP_SECONDS, Deletion
 from skyfacet.state.upkeep.intents import collect_idle_intents
 from skyfacet.state.upkeep.late_writes import LateWrites
 from skyfacet.state.upkeep.probes import collect_probes
 from skyfacet.store import Store
 
 log = logging.getLogger(__name__)
-
-SWEEP_SECONDS = 5.0
-"""The delay before deleting an ended run's leftovers, by when its writes and reads are over."""
 
 SWEEPS_AT_ONCE = 4
 """A sweep mostly waits for the store and the catalog, and one at a time falls behind."""

@@ -7,19 +7,21 @@ import socket
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from skyfacet.catalog import Catalog
 from skyfacet.embedded.messages import Answer, Line, Serve, Work
 from skyfacet.errors import SkyfacetError
 from skyfacet.node.home import catalog_url, forget_last_cluster, outdate_backups, store_url
+from skyfacet.node.processes import in_use
 from skyfacet.service.app import create_app
 from skyfacet.service.limits import Limits
 from skyfacet.service.server import serve_on
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.cluster.identity import IdentifiedStore, open_cluster_store
 from skyfacet.state.runs import Runs
-from skyfacet.state.upkeep.deletion import Deletion
+from skyfacet.state.upkeep.deletion import SWEEP_SECONDS, Deletion
 from skyfacet.system import allocator
 
 
@@ -44,7 +46,9 @@ def serve_api(order: Serve, listener: socket.socket, command: Line) -> None:
         catalog, store = open_home(order.home)
         store.check()
     allocator.keep_large_buffers(Limits().upload_bytes)
-    app = create_app(catalog, store, order.token)
+    with suppress(SkyfacetError):  # no coordinator may have lasted long enough to do it
+        Deletion(catalog, store).free_names()
+    app = create_app(catalog, store, order.token, has_engine=partial(in_use, order.home))
     command.tell(Answer(Serve))
     serve_on(app, listener)
 
@@ -56,19 +60,16 @@ def retire_nodes(home: Path) -> None:
     outdate_backups(store)
 
 
-def tidy(home: Path, has_worked: bool) -> None:
-    """Remove what has been deleted, since no coordinator may ever last long enough to do it.
+def tidy(home: Path) -> None:
+    """Remove what has been deleted, and what ended runs have left behind.
 
-    After a command that `has_worked`, also remove what earlier runs have left behind.
+    No coordinator may ever last long enough to do it.
     """
     catalog, store = open_home(home)
     runs, deletion = Runs(catalog, store), Deletion(catalog, store)
     for place in deletion.list_deleted_folders():
         deletion.empty(place)
-    if has_worked:
-        from skyfacet.coordinator.housekeeping import SWEEP_SECONDS  # loaded with the engine
-
-        for id in runs.unswept():
-            with suppress(SkyfacetError):  # so that one run holds up no other
-                if (runs.get(id).finished or 0) < time.time() - SWEEP_SECONDS:
-                    deletion.sweep_run(id)
+    for id in runs.unswept():
+        with suppress(SkyfacetError):  # so that one run holds up no other
+            if (runs.get(id).finished or 0) < time.time() - SWEEP_SECONDS:
+                deletion.sweep_run(id)

@@ -133,7 +133,7 @@ class Keeper:
             if self._engine:
                 _call_in_fork(partial(home.retire_nodes, self._home))
         if self._apis and order.tidy:
-            _call_in_fork(partial(home.tidy, self._home, has_worked=bool(self._engine)))
+            _call_in_fork(partial(home.tidy, self._home))
 
 
 def _preparations(libraries: Sequence[str]) -> Iterator[object]:

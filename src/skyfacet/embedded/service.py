@@ -17,7 +17,7 @@ from skyfacet.node.processes import ONE_BLAS_THREAD, in_use, python_module
 from skyfacet.system.allocator import ONE_ARENA
 from skyfacet.system.forking import IdleThread
 from skyfacet.system.killable import OUTSIDE_SIGNALS
-from skyfacet.system.machine import LOOPBACK, make_private_folder
+from skyfacet.system.machine import LOOPBACK, address_room, make_private_folder
 
 _STOP_SECONDS = 4.0
 
@@ -33,6 +33,7 @@ class EmbeddedService:
 
         Until workers are wanted, it then imports `libraries`, which each would have to later.
         """
+        address_room()  # or its processes would fail with no word of why
         self._libraries = libraries
         self.home, self.token, self._will_work = home, secrets.token_urlsafe(), will_work
         self._listeners = [_listen()]  # one for each process of the API

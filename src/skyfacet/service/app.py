@@ -1,5 +1,7 @@
 """Building the FastAPI application from its routes and middleware."""
 
+from collections.abc import Callable
+
 from fastapi import APIRouter, Depends, FastAPI
 
 from skyfacet import __version__
@@ -73,12 +75,14 @@ def create_app(
     urls: BackendUrls | None = None,
     start_secret: str | None = None,
     node: str = "",
+    has_engine: Callable[[], bool] = lambda: True,
 ) -> FastAPI:
     """Build the HTTP API's application.
 
     Give the backends' `urls` too, so that it plans in processes that it can kill. With a
     `start_secret`, browsers stay signed in only for as long as it is the same. Give the name of its
-    `node`, if any, so that it does not ask itself for a second opinion.
+    `node`, if any, so that it does not ask itself for a second opinion. A command's own API asks
+    `has_engine` whether any process is there to go on with the runs.
     """
     limits = limits or Limits()
     app = FastAPI(
@@ -91,7 +95,7 @@ def create_app(
         responses={"4XX": _PROBLEM, "5XX": _PROBLEM},
         generate_unique_id_function=lambda route: route.name,
     )
-    app.state.context = Context(catalog, store, limits, urls)
+    app.state.context = Context(catalog, store, limits, urls, has_engine)
     for router in (cluster, observations.router, models.router, runs.router, results.router):
         app.include_router(router)
     for router in (users.router, deletion.router, drains.router, metrics.router, gains.router):

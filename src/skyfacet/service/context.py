@@ -42,7 +42,12 @@ class Context(AdmissionContext):
     limits: Limits
 
     def __init__(
-        self, catalog: Catalog, store: Store, limits: Limits, urls: BackendUrls | None = None
+        self,
+        catalog: Catalog,
+        store: Store,
+        limits: Limits,
+        urls: BackendUrls | None = None,
+        has_engine: Callable[[], bool] = lambda: True,
     ) -> None:
         """Take the backends and the limits.
 
@@ -53,7 +58,7 @@ class Context(AdmissionContext):
         catalog = FormatFencedCatalog(catalog)
         catalog = FencedCatalog(catalog, Allowances(catalog, limits.history_bytes))
         super().__init__(catalog, store, limits)
-        self.listing = Listing(self.runs, self.index)
+        self.listing = Listing(self.runs, self.index, has_engine)
         self.deletion = Deletion(catalog, store)
         brief = partial(Budget, wait_seconds=limits.wait_seconds, can_stop=False)
         self.uploads = brief("uploads", limits.upload_bytes, BYTE_SHARES)

@@ -12,14 +12,21 @@ from functools import lru_cache, partial
 from itertools import islice
 from typing import Generic, TypeVar, get_args
 
-from skyfacet.api.schemas import RECENT_RUNS, StateFilter
+from skyfacet.api.schemas import RECENT_RUNS, RunStatus, StateFilter
 from skyfacet.catalog import MAX_KEYS, Entry
 from skyfacet.errors import UnavailableError, UnreadableError
 from skyfacet.reporting.views import observation_info, queue_position, run_status
 from skyfacet.state.index import Index, View, name_in
 from skyfacet.state.index.summaries import QueueRow
-from skyfacet.state.records import Observation, ShownState, decode, decode_readable_entries
-from skyfacet.state.runs import Runs, decode_live_progress
+from skyfacet.state.records import (
+    LivePassProgress,
+    Observation,
+    Run,
+    ShownState,
+    decode,
+    decode_readable_entries,
+)
+from skyfacet.state.runs import ACTIVE, Runs, decode_live_progress
 
 log = logging.getLogger(__name__)
 
@@ -59,13 +66,19 @@ class SharedListing(Generic[T]):
 class Listing:
     """The lists of one API process. Safe to share between threads."""
 
-    def __init__(self, runs: Runs, index: Index) -> None:
-        self._runs, self._index = runs, index
+    def __init__(
+        self, runs: Runs, index: Index, has_engine: Callable[[], bool] = lambda: True
+    ) -> None:
+        self._runs, self._index, self._has_engine = runs, index, has_engine
         self._worded_before = lru_cache(_WORDED_RUNS)(self._worded)
         self._every_run = SharedListing(partial(self._oldest_first, None))
         self._every_observation = SharedListing(
             lambda: sorted(map(name_in, index.view().listed("observations")))
         )
+
+    def status(self, run: Run, live: LivePassProgress | None, turn: int | None = None) -> RunStatus:
+        """Return one run's status, given what a coordinator last said of it."""
+        return _status(run, live, turn, self._has_engine())
 
     def page_of_runs(self, state: StateFilter | None, owner: str, limit: int, after: str) -> bytes:
         """Return a `RunPage`."""
@@ -118,6 +131,7 @@ class Listing:
             self._runs.standing(),
             self._worded_before if keeps_wording else self._worded,
         )
+        has_engine = self._has_engine()
         places = {id: place for place, id in enumerate(standing.waiting, 1)}
         for first in range(0, len(ids), MAX_KEYS // 2):
             some = ids[first : first + MAX_KEYS // 2]
@@ -127,7 +141,7 @@ class Listing:
             for id in some:
                 try:
                     if record := found.get(f"runs/{id}"):
-                        yield word(record, found.get(f"live/{id}"), places.get(id))
+                        yield word(record, found.get(f"live/{id}"), places.get(id), has_engine)
                 except UnavailableError:
                     raise
                 except Exception as error:  # one that cannot be shown must not hide all the others
@@ -136,9 +150,20 @@ class Listing:
                         "Run %s is left out of the list: %s", id, error, exc_info=not is_foreseen
                     )
 
-    def _worded(self, record: Entry, progress: Entry | None, turn: int | None) -> bytes:
+    def _worded(
+        self, record: Entry, progress: Entry | None, turn: int | None, has_engine: bool
+    ) -> bytes:
         run, live = self._runs.decode(record.value), decode_live_progress(progress)
-        return run_status(run, live, queue_position(run, live, turn)).model_dump_json().encode()
+        return _status(run, live, turn, has_engine).model_dump_json().encode()
+
+
+def _status(
+    run: Run, live: LivePassProgress | None, turn: int | None, has_engine: bool
+) -> RunStatus:
+    if run.state in ACTIVE and not has_engine:  # so the last coordinator's word no longer holds
+        wanted = "`skyfacet wait` or `skyfacet up`, since no node is running"
+        live = LivePassProgress(run.saved_progress, 0.0, 0, wanted, run.submitted, cause="nodes")
+    return run_status(run, live, queue_position(run, live, turn))
 
 
 def _in_queue(view: View, state: str | None, owner: str, after: str, limit: int) -> list[str]:

@@ -30,6 +30,7 @@ _NODE_BYTES = 600 * _MIB  # supervisor, API and raylet, and the head and coordin
 _MAX_API_PROCESSES = 4  # more would each have too little of the budget for uploads
 _GRIDDERS_SHARE, _GRIDDERS_LARGEST_SHARE = 0.4, 0.75
 _SMALLEST_CAP = 640 * _MIB
+_IDLE_ADDRESSES = 1408 * _MIB  # of a worker's libraries, stacks and unused heap
 _USEFUL_GRIDDER_CAP = 1024 * _MIB  # with much less, wide fields of 4,096 pixels are refused
 _ROOMY_GRIDDER_CAP = 2048 * _MIB  # a self-calibration of 16,384 pixels needs over 1.3 GiB
 _LARGEST_GRIDDER_CAP = 12288 * _MIB  # 65,536 pixels with spectra need about 9 GiB
@@ -53,6 +54,22 @@ def usable_memory() -> int:
     return min([psutil.virtual_memory().total, *(limit[0] for limit in limits)])
 
 
+def address_room() -> int | None:
+    """Return the bytes of addresses that `ulimit -v` leaves a worker's data, if it sets a limit.
+
+    Raises:
+        BadInputError: if that is too little for any worker.
+    """
+    if (limit := resource.getrlimit(resource.RLIMIT_AS)[0]) == resource.RLIM_INFINITY:
+        return None
+    if limit < (least := _IDLE_ADDRESSES + _SMALLEST_CAP):
+        raise BadInputError(
+            f"Each process may have only {limit // _MIB} MiB of addresses: "
+            f"raise `ulimit -v` to {least // 1024} or more."
+        )
+    return limit - _IDLE_ADDRESSES
+
+
 def memory_caps(
     memory: int, cores: int, gridder: int | None = None, facet: int | None = None
 ) -> tuple[int, int]:
@@ -60,15 +77,17 @@ def memory_caps(
 
     A cap that is given is kept, and the other is derived.
     """
-    budget = _memory_for_workers(memory)
+    budget, most = _memory_for_workers(memory), address_room() or math.inf
     if gridder is None:
         roomy = min(cores * _ROOMY_GRIDDER_CAP, budget - _USEFUL_FACET_CAP / 2)
         wanted = max(cores * _USEFUL_GRIDDER_CAP, roomy, budget - _USEFUL_FACET_CAP)
         usual = max(_GRIDDERS_SHARE * budget, min(wanted, _GRIDDERS_LARGEST_SHARE * budget))
         for_gridders = usual if facet is None else budget - facet
-        gridder = _rounded_memory_limit(min(for_gridders / max(cores, 1), _LARGEST_GRIDDER_CAP))
+        gridder = _rounded_memory_limit(
+            min(for_gridders / max(cores, 1), _LARGEST_GRIDDER_CAP, most)
+        )
     if facet is None:
-        facet = _rounded_memory_limit(budget - cores * gridder)
+        facet = _rounded_memory_limit(min(budget - cores * gridder, most))
     return gridder, facet
 
 

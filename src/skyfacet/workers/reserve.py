@@ -6,6 +6,7 @@ import numpy as np
 
 from skyfacet.planning.memory import IO_BYTES, MAX_SCRATCH, MIB
 from skyfacet.system import allocator
+from skyfacet.system.machine import address_room
 from skyfacet.transform import Layout, Workspace
 from skyfacet.transform.towers import scratch_bytes
 
@@ -35,8 +36,9 @@ class GridderMemoryReserve:
             allocator.reuse_buffers(HEAP_BYTES + 4 * _STEP)
         self._store_bytes = STORE_BYTES * (cap >= 2 * SMALLEST_CAP)
         self._workspace, self._sample_bytes = Workspace(), cap
-        self._workspace.scratch(MAX_SCRATCH)  # addresses only, so that it seldom has to move
-        self._workspace.store(min(cap, _STORE_ADDRESSES))
+        if address_room() is None:  # addresses are free, and with these it seldom has to move
+            self._workspace.scratch(MAX_SCRATCH)
+            self._workspace.store(min(cap, _STORE_ADDRESSES))
 
     def workspace(self, layout: Layout, sample_bytes: int) -> Workspace:
         """Return the gridder's workspace, trimmed to the memory that this layout's plan

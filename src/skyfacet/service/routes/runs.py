@@ -18,7 +18,7 @@ from skyfacet.api.schemas import (
     RunStatus,
     SelfcalPlanRequest,
 )
-from skyfacet.reporting.views import queue_position, run_status
+from skyfacet.reporting.views import run_status
 from skyfacet.service.access.callers import Caller
 from skyfacet.service.context import Context, Shared
 from skyfacet.state.cluster.users import User
@@ -82,7 +82,7 @@ async def get_run(context: Shared, id: Identifier) -> RunStatus:
     """
     run, live, standing = await run_in_threadpool(context.runs.read_run_progress_and_queue, id)
     turn = standing.waiting.index(id) + 1 if id in standing.waiting else None
-    return run_status(run, live, queue_position(run, live, turn))
+    return context.listing.status(run, live, turn)
 
 
 @router.post("/runs/{id}/cancel")
@@ -95,13 +95,13 @@ def cancel_run(context: Shared, caller: Caller, id: Identifier) -> RunStatus:
 def pause_run(context: Shared, caller: Caller, id: Identifier) -> RunStatus:
     """Pause a run: it ends the units that it has begun, saves its work, and frees its workers."""
     _require_owner(context, caller, id)
-    return run_status(context.runs.amend(id, paused=True), context.runs.live(id))
+    return context.listing.status(context.runs.amend(id, paused=True), context.runs.live(id))
 
 
 @router.post("/runs/{id}/resume")
 def resume_run(context: Shared, caller: Caller, id: Identifier) -> RunStatus:
     _require_owner(context, caller, id)
-    return run_status(context.runs.amend(id, paused=False), context.runs.live(id))
+    return context.listing.status(context.runs.amend(id, paused=False), context.runs.live(id))
 
 
 @router.post("/runs/{id}/prioritise")
@@ -110,7 +110,7 @@ def prioritise_run(
 ) -> RunStatus:
     _require_owner(context, caller, id)
     admission.require_priority_allowed(caller, priority)
-    return run_status(context.runs.amend(id, priority=priority), context.runs.live(id))
+    return context.listing.status(context.runs.amend(id, priority=priority), context.runs.live(id))
 
 
 def _require_owner(context: Context, caller: User, id: str) -> None:

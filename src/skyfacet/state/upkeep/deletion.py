@@ -36,6 +36,9 @@ from skyfacet.store import Store, delete_many
 
 log = logging.getLogger(__name__)
 
+SWEEP_SECONDS = 5.0
+"""The delay before deleting an ended run's leftovers, by when its writes and reads are over."""
+
 
 def _was_said_to_be_unused(place: str, record: bytes) -> bool:
     """Tell whether this trash was deleted on the index's word, and not abandoned."""
@@ -122,6 +125,12 @@ class Deletion:
         """Delete the objects that an ended run wrote but its record does not refer to."""
         self._discard_unfinished_copy(self._runs.get(id))
         self._runs.sweep(id)
+
+    def free_names(self) -> None:
+        """Free the names of the copies that ended regroupings have left, ahead of their sweep."""
+        for _, run, _ in records_of(self._catalog, self._runs.unswept()):
+            if run:
+                self._discard_unfinished_copy(run)
 
     def _discard_unfinished_copy(self, run: Run) -> None:
         """Abandon the observation that an ended regrouping was making, unless it is complete."""
