@@ -47,6 +47,7 @@ SHORT = 0.3
 _WIDEST = 1.0  # radians, beyond which the corners come too near the horizon
 _RUN_CELLS = 0.5  # of the uv plane, along a run: it takes up to 10% from a source on the edge
 _AVERAGED_AT_ONCE = 2**14
+_DRAWN_AT_ONCE = 2**16  # since a dense draw for outliers keeps few of a whole chunk
 _MOST_CELLS = 512  # along a rough image's side
 
 Samples = NDArray[np.void]
@@ -84,24 +85,32 @@ def draw_sample(
     random, size = np.random.default_rng(seed), math.prod(sampling.shape)
     count = random.binomial(size, min(oversampled, 1))
     places = random.choice(size, count, replace=False, shuffle=False)
-    rows, channels = np.divmod(places, sampling.shape[1])
-    samples = np.zeros(count, SAMPLE)
-    samples["rank"] = random.random(count) * min(oversampled, 1)
-    samples["time"] = 0 if sampling.times is None else sampling.times[rows]
-    samples["antennas"] = 0 if sampling.antennas is None else sampling.antennas[rows]
-    samples["frequency"] = sampling.frequencies[channels]
-    samples["uvw"] = sampling.uvw[rows] * (samples["frequency"] / SPEED_OF_LIGHT)[:, None]
-    samples["value"], samples["weight"] = look_up(rows, channels)
-    wanted = (samples["rank"] < rate) | _is_short(samples, image)
-    wanted &= samples["weight"] > 0
-    samples, rows, channels = (each.compress(wanted) for each in (samples, rows, channels))
-    if model is None or not len(samples):
+    ranks = random.random(count)
+    ranks *= min(oversampled, 1)
+
+    def drawn(first: int) -> Samples:
+        own = slice(first, first + _DRAWN_AT_ONCE)
+        rows, channels = np.divmod(places[own], sampling.shape[1])
+        samples = np.zeros(len(rows), SAMPLE)
+        samples["rank"] = ranks[own]
+        samples["time"] = 0 if sampling.times is None else sampling.times[rows]
+        samples["antennas"] = 0 if sampling.antennas is None else sampling.antennas[rows]
+        samples["frequency"] = sampling.frequencies[channels]
+        samples["uvw"] = sampling.uvw[rows] * (samples["frequency"] / SPEED_OF_LIGHT)[:, None]
+        samples["value"], samples["weight"] = look_up(rows, channels)
+        wanted = (samples["rank"] < rate) | _is_short(samples, image)
+        wanted &= samples["weight"] > 0
+        samples, rows, channels = (each.compress(wanted) for each in (samples, rows, channels))
+        if model is None or not len(samples):
+            return samples
+        firsts, counts = _runs_about(sampling, rows, channels, image, 1 / oversampled)
+        for [some] in scipy.ndimage.value_indices(counts.cumsum() // _AVERAGED_AT_ONCE).values():
+            runs = rows[some], firsts[some], counts[some], samples["frequency"][some]
+            samples["run"][some] = _means(sampling, look_up, model, *runs)
         return samples
-    firsts, counts = _runs_about(sampling, rows, channels, image, 1 / oversampled)
-    for [own] in scipy.ndimage.value_indices(counts.cumsum() // _AVERAGED_AT_ONCE).values():
-        runs = rows[own], firsts[own], counts[own]
-        samples["run"][own] = _means(sampling, look_up, model, *runs, samples["frequency"][own])
-    return samples
+
+    parts = [drawn(first).view(_BYTES) for first in range(0, max(count, 1), _DRAWN_AT_ONCE)]
+    return np.concatenate(parts).view(SAMPLE)
 
 
 def lacks_most_of(visibilities: int) -> bool:
