@@ -17,10 +17,10 @@ Before Linux 6.15 only a parent or a tracer can learn that, and the parent is th
 A parent of our own between the raylet and each worker would serve too, but it could itself be killed, and everything that finds workers would have to change.
 Planning had the opposite fault: it took every death of its process for the node's, so a request that crashed it waited for ever. Three crashes in a row, each on up to three nodes, now fail the run, and kills do not.
 
-**What remains.** If an older kernel also forbids a process to trace its descendants, a killer that strikes a worker in each of a run's tries alone, and never in the rests between, is still taken for a crash. So is SIGTERM on any kernel, if Ray's handler turns it into an ordinary exit.
+**What remains.** If an older kernel also forbids a process to trace its descendants, a killer that strikes a worker in each of a run's tries alone, and never in the rests between, is still taken for a crash. [A later fix](a-run-is-blamed-for-retirements.md) replaced the count of kills by a list of crashes, and mended SIGTERM.
 We did not take every death that leaves no trace for an outside kill, since Ray's own fatal errors would then be retried for ever.
 
-**Test.** `tests/simulation/test_sick_nodes.py::test_outside_kills_of_the_process_that_cleans_fail_no_run` and the test after it. `tests/test_killable.py` tells real kills from real crashes. The next test aims its kills at a whole worker, and `tests/node/test_outside_kills.py` tells those from crashes, in both ways. The tracing was tried only on a new kernel that gave an old version, under which the tests of supervisors, local clusters and short campaigns pass too.
+**Test.** `tests/simulation/test_sick_nodes.py::test_outside_kills_of_the_process_that_cleans_fail_no_run` and the test after it. `tests/test_killable.py` tells real kills from real crashes. The next test aims its kills at a whole worker, and `tests/node/test_crashes.py` tells those from crashes, in both ways. The tracing was tried only on a new kernel that gave an old version, under which the tests of supervisors, local clusters and short campaigns pass too.
 
 **Cost.** From its third death in a row, a facet rests for up to a few minutes before it is cleaned again. A run whose cleaning or workers some program always kills, on every node, is tried until it is cancelled.
 Before Linux 6.15, a debugger cannot attach to that one thread of a worker, which may stop one that wants them all.

@@ -25,20 +25,20 @@ if ending != "overflow":
     node.dismiss("a")  # as the coordinator does once its call fails
 while node.processes:
     status = node.tend()
-print(status.outside_kills, status.memory_kills, status.overflowed == process.pid)
+print(process.pid in status.crashed, status.memory_kills, status.overflowed == process.pid)
 """
 
 
 @pytest.mark.parametrize(
     ("ending", "expected"),
     [
-        ("SIGTERM", "1 0 False"),
-        ("SIGSEGV", "0 0 False"),
-        ("dismissal", "0 0 False"),
-        ("overflow", "0 1 True"),
+        ("SIGTERM", "False 0 False"),
+        ("SIGSEGV", "True 0 False"),
+        ("dismissal", "False 0 False"),
+        ("overflow", "True 1 True"),
     ],
 )
-def test_only_another_programs_kill_counts_as_one(tmp_path, ending, expected):
+def test_only_a_crash_or_an_overflow_is_reported(tmp_path, ending, expected):
     command = [sys.executable, "-c", PROGRAM, ending]
     ended = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
     assert ended.stdout.strip() == expected, ended.stderr

@@ -9,7 +9,7 @@ from skyfacet.scheduler.failures.verdict import Quorum
 
 
 def reports(names: str, pid: int = 1) -> list:
-    fields = {"cores": 1, "gridder_memory": 1, "facet_memory": 1, "pid": pid, "outside_kills": 0}
+    fields = {"cores": 1, "gridder_memory": 1, "facet_memory": 1, "pid": pid}
     return [SimpleNamespace(name=name, **fields) for name in names]
 
 

@@ -461,6 +461,7 @@ class TestFailingUnits:
                 schedule.failed(attempt, "A chunk is missing.", now)
             else:
                 schedule.worker_lost(attempt.gridder, now)
+                schedule.on_gridder_crashed(attempt, now)
         (order,) = taken(schedule, FailRunOrder)
         assert order.reason.endswith("A chunk is missing.")
 

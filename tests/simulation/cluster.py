@@ -19,7 +19,7 @@ from skyfacet import runtime
 from skyfacet.admission import planning
 from skyfacet.coordinator.loop import Coordinator
 from skyfacet.errors import SkyfacetError, UnavailableError
-from skyfacet.node import dismissals, engine, membership, processes, supervisor
+from skyfacet.node import crashes, dismissals, engine, membership, processes, supervisor
 from skyfacet.node.processes import LaunchSpec
 from skyfacet.node.settings import API_TOKEN, ENGINE_TLS, NodeSettings, Ports
 from skyfacet.operations.minor_cycle import _BoxCleaner
@@ -108,6 +108,7 @@ class Cluster:
             patch.multiple(
                 dismissals, children_of=_children_of, name_of_process=_name, kill_child_of=_kill
             ),
+            patch.multiple(crashes, watch_exit=_watch_exit, kills_for_memory=_nothing),
             patch.object(supervisor.MemoryLimitEnforcer, "enforce", _nothing),
             patch.multiple(ForkServer, start=_nothing, fork=lambda *_: nullcontext(_Child())),
             # Hogbom's boxes take radler's path, which has more faults and takes virtual time.
@@ -367,6 +368,12 @@ def _children_of(pid: int) -> list[int]:
 
 def _name(pid: int) -> str:
     return _relative(pid).name
+
+
+def _watch_exit(pid: int) -> SimpleNamespace | None:
+    if process := _relative(pid):
+        return SimpleNamespace(status=lambda: None if process.alive else process.signal, close=int)
+    return None
 
 
 def _kill(parent: int, pid: int) -> None:

@@ -5,6 +5,7 @@ A sick node's API is spared, since users would only take their requests to anoth
 """
 
 import errno
+import signal
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -111,8 +112,10 @@ class Sickness:
         return get
 
 
-def die() -> None:
-    this_thread().process.kill()
+def die(how: int = signal.SIGSEGV) -> None:
+    process = this_thread().process
+    process.signal = how
+    process.kill()
     time.sleep(1)
 
 

@@ -1,5 +1,6 @@
 """A sick node fails no run and is set aside. A faulty run fails, and gets no node set aside."""
 
+import signal
 import time
 from collections.abc import Callable
 from dataclasses import replace
@@ -11,8 +12,8 @@ import pytest
 from skyfacet.coordinator import loop
 from skyfacet.coordinator.loop import Coordinator
 from skyfacet.coordinator.passes import base
+from skyfacet.coordinator.run_queue import RunQueue
 from skyfacet.errors import SuspectObjectError
-from skyfacet.node.outside_kills import OutsideKills
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.scheduler.failures.nodes import NodeHealth
 from skyfacet.service.app import list_nodes
@@ -338,23 +339,26 @@ def test_kills_that_strike_nothing_but_the_process_that_cleans_fail_no_run(nodes
     play(only_the_cleaner_is_killed, nodes)
 
 
-def only_the_runs_worker_is_killed(desk: Desk) -> None:
-    def kill(*_: object) -> None:
-        if len(kills) < 12:
-            kills.append(None)
-            die()
+def only_the_runs_worker_is_struck(desk: Desk, role: str, fault: str) -> None:
+    def strike(*_: object) -> None:
+        if len(struck) < 12:
+            struck.append(None)
+            if fault == "killed":
+                die(signal.SIGKILL)
+            this_thread().process.pause(1000)
+            time.sleep(1)
 
-    def count_them(self: OutsideKills, *_: object) -> None:
-        self.count = len(kills)  # simulated processes have no wait status
-
-    kills: list[None] = []
-    before(FacetWorker, "restore", kill)
-    OutsideKills.update = count_them
+    struck: list[None] = []
+    before(*((Gridder, "grid") if role == "gridder" else (FacetWorker, "restore")), strike)
+    before(RunQueue, "suspend", lambda *why: pytest.fail(f"The run was suspended: {why}"))
     desk.completed(desk.submit("invert", "run", facets=1))
+    assert len(struck) == 12
 
 
-def test_kills_that_strike_a_worker_whenever_one_run_starts_do_not_fail_it() -> None:
-    play(only_the_runs_worker_is_killed, 1)
+@pytest.mark.parametrize("fault", ["killed", "paused"])
+@pytest.mark.parametrize("role", ["gridder", "facet worker"])
+def test_a_run_is_not_blamed_if_its_worker_is_struck_whenever_it_starts(role, fault) -> None:
+    play(only_the_runs_worker_is_struck, 1, role, fault)
 
 
 def the_store_hangs(desk: Desk) -> None:

@@ -5,11 +5,11 @@ import math
 import random
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 
 from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.drainer import NodeDrainer
-from skyfacet.coordinator.fleet import Spawn, WorkerFleet
+from skyfacet.coordinator.fleet import Member, Spawn, WorkerFleet
 from skyfacet.coordinator.run_queue import (
     OVERDUE_SECONDS,
     RETRY_SECONDS,
@@ -28,13 +28,25 @@ from skyfacet.scheduler.failures.table import FailureTable
 from skyfacet.scheduler.failures.verdict import Quorum, Verdict, verdict
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.placement import fits_alone
-from skyfacet.scheduler.schedule import FailRunOrder, Schedule
+from skyfacet.scheduler.schedule import FailRunOrder, Schedule, UnitAttempt
 from skyfacet.state.records import Node, QueueState
 from skyfacet.store import Store
 
 log = logging.getLogger(__name__)
 
 _INHERITED = -math.inf  # the time of an earlier coordinator's failure
+_REPORT_SECONDS = 60.0  # for which a supervisor's word of a crash is awaited
+
+
+@dataclass
+class _Loss:
+    """What a worker was doing when it was retired."""
+
+    when: float
+    member: Member
+    was_facet_worker: bool
+    tenants: dict[str, tuple[float, float]] = field(default_factory=dict)  # see `report_crash`
+    trials: list[tuple[str, UnitAttempt]] = field(default_factory=list)  # of units alone, by run
 
 
 class UnconfirmedError(Exception):
@@ -70,6 +82,7 @@ class FailureWatch:
         self.store_watch = StoreWatch(store, node, fleet, self.table, clock, spawn)
         self._node, self._queue, self._fleet = node, queue, fleet
         self._drainer, self._clock = drainer, clock
+        self._losses: dict[Worker, _Loss] = {}
 
     # The cluster
 
@@ -98,6 +111,7 @@ class FailureWatch:
         self.table.report_nodes(nodes, working, self._clock.now())
 
     def tick(self) -> None:
+        self._blame_for_crashes()
         self.set_aside = self.table.nodes.set_aside
         now, entries = self._clock.now(), self._queue.entries.values()
         for entry in entries:
@@ -178,39 +192,53 @@ class FailureWatch:
     # Lost workers
 
     def worker_lost(
-        self, worker: Worker, is_facet_worker: bool, stalled: bool, heard: float
+        self, worker: Worker, member: Member, is_facet_worker: bool, stalled: bool
     ) -> None:
-        quarantined = {} if stalled else self._report_death(worker, is_facet_worker, heard)
-        schedules = [each.schedule for each in self._queue.passes]
-        was_alone = any(attempt.alone for each in schedules for attempt in each.attempts_on(worker))
-        if not (was_alone or stalled):
-            self.table.excuse_deaths(Part.UNIT, Part.FACET)
+        """Take back a worker's work, which is blamed only if its supervisor reports a crash."""
+        now = self._clock.now()
+        loss = self._losses[worker] = _Loss(now, member, is_facet_worker)
+        for id, entry in self._queue.entries.items():
+            if entry.active and entry.active.schedule.facets.on(worker):
+                loss.tenants[id] = entry.reach, now - entry.active_since
         for each in self._queue.passes:
+            loss.trials += [(each.job.run, a) for a in each.schedule.attempts_on(worker) if a.alone]
             with each.contain_errors():
-                each.schedule.worker_lost(worker, self._clock.now(), stalled)
+                each.schedule.worker_lost(worker, now, stalled)
                 each.start_scheduled_calls()
-        for id, schedule in quarantined.items():
-            if self._verdict(Work(id, Part.WORKERS), schedule) is Verdict.FAULTY:
+        if not (loss.trials or stalled):
+            self.table.excuse_deaths(Part.UNIT, Part.FACET)
+        if not (is_facet_worker or stalled):
+            self.table.excuse_deaths(Part.WORKERS)
+
+    def _blame_for_crashes(self) -> None:
+        for worker, loss in list(self._losses.items()):
+            node = self.table.nodes.reports.get(worker.node)
+            if node and loss.member.pid in node.crashed and loss.member.pid != node.overflowed:
+                self._blame(worker, self._losses.pop(worker))
+            elif self._clock.now() > loss.when + _REPORT_SECONDS:
+                del self._losses[worker]
+
+    def _blame(self, worker: Worker, loss: _Loss) -> None:
+        """Hold a crash against the work that was on the worker, as far as that is still going."""
+        entries = self._queue.entries
+        active = {id: each.active.schedule for id, each in entries.items() if each.active}
+        for id, attempt in loss.trials:
+            if id in active:
+                active[id].on_gridder_crashed(attempt, loss.when)
+        if not loss.was_facet_worker:
+            return
+        runs = {id: each for id, each in loss.tenants.items() if id in entries}
+        for id in self.table.report_crash(worker.node, loss.when, runs, loss.member.heard):
+            if id not in active:
+                continue
+            if self._verdict(Work(id, Part.WORKERS), active[id]) is Verdict.FAULTY:
                 reason = "Its facet workers die every time that it runs: see the nodes' logs."
-                schedule.actions.append(FailRunOrder(reason))
+                active[id].actions.append(FailRunOrder(reason))
             else:
                 self._queue.suspend(id, "to try it alone")
 
-    def _report_death(
-        self, worker: Worker, is_facet_worker: bool, heard: float
-    ) -> dict[str, Schedule]:
-        """Record a worker's death, and return the runs that may well have caused it."""
-        if not is_facet_worker:
-            self.table.excuse_deaths(Part.WORKERS)
-            return {}
-        now, runs, schedules = self._clock.now(), {}, {}
-        for id, entry in self._queue.entries.items():
-            if entry.active and entry.active.schedule.facets.on(worker):
-                runs[id] = entry.reach, now - entry.active_since
-                schedules[id] = entry.active.schedule
-        return {id: schedules[id] for id in self.table.report_crash(worker.node, now, runs, heard)}
-
     def on_memory_overflow(self, worker: Worker) -> None:
+        self._losses.pop(worker, None)
         active = {id: entry.active for id, entry in self._queue.entries.items() if entry.active}
         tenants = {id: each for id, each in active.items() if worker in each.schedule.lost_hosts}
         progress = {id: each.progress for id, each in tenants.items()}

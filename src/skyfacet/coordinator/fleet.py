@@ -46,6 +46,7 @@ class Member:
     calls: dict[asyncio.Future[Any], float] = field(default_factory=dict)  # with their deadlines
     unsent: list[Callable[[], None]] = field(default_factory=list)  # calls that await the pacer
     heard: float = 0.0  # when it last answered
+    pid: int = 0  # of its process, once it has answered
     inherited: bool = False
     overdue: bool = False  # it has missed a deadline, and is being asked why
 
@@ -77,7 +78,7 @@ class WorkerFleet:
         fence: int,
         clock: PauseAwareClock,
         spawn: Spawn,
-        on_loss: Callable[[Worker, bool, bool, float], None],
+        on_loss: Callable[[Worker, Member, bool, bool], None],
     ) -> None:
         """Make a fleet with no workers.
 
@@ -86,8 +87,8 @@ class WorkerFleet:
             fence: The version of `leader` that this coordinator was started with.
             clock: By which deadlines expire.
             spawn: Starts a task whose failure ends the coordinator.
-            on_loss: Told of each retired worker, whether it was a facet worker, whether it was
-                stalled by the store, and when it last answered.
+            on_loss: Told of each retired worker, what was known of it, whether it was a facet
+                worker, and whether it was stalled by the store.
         """
         self.members: dict[Worker, Member] = {}
         """Every worker, with those that have yet to answer their first call."""
@@ -242,7 +243,7 @@ class WorkerFleet:
     # Giving workers up
 
     def retire(self, worker: Worker, reason: str, stalled: bool = False) -> None:
-        """Give a worker up, and fail its calls. If the store `stalled` it, no work is blamed."""
+        """Give a worker up, and fail its calls. `stalled` says that the store held it up."""
         if (member := self.members.pop(worker, None)) is None:
             return
         log.warning("Retiring %s: %s", worker.name, reason.partition("\n")[0])
@@ -255,7 +256,7 @@ class WorkerFleet:
             self.heard.pop(worker.node, None)
         self.speeds.forget(worker)
         self.pinged.pop(worker, None)
-        self._on_loss(worker, was_facet_worker, stalled, member.heard)
+        self._on_loss(worker, member, was_facet_worker, stalled)
         for outcome in member.calls:
             if not outcome.done():
                 outcome.set_exception(WorkerLostError())

@@ -21,7 +21,7 @@ from skyfacet.coordinator.dispatcher import UnitDispatcher
 from skyfacet.coordinator.drainer import NodeDrainer
 from skyfacet.coordinator.errands import Errands
 from skyfacet.coordinator.failures import FailureWatch
-from skyfacet.coordinator.fleet import WorkerFleet
+from skyfacet.coordinator.fleet import Member, WorkerFleet
 from skyfacet.coordinator.housekeeping import cleanup_loops
 from skyfacet.coordinator.housing import FacetHousing
 from skyfacet.coordinator.passes.base import (
@@ -191,11 +191,11 @@ class Coordinator:
         return not self._sharing.tickets[id].paused and self._dispatcher.has_gridder(0)
 
     def _worker_lost(
-        self, worker: Worker, is_facet_worker: bool, stalled: bool, heard: float
+        self, worker: Worker, member: Member, is_facet_worker: bool, stalled: bool
     ) -> None:
         self._staffing.worker_lost(worker, is_facet_worker)
         self._context.released.pop(worker, None)
-        self._watch.worker_lost(worker, is_facet_worker, stalled, heard)
+        self._watch.worker_lost(worker, member, is_facet_worker, stalled)
 
     async def _follow_nodes(self) -> None:
         catalog = self._runs.catalog

@@ -344,6 +344,7 @@ class Staffing:
             )
         if worker not in self._fleet.members:
             raise WorkerLostError
+        self._fleet.members[worker].pid = pid
         self.inheritance.add(worker, holdings)
         if self._unheard and worker.name in self._unheard:
             if self.adopting:

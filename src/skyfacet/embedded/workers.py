@@ -8,9 +8,9 @@ from dataclasses import dataclass
 from functools import partial
 
 from skyfacet.embedded.leader import StartWorker
+from skyfacet.node.crashes import CrashWatch
 from skyfacet.node.membership import NodeProcessStatus
 from skyfacet.node.memory_caps import MemoryLimitEnforcer
-from skyfacet.node.outside_kills import OutsideKills
 from skyfacet.runtime.streams.addresses import WorkerDirectory
 from skyfacet.runtime.streams.calls import Streams
 from skyfacet.runtime.streams.worker import become_worker
@@ -35,7 +35,7 @@ class NodeWorkers:
 
     def __init__(self, gridder_memory: int, facet_memory: int) -> None:
         self._caps = MemoryLimitEnforcer(gridder_memory, facet_memory)
-        self._outside_kills = OutsideKills()
+        self._crashes = CrashWatch()
         self._workers: dict[str, _Worker] = {}  # by name
 
     @property
@@ -62,17 +62,17 @@ class NodeWorkers:
 
     def tend(self) -> NodeProcessStatus:
         """Reap the workers that have ended, kill those over their caps, and return their state."""
-        self._outside_kills.note_memory_kills(has_workers=bool(self._workers))
+        self._crashes.note_memory_kills(has_workers=bool(self._workers))
         for name, worker in list(self._workers.items()):
             if (code := worker.process.poll()) is not None:
                 del self._workers[name]
-                if not (worker.is_dismissed or worker.process.pid in self._caps.killed):
-                    self._outside_kills.note_end(worker.process.pid, code)
+                self._crashes.note_end(worker.process.pid, code, worker.is_dismissed)
         caps = self._caps
         caps.enforce_on({each.process.pid: each.role for each in self._workers.values()})
+        self._crashes.note_overflows(caps.killed)
         return NodeProcessStatus(
             workers=len(caps.workers),
-            outside_kills=self._outside_kills.count,
+            crashed=self._crashes.crashed,
             memory_kills=caps.kills,
             overflowed=caps.overflowed,
             gridder_resident=caps.gridder_resident,

@@ -6,6 +6,7 @@ coordinator cannot write a roster, so it cannot kill anything when it wakes.
 
 import logging
 import time
+from collections.abc import Collection
 
 from skyfacet.node.processes import children_of, kill_child_of
 from skyfacet.runtime import name_of_process
@@ -51,6 +52,11 @@ class DismissedWorkerKiller:
                 del self._names[pid]
                 self.killed.add(pid)
                 kill_child_of(raylet, pid)
+
+    @property
+    def children(self) -> Collection[int]:
+        """The process ids of the raylet's children, when they were last looked at."""
+        return self._names.keys()
 
     @property
     def raylet_is_stuck(self) -> bool:

@@ -102,7 +102,7 @@ class NodeProcessStatus:
     workers: int = 0
     memory_kills: int = 0
     overflowed: int = 0
-    outside_kills: int = 0
+    crashed: tuple[int, ...] = ()
     spent_epoch: int | None = None
     spent_fence: int | None = None
     failing: bool = False
@@ -351,7 +351,7 @@ class Membership:
             workers=condition.workers,
             memory_kills=condition.memory_kills,
             overflowed=condition.overflowed,
-            outside_kills=condition.outside_kills,
+            crashed=condition.crashed,
             may_lead=node.may_lead,
             standby=condition.holds_epoch == condition.epoch and not (term and term.leading),
             has_redis=self._redis is not None,

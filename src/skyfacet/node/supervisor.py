@@ -21,13 +21,13 @@ from threading import Event
 
 from skyfacet.errors import UnavailableError
 from skyfacet.node import engine
+from skyfacet.node.crashes import CrashWatch
 from skyfacet.node.dismissals import DismissedWorkerKiller
 from skyfacet.node.head_state import RedisServer
 from skyfacet.node.health_checks import GRPC_GREETING, FileModifiedCheck, ServerReplyCheck
 from skyfacet.node.logs import trim_logs
 from skyfacet.node.membership import LeaderTerm, Membership, NodeProcessStatus
 from skyfacet.node.memory_caps import MemoryLimitEnforcer
-from skyfacet.node.outside_kills import OutsideKills
 from skyfacet.node.processes import (
     ONE_BLAS_THREAD,
     STARTUP_SECONDS,
@@ -97,7 +97,7 @@ class Supervisor:
         self._heartbeat = folders.run / "heartbeat"
         self._metrics = folders.run / "metrics"
         self._caps = MemoryLimitEnforcer(settings.gridder_memory, settings.facet_memory)
-        self._outside_kills = OutsideKills()
+        self._crashes = CrashWatch()
         host, ports, logs = settings.host, settings.ports, folders.logs
         for_api = {k: v for k, v in os.environ.items() if k != ENGINE_SECRET} | ONE_BLAS_THREAD
         authority = ray_certificate_authority()
@@ -167,7 +167,7 @@ class Supervisor:
 
     def _enforce_caps(self) -> None:
         self._caps.enforce(self._raylet.pid)
-        self._outside_kills.update(self._caps.workers, self._caps.killed | self._dismissals.killed)
+        self._crashes.update(self._dismissals.children, self._dismissals.killed, self._caps.killed)
 
     def _match_processes(self, term: LeaderTerm | None) -> NodeProcessStatus:
         self._api.match_launch_spec(self._api_launch())
@@ -200,7 +200,7 @@ class Supervisor:
             epoch=epoch,
             holds_epoch=self._holds_epoch,
             workers=len(self._caps.workers),
-            outside_kills=self._outside_kills.count,
+            crashed=self._crashes.crashed,
             memory_kills=self._caps.kills,
             overflowed=self._caps.overflowed,
             spent_epoch=spent_epoch,

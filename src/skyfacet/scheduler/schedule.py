@@ -395,6 +395,13 @@ class Schedule(ABC):
             self.quarantined, row = unit, row._replace(weight=Weight.SPARED)
         self._report_failure(row)
 
+    def on_gridder_crashed(self, attempt: UnitAttempt, when: float) -> None:
+        """Blame a unit for its gridder's loss, if it was alone there and has yet to succeed."""
+        if attempt.alone and attempt.unit == self.quarantined:
+            work, node = self._work(Part.UNIT, attempt.unit), attempt.gridder.node
+            reason, seconds = "Its gridder dies, perhaps for lack of memory.", when - attempt.since
+            self._report_failure(Row(work, node, Outcome.DEATH, when, reason, seconds=seconds))
+
     def _work(self, part: Part, number: int) -> Work:
         return self._name._replace(part=part, number=number)
 
@@ -708,13 +715,13 @@ class Schedule(ABC):
         return [everywhere, failing[first].tried_nodes, failing[first].agreeing_nodes]
 
     def worker_lost(self, worker: Worker, now: float, stalled: bool = False) -> None:
-        """Take back a worker's work.
+        """Take back a worker's work, and send it elsewhere. This alone blames only its node.
 
-        If the store had `stalled` it, that may be its node's fault, but is not the work's.
+        `stalled` says that it was held up by the store.
         """
         for attempt in list(self.attempts_on(worker)):
-            reason = _STALLED if stalled else "Its gridder dies, perhaps for lack of memory."
-            self.failed(attempt, reason, now, died=True, counts=not stalled)
+            reason = _STALLED if stalled else "Its gridder dies, or stops answering."
+            self.failed(attempt, reason, now, died=True, counts=False)
         for attempt in [each for each in self._off_cores.values() if each.gridder == worker]:
             self.on_attempt_abandoned(attempt)
         for incarnation in self.facets.on(worker):

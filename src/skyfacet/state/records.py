@@ -160,7 +160,7 @@ class Node:
     rack: str | None = None
     build: str = ""  # see `builds`
     format: int = FORMAT_VERSION  # that it stores
-    outside_kills: int = 0  # workers that another program has killed
+    crashed: tuple[int, ...] = ()  # the process ids of the workers that have lately crashed
     router: str | None = None  # the `host:port` at which other machines call its workers
 
     @property

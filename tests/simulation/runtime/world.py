@@ -47,6 +47,7 @@ class Process:
     name: str
     pid: int
     alive: bool = True
+    signal: int = 9  # that ends it
     pauses: int = 0
     threads: dict["Thread", None] = field(default_factory=dict)
     children: list["Process"] = field(default_factory=list)

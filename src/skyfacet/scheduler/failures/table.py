@@ -139,9 +139,6 @@ class FailureTable:
 
     def report_nodes(self, nodes: Collection[Node], working: Collection[str], now: float) -> None:
         """Note the nodes' reports, and which have usable workers. A restart clears a node."""
-        known = self.nodes.reports
-        if any(each.outside_kills > known.get(each.name, each).outside_kills for each in nodes):
-            self.excuse_deaths(Part.UNIT, Part.FACET, Part.WORKERS)
         for restarted in self.nodes.update(nodes, working, now):
             for by_node in self._by_node.values():
                 by_node.pop(restarted, None)
