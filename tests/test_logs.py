@@ -1,5 +1,6 @@
 import json
 import os
+import select
 import subprocess
 import sys
 
@@ -34,3 +35,24 @@ def test_an_event_is_one_line_of_json():
     (event,) = map(json.loads, text.splitlines())
     assert [event[name] for name in ("node", "role", "epoch", "run")] == ["a", "api", 7, "r"]
     assert {"time", "level", "pid", "logger", "message", "exc_info"} <= event.keys()
+
+
+FLOOD = """
+import logging, sys
+from skyfacet.system.logs import log_to_stderr
+log_to_stderr("INFO", "api")
+for number in range(20_000):
+    logging.getLogger("skyfacet").info("line %d", number)
+print("done", flush=True)
+sys.stdin.read()
+"""
+
+
+def test_a_process_goes_on_while_nobody_reads_its_log_and_keeps_the_latest_lines():
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen([sys.executable, "-c", FLOOD], text=True, **pipes) as process:
+        try:
+            assert select.select([process.stdout], [], [], 120)[0], "It waits for its log."
+            assert any(line.endswith("line 19999\n") for line in process.stderr)
+        finally:
+            process.kill()

@@ -45,7 +45,14 @@ class Takeover:
 
         self.staffing.adopt_earlier_workers({node: roster(node) for node in NODES}, None)
         fields = {"cores": 1, "facet_memory": 1, "gridder_memory": 1, "overflowed": 0}
-        fields |= {"reaches_store": True, "failed_starts": 0, "rack": None, "router": None}
+        fields |= {
+            "reaches_store": True,
+            "store_is_slow": False,
+            "stalled": False,
+            "failed_starts": 0,
+            "rack": None,
+            "router": None,
+        }
         nodes = [SimpleNamespace(name=n, host=n, **fields) for n in NODES]
         self.staffing.sync_with_live_nodes({node: node for node in NODES}, nodes)
         while len(self._greetings) < count:

@@ -177,6 +177,13 @@ def test_a_leader_that_gave_way_returns_for_longer_if_nobody_steps_in(world):
     assert world.leaders() == ["a"]
 
 
+def test_terms_grow_although_a_leader_takes_a_while_to_find_that_it_is_unfit(world):
+    world.run("a", GIVE_WAY_SECONDS + RELUCTANT_SECONDS + 1, a=UNFIT)
+    world.run("a", 10)
+    world.run("a", 2 * GIVE_WAY_SECONDS - 1, a=UNFIT)
+    assert world.leaders() == ["a"]
+
+
 @pytest.fixture
 def with_standby() -> World:
     """Node a leads epoch 1, b is a plain follower, and c is the standby."""

@@ -35,6 +35,7 @@ from tests.support.clusters import (
     tree,
     wait_for,
 )
+from tests.support.passes import Service
 from tests.support.servers import reserve_ports
 
 NAMES = ["node0", "node1"]
@@ -275,6 +276,22 @@ def test_a_node_whose_scratch_folder_is_taken_away_starts_afresh(cluster):
     old = cluster.leader()
     (cluster.home / "nodes" / old.node).rename(cluster.home / "lost")
     cluster.await_engine(NAMES, after_epoch=old.epoch)
+
+
+@pytest.mark.parametrize("kind", ["is_file", "is_socket"])
+def test_workers_start_and_are_called_after_the_scratch_folders_are_purged(cluster, kind):
+    def purge(folder: Path) -> None:
+        for path in filter(getattr(Path, kind), list(folder.rglob("*"))):
+            path.unlink(missing_ok=True)
+
+    service, before = Service(cluster), workers(cluster, NAMES)
+    service.checked(service.submit("invert"))
+    for name in NAMES:
+        purge(cluster.home / "nodes" / name / "skyfacet-run")
+    if kind == "is_file":  # which only new processes need
+        signal_all(before, signal.SIGKILL)
+    await_end(before)
+    service.checked(service.submit("invert"))
 
 
 def test_a_paused_leader_is_deposed_and_then_follows(cluster):

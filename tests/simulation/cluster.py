@@ -66,6 +66,12 @@ class Node:
     redis: HeadState = field(default_factory=HeadState)  # what its latest Redis holds
     primary: str | None = None  # the node whose Redis that one replicates
     build: str = "old"
+    disk_hangs: bool = False
+
+    def await_disk(self) -> None:
+        """Stand for a write to the scratch folder."""
+        while self.disk_hangs:
+            this_thread().block(1.0)
 
 
 class Cluster:
@@ -200,7 +206,8 @@ class Cluster:
         real = supervisor.Supervisor(node.settings, engine.RayFolders(nowhere, nowhere, nowhere))
         member = membership.Membership(node.settings, self.catalog, self._open_store()).__enter__()
         while True:
-            member.condition = real.tend(member.term)
+            node.await_disk()
+            member.note_condition(real.tend(member.term))
             time.sleep(0.25)
 
     def _keeper_class(self) -> type:
@@ -239,7 +246,7 @@ class Cluster:
         else:
             self.fences[process] = term
             beats: list[None] = []
-            process.spawn(self._coordinate, node, term, lambda: beats.append(None))
+            process.spawn(self._coordinate, node, term, lambda: beats.append(node.await_disk()))
             return process, lambda: bool(beats) and not beats.clear()
         return process, lambda: process.running
 

@@ -18,6 +18,7 @@ from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.store_watch import StoreWatch
 from skyfacet.errors import UnavailableError
 from skyfacet.scheduler.failures.verdict import Quorum
+from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from tests.simulation import cluster as simulated
@@ -33,6 +34,7 @@ SICKNESSES = (
     "has workers that raise",
     "is cut off from the store",
     "is dead",
+    "has a disk that hangs",
 )
 LATEST_ONSET = 120.0
 
@@ -58,6 +60,7 @@ class Sickness:
         store.get = self._misreading(store.get)
         store.put = self._preceded(store.put, "cannot write", _refuse_write)
         for owner, name, sickness, symptom in (
+            (WorkerActor, "_open", "has a disk that hangs", self._await_disk),
             (simulated._Child, "call", "has a full temporary folder", _refuse_file),
             (FacetWorker, "_open", "kills facet workers", die),
             (Gridder, "_open", "kills gridders", die),
@@ -80,6 +83,8 @@ class Sickness:
         self._sick[name] = sickness
         if sickness == "is cut off from the store":
             cluster.network.cut([node.machine], [cluster.store.machine], 1e9)
+        elif sickness == "has a disk that hangs":
+            node.disk_hangs = True
         elif sickness == "is dead":
             start = cluster.start
             cluster.start = lambda other: None if other is node else start(other)
@@ -88,6 +93,10 @@ class Sickness:
 
     def heal(self, name: str) -> None:
         del self._sick[name]
+        self._cluster.nodes[name].disk_hangs = False
+
+    def _await_disk(self) -> None:
+        self._cluster.nodes[this_thread().process.machine.name].await_disk()
 
     def _caller_has(self, sickness: str) -> bool:
         process = this_thread().process

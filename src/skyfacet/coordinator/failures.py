@@ -194,7 +194,11 @@ class FailureWatch:
     def worker_lost(
         self, worker: Worker, member: Member, is_facet_worker: bool, stalled: bool
     ) -> None:
-        """Take back a worker's work, which is blamed only if its supervisor reports a crash."""
+        """Take back a worker's work.
+
+        That is blamed only if its supervisor reports a crash, or the worker itself has shown that
+        it was running, and not waiting for the store, when a call had hung.
+        """
         now = self._clock.now()
         loss = self._losses[worker] = _Loss(now, member, is_facet_worker)
         for id, entry in self._queue.entries.items():
@@ -212,8 +216,8 @@ class FailureWatch:
 
     def _blame_for_crashes(self) -> None:
         for worker, loss in list(self._losses.items()):
-            node = self.table.nodes.reports.get(worker.node)
-            if node and loss.member.pid in node.crashed and loss.member.pid != node.overflowed:
+            node, pid = self.table.nodes.reports.get(worker.node), loss.member.pid
+            if loss.member.has_hung or (node and pid in node.crashed and pid != node.overflowed):
                 self._blame(worker, self._losses.pop(worker))
             elif self._clock.now() > loss.when + _REPORT_SECONDS:
                 del self._losses[worker]

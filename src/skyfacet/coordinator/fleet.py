@@ -49,6 +49,7 @@ class Member:
     pid: int = 0  # of its process, once it has answered
     inherited: bool = False
     overdue: bool = False  # it has missed a deadline, and is being asked why
+    has_hung: bool = False  # it answered that, and it was not the store
 
 
 def _failing_into(outcome: asyncio.Future[Any], send: Callable[[], None]) -> None:

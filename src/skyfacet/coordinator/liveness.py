@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from skyfacet.coordinator.clock import PauseAwareClock
-from skyfacet.coordinator.fleet import Spawn, WorkerFleet, WorkerLostError
+from skyfacet.coordinator.fleet import Member, Spawn, WorkerFleet, WorkerLostError
 from skyfacet.scheduler.attention import Attention
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.silence import CEILING, WORKER_FLOOR
@@ -90,9 +90,9 @@ class LivenessWatch:
                 member.calls.update({call: due + elapsed for call, due in member.calls.items()})
             if member.calls and now > min(member.calls.values()) and not member.overdue:
                 member.overdue = True
-                self._spawn(self._retire_overdue(worker))
+                self._spawn(self._retire_overdue(worker, member))
 
-    async def _retire_overdue(self, worker: Worker) -> None:
+    async def _retire_overdue(self, worker: Worker, member: Member) -> None:
         """Retire a worker that has missed a deadline, after asking whether the store holds it up.
 
         A folder can hang on a few objects, which no node's check of the store would notice.
@@ -102,6 +102,7 @@ class LivenessWatch:
             with suppress(WorkerLostError, TimeoutError):
                 async with asyncio.timeout(WORKER_FLOOR):
                     waited = await self._fleet.command(worker, CEILING, WorkerActor.wait_for_store)
+                member.has_hung = waited < STALLED_SECONDS
         if waited >= STALLED_SECONDS:
             self._fleet.retire(worker, f"it has waited {waited:.0f} s for the store", stalled=True)
         else:

@@ -310,7 +310,7 @@ class Coordinator:
             now = self._clock.now()
             standing = self._sharing.standing(self._queue.admitted(), self._queue_watch.tickets)
             standing = self._watch.added_to(standing)
-            if self._drainer.gives_way:
+            if self._drainer.gives_way or self._staffing.is_cut_off:
                 standing = replace(standing, gives_way=self._fence)
             has_news = replace(standing, use=told.use) != told
             if has_news or (now >= due and standing != told):

@@ -86,6 +86,7 @@ class Staffing:
         self._routers: dict[str, str | None] = {}  # by node, as it last reported
         self._joining: dict[str, float] = {}  # nodes with no facet worker yet, and a deadline
         self._replacing: dict[str, float] = {}  # the same, for nodes that have had one
+        self._unstaffed: set[str] = set()  # live nodes whose last facet worker has no successor
         self._spare_places = math.inf  # for gridders beyond the first of each node
         self._places_taken = self._awaiting_places = 0
         self._known: set[str] = set()
@@ -139,6 +140,14 @@ class Staffing:
         now = self._clock.now()
         return any(now < until + REPLACEMENT_SECONDS for until in self._replacing.values())
 
+    @property
+    def is_cut_off(self) -> bool:
+        """Whether most live nodes have lost their facet workers, and no new one there answers.
+
+        Those nodes have joined Ray's head, so it may be just this leader that cannot call them.
+        """
+        return len(self._unstaffed) > len(self._fleet.facet_workers)
+
     def sync_with_live_nodes(self, raylets: Mapping[str, str], nodes: Iterable[Node]) -> None:
         """Start workers on each node that has joined Ray, and give up the workers of dead nodes."""
         working = {node.name: node for node in nodes if node.cores}
@@ -155,14 +164,16 @@ class Staffing:
                 self._on_overflow(killed)
         reaches_store = {name: node.reaches_store for name, node in working.items()}
         self.liveness.store_is_out = 2 * sum(reaches_store.values()) < len(reaches_store)
-        stranded = self._stranding.update(reaches_store, self._clock.now())
+        is_able = {name: node.reaches_store and not node.stalled for name, node in working.items()}
+        stranded = self._stranding.update(is_able, self._clock.now())
         alive = {id: name for id, name in raylets.items() if name not in stranded}
         for raylet in sorted(self._raylets.keys() - alive.keys()):
             for worker in self._raylets.pop(raylet):
-                self._fleet.retire(worker, "its node has left, or alone cannot reach the store")
+                self._fleet.retire(worker, "its node has left, has stalled, or lacks the store")
             if (name := self._node_of.pop(raylet)) not in self._node_of.values():
                 self._joining.pop(name, None)
                 self._replacing.pop(name, None)
+                self._unstaffed.discard(name)
                 self._fleet.links.forget(name)
         for raylet in sorted(alive.keys() - self._raylets.keys()):
             if node := working.get(alive[raylet]):
@@ -194,6 +205,9 @@ class Staffing:
 
     def worker_lost(self, worker: Worker, was_facet_worker: bool) -> None:
         """Strike a retired worker off its node's roster, so that its supervisor kills it."""
+        # One that has never answered counts too.
+        if f"/{FacetWorker.__name__}/" in worker.name and worker.node in self._node_of.values():
+            self._unstaffed.add(worker.node)
         if was_facet_worker:
             self.speed_watch.forget(worker)
             if worker.node not in self._fleet.links.slow:
@@ -356,6 +370,7 @@ class Staffing:
             self.speed_watch.watch(worker)
             self._joining.pop(worker.node, None)
             self._replacing.pop(worker.node, None)
+            self._unstaffed.discard(worker.node)
             self._processes[worker.node, pid] = worker
             if worker.node == self._not_awaited:
                 self._not_awaited = None

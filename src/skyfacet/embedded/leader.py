@@ -110,7 +110,8 @@ def _join(
         member.__enter__()  # which is never left: see `home.retire_nodes`
         while not (term := member.term) or (nodes[name].may_lead and not term.leading):
             time.sleep(_POLL_SECONDS)
-        member.condition = NodeProcessStatus(epoch=term.leader.epoch)
+            member.note_condition(NodeProcessStatus())
+        member.note_condition(NodeProcessStatus(epoch=term.leader.epoch))
         member.report()
     assert term
     return members, term
@@ -120,7 +121,7 @@ def _pass_on_conditions(keeper: Line, members: dict[str, Membership]) -> None:
     conditions: dict[str, NodeProcessStatus]
     while (conditions := keeper.hear()[0]) is not None:
         for name, condition in conditions.items():
-            members[name].condition = replace(condition, epoch=members[name].condition.epoch)
+            members[name].note_condition(replace(condition, epoch=members[name].condition.epoch))
         if any(member.store_went_back for member in members.values()):
             break  # workers cannot see that, and end with this process
     os._exit(1)

@@ -46,12 +46,21 @@ class DismissedWorkerKiller:
         self._names = {pid: self._names.get(pid) or name_of_process(pid) for pid in children}
         self._count_waits(raylet, roster)
         self.killed.intersection_update(children)
-        for pid, name in list(self._names.items()):
-            if raylet and name and roster and is_dismissed(name, roster):
-                log.info("killing %s, which the coordinator has retired", name)
-                del self._names[pid]
-                self.killed.add(pid)
-                kill_child_of(raylet, pid)
+        for pid, name in self.workers.items():
+            if roster and is_dismissed(name, roster):
+                self.kill(pid, "which the coordinator has retired")
+
+    def kill(self, pid: int, why: str) -> None:
+        """Kill one of the `workers`."""
+        if self._raylet:
+            log.info("killing %s, %s", self._names.pop(pid), why)
+            self.killed.add(pid)
+            kill_child_of(self._raylet, pid)
+
+    @property
+    def workers(self) -> dict[int, str]:
+        """The names of those children that are workers, by process id."""
+        return {pid: name for pid, name in self._names.items() if name}
 
     @property
     def children(self) -> Collection[int]:

@@ -107,7 +107,7 @@ class Election:
         self._claim: Leader | None = None
         self._last: tuple[LeaderRecords, float] | None = None
         self._silence = 0.0
-        self._unfit_for = self._slow_for = 0.0
+        self._unfit_for = self._fit_for = self._slow_for = 0.0
         self._slow_terms, self._prompt_for = 0, 0.0
         self._tolerance = GIVE_WAY_SECONDS
         self._gave_way_in: int | None = None
@@ -160,10 +160,10 @@ class Election:
         self, view: LeaderRecords, elapsed: float, health: LeadershipFitness
     ) -> LeadershipProposal | None:
         assert view.leader is not None
-        if health.unfit:
-            self._unfit_for += elapsed
-        else:
-            self._unfit_for, self._tolerance = 0.0, GIVE_WAY_SECONDS
+        self._unfit_for = self._unfit_for + elapsed if health.unfit else 0.0
+        self._fit_for = 0.0 if health.unfit else self._fit_for + elapsed
+        if self._fit_for >= self._tolerance:  # any sooner, and it may not have found out yet
+            self._tolerance = GIVE_WAY_SECONDS
         is_slow = self._has_been_slow_too_long(elapsed, health.slow_among)
         if self._unfit_for >= self._tolerance or is_slow or health.relieved_fence == view.fence:
             # If no node is fit, terms must grow until one is long enough to get work done.

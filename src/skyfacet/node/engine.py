@@ -42,6 +42,8 @@ _OBJECT_STORE_BYTES = 80 * 2**20
 _INLINE_BYTES = 2**30
 _NO_AGENT = -1
 
+RAYLET_SOCKETS = {"raylet_socket_name": "raylet", "store_socket_name": "plasma"}  # by flag
+
 _CONFIG = {
     # Notice a lost node in seconds, not in a minute.
     "health_check_initial_delay_ms": 5000,
@@ -193,8 +195,7 @@ def raylet_command(node: NodeSettings, folders: RayFolders, head: str) -> list[s
         "metrics_export_port": _NO_AGENT,
         "dashboard_agent_listen_port": _NO_AGENT,
         "runtime_env_agent_port": node.ports.raylet,  # never dialled, but must look valid
-        "raylet_socket_name": str(folders.sockets / "raylet"),
-        "store_socket_name": str(folders.sockets / "plasma"),
+        **{flag: str(folders.sockets / name) for flag, name in RAYLET_SOCKETS.items()},
         "object_store_memory": _OBJECT_STORE_BYTES,
         "fallback_directory": str(folders.session),
         "session_name": _SESSION,
@@ -259,7 +260,7 @@ def _become_raylet(flags: dict[str, object]) -> None:
         command_that_dies_with_parent(["/bin/sh", "-c", "exec sleep infinity"])
     )
     flags["dashboard_agent_command"] = flags["runtime_env_agent_command"] = idler
-    for name in ("raylet_socket_name", "store_socket_name"):
+    for name in RAYLET_SOCKETS:
         Path(str(flags[name])).unlink(missing_ok=True)
     raylet = _ray_file("core/src/ray/raylet/raylet")
     os.execv(raylet, [raylet, *_spell(flags)])

@@ -11,7 +11,7 @@ import threading
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from statistics import median
 from typing import TypeVar
@@ -78,6 +78,11 @@ _STORE_CHECK_SECONDS = 5.0
 _STORE_PATIENCE = 15.0
 _FAREWELL_SECONDS = 2.0
 _MARK_ATTEMPTS = 3
+_STALLED_STEPS = round(10.0 / STEP_SECONDS)
+"""A supervisor has stalled once it has not tended its processes in so many steps of the election.
+Counting those, and not seconds, leaves out any time for which the whole node was paused."""
+
+_STALLED = "Its supervisor stands still: check the disk of its scratch folder."
 _MAX_PROPOSALS = 4
 """The most commits of the election that may be under way at once, while the catalog is slow."""
 
@@ -106,6 +111,8 @@ class NodeProcessStatus:
     spent_epoch: int | None = None
     spent_fence: int | None = None
     failing: bool = False
+    trouble: str = ""  # a sentence, if the node is unfit for work
+    stalled: bool = False
     holds_epoch: int | None = None  # its Redis has the state of that epoch's head
     # These change all the time, so they go with reports but never cause one.
     gridder_resident: int = field(default=0, compare=False)
@@ -125,7 +132,8 @@ class _Succession:
 class Membership:
     """A node's threads for electing a leader and for reporting itself to the catalog.
 
-    The supervisor reads `term` and writes `condition`.
+    The supervisor reads `term`, and must keep calling `note_condition`. While it does not, the node
+    neither renews nor claims the lease, and reports that it has stalled.
 
     While the catalog is out of reach `term` stays as it was, so a working engine is left alone.
     There is no `term` until the node has seen that its store is the cluster's, so a node with the
@@ -137,7 +145,8 @@ class Membership:
     ) -> None:
         """`pid` is the process from which the node's others descend, if it is not this one."""
         self.term: LeaderTerm | None = None
-        self.condition = NodeProcessStatus()
+        self._condition = NodeProcessStatus()
+        self._steps = self._tended_at_step = 0
         self.store_went_back = False
         """Whether an old copy has taken the store's place, which workers cannot see."""
         self._settings, self._pid = settings, pid
@@ -183,6 +192,15 @@ class Membership:
         for thread in self._threads:
             thread.join(max(deadline - time.monotonic(), 0))
 
+    @property
+    def condition(self) -> NodeProcessStatus:
+        if self._steps - self._tended_at_step < _STALLED_STEPS:
+            return self._condition
+        return replace(self._condition, trouble=_STALLED, stalled=True)
+
+    def note_condition(self, condition: NodeProcessStatus) -> None:
+        self._condition, self._tended_at_step = condition, self._steps
+
     def _repeat(
         self, action: Callable[[], None], period: float, farewell: Callable[[], None]
     ) -> threading.Thread:
@@ -206,11 +224,14 @@ class Membership:
         return thread
 
     def _take_part_in_election(self) -> None:
+        self._steps += 1
         if not self._store_recognised.wait(BEAT_SECONDS):
             self._beat = lease_beat(self._catalog)
             return
         try:
             view, drain = self._read_leader_and_node_records()
+            if self.condition.stalled:
+                return
             proposal = self._election.step(view, time.monotonic(), self._health(view, drain))
             if proposal is not None:
                 self._propose(proposal)
@@ -251,11 +272,12 @@ class Membership:
         condition, leading = self.condition, self._election.leads(view)
         epoch, standbys = self._standbys
         succession = found if (found := self._succession).fence == view.fence else _Succession()
+        is_unable = drain is not None or bool(condition.trouble) or not self._reaches_store()
         drained_fence = drain.stand_down if drain else None
         return LeadershipFitness(
             spent_epoch=condition.spent_epoch,
             spent_fence=condition.spent_fence,
-            unfit=self._outdone if leading else drain is not None or not self._reaches_store(),
+            unfit=self._outdone if leading else is_unable,
             slow_among=self._prompt_heir_among * self._is_slow(),
             relieved_fence=view.fence if succession.is_saved else drained_fence,
             holds_epoch=condition.holds_epoch,
@@ -352,6 +374,8 @@ class Membership:
             memory_kills=condition.memory_kills,
             overflowed=condition.overflowed,
             crashed=condition.crashed,
+            trouble=condition.trouble,
+            stalled=condition.stalled,
             may_lead=node.may_lead,
             standby=condition.holds_epoch == condition.epoch and not (term and term.leading),
             has_redis=self._redis is not None,

@@ -9,11 +9,9 @@ supervisor -+- API - its forks
 
 import logging
 import os
-import shutil
 import sys
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -35,10 +33,10 @@ from skyfacet.node.processes import (
     ManagedProcess,
     adopt_and_kill_descendants,
     kill_unmanaged_children,
-    lock_folder,
     python_module,
 )
 from skyfacet.node.relay import RayHeadRelay
+from skyfacet.node.scratch import ScratchWatch, locked_scratch_folders
 from skyfacet.node.settings import (
     ENGINE_SECRET,
     NodeSettings,
@@ -64,6 +62,7 @@ log = logging.getLogger(__name__)
 _TICK_SECONDS = 0.25
 _STARTING_TICK_SECONDS = 0.05
 _TRIM_SECONDS = 30.0
+_SCRATCH_SECONDS = 1.0
 _HASTE_SECONDS = 5.0
 """The seconds after its start, or a change of leader, for which a node tends its processes
 faster."""
@@ -164,6 +163,14 @@ class Supervisor:
             self._leaderless += self._tended - before
         is_leaderless = self._leaderless > _LEADERLESS_SECONDS
         return replace(self._status, failing=self._status.failing or is_leaderless)
+
+    def replace_unreachable(self, scratch: ScratchWatch) -> None:
+        """End the processes that have lost their sockets, though they answer old connections."""
+        if scratch.has_lost_sockets(self._raylet.pid):
+            log.warning("The raylet's sockets have been deleted: replacing it")
+            self._raylet.stop()
+        for pid in scratch.unreachable(self._dismissals.workers):
+            self._dismissals.kill(pid, "which takes no connections")
 
     def _enforce_caps(self) -> None:
         self._caps.enforce(self._raylet.pid)
@@ -379,7 +386,7 @@ def run_node(settings: NodeSettings) -> None:
     with reservation, adopt_and_kill_descendants() as stopping:
         while not stopping.is_set():
             membership = Membership(settings, catalog, store)
-            with _locked_scratch_folders(Path(settings.scratch)) as folders, membership:
+            with locked_scratch_folders(Path(settings.scratch)) as folders, membership:
                 log.info("node %s is starting; its logs are in %s", settings.name, folders.logs)
                 _supervise(Supervisor(settings, folders), membership, folders, stopping)
 
@@ -388,13 +395,16 @@ def _supervise(
     supervisor: Supervisor, membership: Membership, folders: engine.RayFolders, stopping: Event
 ) -> None:
     """Tend the node's processes until asked to stop, or until its scratch or its store is lost."""
-    changed = trimmed = time.monotonic()
-    fence = None
+    changed = trimmed = checked = time.monotonic()
+    fence, scratch, trouble = None, ScratchWatch(folders), ""
     while not stopping.is_set() and folders.are_intact() and not membership.store_went_back:
         with suppress(OSError):
             folders.make_logs()  # which may be deleted at any time
-        membership.condition = supervisor.tend(membership.term)
+        membership.note_condition(replace(supervisor.tend(membership.term), trouble=trouble))
         now = time.monotonic()
+        if now - checked > _SCRATCH_SECONDS:
+            trouble, checked = scratch.mend(), now
+            supervisor.replace_unreachable(scratch)
         if membership.term and membership.term.fence != fence:
             fence, changed = membership.term.fence, now
         if now - trimmed > _TRIM_SECONDS:
@@ -402,28 +412,6 @@ def _supervise(
             trimmed = now
         stopping.wait(_STARTING_TICK_SECONDS if now - changed < _HASTE_SECONDS else _TICK_SECONDS)
     supervisor.stop()  # before the lease is released
-
-
-@contextmanager
-def _locked_scratch_folders(scratch: Path) -> Iterator[engine.RayFolders]:
-    """Lock the node's scratch folder, and yield its subfolders.
-
-    What an earlier node left is deleted, except for its logs.
-    """
-    scratch = scratch.absolute()
-    with lock_folder(scratch, f"Another node is using {scratch}: give this one its own folder."):
-        run = scratch / "skyfacet-run"  # a name that no folder of the user's has
-        shutil.rmtree(run, ignore_errors=True)
-        run.mkdir(mode=0o700)
-        handle = os.open(run, os.O_DIRECTORY)
-        try:
-            # A Unix socket's path may have 107 bytes; this one is short wherever the folder is.
-            sockets = Path(f"/proc/{os.getpid()}/fd/{handle}")
-            folders = engine.RayFolders(run, sockets, scratch / "logs")
-            folders.prepare()
-            yield folders
-        finally:
-            os.close(handle)
 
 
 if __name__ == "__main__":

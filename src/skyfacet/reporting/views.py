@@ -66,8 +66,15 @@ def step_infos(run: Run) -> list[StepInfo]:
 def wait_info(run: Run, live: LivePassProgress | None) -> WaitInfo | None:
     """Say why a run is not at work, or return None if it is, or has ended."""
     is_at_work = run.is_at_work(live)
-    if run.state not in ACTIVE or (is_at_work and not run.paused):
+    if run.state not in ACTIVE:
         return None
+    if is_at_work and not run.paused:
+        if not (live and live.stalled_seconds):
+            return None
+        reason = (
+            f"It waits for {live.waiting_for}, and has stood still for {live.stalled_seconds} s."
+        )
+        return WaitInfo(code="stalled", reason=reason)
     if run.paused and is_at_work:
         return WaitInfo(code="pausing", reason="It is saving its work, and will then be paused.")
     if run.paused:

@@ -162,6 +162,8 @@ class Node:
     format: int = FORMAT_VERSION  # that it stores
     crashed: tuple[int, ...] = ()  # the process ids of the workers that have lately crashed
     router: str | None = None  # the `host:port` at which other machines call its workers
+    trouble: str = ""  # a sentence, if its supervisor finds it unfit for work
+    stalled: bool = False  # its supervisor stands still, so the rest of this report is old
 
     @property
     def can_work(self) -> bool:
@@ -611,6 +613,7 @@ class LivePassProgress:
     is_under_way: bool = False  # whether a pass said this, and so may have work to save
     cause: WaitCause = "turn"  # of the wait, if no pass is under way
     seconds_left: float | None = None  # of the whole run, at the pass's recent pace
+    stalled_seconds: int = 0  # since the pass last advanced, once that is longer than it should be
 
     def of(self, run: Run) -> "LivePassProgress":
         """Return this progress as users see it, saying so if the run is paused and at rest.

@@ -31,7 +31,7 @@ class WaitInfo(ResponseBody):
 
     code: str = Field(
         description="One of paused, pausing, turn, owner_limit, memory, nodes, room, ingest, plan, "
-        "lost_object and quarantine. A later version may add others."
+        "lost_object, quarantine and stalled. A later version may add others."
     )
     reason: str = Field(description="The same, as a sentence.")
 

@@ -11,13 +11,17 @@ import numpy as np
 
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.scheduler.messages import Worker
-from skyfacet.scheduler.schedule import STORE_PAUSE, Schedule
+from skyfacet.scheduler.schedule import OVERDUE, STORE_PAUSE, Schedule
 from skyfacet.state.records import LivePassProgress
 from skyfacet.system import allocator
 
 RATE_SAMPLES = 5
 FEWEST_PACE_SAMPLES, PACE_SAMPLES = 3, 60  # which are a second apart
 LONGEST_ESTIMATE = 30 * 86400.0  # seconds
+STILL_SECONDS, STILL_CLEANING_SECONDS = 60.0, 600.0
+"""A pass has stalled if it has not advanced for so long, beyond the time of an overdue unit. A
+round of minor cycles shows no advance until a facet has ended it."""
+
 COUNTS = (
     "units_replayed",
     "units_from_logs",
@@ -66,6 +70,7 @@ class PassProgressReport:
         self._cpu = time.process_time()
         self._gridder_seconds = 0.0
         self._history = deque([(now, 0)], RATE_SAMPLES)
+        self._reached, self._advanced = 0.0, now
 
     def tick(self, gridders: int, now: float) -> None:
         self._gridder_seconds += gridders * (now - self._last)
@@ -94,7 +99,18 @@ class PassProgressReport:
             schedule.counts["cache_read_bytes"],
             schedule.counts["store_read_bytes"],
             is_under_way=True,
+            stalled_seconds=self._stalled_seconds(now),
         )
+
+    def _stalled_seconds(self, now: float) -> int:
+        """Only what reaches a facet or a receipt is an advance, however busy the gridders are."""
+        schedule = self._schedule
+        reached = schedule.fraction_processed + sum(schedule.fraction_added_by_facet)
+        if reached > self._reached:
+            self._advanced = now
+        self._reached, still = reached, now - self._advanced
+        usual = STILL_CLEANING_SECONDS if schedule.cleaning_cores else STILL_SECONDS
+        return round(still) if still > usual + OVERDUE * schedule.longest_unit else 0
 
     def _waiting_for(self, gridders: Collection[Worker], now: float) -> str:
         schedule = self._schedule

@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from skyfacet.state.records import Node
@@ -21,17 +21,20 @@ class NodeHealth:
     reports: dict[str, Node] = field(default_factory=dict)  # even of those that are away
     cannot_use_store: dict[str, str] = field(default_factory=dict)  # though others can, and why
     held: dict[str, tuple[float, str]] = field(default_factory=dict)  # until when, and why
+    _troubled: dict[str, str] = field(default_factory=dict)  # by their own reports
     _times_held: Counter[str] = field(default_factory=Counter)
     _last_working: dict[str, float] = field(default_factory=dict)
 
     @property
     def set_aside(self) -> dict[str, str]:
         """The nodes that get work only if no other can take it, each with the reason."""
-        return {node: reason for node, (_, reason) in self.held.items()} | self.cannot_use_store
+        held = {node: reason for node, (_, reason) in self.held.items()}
+        return held | self._troubled | self.cannot_use_store
 
-    def update(self, nodes: Iterable[Node], working: Collection[str], now: float) -> list[str]:
+    def update(self, nodes: Collection[Node], working: Collection[str], now: float) -> list[str]:
         """Note the nodes' reports, end expired holds, and return the nodes that have restarted."""
         restarted = []
+        self._troubled = {node.name: node.trouble for node in nodes if node.trouble}
         for node in nodes:
             if self.reports.get(node.name, node).pid != node.pid:  # it may have been mended
                 restarted.append(node.name)
