@@ -39,7 +39,6 @@ def as_xradio(path):
     return path
 
 
-@open_bug("truncated-msv4-chunk-is-imaged")
 def test_a_blosc_chunk_that_is_cut_short_is_refused(tmp_path):
     path = write_as_xarray_ms(tmp_path / "a.zarr", [("Deep", 0.1)])
     rewrite(path, "VISIBILITY", np.ones((1, 1, 2, 2), "c8"), compressors=Blosc("lz4", shuffle=0))
@@ -49,7 +48,6 @@ def test_a_blosc_chunk_that_is_cut_short_is_refused(tmp_path):
         read_whole(path)
 
 
-@open_bug("interrupted-conversion-is-imaged-as-whole")
 def test_a_partition_with_visibilities_but_no_weights_or_uvw_is_refused(tmp_path):
     path = write_as_xarray_ms(tmp_path / "a.zarr", [("Deep", 0.1)], [("Deep", 0.1)])
     for name, shape in ("WEIGHT", (1, 1, 2, 2)), ("UVW", (1, 1, 3)):
@@ -58,7 +56,6 @@ def test_a_partition_with_visibilities_but_no_weights_or_uvw_is_refused(tmp_path
         read_whole(path)
 
 
-@open_bug("interrupted-conversion-is-imaged-as-whole")
 def test_a_set_that_xradio_has_not_marked_as_finished_is_refused(tmp_path):
     path = as_xradio(write_as_xarray_ms(tmp_path / "a.zarr", [("Deep", 0.1)], [("Deep", 0.1)]))
     shutil.rmtree(path / "a_partition_001")
@@ -67,7 +64,6 @@ def test_a_set_that_xradio_has_not_marked_as_finished_is_refused(tmp_path):
         read_whole(path)
 
 
-@open_bug("msv4-layout-is-assumed")
 @pytest.mark.parametrize("storage", ["packed", "transposed", "gigahertz"])
 def test_an_array_is_read_as_its_own_metadata_describe_it(tmp_path, storage):
     path = write_as_xarray_ms(tmp_path / "a.zarr", [("Deep", 0.1)])
@@ -87,11 +83,9 @@ def test_an_array_is_read_as_its_own_metadata_describe_it(tmp_path, storage):
         assert chunk.sampling.frequencies == pytest.approx([1e9, 1.1e9])
 
 
-@open_bug("field-number-takes-another-field-of-an-msv4")
 def test_a_fields_number_is_not_taken_for_anothers_name(tmp_path):
     path = as_xradio(write_as_xarray_ms(tmp_path / "a.zarr", [("1_0", 0.1)], [("2_1", 0.2)]))
-    with suppress(BadInputError):
-        assert open_chunked_file(path, field=1).pointing.declination == 0.2
+    assert open_chunked_file(path, field=1).pointing.declination == 0.2
 
 
 @open_bug("large-zarr-chunks-pass-the-senders-memory")
@@ -108,7 +102,6 @@ def test_the_largest_zarr_chunk_that_is_accepted_is_read_within_a_gigabyte(tmp_p
     assert peak < 2**30
 
 
-@open_bug("truncated-uvfits-is-put-at-ra-0")
 def test_records_that_name_a_source_need_their_table_of_sources(tmp_path):
     write_by_hand(path := tmp_path / "a.uvfits")
     with fits.open(path, mode="update") as hdus:
@@ -118,7 +111,6 @@ def test_records_that_name_a_source_need_their_table_of_sources(tmp_path):
         read_whole(path)
 
 
-@open_bug("truncated-uvfits-is-put-at-ra-0")
 def test_a_file_that_ends_within_the_header_of_its_flags_is_refused(tmp_path):
     write_by_hand(path := tmp_path / "a.uvfits")
     size, column = path.stat().st_size, fits.Column("ANTS", "2J", array=[[2, 0]])
@@ -129,7 +121,6 @@ def test_a_file_that_ends_within_the_header_of_its_flags_is_refused(tmp_path):
         read_whole(path)
 
 
-@open_bug("damaged-uvfits-header-gives-a-traceback")
 @pytest.mark.parametrize("card", [b"OBJECT  = 3C286", b"PTYPE4  =", b"TFORM3  = '1Z'"])
 def test_a_bad_card_is_passed_over_or_refused_in_a_sentence(tmp_path, card):
     write_by_hand(path := tmp_path / "a.uvfits")

@@ -4,6 +4,7 @@ The signs of uvw and of the phase are those of a Measurement Set.
 """
 
 import math
+import os
 import warnings
 from collections.abc import Sequence
 from pathlib import Path
@@ -31,6 +32,10 @@ _CELL_AXES = "IF", "FREQ", "STOKES", "COMPLEX"
 _MJD_ZERO = 2400000.5  # as a Julian date
 _SEGMENT_ROWS = 2**21
 _PIECE_SAMPLES = 2**16
+_DAMAGE = (
+    *(OSError, LookupError, TypeError, ValueError),
+    *(fits.VerifyError, AttributeError, AssertionError),  # which astropy raises for a bad card
+)
 _SUBARRAY = 2**16  # more than any antenna's number
 
 
@@ -58,12 +63,14 @@ class UvFits(VisibilityReader):
         try:
             with quietly, fits.open(path) as hdus:
                 self._read_layout(hdus[0])
+                _require_whole(path, hdus)
                 self._read_tables(hdus, wanted_field)
         except BadInputError:
             raise
-        except (OSError, LookupError, TypeError, ValueError) as error:
+        except _DAMAGE as error:
+            detail = " ".join(str(error).split())[:200]
             raise BadInputError(
-                f"{path} is truncated, or is not the UVFITS that AIPS and CASA write ({error}): "
+                f"{path} is truncated, or is not the UVFITS that AIPS and CASA write ({detail}): "
                 "copy it again from its source, or convert it to a Measurement Set."
             ) from error
         self._frame = frames.to_j2000(self._field.direction, self._field.frame)
@@ -184,6 +191,8 @@ class UvFits(VisibilityReader):
             raise BadInputError(f"The uv plane of {self.path} is rotated: undo that with UVSRT.")
         if (source := sources.get(self._source)) is None:
             degrees = [header[f"CRVAL{self._axes[name]}"] for name in ("RA", "DEC")]
+            if "SOURCE" in self._parameters and (len(names) > 1 or not any(degrees)):
+                raise LookupError("its records name sources, but it has no table SU")
             equinox = header.get("EQUINOX", header.get("EPOCH", 2000))
             aim = header.get("OBSRA", 0), header.get("OBSDEC", 0)
         else:
@@ -318,6 +327,17 @@ class UvFits(VisibilityReader):
     def _file_stamp(path: Path) -> tuple[int, int]:
         status = path.stat()
         return status.st_size, status.st_mtime_ns
+
+
+def _require_whole(path: Path, hdus: fits.HDUList) -> None:
+    """Raise `OSError` if a file ends within a table. Astropy would drop that, with a warning."""
+    last = hdus.fileinfo(len(hdus) - 1)
+    with path.open("rb") as file:
+        is_short = file.seek(0, os.SEEK_END) < last["datLoc"] + hdus[-1].size
+        file.seek(last["datLoc"] + last["datSpan"])
+        rest = file.read(8)
+    if is_short or (rest and b"XTENSION".startswith(rest)):
+        raise OSError("it ends within a table")
 
 
 def _site(hdus: fits.HDUList) -> Site | None:

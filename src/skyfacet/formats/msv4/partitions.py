@@ -36,6 +36,8 @@ LARGEST_ZARR_CHUNK = 2**31
 _TRIED_CHUNKS = 64
 _GROUPS = {"DATA": "base", "CORRECTED_DATA": "corrected", "MODEL_DATA": "model"}
 _EPOCHS = {"unix": 40587 * 86400.0, "mjd": 0.0}  # seconds since MJD 0
+_AXES = "time", "baseline_id", "frequency", "polarization"
+_BLOSC_LENGTH = slice(12, 16)  # the bytes of a frame that give its own length
 _NUMBERED = re.compile(r"(.*)_(\d{1,9})")
 
 
@@ -46,7 +48,7 @@ def translating_zarr_errors(path: Path) -> Iterator[None]:
         yield
     except SkyfacetError:
         raise
-    except (KeyError, IndexError, OSError, RuntimeError, TypeError, ValueError) as error:
+    except (AttributeError, LookupError, OSError, RuntimeError, TypeError, ValueError) as error:
         detail = " ".join(f"{type(error).__name__}: {error}".split()).rstrip(".")[:200]
         raise BadInputError(
             f"{path} is not a whole MSv4, or is damaged ({detail}): "
@@ -85,6 +87,7 @@ class Partition:
             raise BadInputError(
                 f"{path} holds no MSv4 visibilities: give a processing set or a partition."
             )
+        _require_finished(path, root, members.values())
         return found
 
     def has_column(self, column: str) -> bool:
@@ -94,7 +97,35 @@ class Partition:
 
     def array(self, name: str) -> zarr.Array:
         """Open a Zarr array by its role in the data group, or else by its path."""
-        return zarr.open_array(self._folder(name), mode="r")
+        array = zarr.open_array(self._folder(name), mode="r")
+        if (array.attrs.get("scale_factor", 1), array.attrs.get("add_offset", 0)) != (1, 0):
+            raise BadInputError(
+                f"{self._folder(name)} is packed by a scale or an offset, which no MSv4 is: "
+                "save it again without that encoding."
+            )
+        return array
+
+    def require_unit(self, name: str, unit: str) -> None:
+        """Raise if an array says that it is in another unit than the schema's."""
+        stated: Any = self.array(name).attrs.get("units") or unit
+        if set(np.ravel(stated).tolist()) != {unit}:
+            raise BadInputError(f"{self._folder(name)} is not in {unit}: convert it to that.")
+
+    def require_whole_files(self, name: str) -> None:
+        """Raise if a chunk is shorter than its Blosc frame says, which its decoder would trust.
+
+        Other codecs, and the index of a shard, notice that for themselves.
+        """
+        array = self.array(name)
+        if array.shards or not any("Blosc" in type(e).__name__ for e in array.compressors[-1:]):
+            return
+        for key, _ in self._chunks(name, stored=True):
+            with (self._folder(name) / key).open("rb") as file:
+                head, size = file.read(_BLOSC_LENGTH.stop), file.seek(0, os.SEEK_END)
+            if size < max(_BLOSC_LENGTH.stop, int.from_bytes(head[_BLOSC_LENGTH], "little")):
+                raise BadInputError(
+                    f"{file.name} is damaged, or cut short: copy it again from its source."
+                )
 
     def values(self, name: str) -> NDArray[Any]:
         """Read a small array whole, or raise if it has lost a chunk.
@@ -102,6 +133,7 @@ class Partition:
         Zarr would read that as the fill value. A number may be that value, and so may the name of a
         field that has no id after it.
         """
+        self.require_whole_files(name)
         values = np.asarray(self.array(name)[...])
         for key, _ in self._chunks(name, stored=False):
             may_be_blank = name.endswith("field_name") and not self.has_ids
@@ -141,6 +173,7 @@ class Partition:
         return self.attributes("frequency")["spectral_window_name"]
 
     def window(self, number: int) -> Window:
+        self.require_unit("frequency", "Hz")
         frequencies = self.values("frequency").astype(float).tolist()
         width = abs(float(self.attributes("frequency")["channel_width"]["data"]))
         widths = self.values("CHANNEL_WIDTH") if math.isnan(width) else [width] * len(frequencies)
@@ -174,6 +207,7 @@ class Partition:
         beam, centre = "pointing_xds/POINTING_BEAM", to_j2000(*self.phase_centre(field)).direction
         try:
             with translating_zarr_errors(self.path):
+                self.require_whole_files(beam)
                 array, axis = self.array(beam), "pointing_xds/time_pointing"
                 # Directions that were interpolated to the dumps share the partition's axis.
                 times = self.times(axis if (self.path / axis).exists() else "time")
@@ -201,18 +235,26 @@ class Partition:
     def _direction(self, field: str, name: str) -> tuple[tuple[float, float], str]:
         group = self.variables["field_and_source"]
         index = self.values(f"{group}/field_name").tolist().index(field)
+        self.require_unit(f"{group}/{name}", "rad")
         right_ascension, declination = self.values(f"{group}/{name}")[index].tolist()
         return (right_ascension, declination), self.attributes(f"{group}/{name}")["frame"]
 
     def check_shapes(self) -> None:
-        axes = "time", "baseline_id", "frequency", "polarization"
-        shape = tuple(self.array(axis).shape[0] for axis in axes)
+        shape = tuple(self.array(axis).shape[0] for axis in _AXES)
+        self.require_unit("uvw", "m")
         for role in ("correlated_data", "weight", "flag", "uvw"):
             array, wanted = self.array(role), (*shape[:2], 3) if role == "uvw" else shape
             if array.shape != wanted:
                 raise BadInputError(
                     f"{self.variables[role]} in {self.path} has the shape {array.shape} "
                     f"instead of {wanted}: repair it."
+                )
+            names = getattr(array.metadata, "dimension_names", None)
+            names = list(names or array.attrs.get("_ARRAY_DIMENSIONS") or ())  # type: ignore[arg-type]
+            if any(name in _AXES and name != own for name, own in zip(names, _AXES, strict=False)):
+                raise BadInputError(
+                    f"{self.variables[role]} in {self.path} has the axes {', '.join(names)}: "
+                    f"transpose it to the order {', '.join(_AXES)}."
                 )
             if chunk_bytes(array) > LARGEST_ZARR_CHUNK:
                 raise BadInputError(
@@ -241,8 +283,11 @@ class Partition:
         Absent flags are known to be lost only if their writer stored such chunks too. They may be
         if they have left an empty folder, since Zarr makes one only to put a file in it.
         """
+        roles = [*roles, "flag"]
+        for role in roles:
+            self.require_whole_files(role)
         stores_all = self._stores_empty_flags()
-        for role in (*roles, "flag"):
+        for role in roles:
             for key, region in self._chunks(role, stored=False):
                 advice = "flag them"
                 if role == "flag" and not stores_all:
@@ -250,17 +295,23 @@ class Partition:
                         continue
                     advice = f"delete the empty folders in {folder} if you cleared those flags"
                 place = region[:2] if role == "uvw" else region
-                uvw = np.nan_to_num(self.array("uvw")[region[:2]])
+                uvw = np.asarray(self.array("uvw")[region[:2]])[..., None, None, :]
                 used = ~np.asarray(self.array("flag")[place], bool) | (role == "flag")
+                # A missing baseline is padded with NaN. Beside a visibility, that is a loss too.
+                is_there = used.any() and role in ("uvw", "weight") and self._has_values(place)
                 if role != "uvw":
-                    used &= np.any(uvw, axis=-1, keepdims=True)[..., None]
+                    used &= np.nan_to_num(uvw).any(axis=-1) | (np.isnan(uvw[..., 0]) & is_there)
                 if role != "weight":
-                    used &= np.asarray(self.array("weight")[place]) > 0
+                    weights = np.asarray(self.array("weight")[place])
+                    used &= (weights > 0) | (np.isnan(weights) & is_there)
                 if used.any():
                     raise BadInputError(
                         f"{self.path} lacks the file {self.variables[role]}/{key}, whose samples "
                         f"may be needed: copy it again from its source, or {advice}."
                     )
+
+    def _has_values(self, place: tuple[slice, ...]) -> NDArray[np.bool_]:
+        return np.nan_to_num(self.array("correlated_data")[place]) != 0
 
     def _emptied_folder(self, name: str, key: str) -> Path | None:
         """Return an array's folder, if the way to this absent chunk ends in an empty one."""
@@ -334,6 +385,18 @@ def _require_every_partition(path: Path, found: Collection[str]) -> None:
         raise BadInputError(
             f"{path} lacks its partition {min(lost)}, or a part of it: copy it again from its "
             "source, or run zarr.consolidate_metadata on it if you removed that yourself."
+        )
+
+
+def _require_finished(path: Path, root: zarr.Group, partitions: Iterable[zarr.Group]) -> None:
+    """Raise if xradio began a processing set, and did not name and index it, as it does last."""
+    is_xradios = any("xradio" in str(each.attrs.get("creator")) for each in partitions)
+    if is_xradios and not (
+        "type" in root.attrs or zarr.open_group(path, mode="r").metadata.consolidated_metadata
+    ):
+        raise BadInputError(
+            f"The conversion to {path} did not finish, so it may lack partitions: convert it "
+            "again, or run zarr.consolidate_metadata on it if you put it together yourself."
         )
 
 

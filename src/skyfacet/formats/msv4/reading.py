@@ -102,6 +102,8 @@ class ProcessingSet(VisibilityReader):
         # A stored name ends in the field's id, and so may be what another field is really called.
         named = [number for number, name in names.items() if name == str(wanted)]
         named = named or [number for each, (number, _) in known.items() if each.name == str(wanted)]
+        if self._has_ids and str(wanted) in map(str, names):
+            named = []  # a number wins over a name, as it does in a Measurement Set
         if not (self._has_ids or named) and len(set(names.values())) == len(names) > 1:
             raise BadInputError(
                 f"{self.path} has several fields, and does not record their numbers: "
