@@ -219,3 +219,22 @@ def test_another_catalogs_store_is_neither_read_nor_written(site, tmp_path):
         with pytest.raises(BadInputError, match="catalog's"):
             copy(site.catalog, *stores)
     assert set(other.keys("")) == keys
+
+
+def test_what_is_deleted_while_the_store_is_mended_does_not_come_back(service, monkeypatch):
+    backup, deletion = backup_of(service), Deletion(service.catalog, service.store)
+    observation, get = service.client.observation("obs"), service.store.get
+
+    def deleting_first(key, *more):
+        monkeypatch.undo()
+        service.client.delete_observation(observation)
+        deletion.empty(f"observations/{observation.id}/")
+        return get(key, *more)
+
+    def once_it_is_known(key, *more):
+        return (deleting_first if observation.id in key else get)(key, *more)
+
+    monkeypatch.setattr(service.store, "get", once_it_is_known)
+    copy_store(service.catalog, backup, service.store, print, ["obs"], mends=True)
+    assert not list(service.store.keys(f"observations/{observation.id}/"))
+    assert list(backup.keys(f"observations/{observation.id}/"))

@@ -160,7 +160,7 @@ def copy(
         count, damaged = copy_store(opened, current, open_store(to), print, names or ())
     elif from_ and not to:
         backup, target = open_store(from_, create=False), open_store(store, create=False)
-        count, damaged = copy_store(opened, backup, target, print, names or ())
+        count, damaged = copy_store(opened, backup, target, print, names or (), mends=True)
     else:
         raise BadInputError("Give either --to or --from.")
     copied = f"{count:,} observations, models and runs"

@@ -1,9 +1,9 @@
 """Copying what a catalog names from one store to another, to back it up, mend it or restore it.
 
-Nothing is deleted. An object is written only if the target's is lost or damaged, and only with
-bytes that match the catalog's checksums. So the target may be in use, and a copy that was cut short
-is resumed by repeating it. What has no checksum in reach is copied only if the target has no such
-object.
+Nothing is deleted but what its owner has. An object is written only if the target's is lost or
+damaged, and only with bytes that match the catalog's checksums. So the target may be in use, and a
+copy that was cut short is resumed by repeating it. What has no checksum in reach is copied only if
+the target has no such object.
 
 Marks are never copied, so a copy is never taken for the cluster's store until it is trusted, and
 the cluster's store stays current when it is mended: see `identity`.
@@ -28,6 +28,7 @@ from skyfacet.state.cluster.identity import share_identity
 from skyfacet.state.images.models import Models
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Run
+from skyfacet.state.upkeep.deletion import Deletion
 from skyfacet.state.upkeep.scrub import record_keys, report_problems
 from skyfacet.store import Ref, Store, checksum, damage_to, read, write
 
@@ -44,12 +45,14 @@ def copy_store(
     target: Store,
     report: Callable[[str], None],
     names: Collection[str] = (),
+    mends: bool = False,
 ) -> tuple[int, int]:
     """Make every observation, model and run whole in `target`, as far as `source` allows.
 
     Args:
         report: Called with a sentence for each object that is sound in neither store.
         names: The only observations, models and runs to copy. By default, all are.
+        mends: Whether the target is the cluster's own store, and not a backup.
 
     Returns:
         How many observations, models and runs there are, and how many of them are still damaged.
@@ -61,7 +64,8 @@ def copy_store(
     going = {f"runs/{id}" for id in runs.Runs(catalog, source).waiting()}
     keys.sort(key=lambda key: key not in going)  # first, since they delete their own objects
     copier = _Copier(catalog, source, target)
-    copies = {key: partial(copier.copy, *key.split("/", 1)) for key in keys}
+    copy = copier.mend if mends else copier.copy
+    copies = {key: partial(copy, *key.split("/", 1)) for key in keys}
     return len(keys), report_problems(catalog, copies, report)
 
 
@@ -71,6 +75,15 @@ class _Copier:
     def __init__(self, catalog: Catalog, source: Store, target: Store) -> None:
         self._catalog, self._source, self._target = catalog, source, target
         self._holding_large = threading.Lock()
+
+    def mend(self, kind: str, name: str) -> Iterator[str]:
+        """Copy, and undo that if the thing is deleted meanwhile, as its objects then seem lost."""
+        is_observation = kind == "observations"
+        id = Observations(self._catalog, self._target).get(name).id if is_observation else name
+        try:
+            yield from self.copy(kind, name)
+        finally:
+            Deletion(self._catalog, self._target).empty_if_deleted(f"{kind}/{id}/")
 
     def copy(self, kind: str, name: str) -> Iterator[str]:
         if kind == "observations":
