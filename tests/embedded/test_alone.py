@@ -40,6 +40,17 @@ def test_too_few_addresses_are_named(laptop):  # noqa: F811
     assert done.returncode == 1 and "raise `ulimit -v`" in done.stderr
 
 
+def test_workers_that_cannot_start_end_the_command_with_their_error(laptop):  # noqa: F811
+    (laptop.folder / "sitecustomize.py").write_text(
+        "import sys\n"
+        "if 'skyfacet.embedded' in sys.orig_argv:\n"
+        "    from skyfacet.workers import reserve\n"
+        "    reserve.Workspace.scratch = lambda *_: bytearray(2**62)\n"
+    )
+    done = in_shell(laptop, f"PYTHONPATH=. skyfacet invert obs {IMAGE}")
+    assert done.returncode == 1 and "workers cannot start (MemoryError" in done.stderr
+
+
 def test_a_cancelled_copys_name_is_free_for_the_next_command(laptop):  # noqa: F811
     with laptop.holds.gated(EVERY_RUN):
         run = laptop.shell.run("regroup obs --name copy --detach").strip()

@@ -15,7 +15,8 @@ from skyfacet.workers.facet_worker import FacetWorker
 ending = sys.argv[1]
 workers._work = lambda *_: time.sleep(600)
 node = workers.NodeWorkers(2**40, 1 if ending == "overflow" else 2**40)
-node.start(StartWorker(WorkerToStart(FacetWorker, "a", "n", 1), None, ""), b"", socket.socket())
+request = StartWorker(WorkerToStart(FacetWorker, "a", "n", 1), None, "")
+node.start(request, b"", socket.socket(), socket.socket())
 [process] = node.processes
 if ending in ("SIGTERM", "SIGSEGV"):
     process.send_signal(signal.Signals[ending])

@@ -66,7 +66,7 @@ class Engine:
                 if node.name not in self._nodes:
                     self._nodes[node.name] = NodeWorkers(node.gridder_memory, node.facet_memory)
                 with socket.socket(fileno=descriptor) as listener:
-                    self._nodes[node.name].start(request, self._directory, listener)
+                    self._nodes[node.name].start(request, self._directory, listener, self._command)
             case KillWorkers(names), _:
                 for workers in self._nodes.values():
                     for name in names:

@@ -51,6 +51,13 @@ class Answer:
     error: Exception | None = None
 
 
+@dataclass(frozen=True)
+class FailedBirth:
+    """A worker's word that it could not even start, and why."""
+
+    reason: str
+
+
 class Line(socket.socket):
     """One end of a connection that carries whole values. Threads and forks may all send on it."""
 

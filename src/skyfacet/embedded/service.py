@@ -11,8 +11,8 @@ from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 from pathlib import Path
 
-from skyfacet.embedded.messages import START_SECONDS, Answer, Line, Serve, Stop, Work
-from skyfacet.errors import UnavailableError
+from skyfacet.embedded.messages import START_SECONDS, Answer, FailedBirth, Line, Serve, Stop, Work
+from skyfacet.errors import SkyfacetError, UnavailableError
 from skyfacet.node.processes import ONE_BLAS_THREAD, in_use, python_module
 from skyfacet.system.allocator import ONE_ARENA
 from skyfacet.system.forking import IdleThread
@@ -20,6 +20,7 @@ from skyfacet.system.killable import OUTSIDE_SIGNALS
 from skyfacet.system.machine import LOOPBACK, address_room, make_private_folder
 
 _STOP_SECONDS = 4.0
+_FAILED_BIRTHS = 3  # of workers, after which the command gives up
 
 
 class EmbeddedService:
@@ -41,6 +42,7 @@ class EmbeddedService:
         self._keeper: tuple[subprocess.Popen[bytes], Line] | None = None
         self._orders: dict[type, tuple[Serve | Work, Future[None]]] = {}  # the latest of each kind
         self._failure: Exception | None = None
+        self._failed_births: list[FailedBirth] = []
         started = threading.Event()
         self._watcher = IdleThread(target=self._keep_running, args=[started], daemon=True)
         self._watcher.start()
@@ -68,6 +70,11 @@ class EmbeddedService:
 
         By default they take the whole machine.
         """
+        if len(self._failed_births) >= _FAILED_BIRTHS:
+            reason = self._failed_births[-1].reason.rstrip(".")
+            raise SkyfacetError(
+                f"The command's workers cannot start ({reason}): check this shell's `ulimit -a`."
+            )
         if not in_use(self.home):
             self._order(Work(nodes, cores_per_node), again=True)
 
@@ -158,8 +165,10 @@ class EmbeddedService:
                     self._give(order)
             return self._keeper
 
-    def _settle(self, answer: Answer) -> None:
-        if found := self._orders.get(answer.order):
+    def _settle(self, answer: Answer | FailedBirth) -> None:
+        if isinstance(answer, FailedBirth):
+            self._failed_births.append(answer)
+        elif found := self._orders.get(answer.order):
             with suppress(InvalidStateError):
                 found[1].set_exception(answer.error) if answer.error else found[1].set_result(None)
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from skyfacet.embedded.leader import StartWorker
+from skyfacet.embedded.messages import FailedBirth, Line
 from skyfacet.node.crashes import CrashWatch
 from skyfacet.node.membership import NodeProcessStatus
 from skyfacet.node.memory_caps import MemoryLimitEnforcer
@@ -43,12 +44,16 @@ class NodeWorkers:
         return [worker.process for worker in self._workers.values()]
 
     def start(
-        self, request: StartWorker, directory: WorkerDirectory, listener: socket.socket
+        self,
+        request: StartWorker,
+        directory: WorkerDirectory,
+        listener: socket.socket,
+        command: Line,
     ) -> None:
         """Fork a worker. If that fails, so does the first call on its socket."""
-        role, work = request.worker.role, partial(_work, request, directory, listener)
+        role, work = request.worker.role, partial(_work, request, directory, listener, command)
         try:
-            process = Fork(role.ROLE, work, [listener.fileno()])
+            process = Fork(role.ROLE, work, [listener.fileno(), command.fileno()])
         except OSError as error:
             log.error("cannot start a process: %s", error)
         else:
@@ -80,12 +85,18 @@ class NodeWorkers:
         )
 
 
-def _work(request: StartWorker, directory: WorkerDirectory, listener: socket.socket) -> None:
+def _work(
+    request: StartWorker, directory: WorkerDirectory, listener: socket.socket, command: Line
+) -> None:
     os.nice(_NICENESS)
     reserve.faults_in = False
     new, store = request.worker, request.node.store
     identify(node=new.node)
-    become_worker(
-        Streams(directory), listener, new.role, new.name, store, request.identity, new.memory
-    )
+    try:
+        become_worker(
+            Streams(directory), listener, new.role, new.name, store, request.identity, new.memory
+        )
+    except Exception as error:
+        command.tell(FailedBirth(f"{type(error).__name__}: {error}"[:200]))
+        raise
     threading.Event().wait()
