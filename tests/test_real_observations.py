@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from casacore.tables import table
 
 from skyfacet import reference
 from skyfacet.client import Client, Weighting
@@ -12,11 +11,10 @@ from skyfacet.client.models import Model
 from skyfacet.data import quantities
 from skyfacet.data.sky import ImageGeometry
 from tests.support.clusters import local_cluster
-from tests.support.real_observations import HD142B9, M87, REAL_OBSERVATIONS, Damage
+from tests.support.real_observations import HD142B9, M87, REAL_OBSERVATIONS, Damage, read_windows
 from tests.support.selfcal import PLAIN_CLEANING, residual_and_flux
 
 BRIGGS = Weighting("briggs", 0)
-PARALLEL_HANDS = 5, 8, 9, 12  # RR, LL, XX and YY, as CORR_TYPE numbers them
 SMALL_M87 = replace(M87, size=256)
 
 each_observation = pytest.mark.parametrize("observation", REAL_OBSERVATIONS, ids=lambda o: o.name)
@@ -45,33 +43,6 @@ def ingest(client, tmp_path):
 
 def geometry(observation):
     return ImageGeometry(observation.size, quantities.angle(observation.scale))
-
-
-def read_windows(path, column):
-    """Yield (uvw, frequencies, values, weights) for each spectral window, by casacore alone.
-
-    The values are [row, channel, parallel hand], and the weights are those of Stokes I.
-    """
-
-    def cell(subtable, name, row):
-        with table(str(path / subtable), ack=False) as opened:
-            return opened.getcell(name, int(row))
-
-    with table(str(path), ack=False) as main:
-        for number in np.unique(main.getcol("DATA_DESC_ID")):
-            window = cell("DATA_DESCRIPTION", "SPECTRAL_WINDOW_ID", number)
-            setup = cell("DATA_DESCRIPTION", "POLARIZATION_ID", number)
-            hands = np.isin(cell("POLARIZATION", "CORR_TYPE", setup), PARALLEL_HANDS)
-            assert hands.sum() == 2
-            with main.query(f"DATA_DESC_ID == {number}") as rows:
-                values, flags, weights = (
-                    rows.getcol(name)[..., hands] for name in (column, "FLAG", "WEIGHT_SPECTRUM")
-                )
-                crossed = rows.getcol("ANTENNA1") != rows.getcol("ANTENNA2")
-                good = (np.isfinite(values) & ~flags).all(axis=2)
-                good &= (crossed & ~rows.getcol("FLAG_ROW"))[:, None]
-                frequencies = cell("SPECTRAL_WINDOW", "CHAN_FREQ", window)
-                yield rows.getcol("UVW"), frequencies, values, weights.min(axis=2) * good
 
 
 @each_observation

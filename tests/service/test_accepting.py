@@ -10,7 +10,7 @@ import pytest
 from fastapi import FastAPI
 
 from skyfacet.service.limits import connections
-from skyfacet.service.server import _listen, _make_server
+from skyfacet.service.server import _listen
 
 FLOOD = 300
 
@@ -26,13 +26,14 @@ def test_a_server_rests_after_a_full_batch_and_then_goes_on(
     monkeypatch.setattr(connections, "_MAX_REST_SECONDS", most_rest, raising=False)
     clock = SimpleNamespace(monotonic=count(0, batch_seconds).__next__)
     monkeypatch.setattr(connections, "time", clock, raising=False)
-    server = _make_server(FastAPI())
 
     async def accepted_in_many_turns(listener: socket.socket) -> int:
-        serving = asyncio.create_task(server.serve([listener]))
+        server = connections.Server(FastAPI(), listener)
+        serving = asyncio.create_task(server.serve())
         for _ in range(10 * FLOOD):
             await asyncio.sleep(0)
-        found, server.should_exit = len(server.server_state.connections), True
+        found = len(server.connections)
+        server.stop()
         await serving
         return found
 

@@ -7,15 +7,15 @@ from pathlib import Path
 
 
 class Shell:
-    def __init__(self, home: Path, folder: Path, **variables: str):
+    def __init__(self, home: Path, folder: Path, python: Path | None = None, **variables: str):
         inherited = {k: v for k, v in os.environ.items() if not k.startswith("SKYFACET_")}
         self._environment = inherited | {"SKYFACET_HOME": str(home)} | variables
-        self.folder = folder
+        self.folder, self._python = folder, python or sys.executable
 
     def start(self, line: str) -> subprocess.Popen:
         # A suite that a script starts in the background ignores SIGINT, and so would the command.
         return subprocess.Popen(
-            ["env", "--default-signal=INT", sys.executable, "-m", "skyfacet", *line.split()],
+            ["env", "--default-signal=INT", self._python, "-m", "skyfacet", *line.split()],
             cwd=self.folder,
             env=self._environment,
             stdout=subprocess.PIPE,

@@ -14,6 +14,7 @@ import pytest
 from casacore.tables import table
 
 VARIABLE = "SKYFACET_REAL_DATA"
+PARALLEL_HANDS = 5, 8, 9, 12  # RR, LL, XX and YY, as CORR_TYPE numbers them
 
 
 @dataclass(frozen=True)
@@ -56,6 +57,33 @@ LWA = RealObservation("lwa", 64, "4000asec")
 """The whole sky from OVRO-LWA at 27 MHz, with correlations in the order XX, YY, XY, YX."""
 
 REAL_OBSERVATIONS = (M87, HD142B9, UVCETI, LWA)
+
+
+def read_windows(path, column):
+    """Yield (uvw, frequencies, values, weights) for each spectral window, by casacore alone.
+
+    The values are [row, channel, parallel hand], and the weights are those of Stokes I.
+    """
+
+    def cell(subtable, name, row):
+        with table(str(path / subtable), ack=False) as opened:
+            return opened.getcell(name, int(row))
+
+    with table(str(path), ack=False) as main:
+        for number in np.unique(main.getcol("DATA_DESC_ID")):
+            window = cell("DATA_DESCRIPTION", "SPECTRAL_WINDOW_ID", number)
+            setup = cell("DATA_DESCRIPTION", "POLARIZATION_ID", number)
+            hands = np.isin(cell("POLARIZATION", "CORR_TYPE", setup), PARALLEL_HANDS)
+            assert hands.sum() == 2
+            with main.query(f"DATA_DESC_ID == {number}") as rows:
+                values, flags, weights = (
+                    rows.getcol(name)[..., hands] for name in (column, "FLAG", "WEIGHT_SPECTRUM")
+                )
+                crossed = rows.getcol("ANTENNA1") != rows.getcol("ANTENNA2")
+                good = (np.isfinite(values) & ~flags).all(axis=2)
+                good &= (crossed & ~rows.getcol("FLAG_ROW"))[:, None]
+                frequencies = cell("SPECTRAL_WINDOW", "CHAN_FREQ", window)
+                yield rows.getcol("UVW"), frequencies, values, weights.min(axis=2) * good
 
 
 @dataclass(frozen=True)

@@ -1,18 +1,20 @@
 """Serving the application, as the whole work of some processes or on a thread beside other work."""
 
+import asyncio
 import ctypes
 import gc
 import multiprocessing
 import os
 import signal
 import socket
+import ssl
 import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from multiprocessing.connection import wait
 
-import uvicorn
+import uvloop
 from fastapi import FastAPI
 
 from skyfacet.service.limits.connections import MAX_CONNECTIONS, Server
@@ -27,22 +29,9 @@ import can leave one of Python's import locks held."""
 _PR_SET_PDEATHSIG = 1
 
 
-def _make_server(
-    app: FastAPI, certificate: str | None = None, key: str | None = None
-) -> uvicorn.Server:
-    return Server(
-        uvicorn.Config(
-            app,
-            ssl_certfile=certificate,
-            ssl_keyfile=key,
-            ws="none",
-            lifespan="off",
-            log_config=None,
-            access_log=False,
-            timeout_keep_alive=30,  # longer than a client keeps an idle connection
-            timeout_graceful_shutdown=2,
-        )
-    )
+def _run(server: Server) -> None:
+    with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+        runner.run(server.serve())
 
 
 def _listen(host: str, port: int) -> socket.socket:
@@ -53,10 +42,19 @@ def _listen(host: str, port: int) -> socket.socket:
 def serve_on(
     app: FastAPI, listener: socket.socket, certificate: str | None = None, key: str | None = None
 ) -> None:
-    """Serve the API as the whole work of this process."""
+    """Serve the API as the whole work of this process, until a signal stops it."""
+    tls = None
+    if certificate:
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(certificate, key)
+    server = Server(app, listener, tls)
+    for number in signal.SIGINT, signal.SIGTERM:
+        signal.signal(number, lambda *_: server.stop())
     gc.freeze()  # or each full collection would stop every request, to walk the modules
     sys.setswitchinterval(SWITCH_SECONDS)
-    _make_server(app, certificate, key).run([listener])
+    _run(server)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.raise_signal(signal.SIGTERM)  # so that no thread of a request is waited for
 
 
 def serve_in_processes(
@@ -99,11 +97,11 @@ def serve_in_processes(
 @contextmanager
 def serving(app: FastAPI) -> Iterator[str]:
     """Serve the API on a free loopback port during the `with` block, and yield its URL."""
-    server = _make_server(app)
     with ExitStack() as stack:
         listener = stack.enter_context(_listen("127.0.0.1", 0))
         url = f"http://127.0.0.1:{listener.getsockname()[1]}"
-        thread = threading.Thread(target=server.run, args=([listener],), daemon=True)
+        server = Server(app, listener)
+        thread = threading.Thread(target=_run, args=(server,), daemon=True)
         thread.start()
         patience = None
         try:
@@ -112,7 +110,7 @@ def serving(app: FastAPI) -> Iterator[str]:
             patience = STOP_SECONDS
             raise
         finally:
-            server.should_exit = True
+            server.stop()
             thread.join(patience)
             if thread.is_alive():
                 stack.pop_all()  # it may yet use the listener
