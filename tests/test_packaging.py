@@ -20,7 +20,7 @@ PRIVATE_BY_UNDERSCORE = {"astropy", "matplotlib", "numpy", "rich", "scipy", "sta
 """These libraries promise to keep every module whose name has no leading underscore."""
 
 DOCUMENTED_MODULES = set(
-    """anyio.from_thread botocore.auth botocore.awsrequest botocore.exceptions botocore.session
+    """anyio.from_thread
     casacore.tables ducc0.wgridder obstore.exceptions obstore.store prometheus_client.core
     prometheus_client.multiprocess prometheus_client.registry pythonjsonlogger.json redis.backoff
     redis.retry zarr.codecs zarr.storage""".split()  # noqa: SIM905

@@ -17,3 +17,5 @@ In case the server does not take that, the parts are hashed as they are handed o
 **Cost.** An object is hashed once more on Ceph and S3, and twice more if it is uploaded in parts, which also opens a new connection. Every request of such an upload carried the header at first, which [not every server accepts](large-s3-puts-carry-an-undefined-header.md).
 
 **What is left.** No store can know of a change before the put began. Nor is a change inside the S3 library's own buffer caught before the reading back, if the server takes no condition.
+
+**Since then.** An upload in parts [looks at its key instead](s3-had-a-second-client.md) of carrying the header.

@@ -23,3 +23,5 @@ An upload that fails or is refused is now aborted, unless the server may still b
 **Cost.** Botocore is a new dependency. It is loaded by the first large put.
 
 **What stays.** Only SeaweedFS and the mock were tried, and not Amazon's own service.
+
+**Since then.** This second client [has been removed](s3-had-a-second-client.md).

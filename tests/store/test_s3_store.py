@@ -3,7 +3,9 @@
 import os
 import ssl
 import threading
+import time
 import uuid
+from collections import Counter, deque
 from collections.abc import Iterator
 from contextlib import suppress
 from http.client import HTTPSConnection
@@ -15,9 +17,9 @@ from obstore.exceptions import GenericError
 
 from skyfacet.errors import UnavailableError
 from skyfacet.state.backends import open_store
-from skyfacet.store import Ref, Store, exists, read, s3, s3_parts, write
+from skyfacet.store import Ref, Store, exists, read, s3, write
 from skyfacet.store.s3 import S3Store
-from skyfacet.store.s3_parts import MultipartUpload
+from tests.support.clusters import wait_for
 from tests.support.servers import S3Service
 
 OBJECTS = 20
@@ -104,12 +106,12 @@ def test_a_slow_upload_in_parts_that_is_spoilt_before_it_is_hashed_replaces_noth
     store, key, data, named = open_store(s3_service.url), uuid.uuid4().hex, os.urandom(100), []
     store.put(uuid.uuid4().hex, data)  # the first put also tries the server's conditions
 
-    def send_zeros(upload, _, if_absent):
+    def zeros(*_):
         monkeypatch.undo()
         named.append(write(store, key, data))
-        upload.send([bytes(len(data))], if_absent)
+        yield bytes(len(data))
 
-    monkeypatch.setattr(MultipartUpload, "send", send_zeros)
+    monkeypatch.setattr(s3, "_pieces", zeros)
     store.put(key, data)
     assert read(store, named[0]) == data
 
@@ -117,14 +119,14 @@ def test_a_slow_upload_in_parts_that_is_spoilt_before_it_is_hashed_replaces_noth
 def test_an_upload_in_parts_that_changes_in_memory_is_not_completed(s3_service, monkeypatch):
     monkeypatch.setattr(s3, "LARGEST_SINGLE_PUT", 0)
     store = S3Store("skyfacet", "", s3_service.endpoints, ca=s3_service.keys.ca)
-    key, memory, real = uuid.uuid4().hex, bytearray(s3.PART_BYTES + 1), MultipartUpload.send
+    key, memory, real = uuid.uuid4().hex, bytearray(s3.PART_BYTES + 1), s3._pieces
     store.put(uuid.uuid4().hex, b"first")
 
-    def send(*args):
+    def pieces(*args):
         memory[-1] = 1
         return real(*args)
 
-    monkeypatch.setattr(MultipartUpload, "send", send)
+    monkeypatch.setattr(s3, "_pieces", pieces)
     with pytest.raises(UnavailableError):
         store.put(key, memory)
     assert not exists(store, key)
@@ -140,21 +142,14 @@ def test_a_server_that_takes_no_condition_is_only_read(s3_service, monkeypatch, 
         S3Store("skyfacet", "", s3_service.endpoints, ca=s3_service.keys.ca) for _ in "ab"
     )
     named, real = write(sound, uuid.uuid4().hex, b"sound"), s3.Bucket.put
-    plain = s3._connect("skyfacet", "", s3_service.endpoints[0], 20, s3_service.keys.ca)
+    plain = s3._connect("skyfacet", "", s3_service.endpoints[0], s3_service.keys.ca, 20, 1)
 
     def put(bucket, key, body, **options):
         if server == "says so":
             raise GenericError("501 Not Implemented: NotImplemented")
         real(plain, key, b"wrong")
 
-    def send(upload, _, if_absent):
-        if server == "says so":
-            raise OSError("501 <Error><Code>NotImplemented</Code></Error>")
-        real_send(upload, [b"wrong"], False)
-
-    real_send = MultipartUpload.send
     monkeypatch.setattr(s3.Bucket, "put", put)
-    monkeypatch.setattr(MultipartUpload, "send", send)
     monkeypatch.setattr(s3, "holds", lambda *_: False)  # it looked before the first put ended
     with pytest.raises(UnavailableError, match="If-None-Match"):
         store.put(named.key, b"sound")
@@ -162,65 +157,107 @@ def test_a_server_that_takes_no_condition_is_only_read(s3_service, monkeypatch, 
 
 
 class StrictS3(BaseHTTPRequestHandler):
-    """Uploads in parts as S3 defines them. The server's `failing` request gets its `error`."""
+    """Uploads as S3 defines them. The server's `meddle(call)` may give an answer in their place."""
 
     def serve(self):
         body, url = self.rfile.read(int(self.headers.get("Content-Length", 0))), urlsplit(self.path)
         query, server = parse_qs(url.query, keep_blank_values=True), self.server
         names = {"PUT": "part", "POST": "complete", "DELETE": "abort"}
         call = names[self.command] if "uploadId" in query else "uploads" in query and "begin"
+        call = call or self.command
         is_conditional, answer = "If-None-Match" in self.headers, (200, "<R><ETag>e</ETag></R>")
-        if is_conditional and call != "complete":
+        if is_tested := "probes" not in url.path:
+            server.calls.append((call, self.headers))
+        if is_conditional and call not in ("complete", "PUT"):
             answer = 501, "<Error><Code>NotImplemented</Code></Error>"
-        elif call == server.failing and "probes" not in url.path:
-            answer = server.error
+        elif is_tested and (meddled := server.meddle(call)):
+            answer = meddled
         elif call == "begin":
             server.parts[url.path], answer = {}, (200, "<R><UploadId>a/b+=</UploadId></R>")
         elif call == "part":
-            server.parts[url.path][int(query["partNumber"][0])] = body
+            server.parts.get(url.path, {})[int(query["partNumber"][0])] = body
         elif call == "abort":
             del server.parts[url.path]
-        elif call == "complete" and is_conditional and url.path in server.objects:
+        elif is_conditional and url.path in server.objects:
             answer = 412, "<Error><Code>PreconditionFailed</Code></Error>"
         elif call == "complete":
             server.objects[url.path] = [x for _, x in sorted(server.parts.pop(url.path).items())]
-        elif self.command == "GET":
+        elif call == "PUT":
+            server.objects[url.path] = [body]
+        elif call == "GET" and is_tested:
             answer = 404, "<Error><Code>NoSuchKey</Code></Error>"
         else:
             answer = 200, "<DeleteResult><Deleted><Key>k</Key></Deleted></DeleteResult>"
-        self.send_response(answer[0])
-        self.send_header("ETag", '"e"')
-        self.end_headers()
-        self.wfile.write(answer[1].encode())
+        with suppress(ConnectionError):
+            self.send_response(answer[0])
+            self.send_header("ETag", '"e"')
+            self.send_header("Content-Length", str(len(answer[1])))
+            self.end_headers()
+            self.wfile.write(answer[1].encode())
 
     do_GET = do_PUT = do_POST = do_DELETE = serve
 
 
 @pytest.fixture
 def strict(monkeypatch):
-    monkeypatch.setattr(s3, "LARGEST_SINGLE_PUT", 0)
+    """A server, whose `store(timeout)` is a new client that uploads over 4 bytes in parts."""
+    monkeypatch.setattr(s3, "LARGEST_SINGLE_PUT", 4)
     monkeypatch.setattr(s3, "PART_BYTES", 4)
     for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
         monkeypatch.setenv(name, "mock")
-    # A session keeps the first credentials that it finds, and later tests need the real ones.
-    monkeypatch.setattr(s3_parts, "_session", s3_parts._session.__wrapped__)
     with ThreadingHTTPServer(("127.0.0.1", 0), StrictS3) as server:
-        server.parts, server.objects, server.failing = {}, {}, None
-        server.store = S3Store("b", "p", [f"http://127.0.0.1:{server.server_port}"], timeout=1)
+        server.parts, server.objects, server.calls, server.meddle = {}, {}, [], lambda call: None
+        url = f"http://127.0.0.1:{server.server_port}"
+        server.store = lambda timeout=20: S3Store("b", "p", [url], timeout)
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         yield server
         server.shutdown()
 
 
-def test_only_the_request_that_completes_an_upload_has_the_condition(strict):
-    strict.store.put("a", b"0", b"", b"123", b"456789", b"ab")
+def test_an_upload_in_parts_has_no_header_that_s3_does_not_define(strict):
+    strict.store().put("a", b"0", b"", b"123", b"456789", b"ab")
     assert strict.objects["/b/p/a"] == [b"0123", b"4567", b"89ab"]
-    assert not strict.parts  # of the upload that tried the condition, and was refused
+    assert not strict.parts
 
 
 @pytest.mark.parametrize(("failing", "status"), [("part", 500), ("complete", 200)])
 def test_a_failed_upload_is_not_taken_for_stored(strict, failing, status):
-    strict.failing, strict.error = failing, (status, "<Error><Code>InternalError</Code></Error>")
+    strict.meddle = {failing: (status, "<Error><Code>InternalError</Code></Error>")}.get
     with pytest.raises(UnavailableError):
-        strict.store.put("a", b"0123456789")
-    assert bool(strict.parts) == (failing == "complete")
+        strict.store(timeout=1).put("a", b"0123456789")
+    assert "/b/p/a" not in strict.objects
+    assert failing == "complete" or not strict.parts
+
+
+def test_a_part_that_is_told_to_slow_down_is_repeated_by_itself(strict):
+    refusals = deque([None, None, None, (503, "<Error><Code>SlowDown</Code></Error>")] * 3)
+    strict.meddle = lambda call: call == "part" and refusals and refusals.popleft()
+    strict.store().put("a", data := os.urandom(80))
+    assert b"".join(strict.objects["/b/p/a"]) == data
+    calls = Counter(call for call, _ in strict.calls)
+    assert (calls["begin"], calls["part"]) == (1, 20 + 3)
+
+
+def test_objects_of_every_size_follow_the_same_settings(strict, monkeypatch):
+    monkeypatch.setenv("AWS_SERVER_SIDE_ENCRYPTION", "aws:kms")
+    monkeypatch.setenv("AWS_SSE_KMS_KEY_ID", "the-key")
+    monkeypatch.setenv("AWS_PROFILE", "absent")
+    for size in 3, 10:
+        strict.store().put(f"a{size}", bytes(size))
+    keys = {
+        call: sent["x-amz-server-side-encryption-aws-kms-key-id"] for call, sent in strict.calls
+    }
+    assert keys["PUT"] == keys["begin"] == "the-key"
+
+
+def test_an_upload_that_is_too_slow_for_a_working_gateway_is_given_longer(strict):
+    strict.meddle = lambda call: time.sleep(1.5 * (call == "PUT"))
+    store = strict.store(timeout=1)
+
+    def is_stored():
+        with suppress(UnavailableError):
+            store.put(uuid.uuid4().hex, b"abc")
+            return True
+        return False
+
+    wait_for(is_stored, "the timeout to grow", 60)

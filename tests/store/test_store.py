@@ -28,7 +28,6 @@ from skyfacet.store import (
 from skyfacet.store.memory import MemoryStore
 from skyfacet.store.rados import Pool
 from skyfacet.store.s3 import LARGEST_SINGLE_PUT
-from skyfacet.store.s3_parts import MultipartUpload
 from tests.support.stores import SpoilingStore
 
 
@@ -209,7 +208,6 @@ def test_bytes_that_change_in_a_slow_writers_memory_replace_nothing(store, monke
         pytest.skip("it is never slow")
     for owner, name in (
         (Bucket, "put"),
-        (MultipartUpload, "send"),
         (Pool, "write"),
         (Path, "open"),
     ):

@@ -4,9 +4,12 @@ import copy
 import logging
 import os
 import secrets
+import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import timedelta
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
@@ -26,15 +29,50 @@ from skyfacet.store import (
     read_or_suspect,
     ref_to,
 )
-from skyfacet.store.s3_parts import MultipartUpload
 
 T = TypeVar("T")
 _Mode = Literal["create", "overwrite"]
-_Upload = Callable[[Ref, Sequence[Bytes], _Mode, Bucket], None]
 log = logging.getLogger(__name__)
 
 LARGEST_SINGLE_PUT = 64 * 2**20
 PART_BYTES = 16 * 2**20
+
+_PARTS_AT_ONCE = 3
+_TRIES_OF_A_PART = 10
+_CONNECT_SECONDS = 3.0
+_LONGEST_SECONDS = 900.0  # of one request: a facet of several GB, over a slow link
+_FAILURES = exceptions.BaseError, OSError
+
+
+class _Gateway:
+    """One address of the bucket.
+
+    The library shows no progress of an upload, and takes all its time for silence. So the time
+    allowed doubles when it runs out at a gateway that still works, and halves if it is not needed.
+    """
+
+    def __init__(self, connect: Callable[[float, int], Bucket], timeout: float) -> None:
+        """`connect` is given a timeout in seconds, and how often to try each request."""
+        self._connect, self._timeout = cache(connect), timeout
+        self._upload_seconds = timeout
+        self.bucket = self._connect(timeout, 1)  # a repeat should go to another gateway
+
+    def upload(self, ref: Ref, parts: Sequence[Bytes], mode: _Mode) -> None:
+        """Put an object. If the mode is "create" and the key is taken, raise as `_create` knows."""
+        seconds, began = self._upload_seconds, time.monotonic()
+        try:
+            if ref.size <= LARGEST_SINGLE_PUT:
+                _upload(ref, parts, mode, self._connect(seconds, 1))
+            else:
+                _upload_in_parts(ref, parts, mode, self._connect(seconds, _TRIES_OF_A_PART))
+        except exceptions.GenericError:
+            if time.monotonic() - began >= seconds:
+                with suppress(*_FAILURES):
+                    _probe(self._connect(min(_CONNECT_SECONDS, self._timeout), 1))
+                    self._upload_seconds = min(2 * seconds, _LONGEST_SECONDS)
+            raise
+        if ref.size >= PART_BYTES // 16 and time.monotonic() - began < seconds / 8:
+            self._upload_seconds = max(seconds / 2, self._timeout)
 
 
 class S3Store:
@@ -57,13 +95,12 @@ class S3Store:
         capacity: int | None = None,
     ) -> None:
         self._name, self._capacity = f"s3://{bucket}", capacity
-        buckets = [
-            _connect(bucket, prefix, endpoint, timeout, ca) for endpoint in endpoints or [""]
+        gateways = [
+            _Gateway(partial(_connect, bucket, prefix, endpoint, ca), timeout)
+            for endpoint in endpoints or [""]
         ]
-        self._gateways = Failover(buckets, patience=timeout / 2)
-        self._upload_in_parts: _Upload = partial(_upload_in_parts, timeout, ca)
-        self._is_alternative = False
-        self._proved = set[_Upload]()  # the kinds of upload whose condition the server honours
+        self._gateways = Failover(gateways, patience=timeout / 2)
+        self._is_alternative = self._honours_condition = False
 
     def alternative(self) -> Self:
         """Return a client of the same store that uses another gateway, for retrying a
@@ -75,15 +112,17 @@ class S3Store:
 
     def put(self, key: str, *parts: Bytes) -> None:
         ref = ref_to(check_key(key), *parts)
-        send = _upload if ref.size <= LARGEST_SINGLE_PUT else self._upload_in_parts
-        if send is not _upload and holds(self, ref):  # the server would say so only at the end
+        if ref.size <= LARGEST_SINGLE_PUT:
+            body: Sequence[Bytes] = [b"".join(parts)]
+        elif holds(self, ref):  # its upload would look only at the end
             return
-        if send not in self._proved:
-            self._require_condition(send)
-        upload = partial(send, ref, [b"".join(parts)] if send is _upload else parts)
-        is_new = self._request_with_failover(partial(_create, upload))
+        else:
+            body = parts
+        if not self._honours_condition:
+            self._require_condition()
+        is_new = self._with_failover(lambda to: _create(partial(to.upload, ref, body, "create")))
         if not is_new and needs_putting(self, ref, *parts):
-            self._request_with_failover(partial(upload, "overwrite"))
+            self._with_failover(lambda to: to.upload(ref, body, "overwrite"))
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         request = partial(_download, check_key(key), length, start)
@@ -92,7 +131,7 @@ class S3Store:
 
     def require_working(self) -> None:
         """Raise `UnavailableError` unless a new object can be written and read at the first try."""
-        self._gateways.once(partial(self._attempt, _probe))
+        self._gateways.once(partial(self._attempt, lambda gateway: _probe(gateway.bucket)))
 
     def keys(self, prefix: str) -> Iterator[str]:
         folder = check_key(prefix.removesuffix("/")) if prefix else None
@@ -108,20 +147,23 @@ class S3Store:
         """Report only the stated capacity, since S3 has no way to ask about space or copies."""
         return Health(capacity_bytes=self._capacity)
 
-    def _require_condition(self, send: _Upload) -> None:
+    def _require_condition(self) -> None:
         """Raise unless the server can refuse a put to a key that is taken.
 
         If it cannot, a slow repeat that is spoilt could replace an object that has been named.
         """
-        if self._request_with_failover(partial(_ignores_condition, send)):
+        if self._request_with_failover(_ignores_condition):
             raise UnavailableError(
                 f"The server of {self._name} does not honour If-None-Match, so it is only read: "
                 "upgrade it, or move to another store with `skyfacet copy`.",
                 5.0,
             )
-        self._proved.add(send)
+        self._honours_condition = True
 
     def _request_with_failover(self, request: Callable[[Bucket], T]) -> T:
+        return self._with_failover(lambda gateway: request(gateway.bucket))
+
+    def _with_failover(self, request: Callable[[_Gateway], T]) -> T:
         """Send a request to the bucket, retrying on other gateways.
 
         Every request may be repeated, because a key only ever gets the same bytes.
@@ -130,10 +172,10 @@ class S3Store:
             self._gateways.leave_slow_server()
         return self._gateways.repeat(partial(self._attempt, request))
 
-    def _attempt(self, request: Callable[[Bucket], T], bucket: Bucket) -> T:
+    def _attempt(self, request: Callable[[_Gateway], T], gateway: _Gateway) -> T:
         try:
-            return request(bucket)
-        except (exceptions.BaseError, OSError) as error:
+            return request(gateway)
+        except _FAILURES as error:
             log.info("%s failed: %s", self._name, str(error).partition("\n")[0])
             raise UnavailableError(
                 f"The store {self._name} is full or out of reach: check its servers, "
@@ -141,7 +183,9 @@ class S3Store:
             ) from error
 
 
-def _connect(bucket: str, prefix: str, endpoint: str, timeout: float, ca: Path | None) -> Bucket:
+def _connect(
+    bucket: str, prefix: str, endpoint: str, ca: Path | None, timeout: float, tries: int
+) -> Bucket:
     trust: Any = {"root_certificate": ca.read_bytes()} if ca else {}
     endpoint = endpoint or os.environ.get("AWS_ENDPOINT_URL", "")
     return Bucket(
@@ -151,12 +195,16 @@ def _connect(bucket: str, prefix: str, endpoint: str, timeout: float, ca: Path |
         checksum_algorithm="SHA256",  # SeaweedFS does not check the hash that is signed
         client_options={
             "allow_http": endpoint.startswith("http://"),
-            "connect_timeout": timedelta(seconds=min(3, timeout)),
+            "connect_timeout": timedelta(seconds=min(_CONNECT_SECONDS, timeout)),
             "read_timeout": timedelta(seconds=timeout),
-            "timeout": timedelta(minutes=15),  # a facet of several GB, over a slow link
+            "timeout": timedelta(seconds=_LONGEST_SECONDS),
             **trust,
         },
-        retry_config={"max_retries": 0},  # a retry should go to another gateway
+        retry_config={
+            "max_retries": tries - 1,
+            "retry_timeout": timedelta(seconds=timeout),
+            "backoff": {"max_backoff": timedelta(seconds=timeout / _TRIES_OF_A_PART)},
+        },
     )
 
 
@@ -164,28 +212,47 @@ def _upload(ref: Ref, parts: Sequence[Bytes], mode: _Mode, bucket: Bucket) -> No
     bucket.put(ref.key, b"".join(parts), mode=mode, use_multipart=False)
 
 
-def _upload_in_parts(
-    timeout: float, ca: Path | None, ref: Ref, parts: Sequence[Bytes], mode: _Mode, bucket: Bucket
-) -> None:
-    MultipartUpload(bucket, ref.key, timeout, ca).send(_pieces(ref, parts), mode == "create")
+def _upload_in_parts(ref: Ref, parts: Sequence[Bytes], mode: _Mode, bucket: Bucket) -> None:
+    """Upload an object in parts, each of which is repeated by itself.
+
+    The library can put no condition on that. So it is completed only if the pieces are still the
+    bytes of `ref`, the server has checked each, and a last look finds the key free.
+    """
+
+    def pieces() -> Iterator[bytes]:
+        yield from _pieces(ref, parts)
+        with ThreadPoolExecutor(1) as apart:  # the library cannot be called from within itself
+            if mode == "create" and not apart.submit(_is_free, ref.key, bucket).result():
+                raise FileExistsError(ref.key)
+
+    bucket.put(ref.key, pieces(), chunk_size=PART_BYTES, max_concurrency=_PARTS_AT_ONCE)
 
 
-def _create(upload: Callable[[_Mode, Bucket], None], bucket: Bucket) -> bool:
-    """Put an object unless the key is taken, and return whether it did."""
+def _is_free(key: str, bucket: Bucket) -> bool:
     try:
-        upload("create", bucket)
+        with suppress(exceptions.GenericError):  # a damaged object may be there
+            _download(key, 1, 0, bucket)
+    except NotFoundError:
+        return True
+    return False
+
+
+def _create(upload: Callable[[], None]) -> bool:
+    """Make an upload that needs its key to be free, and return whether it was."""
+    try:
+        upload()
     except (exceptions.AlreadyExistsError, exceptions.PreconditionError, FileExistsError):
         return False
     return True
 
 
-def _ignores_condition(send: _Upload, bucket: Bucket) -> bool:
+def _ignores_condition(bucket: Bucket) -> bool:
     """Tell whether a key can be created twice, or the server takes no such request."""
     ref = ref_to(f"probes/{secrets.token_hex(16)}", b"x")
-    upload = partial(send, ref, [b"x"])
+    upload = partial(_upload, ref, [b"x"], "create", bucket)
     try:
-        is_ignored = _create(upload, bucket) and _create(upload, bucket)
-    except (exceptions.BaseError, OSError) as error:
+        is_ignored = _create(upload) and _create(upload)
+    except _FAILURES as error:
         if "NotImplemented" not in str(error):
             raise
         return True
