@@ -1,16 +1,20 @@
 """Members die, pause and lose their disks under load, and no answer is ever wrong."""
 
+import subprocess
 import uuid
 from collections.abc import Iterator
+from types import SimpleNamespace
 
 import httpx
 import pytest
 
-from skyfacet.catalog import ABSENT, tentatively
-from skyfacet.errors import UnavailableError
+from skyfacet.catalog import ABSENT, Catalog, tentatively
+from skyfacet.catalog.etcd import EtcdCatalog
+from skyfacet.errors import BadInputError, UnavailableError
+from skyfacet.state import runs
 from skyfacet.state.backends import open_catalog
 from tests.support.catalog_load import checked_load
-from tests.support.servers import EtcdCluster, etcd_url
+from tests.support.servers import HOST, EtcdCluster, etcd_url, reserve_port, wait_until
 
 
 @pytest.fixture
@@ -91,3 +95,39 @@ def test_a_member_that_is_cut_off_confirms_no_comparison(cluster):
     _, second, third = cluster.servers
     with second.paused(), third.paused(), tentatively(), pytest.raises(UnavailableError):
         catalog.commit({"a": version}, {})
+
+
+@pytest.fixture
+def stock(tmp_path) -> Iterator[Catalog]:
+    """One etcd with its default limits, as a site may already have."""
+    clients, peers = (f"http://{HOST}:{reserve_port()}" for _ in range(2))
+    command = ["etcd", f"--data-dir={tmp_path}/etcd", f"--initial-cluster=default={peers}"]
+    command += [f"--listen-client-urls={clients}", f"--advertise-client-urls={clients}"]
+    command += [f"--listen-peer-urls={peers}", f"--initial-advertise-peer-urls={peers}"]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as server:
+        try:
+            catalog = EtcdCatalog([clients.removeprefix("http://")], "test")
+            wait_until(lambda: catalog.get("a") is None)
+            yield catalog
+        finally:
+            server.kill()
+
+
+def test_a_commit_that_a_stock_etcd_can_never_take_is_no_outage(stock):
+    for size in 1_700_000, 5_000_000:  # etcd refuses the first, and gRPC the second
+        with pytest.raises(BadInputError, match="--max-request-bytes"):
+            stock.commit({}, {"a": bytes(size)})
+    assert stock.get("a") is None
+
+
+def test_a_run_is_refused_if_its_record_could_outgrow_the_sites_etcd(stock, etcd, monkeypatch):
+    monkeypatch.setattr(runs, "encode", lambda run: b"")
+    run = SimpleNamespace(id="a", workflow=SimpleNamespace(size=10**6))
+    submission, roomy = (
+        runs.Submission(run, None, {}, 1),
+        open_catalog(etcd.url_of(uuid.uuid4().hex)),
+    )
+    with pytest.raises(BadInputError, match="--max-request-bytes"):
+        submission.require_room_to_grow(stock)
+    submission.require_room_to_grow(roomy)
+    assert roomy.scan("") == {}

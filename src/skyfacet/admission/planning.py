@@ -142,7 +142,7 @@ def _build(context: AdmissionContext, run: Run, new: NewRun) -> Submission:
         if is_flat and (present := present_cluster(context.catalog)) != accepted:
             with suppress(BadInputError):
                 made = build_submission(context, run.id, new, present, may_flatten=False)
-        made.require_room_to_grow()
+        made.require_room_to_grow(context.catalog)
     return made
 
 

@@ -21,7 +21,7 @@ import httpx
 
 from skyfacet.catalog import IS_TENTATIVE, Entry, Prefix, check_commit, check_keys, key_range
 from skyfacet.catalog.etcd_space import NO_SPACE, EtcdSpace
-from skyfacet.errors import UnavailableError
+from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.network.failover import Failover
 
 Json = dict[str, Any]
@@ -36,6 +36,13 @@ PATIENCE_SECONDS = 6.0
 """How long a read is retried, which is enough for etcd to elect a new leader."""
 
 PAGE_KEYS = 2000
+
+_LIMITS = {
+    "request is too large": "--max-request-bytes=10485760",
+    "larger than max": "--max-request-bytes=10485760",
+    "too many operations": "--max-txn-ops=128",
+}
+"""What etcd says of a request that no repeat can get through, and the setting that allows it."""
 
 UNCOPIED = b"site/uncopied"
 """A key outside every namespace. A restored cluster has it until its quorum is a majority of the
@@ -191,6 +198,12 @@ class EtcdCatalog:
         if response.is_error and NO_SPACE in reply.get("message", ""):
             self._space.reclaim_in_background(self._url(member))
             raise UnavailableError("The catalog is full, and is making room: try again shortly.")
+        for words, setting in _LIMITS.items() if response.is_error else ():
+            if words in reply.get("message", ""):
+                raise BadInputError(
+                    f"This is too large for the site's etcd ({reply['message']}): use fewer "
+                    f"sources, tiles or parts, or ask an admin to start etcd with {setting}."
+                )
         if response.is_error:
             raise _unavailable(member, reply.get("message", response.reason_phrase))
         self._cluster_id = self._cluster_id or reply["header"]["cluster_id"]

@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, TypeVar
 
-from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Change, Entry, get_all
+from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Catalog, Change, Entry, get_all
 from skyfacet.data.run_inputs import named_inputs
 from skyfacet.data.sky import Pointing
 from skyfacet.data.warnings import RunWarning
@@ -86,6 +86,8 @@ T = TypeVar("T")
 LARGEST_RECORD = 3 * LARGEST_COMMIT // 8
 """The most bytes in a run's record. Its last commit holds it twice, and must leave room to grow."""
 
+_NO_VERSION = 2**62
+_STOCK_COMMIT = 3 * 2**19  # what an etcd takes whose limit has not been raised
 _CHECKPOINT_BYTES = 600
 _RESTORED = (
     "was restored from a backup, so this run may have been shown further on, or as ended: what it "
@@ -156,7 +158,7 @@ class Submission:
     def document_bytes(self) -> int:
         return sum(ref.size for ref in self.documents)
 
-    def require_room_to_grow(self) -> None:
+    def require_room_to_grow(self, catalog: Catalog) -> None:
         """Raise if the run's record could grow too large for one commit to the catalog.
 
         Such a run could be neither ended nor cancelled.
@@ -169,6 +171,9 @@ class Submission:
                 "This run has too many parts: share its observations, sub-bands or cycles between "
                 "several runs, or simplify its selection."
             )
+        if (largest := size * LARGEST_COMMIT // LARGEST_RECORD) > _STOCK_COMMIT:
+            key = f"runs/{self.run.id}"  # A commit that cannot succeed shows a site's own limit.
+            catalog.commit({key: _NO_VERSION}, {key: bytes(largest)})
 
 
 @dataclass(frozen=True)
@@ -273,7 +278,7 @@ class Runs(RunResults):
         free = dict.fromkeys([f"runs/{id}", f"deleted/{folder(id)}"], ABSENT)
         while self.catalog.get(f"runs/{id}") is None:
             expect = self._submission_preconditions(id, needs) | free
-            submission.require_room_to_grow()
+            submission.require_room_to_grow(self.catalog)
             more = also()
             if not is_stored:  # after the checks, so that a refusal leaves nothing
                 if self.catalog.commit(free, {intent: b""}) is None:
