@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextlib import ExitStack, closing, suppress
+from itertools import count
 from pathlib import Path
 from typing import ClassVar
 
@@ -260,6 +261,29 @@ def test_many_callers_that_stop_reading_are_cut_off_within_the_bound(node, monke
         time.sleep(0.002)
     assert reply.result().nbytes == MIB
     assert 40 * MIB < most <= (40 + 2 * 16 + 1) * MIB
+
+
+def test_a_full_pool_cuts_off_only_the_links_that_take_nothing(monkeypatch):
+    class Taker:
+        def __init__(self, step: int) -> None:
+            self.is_closed, self.replies, self.progress = False, [], count(0, step).__next__
+
+        def send(self, pieces: list[memoryview], when_gone: Callable[[], None]) -> None:
+            self.replies.append(when_gone)
+
+        def close(self, reason: str) -> None:
+            self.is_closed = True
+            self.replies.pop()()
+
+    monkeypatch.setattr(pools, "POOL_BYTES", 25)
+    pool, links = pools.ServingPool("work", 1, count().__next__), [*map(Taker, (1, 0, 1, 1, 1))]
+    for link in links:
+        pool.submit(link, lambda: [memoryview(bytes(10))])
+    for last_served in links[2:4]:
+        wait_until(last_served.replies.copy, SECONDS)
+        for _ in range(100):
+            pool.close_stalled_links()
+    assert [link.is_closed for link in links] == [False, True, False, False, False]
 
 
 @only_tls

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable
 from itertools import islice
 
+from skyfacet.network.progress import acknowledged_bytes
 from skyfacet.runtime.streams.channels import Channel
 from skyfacet.runtime.streams.framing import Message, MessageReader
 from skyfacet.runtime.streams.poller import Poller
@@ -68,6 +69,11 @@ class Link:
             if when_gone:
                 self._ends.append((self._queued, when_gone))
         self._flush(unless_full=True)
+
+    def progress(self) -> int:
+        """Return a number that rises for as long as the peer is taking our bytes."""
+        with self._lock:
+            return self._written + acknowledged_bytes(self._channel.socket)
 
     def close(self, reason: str) -> None:
         with self._lock:

@@ -15,17 +15,17 @@ LINK_BYTES = 4 << 20
 """Nor does it begin one of a link that has more, so one slow caller holds up nobody else."""
 
 STALLED_SECONDS = 2.0
-"""If a pool has had to stop, links whose replies have waited so long are closed to make room."""
+"""If a pool has had to stop, links that have taken no byte for so long are closed to make room.
+A slow one is kept: the bottleneck may be our own link, and its caller would only ask again."""
 
 Answer = Callable[[], list[memoryview]]
 """Carries a call out, and returns the bytes of its reply."""
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(frozen=True)
 class _UnsentReply:
     link: Link
     size: int
-    since: float
 
 
 class ServingPool:
@@ -40,7 +40,7 @@ class ServingPool:
         self._idle = 0  # threads that have not been woken
         self._calls = deque[tuple[Link, Answer]]()
         self._set_aside: dict[Link, list[tuple[Link, Answer]]] = {}
-        self._unsent: dict[_UnsentReply, None] = {}  # oldest first
+        self._last_moves: dict[Link, tuple[int, float]] = {}  # its progress, and since when
         self._bytes_by_link = Counter[Link]()
         self.unsent_bytes = 0
 
@@ -51,16 +51,16 @@ class ServingPool:
 
     def close_stalled_links(self) -> None:
         """Make room, if replies that nobody takes are keeping other calls waiting."""
-        while self._calls and self.unsent_bytes > POOL_BYTES:
-            with self._changed:
-                oldest = next(iter(self._unsent), None)
-            if (
-                not oldest
-                or oldest.link.is_closed
-                or self._clock() < oldest.since + STALLED_SECONDS
-            ):
-                return
-            oldest.link.close("it does not take its replies")
+        with self._changed:
+            links, now = list(self._bytes_by_link), self._clock()
+        before, self._last_moves = self._last_moves, {}
+        for link in links:
+            progress = link.progress()
+            last = before.get(link)
+            self._last_moves[link] = last if last and last[0] == progress else (progress, now)
+        for link, (_, since) in sorted(self._last_moves.items(), key=lambda each: each[1][1]):
+            if self._calls and self.unsent_bytes > POOL_BYTES and now >= since + STALLED_SECONDS:
+                link.close("it does not take its replies")
 
     def _wake(self, count: int) -> None:
         woken = min(count, self._idle)
@@ -90,9 +90,8 @@ class ServingPool:
 
     def _answer(self, link: Link, answer: Answer) -> None:
         pieces = answer()
-        reply = _UnsentReply(link, sum(map(len, pieces)), self._clock())
+        reply = _UnsentReply(link, sum(map(len, pieces)))
         with self._changed:
-            self._unsent[reply] = None
             self._bytes_by_link[link] += reply.size
             self.unsent_bytes += reply.size
         link.send(pieces, partial(self._on_gone, reply))
@@ -100,7 +99,6 @@ class ServingPool:
     def _on_gone(self, reply: _UnsentReply) -> None:
         with self._changed:
             was_stopped = self.unsent_bytes > POOL_BYTES
-            del self._unsent[reply]
             self.unsent_bytes -= reply.size
             if not (left := self._bytes_by_link.pop(reply.link) - reply.size):
                 resumed = self._set_aside.pop(reply.link, [])
