@@ -29,6 +29,11 @@ concurrent commands cannot keep on refusing each other. The fourth is for a send
 A command that only adds something may come without a fence: see `api.commands.needs_fence`. If it
 has one, that does not expire, because a plan or a seal can take longer than a fence lasts.
 
+Such additions expect keys of their own, fences/NAME/adding-SUBJECT, since 1,000 senders may add
+to one observation. An ordinary fence rewrites both kinds. A *shared* fence, which is for the first
+try of an addition, rewrites only the third kind, and is the present version of these. So it voids
+whatever could undo the addition, and no other sender's.
+
 An upload expects only the first. It can add nothing but its own bytes to the ingest or model that
 it was sent to, and those are the same whenever they arrive.
 """
@@ -55,15 +60,15 @@ FULL_SECONDS = 10.0
 
 FENCES_WHEN_FULL = 4000
 """How many fences a user may take in ten minutes while the catalog is nearly full. Deleting needs
-one, so they cannot be refused. Forty users can so take a sixth of an 8 GiB etcd's reserve."""
+one, so they cannot be refused. Forty users can so take a quarter of an 8 GiB etcd's reserve."""
 
 YIELD_SECONDS = 0.1
 """A request waits this long for a command that another has held up, so that none is starved."""
 
 _COMMITTING, _HELD_UP = b"committing", b"held up"  # what the user's key says
 _SUBJECT_DIGITS = 3  # subjects share 4,096 keys for each user, so that these need never be deleted
-_KEYS_PER_SUBJECT = 4
-_FENCE_BYTES = 1000  # of the catalog's history
+_KEYS_PER_SUBJECT, _KEYS_FOR_ADDITIONS = 4, 2
+_FENCE_BYTES = 1500  # of the catalog's history
 
 
 class SenderLeftError(UnavailableError):
@@ -129,7 +134,7 @@ class Sender:
 
     def _require_fence(self, catalog: Catalog, current: int, expiry: Entry | None) -> None:
         """Raise, with a fence that is good, unless the command carries that one."""
-        if has_expired(current, expiry):
+        if self.expiry is not None and has_expired(current, expiry):
             new = catalog.commit({}, dict.fromkeys(self.subject_keys, b""))
             raise FencedError("The fence has expired: send the command again.", fence=new)
         if current != self.subject_fence:
@@ -204,17 +209,24 @@ class FencedCatalog(CommitGuard):
         ):
             sender.user_fence = sender.own_fence = version
 
-    def take_fence(self, path: str) -> int:
-        """Fence off the sender's earlier commands, and return the fence for one to this path."""
+    def take_fence(self, path: str, shared: bool = False) -> int:
+        """Fence off the sender's earlier commands, and return the fence for one to this path.
+
+        A `shared` fence is good only for an addition, and leaves other additions alone.
+        """
         sender = current_sender()
         sender.require_waiting()
         self.begin_read()
-        put = dict.fromkeys(_subject_fence_keys(sender.credential.user, path), b"")
+        changing, adding = _subject_fence_keys(sender.credential.user, path)
+        put = dict.fromkeys(changing if shared else changing + adding, b"")
         if not (user := sender.credential.user).admin and is_nearly_full(self._catalog):
             self._last_fences.spend(f"{user.name}/fences", _FENCE_BYTES)
         version = self._commit_fenced(sender, {}, put, [])
         assert version is not None
-        return version
+        if not shared:
+            return version
+        found = self._catalog.get_many(adding)
+        return min(found[key].version if key in found else ABSENT for key in adding)
 
     def begin_command(self, path: str, fence: int | None, needs_fence: bool) -> None:
         """Fence off the sender's earlier commands, and fence this one against later ones.
@@ -230,8 +242,8 @@ class FencedCatalog(CommitGuard):
         if fence is None:
             self.take_fence(path)
         else:
-            user = sender.credential.user
-            sender.subject_fence, sender.subject_keys = fence, _subject_fence_keys(user, path)
+            changing, adding = _subject_fence_keys(sender.credential.user, path)
+            sender.subject_fence, sender.subject_keys = fence, changing if needs_fence else adding
             sender.expiry = ABSENT if needs_fence else None
             self.begin_read()
             sender.refresh(self._catalog)
@@ -287,8 +299,12 @@ def _user_fence_key(user: User) -> str:
     return f"fences/{user.name}/any"
 
 
-def _subject_fence_keys(user: User, path: str) -> list[str]:
+def _subject_fence_keys(user: User, path: str) -> tuple[list[str], list[str]]:
+    """Return the keys that fence changes to a path's subject, and those that fence additions."""
     subject = "/".join(path.split("/")[:3])  # such as /runs/ID
     digest = hashlib.sha256(subject.encode(errors="replace")).hexdigest()
-    pieces = textwrap.wrap(digest, _SUBJECT_DIGITS)[:_KEYS_PER_SUBJECT]
-    return [f"fences/{user.name}/{piece}" for piece in pieces]
+    pieces = textwrap.wrap(digest, _SUBJECT_DIGITS)
+    return (
+        [f"fences/{user.name}/{piece}" for piece in pieces[:_KEYS_PER_SUBJECT]],
+        [f"fences/{user.name}/adding-{piece}" for piece in pieces[:_KEYS_FOR_ADDITIONS]],
+    )

@@ -22,6 +22,9 @@ router = APIRouter(tags=["cluster"])
 def take_fence(
     context: Shared,
     path: Annotated[str, Query(description="Of the command, such as /runs/ID/pause.")],
+    shared: Annotated[
+        bool, Query(description="For a command that only adds: void no others that only add.")
+    ] = False,
 ) -> int:
     """Get the number to send in a command's `Skyfacet-Fence` header.
 
@@ -30,7 +33,7 @@ def take_fence(
     """
     if not (found := _PATH_IN_URL.match(path)):  # such a fence would void nothing
         raise BadInputError("Give the command's path from its first slash, as in /runs/ID/pause.")
-    return context.catalog.take_fence(found[1])
+    return context.catalog.take_fence(found[1], shared)
 
 
 async def begin_request(context: Shared, request: Request) -> AsyncIterator[None]:

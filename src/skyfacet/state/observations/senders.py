@@ -17,9 +17,10 @@ from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import takewhile
 
+from skyfacet.api.schemas import BusyError
 from skyfacet.catalog import ABSENT, Catalog, delete_all
 from skyfacet.data.merging import FileSetDescription, SourceFile
-from skyfacet.errors import BadInputError, ConflictError, UnavailableError
+from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.state.chunks.objects import folder
 from skyfacet.state.records import Observation, decode, encode
 from skyfacet.store import Ref, Store, checksum, damage_to, mend, read, write
@@ -39,7 +40,7 @@ MAX_NAME_CHARACTERS = 2**25  # of all files' names and identities
 _READ_AT_ONCE = 64
 _CACHED_LOGS = 8
 _QUICK_BYTES = 4 * 2**20  # to decode and merge, which takes about a tenth of a second
-_WAIT_SECONDS = 5.0  # for another request that is reading the same owner's logs
+_WAIT_SECONDS = 5.0  # for another request that is at work on the same owner's logs
 
 
 @dataclass(frozen=True)
@@ -144,7 +145,7 @@ class Senders:
         self._catalog = catalog
         self._store = store
         self._replayer = replayer
-        self._turns: dict[str, threading.Lock] = {}  # by owner
+        self._turns: dict[tuple[str, str], threading.Lock] = {}  # by the work and the owner
         self._log = lru_cache(_CACHED_LOGS)(lambda observation_id: _DeclarationLog())
 
     def deliveries(self, observation: Observation, up_to_chunk: int = MAX_CHUNKS) -> DeclaredFiles:
@@ -156,7 +157,7 @@ class Senders:
             backlog = self._backlog(observation, known)
             if not backlog.declarations:
                 break
-            with self._owner_replay_lock(observation.owner):
+            with self._turn("read", observation.owner):
                 if log.deliveries is not known:
                     continue
                 if self._replayer and not backlog.is_quick:
@@ -176,11 +177,11 @@ class Senders:
         )
 
     @contextmanager
-    def _owner_replay_lock(self, owner: str) -> Iterator[None]:
-        """Let each owner's observations have one replay at a time."""
-        lock = self._turns.setdefault(owner, threading.Lock())
+    def _turn(self, work: str, owner: str) -> Iterator[None]:
+        """Let each owner's observations have one replay at a time, and one declaration."""
+        lock = self._turns.setdefault((work, owner), threading.Lock())
         if not lock.acquire(timeout=_WAIT_SECONDS):
-            raise UnavailableError("The senders' declarations are being read: try again shortly.")
+            raise BusyError(f"The senders' declarations are being {work}: try again shortly.")
         try:
             yield
         finally:
@@ -211,14 +212,13 @@ class Senders:
         name, fingerprint = observation.name, checksum(fingerprint.encode())
         if not 0 <= sender < observation.senders:
             raise BadInputError(f"{name} was opened for {observation.senders} senders: check that.")
-        data = encode(description)
-        own = Ref(f"{folder(observation.id)}senders/{checksum(data)}", len(data), checksum(data))
-        declared = {each.checksum: each for each in self.descriptions(observation)}
-        for form in encodings(description):
-            if ref := declared.get(checksum(form)):
-                mend(self._store, ref, form)
-        before = self.deliveries(observation)
+        try:
+            before = self.deliveries(observation)
+        except DamagedError:
+            self._mend(observation, description)
+            before = self.deliveries(observation)
         if found := before.of(sender):
+            self._mend(observation, description)
             if found.fingerprint != fingerprint:
                 raise ConflictError(
                     f"Sender {sender} of {name} began with other data, such as "
@@ -232,13 +232,24 @@ class Senders:
                 for form in encodings(before.whole.contents):
                     mend(self._store, observation.contents, form)
             return found
-        after = before.extended(sender, fingerprint, description, version)
-        _require_within_limits(after)
-        ref = write(self._store, own.key, data)
-        key = _key(observation.id, len(before.each))
-        record = encode(_Declaration(sender, fingerprint, ref, version))
-        committed = self._catalog.commit(expect | {key: ABSENT}, {key: record})
+        with self._turn("added", observation.owner):  # or all but one would lose each race
+            if (before := self.deliveries(observation)).of(sender):
+                return None
+            after = before.extended(sender, fingerprint, description, version)
+            _require_within_limits(after)
+            data = encode(description)
+            ref = write(self._store, f"{folder(observation.id)}senders/{checksum(data)}", data)
+            key = _key(observation.id, len(before.each))
+            record = encode(_Declaration(sender, fingerprint, ref, version))
+            committed = self._catalog.commit(expect | {key: ABSENT}, {key: record})
         return None if committed is None else after.each[-1]
+
+    def _mend(self, observation: Observation, description: FileSetDescription) -> None:
+        """Write a description again, if it has been declared and is lost or damaged."""
+        declared = {each.checksum: each for each in self.descriptions(observation)}
+        for form in encodings(description):
+            if ref := declared.get(checksum(form)):
+                mend(self._store, ref, form)
 
     def completed(self, observation: Observation, chunk_count: int) -> Observation:
         """Give the observation the band and contents of all its files, in order to seal it."""
