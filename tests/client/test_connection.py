@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 from skyfacet.api.schemas import NewObservation
-from skyfacet.client import Client, connection, new_id
+from skyfacet.client import Client, connection, new_id, persistence
 from skyfacet.client.client import RunEndedError
 from skyfacet.errors import BadInputError, DamagedError, UnauthorisedError, UnavailableError
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
@@ -100,6 +100,26 @@ def test_a_wrong_token_is_not_retried(service):
     with Client(service.url, "wrong", transport=wire) as client, pytest.raises(UnauthorisedError):
         client.runs()
     assert seen == [401]
+
+
+def test_a_refusal_that_is_not_ours_ends_an_upload_with_its_cause(monkeypatch):
+    monkeypatch.setattr(persistence, "REBUFFED_SECONDS", 0)
+    transport = httpx.MockTransport(lambda _: httpx.Response(400, text="<b>Too\x1b long</b>"))
+    cause = pytest.raises(UnavailableError, match=r"HTTP 400 \(Too long\)")
+    with Client("http://a:1", TOKEN, transport=transport) as client, cause:
+        client.connection.request("PUT", "/large", connection.BULK, body=[b"x"])
+
+
+def test_an_upload_that_a_living_node_always_cuts_off_ends_with_its_cause(monkeypatch):
+    def cut_uploads(request):
+        if request.method == "PUT":
+            raise httpx.ReadError("reset")
+        return httpx.Response(401)
+
+    monkeypatch.setattr(persistence, "REBUFFED_SECONDS", 0)
+    cause = pytest.raises(UnavailableError, match=r"cuts this upload off \(reset\)")
+    with Client("http://a:1", TOKEN, transport=httpx.MockTransport(cut_uploads)) as client, cause:
+        client.connection.request("PUT", "/large", connection.BULK, body=[b"x"])
 
 
 def test_uploads_are_spread_over_the_nodes_that_the_first_names(service, tmp_path):

@@ -1,6 +1,7 @@
 """One observation from many files and many senders."""
 
 import shutil
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import product
@@ -11,7 +12,7 @@ import pytest
 from casacore.tables import table
 
 from skyfacet.api.schemas import NewDelivery, NewObservation, NodeInfo
-from skyfacet.client import Address
+from skyfacet.client import Address, Client
 from skyfacet.client.connection import BULK, Connection
 from skyfacet.client.ingest import nearby_urls, open_files
 from skyfacet.client.results import chunks_of_files
@@ -19,6 +20,7 @@ from skyfacet.data import ordering
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.ms import MeasurementSet, write_model_column
 from tests.support.measurement_sets import Setup, all_chunks, build, edit, plain_stokes
+from tests.support.service import TOKEN
 
 BANDS = [Setup(np.linspace(low, low + 0.5e8, 6)) for low in (1.0e9, 1.1e9)]
 ROWS = 60
@@ -117,6 +119,32 @@ def test_senders_that_declare_at_once_get_chunks_of_their_own(service, files):
         ranges = list(threads.map(declare, [*range(count)] * 2))
     assert ranges[:count] == ranges[count:]
     assert sorted(index for each in ranges[:count] for index in each) == list(range(78))
+
+
+def test_a_thousand_senders_that_start_together_void_no_fence_and_all_get_a_place(service, files):
+    """Each has its own client. So that this machine's load decides nothing, none times out."""
+
+    class Wire(httpx.HTTPTransport):
+        def handle_request(self, request):
+            request.extensions["timeout"] = dict.fromkeys(request.extensions["timeout"], 600)
+            response = super().handle_request(request)
+            statuses.add(response.status_code)
+            return response
+
+    description, count, statuses = MeasurementSet(next(iter(files))).description, 1000, set()
+    new = NewObservation(owner="a", pointing=description.pointing, fingerprint="f", senders=count)
+    together = threading.Barrier(count)
+
+    def start(sender):
+        file = replace(description.files[0], identity=str(sender), chunks=1)
+        own = NewDelivery(fingerprint=str(sender), description=replace(description, files=(file,)))
+        with Client(service.url, TOKEN, transport=Wire(verify=False)) as client:
+            together.wait(600)
+            return client.declare(client.open("obs", new), sender, own).first_chunk
+
+    with ThreadPoolExecutor(count) as threads:
+        assert sorted(threads.map(start, range(count))) == list(range(count))
+    assert 412 not in statuses
 
 
 def test_an_observation_is_not_sealed_without_a_sender_who_has_not_begun(service, files):

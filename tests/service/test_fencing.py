@@ -52,8 +52,11 @@ class FreezingCatalog:
 
 
 @contextmanager
-def freezing_node(service, prefix, reading=False):
-    """Yield a second node and its `frozen` event. On leaving, it wakes and ends that request."""
+def freezing_node(service, prefix, reading=False, serves_until=lambda: None):
+    """Yield a second node and its `frozen` event. On leaving, it wakes and ends that request.
+
+    It stops once `serves_until` has returned.
+    """
     catalog, ended = FreezingCatalog(service.catalog, prefix, reading), threading.Event()
     app = create_app(catalog, service.store, TOKEN)
 
@@ -68,6 +71,7 @@ def freezing_node(service, prefix, reading=False):
         finally:
             catalog.woken.set()
         assert ended.wait(SECONDS)
+        serves_until()
 
 
 class LosingWire(httpx.HTTPTransport):
@@ -431,14 +435,14 @@ def test_a_late_chunk_without_an_id_stays_out_of_a_later_ingest(service):
 
 @pytest.mark.parametrize("fenced", [True, False])
 def test_a_command_whose_sender_still_waits_survives_the_users_other_commands(service, run, fenced):
-    with ThreadPoolExecutor(1) as threads, freezing_node(service, "runs/") as (node, frozen):
+    freezing = freezing_node(service, "runs/", serves_until=lambda: answer.result())
+    with ThreadPoolExecutor(1) as threads, freezing as (node, frozen):
         if fenced:
             answer = threads.submit(Client(f"{node.url},{service.url}", TOKEN).pause, run)
         else:
             answer = threads.submit(service.http.post, f"{node.url}/runs/{run}/pause")
         assert frozen.wait(SECONDS)
         service.client.prioritise(run, "low")
-    answer.result()
     status = service.client.status(run)
     assert (status.paused, status.priority) == (True, "low")
 
@@ -454,6 +458,31 @@ def test_many_concurrent_commands_about_one_thing_all_succeed(service):
         issued = set(threads.map(issue, range(40)))
     assert len(issued) == 40
     assert issued <= {token.id for token in service.client.users.tokens("ann")}
+
+
+def test_opening_an_ingest_voids_a_late_abandon_but_no_other_senders_opening(service):
+    def fence(**shared):
+        taken = service.http.post(FENCES_PATH, params={"path": "/observations/obs"} | shared)
+        return {FENCE_HEADER: taken.text}
+
+    def open_with(headers):
+        return service.http.put("/observations/obs", json=NEW.model_dump(), headers=headers)
+
+    abandoning, opening = fence(), fence(shared=True)
+    opened = service.client.open("obs", NEW)
+    assert open_with(opening).status_code == 200
+    late = service.http.delete(f"/observations/obs?id={opened.id}", headers=abandoning)
+    assert late.status_code == 412
+    service.client.abandon("obs")
+    assert open_with(opening).status_code == 412
+    assert service.client.observations() == []
+
+
+def test_an_opening_that_got_no_answer_is_void_once_it_has_been_repeated(service):
+    wire = LosingWire("/observations/obs")
+    with Client(service.url, TOKEN, transport=wire) as client:
+        client.open("obs", NEW)
+    assert wire.deliver() == 412
 
 
 def test_an_upload_takes_no_fence_and_is_held_up_by_none(service):

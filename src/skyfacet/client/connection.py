@@ -7,6 +7,7 @@ void. So a try that got no answer cannot take effect afterwards.
 
 import itertools
 import logging
+import math
 import os
 import random
 import re
@@ -14,18 +15,18 @@ import socket
 import ssl
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any, NamedTuple
-from urllib.parse import quote, unquote
+from urllib.parse import parse_qs, quote, unquote
 from weakref import WeakSet
 
 import httpx
-import tenacity
 from pydantic import ValidationError
 
-from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH, FORMAT_HEADER, is_command
+from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH, FORMAT_HEADER, is_command, needs_fence
 from skyfacet.api.schemas import (
     CHECKSUM_HEADER,
     ERRORS,
@@ -35,7 +36,8 @@ from skyfacet.api.schemas import (
     Problem,
 )
 from skyfacet.client.address import Address, Locator
-from skyfacet.client.pace import Pace
+from skyfacet.client.pace import MIN_HEDGE_SECONDS, Pace
+from skyfacet.client.persistence import NoAnswerError, Persistence, RebuffedError, ServiceFaultError
 from skyfacet.client.transfers import BulkTransport
 from skyfacet.errors import (
     BadInputError,
@@ -53,8 +55,6 @@ log = logging.getLogger(__name__)
 
 CONNECT_SECONDS = 2.0
 SHUN_SECONDS = 30.0
-MIN_HEDGE_SECONDS, HEDGE_FACTOR = 1.5, 4
-"""A transfer is repeated at another node after this long, and this many times the usual time."""
 
 TIMEOUT_FACTOR = 20
 """A transfer is not given up within this many times the usual time."""
@@ -64,7 +64,8 @@ QUIET_SECONDS, REMINDER_SECONDS = 10.0, 300.0
 
 _PIECE = 2**20
 _LOOK_SECONDS = 0.25
-_TRIES_AT_A_FAULT = 8
+_QUOTED_CHARACTERS = 100
+_TRANSIENT = 408, 425, 429  # below 500, as a proxy may answer
 _PROBED_NODES = 16
 _CONTROL = re.compile(
     rb"(\\\\)|\\u00[01][0-9a-fA-F]|\\[bfnrt]|\x7f|\xc2[\x80-\x9f]|\xe2\x80[\xa8-\xae]|\xe2\x81[\xa6-\xa9]"
@@ -72,6 +73,7 @@ _CONTROL = re.compile(
 """In JSON: an escaped backslash, or a character that moves a terminal's cursor or reverses text."""
 
 _MALFORMED = (httpx.InvalidURL, httpx.UnsupportedProtocol, httpx.LocalProtocolError, UnicodeError)
+_CUT_OFF = httpx.ReadError, httpx.WriteError, httpx.RemoteProtocolError
 
 
 @dataclass(frozen=True)
@@ -80,7 +82,7 @@ class RetryPolicy:
     nodes.
     """
 
-    timeout: float  # for an answer to begin; it doubles each time that it runs out
+    timeout: float  # seconds with no sign of progress; it doubles each time that it runs out
     patience: float  # seconds of trying, in multiples of the connection's patience
     # Shares bulk data among the nodes' links, by a gain that was not measured alone. It is off
     # because a small request is best sent to a node that is known to answer. Turn it on for
@@ -105,12 +107,25 @@ class _Route(NamedTuple):
         return {"trace": _refuse_strangers, "vet": _require_own} if self.address.ours else {}
 
 
-class NoAnswerError(UnavailableError):
-    """The node that was asked did not answer, but another node may."""
+class _OvertakenError(SkyfacetError):
+    """Another attempt at the same transfer has ended it."""
 
 
-class ServiceFaultError(NoAnswerError):
-    """The service met an error that it did not expect, and will probably meet it again."""
+class _Watch:
+    """When the bytes of one attempt at a transfer last moved, and whether it is still wanted."""
+
+    def __init__(self) -> None:
+        self.is_wanted, self._moved = True, -math.inf
+
+    def __call__(self, has_moved: bool) -> None:
+        if not self.is_wanted:
+            raise _OvertakenError
+        if has_moved:
+            self._moved = time.monotonic()
+
+    @property
+    def is_moving(self) -> bool:
+        return time.monotonic() < self._moved + MIN_HEDGE_SECONDS
 
 
 class Connection:
@@ -139,6 +154,7 @@ class Connection:
         self._unanswered: set[tuple[str, object]] = set()
         """The path and identity of each command that was given up. The next request fences it."""
         self._paces = {method: Pace() for method in ("GET", "PUT")}
+        self._successes = Counter[tuple[str, bool]]()  # by method, and whether they were transfers
         self._turns = itertools.count(random.randrange(2**16))
         _CONNECTIONS.add(self)
 
@@ -190,14 +206,23 @@ class Connection:
             headers = {"Content-Length": str(size), CHECKSUM_HEADER: checksum(*parts)}
         timeout, fence, in_doubt = manner.timeout, None, False
         damage: dict[str, tuple[float, DamagedError]] = {}  # each node's first word, and when
-        bare_path = unquote(path.partition("?")[0])
+        quoted_path, _, query = path.partition("?")
+        bare_path = unquote(quoted_path)
         fenced = not manner.spread and is_command(method, bare_path)
+        only_adds = not needs_fence(method, bare_path, "id" in parse_qs(query))
 
         def exchange(
-            route: _Route, method: str, path: str, headers: dict[str, str], **content: Any
+            route: _Route,
+            method: str,
+            path: str,
+            headers: dict[str, str],
+            watch: _Watch | None = None,
+            **content: Any,
         ) -> httpx.Response:
             nonlocal timeout
             address, url = route
+            if not manner.spread:  # each interim answer then starts the timeout again
+                headers = headers | {"Connection": "keep-alive, progress"}
             try:
                 response = self._client(url, manner.spread).request(
                     method,
@@ -205,7 +230,7 @@ class Connection:
                     headers=headers | {"Authorization": f"Bearer {address.token}"},
                     timeout=httpx.Timeout(timeout, connect=CONNECT_SECONDS, pool=None),
                     **content,
-                    extensions=route.extensions,
+                    extensions=route.extensions | ({"watch": watch} if watch else {}),
                 )
                 return _checked_response(
                     _without_control_characters(response), trusted=url in address.urls
@@ -223,6 +248,11 @@ class Connection:
                 self._note_failure(url)
                 if isinstance(error, httpx.TimeoutException) and not manner.spread:
                     self._find_live_node(address)
+                if parts and isinstance(error, _CUT_OFF) and self._is_alive(route):
+                    raise RebuffedError(
+                        f"The service at {url} is running, but cuts this upload off ({error}): "
+                        "see its log, and the limits of any proxy."
+                    ) from error
                 raise NoAnswerError(
                     f"The service at {url} does not answer: check that it is running."
                 ) from error
@@ -238,20 +268,23 @@ class Connection:
                 self._note_failure(url)
                 raise NoAnswerError(str(error)) from error
 
-        def send(route: _Route) -> httpx.Response:
+        def send(route: _Route, watch: _Watch | None = None) -> httpx.Response:
             content = _body_pieces(parts) if parts else None
-            return exchange(route, method, path, headers, json=json, content=content)
+            return exchange(route, method, path, headers, watch, json=json, content=content)
 
-        def take_fence(route: _Route, of: str) -> int:
-            return exchange(route, "POST", FENCES_PATH, {}, params={"path": of}).json()
+        def take_fence(route: _Route, of: str, shared: bool = False) -> int:
+            params = {"path": of} | ({"shared": "true"} if shared else {})
+            return exchange(route, "POST", FENCES_PATH, {}, params=params).json()
 
         def send_command(route: _Route) -> httpx.Response:
             """Send a command with a new fence, unless the last try is known to have ended.
 
             A new fence makes the user's concurrent commands about the same thing start again.
+            So one that only adds shares theirs, unless it has an earlier try to void.
             """
             nonlocal fence, in_doubt
-            carried = take_fence(route, bare_path) if fence is None else fence
+            shared = only_adds and not in_doubt
+            carried = take_fence(route, bare_path, shared) if fence is None else fence
             fence, in_doubt = None, True
             try:
                 response = exchange(route, method, path, {FENCE_HEADER: str(carried)}, json=json)
@@ -278,13 +311,7 @@ class Connection:
             return send(self._choose(manner.spread))
 
         try:
-            return tenacity.Retrying(
-                retry=_worth_retrying,
-                wait=self._retry_delay,
-                stop=tenacity.stop_after_delay(self.patience * manner.patience),
-                before_sleep=self._say_why_waiting,
-                reraise=True,
-            )(attempt)
+            return self._persist(attempt, manner, (method, manner.spread))
         except NoAnswerError:
             for _, unconfirmed in damage.values():  # silent nodes must not hide real damage
                 raise unconfirmed from None
@@ -293,42 +320,61 @@ class Connection:
             if in_doubt:
                 self._unanswered.add((bare_path, object()))
 
-    def _say_why_waiting(self, state: tenacity.RetryCallState) -> None:
-        """Pass on the service's reason for a long refusal, since an upload is tried for an hour."""
-        error, now = state.outcome.exception() if state.outcome else None, time.monotonic()
-        is_long = (state.seconds_since_start or 0) >= QUIET_SECONDS
-        if is_long and not isinstance(error, NoAnswerError) and now >= self._quiet_until:
-            self._quiet_until = now + REMINDER_SECONDS
-            log.warning("Still trying. %s", error)
+    def _persist(
+        self, attempt: Callable[[], httpx.Response], manner: RetryPolicy, kind: tuple[str, bool]
+    ) -> httpx.Response:
+        """Repeat an attempt, and pass on the reason for a long refusal."""
+        began, patience = time.monotonic(), self.patience * manner.patience
+        persistence = Persistence(patience, manner.timeout, lambda: self._successes[kind])
+        while True:
+            try:
+                response = attempt()
+            except UnavailableError as error:
+                if (pause := persistence.pause_after(error)) is None:
+                    raise
+                is_due = time.monotonic() >= max(began + QUIET_SECONDS, self._quiet_until)
+                if is_due and not isinstance(error, NoAnswerError):
+                    self._quiet_until = time.monotonic() + REMINDER_SECONDS
+                    log.warning("Still trying. %s", str(error))
+            else:
+                self._successes[kind] += 1
+                return response
+            time.sleep(pause)
 
     def _hedged(
-        self, send: Callable[[_Route], httpx.Response], pace: Pace, size: int
+        self, send: Callable[[_Route, _Watch], httpx.Response], pace: Pace, size: int
     ) -> httpx.Response:
         """Make a transfer, and repeat it at another node if it takes far longer than is usual.
 
-        Until the usual time is known, it is repeated if its node gives no sign of life. The slow
-        node is then avoided, unless it answers first after all.
+        The slow node is then avoided, unless it answers first after all. The attempt that loses is
+        ended, so that it takes no more of the link.
         """
         first, began = self._choose(spread=True), time.monotonic()
-        race = HedgedRequest[_Route, tuple[str, httpx.Response]](lambda to: (to.url, send(to)))
+        watches = {first.url: _Watch()}
+        race = HedgedRequest[_Route, tuple[str, httpx.Response]](
+            lambda to: (to.url, send(to, watches[to.url]))
+        )
         race.start(first)
         suspected = None
         pause = _LOOK_SECONDS
         while not (suspected or race.wait(time.monotonic() + pause)):
-            if pace.is_guess(size):
-                is_late, pause = not self._is_alive(first), MIN_HEDGE_SECONDS
-            else:
-                allowed = max(MIN_HEDGE_SECONDS, HEDGE_FACTOR * pace.usual_seconds(size))
-                is_late, pause = time.monotonic() - began >= allowed, _LOOK_SECONDS
+            verdict = pace.judge(size, began, watches[first.url].is_moving)
+            is_late = verdict == "late" or (verdict == "doubtful" and not self._is_alive(first))
+            pause = MIN_HEDGE_SECONDS if verdict == "doubtful" else _LOOK_SECONDS
             if not is_late or race.wait(0):
                 continue
             suspected = self._failed[first.url] = time.monotonic()
             if (second := self._choose(spread=True)).url not in (first.url, *self._shunned()):
+                watches[second.url] = _Watch()
                 race.start(second)
         while not race.wait(time.monotonic() + 1):
             pass
-        winner, response = race.result()
-        pace.note(size, time.monotonic() - began)
+        try:
+            winner, response = race.result()
+        finally:  # only now, or the loser's error could pass for the result
+            for watch in watches.values():
+                watch.is_wanted = False
+        pace.note(size, began)
         with self._lock:
             if winner == first.url and suspected and self._failed.get(winner) == suspected:
                 del self._failed[winner]
@@ -402,17 +448,6 @@ class Connection:
             self._failed[url] = time.monotonic()
             self._address = self.locate()  # the cluster may have moved
 
-    def _retry_delay(self, state: tenacity.RetryCallState) -> float:
-        """Return the seconds to wait before a retry.
-
-        That is as long as the service asked, or very little after silence, as the next try is
-        elsewhere.
-        """
-        error = state.outcome.exception() if state.outcome else None
-        if isinstance(error, UnavailableError) and not isinstance(error, NoAnswerError):
-            return error.retry_after + tenacity.wait_random_exponential(0.1, max=2)(state)
-        return tenacity.wait_random_exponential(0.02, max=1)(state)
-
 
 _CONNECTIONS = WeakSet[Connection]()
 
@@ -479,15 +514,8 @@ def _tls_context() -> ssl.SSLContext:
         raise BadInputError(f"Set SKYFACET_CA_FILE to a PEM certificate, not {path}.") from None
 
 
-def _worth_retrying(state: tenacity.RetryCallState) -> bool:
-    error = state.outcome.exception() if state.outcome else None
-    if isinstance(error, ServiceFaultError):
-        return state.attempt_number < _TRIES_AT_A_FAULT
-    return isinstance(error, UnavailableError)
-
-
 def _body_pieces(parts: list[memoryview]) -> list[memoryview]:
-    """Cut a request's body into pieces, each of which must be sent within the timeout."""
+    """Cut a request's body into pieces, between which an early refusal is looked for."""
     return [part[at : at + _PIECE] for part in parts for at in range(0, len(part), _PIECE)]
 
 
@@ -515,6 +543,12 @@ def _checked_response(response: httpx.Response, trusted: bool) -> httpx.Response
         problem = Problem.model_validate_json(response.content)
     except ValidationError:
         status = response.status_code
+        if status < 500 and status not in _TRANSIENT:
+            words = re.sub(r"<[^<>]*>|[^!-~]", " ", response.text[:2000]).split()
+            raise RebuffedError(
+                f"{url} answered with HTTP {status} ({' '.join(words)[:_QUOTED_CHARACTERS]}), "
+                "which is not Skyfacet's answer: check the address, and any proxy."
+            ) from None
         failure = ServiceFaultError if status == 500 else NoAnswerError
         raise failure(f"{url} answered with HTTP {status}: see that node's log.") from None
     kind = ERRORS[problem.error][0] if problem.error in ERRORS else SkyfacetError

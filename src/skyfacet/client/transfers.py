@@ -6,18 +6,81 @@ a piece after sending each record. See journal/exports.md and journal/checking-u
 """
 
 import http.client
+import io
 import socket
 import ssl
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import suppress
+from typing import Any, TypeVar
 
 import httpx
 
+from skyfacet.network.progress import acknowledged_bytes
 from skyfacet.system import allocator
 
+T = TypeVar("T")
+
 _IDLE_SECONDS = 5.0  # for which a connection is kept, well within the service's own limit
+_LOOK_SECONDS = 0.25  # between looks at the progress of a transfer that is waiting
+
+
+class _Link(io.RawIOBase):
+    """A socket as `http.client` uses it, which times out only if no byte moves either way."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self.socket = connection
+        self.timeout = 0.0
+        self.watch: Callable[[bool], None] = lambda has_moved: None
+        self._early = b""  # of an answer that came before the body was sent
+        connection.settimeout(_LOOK_SECONDS)
+
+    def sendall(self, data: bytes | memoryview) -> None:
+        rest = memoryview(data)
+        while rest:
+            rest = rest[self._patiently(self.socket.send, rest) :]
+
+    def has_answer(self) -> bool:
+        """Return at once whether any of the answer has come."""
+        self.socket.setblocking(False)
+        try:
+            with suppress(BlockingIOError, ssl.SSLWantReadError):
+                self._early = self._early or self.socket.recv(1)
+        finally:
+            self.socket.settimeout(_LOOK_SECONDS)
+        return bool(self._early)
+
+    def makefile(self, mode: str) -> io.BufferedReader:
+        return io.BufferedReader(self)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        if self._early:
+            buffer[:1], self._early = self._early, b""
+            return 1
+        return self._patiently(self.socket.recv_into, buffer)
+
+    def close(self) -> None:
+        """Do nothing, since each answer closes its file. The transport closes `socket`."""
+
+    def _patiently(self, transfer: Callable[[Any], T], data: Any) -> T:
+        silent, before = 0.0, None
+        while True:
+            try:
+                done = transfer(data)
+            except TimeoutError:
+                now = acknowledged_bytes(self.socket)
+            else:
+                self.watch(True)
+                return done
+            has_moved, before = before not in (None, now), now
+            silent = 0.0 if has_moved else silent + _LOOK_SECONDS
+            self.watch(has_moved)
+            if silent >= self.timeout:
+                raise TimeoutError("timed out")
 
 
 class BulkTransport(httpx.BaseTransport):
@@ -26,12 +89,13 @@ class BulkTransport(httpx.BaseTransport):
     Safe to share between threads.
 
     A request's extension `vet` is called with each new socket before anything is sent on it.
+    Its `watch` is told several times a second whether bytes have moved, and may raise to end it.
     """
 
     def __init__(self, tls: ssl.SSLContext | None) -> None:
         """Speak TLS with these settings, or without them plain HTTP."""
         self._tls = tls
-        self._idle = defaultdict[bytes, deque[tuple[http.client.HTTPConnection, float]]](deque)
+        self._idle = defaultdict[bytes, deque[tuple[_Link, float]]](deque)
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
         if request.url.scheme != ("https" if self._tls else "http") or not request.url.host:
@@ -45,7 +109,7 @@ class BulkTransport(httpx.BaseTransport):
     def close(self) -> None:
         self._close_old_connections(seconds=0.0)
 
-    def _connect(self, request: httpx.Request) -> http.client.HTTPConnection:
+    def _connect(self, request: httpx.Request) -> _Link:
         host, seconds = request.url.raw_host.decode(), request.extensions["timeout"]["connect"]
         port = request.url.port or (http.client.HTTPS_PORT if self._tls else http.client.HTTP_PORT)
         vet: Callable[[socket.socket], None] = request.extensions.get("vet", lambda _: None)
@@ -59,21 +123,21 @@ class BulkTransport(httpx.BaseTransport):
             connection.close()
             kind = httpx.ConnectTimeout if isinstance(error, TimeoutError) else httpx.ConnectError
             raise kind(str(error)) from error
-        return connection
+        return _Link(connection.sock)
 
-    def _exchange(
-        self, connection: http.client.HTTPConnection, request: httpx.Request, is_new: bool
-    ) -> httpx.Response:
-        answer = None
+    def _exchange(self, link: _Link, request: httpx.Request, is_new: bool) -> httpx.Response:
+        answer, connection = None, http.client.HTTPConnection("")  # the request names its host
+        connection.sock = link
         try:
-            connection.sock.settimeout(request.extensions["timeout"]["read"])
+            link.timeout = request.extensions["timeout"]["read"]
+            link.watch = request.extensions.get("watch", lambda has_moved: None)
             path, headers = request.url.raw_path.decode(), dict(request.headers)
             connection.request(request.method, path, headers=headers)
-            _send_body(connection.sock, request)
+            is_whole = _send_body(link, request)
             with connection.getresponse() as answer:
                 stream = httpx.ByteStream(_read_body(answer))
         except BaseException as error:
-            connection.close()
+            link.socket.close()
             if isinstance(error, TimeoutError):
                 raise httpx.ReadTimeout(str(error)) from error
             if isinstance(error, OSError | http.client.HTTPException):
@@ -82,8 +146,11 @@ class BulkTransport(httpx.BaseTransport):
             if isinstance(error, ValueError):  # a header that cannot be sent
                 raise httpx.LocalProtocolError("A header is not valid.") from None
             raise
-        if connection.sock:  # or else the service has asked for it to be closed
-            self._idle[request.url.netloc].append((connection, time.monotonic()))
+        link.watch = lambda has_moved: None  # which may hold the body
+        if is_whole and connection.sock:  # or else the service has asked for it to be closed
+            self._idle[request.url.netloc].append((link, time.monotonic()))
+        else:
+            link.socket.close()
         headers_as_sent = [
             (name.encode("latin-1"), value.encode("latin-1")) for name, value in answer.getheaders()
         ]
@@ -93,19 +160,27 @@ class BulkTransport(httpx.BaseTransport):
         for idle in list(self._idle.values()):
             with suppress(IndexError):
                 while time.monotonic() - idle[0][1] >= seconds:
-                    idle.popleft()[0].close()
+                    idle.popleft()[0].socket.close()
 
 
-def _send_body(link: socket.socket, request: httpx.Request) -> None:
-    """Send it in full packets, and not in one for each of TLS's records."""
+def _send_body(link: _Link, request: httpx.Request) -> bool:
+    """Send it in full packets, not one for each of TLS's records. Return whether all was sent.
+
+    A slow link is spared the rest of a body that has already been refused.
+    """
     assert isinstance(request.stream, httpx.SyncByteStream)
-    if int(request.headers.get("Content-Length", 0)):
-        # A service that has closed the connection may have said why.
-        with suppress(ConnectionError, ssl.SSLEOFError):
-            link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-            for piece in request.stream:
-                link.sendall(piece)
-            link.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+    if not int(request.headers.get("Content-Length", 0)):
+        return True
+    slow_from = time.monotonic() + _LOOK_SECONDS
+    with suppress(ConnectionError, ssl.SSLEOFError):  # a service that closed it may have said why
+        link.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+        for piece in request.stream:
+            if time.monotonic() >= slow_from and link.has_answer():
+                return False
+            link.sendall(piece)
+        link.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+        return True
+    return False
 
 
 def _read_body(answer: http.client.HTTPResponse) -> bytes:

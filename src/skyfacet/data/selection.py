@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
-from itertools import pairwise
+from itertools import compress, pairwise
 from typing import Self
 
 from skyfacet.data.contents import Contents
@@ -64,10 +64,9 @@ class Selection:
 
     def continuum(self, window: int, first: int, frequencies: Sequence[float]) -> list[bool]:
         """Return whether each channel is `wanted` and free of lines, and so keeps its weight."""
-        kept = self.wanted(window, first, frequencies)
-        for line in self.lines:
-            channels = enumerate(zip(kept, frequencies, strict=True), first)
-            kept = [own and not line.holds(window, at, hertz) for at, (own, hertz) in channels]
+        kept, lines = self.wanted(window, first, frequencies), self.lines
+        for at in compress(range(len(kept)), kept.copy()) if lines else ():
+            kept[at] = not any(line.holds(window, first + at, frequencies[at]) for line in lines)
         return kept
 
     def has_continuum(self, contents: Iterable[Contents]) -> bool:

@@ -13,6 +13,7 @@ import socket
 import threading
 from contextlib import suppress
 from email.utils import formatdate
+from functools import partial
 from http.client import responses
 from typing import Any
 from urllib.parse import unquote
@@ -20,6 +21,8 @@ from urllib.parse import unquote
 import httptools
 from starlette.responses import PlainTextResponse
 from starlette.types import ASGIApp, Message, Scope
+
+from skyfacet.network.progress import acknowledged_bytes
 
 log = logging.getLogger(__name__)
 
@@ -72,7 +75,9 @@ class Connection(asyncio.BufferedProtocol):
     disconnected    a `threading.Event`, which is set once the connection has closed
     closed          the same, for the event loop
     has_left        the method of that name
+    acknowledged    a function that counts the bytes which have reached the client
     receive_into    see `_Exchange.receive_into`
+    report_progress see `_Exchange.report_progress`
     """
 
     def __init__(self, peer: socket.socket, scratch: memoryview) -> None:
@@ -83,6 +88,7 @@ class Connection(asyncio.BufferedProtocol):
         self.changed = asyncio.Event()  # bytes have arrived, or an answer or the connection ended
         self.writable = asyncio.Event()
         self._descriptor, self._scratch = peer.fileno(), scratch
+        self.acknowledged = partial(acknowledged_bytes, peer)
         self._exchange: _Exchange | None = None
         self._user: str | None = None
 
@@ -214,6 +220,7 @@ class _Exchange:
         if self._is_chunked:  # it will be refused, and needs time to read why
             self.unreceived, self.keeps_alive = MAX_HEAD_BYTES, False
         self._awaits_leave = headers.get(b"expect", b"").lower() == b"100-continue"
+        self._wants_progress = b"progress" in headers.get(b"connection", b"").lower()
         self._has_whole_body = self._has_begun_answer = self._sends_chunks = False
         self._unsent: int | None = None  # of the answer's body, if it has a Content-Length
         self._buffer: memoryview | None = None  # from the first byte that is yet to be announced
@@ -239,7 +246,9 @@ class _Exchange:
                 "disconnected": connection.disconnected,
                 "closed": connection.closed,
                 "has_left": connection.has_left,
+                "acknowledged": connection.acknowledged,
                 "receive_into": self.receive_into,
+                "report_progress": self.report_progress,
             },
         }
 
@@ -262,6 +271,17 @@ class _Exchange:
         early = self._take_unread()
         buffer[: len(early)] = early
         self._buffer, self._placed = buffer, len(early)
+
+    def report_progress(self) -> None:
+        """Tell the client that its answer is being worked on, if it has asked to be told.
+
+        It asks in the header Connection, which no proxy passes on. Some would take this for the
+        answer.
+        """
+        transport = self._connection.transport
+        is_due = self._wants_progress and self._connection.writable.is_set()
+        if is_due and not (self._has_begun_answer or self.ended.is_set() or transport.is_closing()):
+            transport.write(b"HTTP/1.1 102 Processing\r\n\r\n")
 
     def place_for_next_bytes(self) -> memoryview | None:
         """Return where the next bytes to arrive belong, if they are of a body that has a buffer."""

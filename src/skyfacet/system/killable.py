@@ -36,6 +36,8 @@ from io import FileIO
 from pathlib import Path
 from typing import Any, NoReturn, Self, TypeVar
 
+import psutil
+
 from skyfacet.errors import UnavailableError
 from skyfacet.system.forking import IdleThread
 from skyfacet.system.tether import command_that_dies_with_parent
@@ -132,7 +134,7 @@ class Child:
         `crashes` is the pipe on which the server reports a crash.
         """
         self._connection, self._birth, self._give_up = connection, seconds, give_up
-        self._is_born = False
+        self._pid = 0  # until it is born
         connection.setblocking(False)
         os.set_blocking(crashes, False)
         self._crashes, self._memory_kills = FileIO(crashes), kills_for_memory()
@@ -173,6 +175,12 @@ class Child:
             self._connection, select.POLLRDHUP, 0
         )
 
+    def cpu_seconds(self) -> float:
+        """Return the processor time that it has used, or 0 unless it is alive."""
+        with suppress(psutil.Error):
+            return sum(psutil.Process(self._pid).cpu_times()[:2]) if self._pid else 0.0
+        return 0.0
+
     def close(self) -> None:
         self._connection.close()
         self._crashes.close()
@@ -185,7 +193,7 @@ class Child:
 
     def _cause_of_death(self) -> ChildDiedError:
         """The kernel's kill for want of memory counts as a crash: the work may have caused it."""
-        is_unknown = not self._is_born or self._crashes.closed
+        is_unknown = not self._pid or self._crashes.closed
         if not is_unknown and self._crashes.read(1):
             return ChildCrashedError(_ENDED)
         if is_unknown or kills_for_memory() != self._memory_kills:
@@ -195,13 +203,12 @@ class Child:
     def _await_birth(self, wanted: Callable[[], bool]) -> None:
         if self._connection.fileno() < 0:
             raise EOFError
-        if not self._is_born:
+        if not self._pid:
             try:
-                _receive(self._connection, _Allowance(self._birth, wanted))
+                self._pid = int(_receive(self._connection, _Allowance(self._birth, wanted)))
             except DeadlineError:
                 self._give_up()
                 raise ChildDiedError("The process that should do the work did not start.") from None
-            self._is_born = True
 
 
 class ForkServer:
@@ -343,7 +350,7 @@ def _run_child(connection: socket.socket, memory: int, server: int) -> NoReturn:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         _limit_memory(memory)
         connection.setblocking(True)
-        _send(connection, b"")
+        _send(connection, b"%d" % os.getpid())
         while os.getppid() == server:
             _send(connection, _run_pickled_call(_receive(connection)))
     except (EOFError, ConnectionError):

@@ -29,6 +29,7 @@ from skyfacet.client.ingest.sources import (
     Source,
     shifted,
 )
+from skyfacet.client.ingest.window import UploadWindow
 from skyfacet.client.parallel import (
     in_order,
     in_pool,
@@ -141,13 +142,16 @@ def send_all(
                 yield SendTask(to.observation, batch.renumbered(to.numbering), missing, compared)
 
     if processes == 1:
-        with _preferring(api.connection, nearby):
+        with UploadWindow.opened() as window, _preferring(api.connection, nearby):
             for reading in readings:
-                yield from map(partial(_send_batch, api), jobs(source.batches(map), *reading))
+                yield from map(
+                    partial(_send_batch, api, window), jobs(source.batches(map), *reading)
+                )
         return
     ours = api.connection
-    send = partial(_send_in_subprocess, _Service(ours.locate, ours.patience, ours.learnt, nearby))
-    with process_pool(processes) as pool:
+    service = _Service(ours.locate, ours.patience, ours.learnt, nearby)
+    with UploadWindow.opened() as window, process_pool(processes) as pool:
+        send = partial(_send_in_subprocess, service, window)
         spread = partial(in_order, pool, width=processes + 2)
         for reading in readings:
             tasks = jobs(prefetched(source.batches(spread)), *reading)
@@ -163,7 +167,7 @@ def _preferring(connection: Connection, urls: tuple[str, ...]) -> Iterator[None]
         connection.preferred = before
 
 
-def _send_batch(api: Api, job: SendTask) -> BatchOutcome:
+def _send_batch(api: Api, window: UploadWindow, job: SendTask) -> BatchOutcome:
     observation = job.observation
     bits = observation.pointing.bits
     evenness = (False, True) if bits else (False,)  # an earlier release may have sent a chunk
@@ -198,7 +202,8 @@ def _send_batch(api: Api, job: SendTask) -> BatchOutcome:
 
     def deliver(parcel: dict[int, Chunk]) -> BatchOutcome:
         if new := {index: chunk for index, chunk in parcel.items() if is_needed(index, chunk)}:
-            send(new)
+            with window.turn(sum(chunk.visibilities.size for chunk in new.values())):
+                send(new)
         return BatchOutcome(len(parcel), len(new))
 
     wanted = job.missing | job.compared
@@ -221,8 +226,8 @@ def _group_into_requests(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[i
         yield parcel
 
 
-def _send_in_subprocess(service: _Service, job: SendTask) -> BatchOutcome:
-    return _send_batch(_api_of_this_process(service), job)
+def _send_in_subprocess(service: _Service, window: UploadWindow, job: SendTask) -> BatchOutcome:
+    return _send_batch(_api_of_this_process(service), window, job)
 
 
 @lru_cache(maxsize=1)

@@ -3,6 +3,7 @@
 import asyncio
 import re
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 
 import anyio
@@ -37,14 +38,14 @@ _OPENING_PATH = re.compile(r"/observations/[^/]+(/senders/[^/]+)?")
 
 
 class _SlowReaderError(Exception):
-    """The client reads its response too slowly, or not at all."""
+    """The client has stopped reading its response."""
 
 
 class Gatekeeper:
     """Middleware that authenticates and limits every request, so that no route can forget to.
 
-    It checks the token, the body's size, the user's share of requests, and the pace at which the
-    client sends and reads.
+    It checks the token, the body's size, the user's share of requests, and that the client keeps
+    sending and reading. It may do so at any pace, since it holds only its own user's share.
     """
 
     def __init__(self, app: ASGIApp, callers: Authenticator, limits: Limits) -> None:
@@ -56,9 +57,12 @@ class Gatekeeper:
         )
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        acknowledged = scope.get("state", {}).get("acknowledged", int)
         with suppress(_SlowReaderError):  # leaving an answer unfinished closes its connection
             await self._answer(
-                scope, self._receive_with_timeout(receive), self._send_with_timeout(send)
+                scope,
+                self._receive_with_timeout(receive),
+                self._send_with_timeout(send, acknowledged),
             )
 
     async def _answer(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -69,9 +73,10 @@ class Gatekeeper:
         state = scope.get("state", {})
         disconnected = state.get("disconnected") or threading.Event()
         has_left = state.get("has_left", disconnected.is_set)
+        report_progress = state.get("report_progress", lambda: None)
         sender = Sender(scope["credential"], has_left) if user else None
         SENDER.set(sender)
-        REQUESTER.set(Requester(user.name if user else "", disconnected))
+        REQUESTER.set(Requester(user.name if user else "", disconnected, report_progress))
         if not _is_upload(scope):
             receive = _receive_few_members(receive)
         # Uploads have a budget of their own, and the page's files need no thread and no memory.
@@ -104,45 +109,35 @@ class Gatekeeper:
         return None
 
     def _receive_with_timeout(self, receive: Receive) -> Receive:
-        """Wrap ASGI's `receive`, to time out a client that stops sending or only trickles."""
-        clock = asyncio.get_running_loop().time
-        waited, received = 0.0, 0
+        """Wrap ASGI's `receive`, to time out a client that stops sending its body."""
+        is_whole = False
 
-        async def paced() -> Message:
-            nonlocal waited, received
-            began = clock()
-            allowed = min(self._limits.stall_seconds, self._limits.seconds_for(received) - waited)
+        async def watched() -> Message:
+            nonlocal is_whole
             try:
-                async with asyncio.timeout(allowed):
+                async with asyncio.timeout(None if is_whole else self._limits.stall_seconds):
                     message = await receive()
             except TimeoutError:
-                detail = "The body came too slowly, and must be sent again"
+                detail = "The body stopped coming, and must be sent again"
                 raise HTTPException(408, detail, {"Connection": "close"}) from None
-            waited += clock() - began
-            received += len(message.get("body", b""))
+            is_whole = not message.get("more_body")
             return message
 
-        return paced
+        return watched
 
-    def _send_with_timeout(self, send: Send) -> Send:
-        """Wrap ASGI's `send`, to time out a client that stops reading or reads too slowly.
+    def _send_with_timeout(self, send: Send, acknowledged: Callable[[], int]) -> Send:
+        """Wrap ASGI's `send`, to time out a client that stops reading.
 
         Bodies go in pieces, or the server would buffer them whole.
         """
-        clock = asyncio.get_running_loop().time
-        waited, sent = 0.0, 0
 
         async def send_in_time(message: Message) -> None:
-            nonlocal waited, sent
-            began = clock()
-            allowed = min(self._limits.stall_seconds, self._limits.seconds_for(sent) - waited)
-            try:
-                async with asyncio.timeout(allowed):
-                    await send(message)
-            except TimeoutError:
-                raise _SlowReaderError from None
-            waited += clock() - began
-            sent += len(message.get("body", b""))
+            before = None
+            while before != (before := acknowledged()):
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(self._limits.stall_seconds):
+                        return await send(message)  # which waits before it writes anything
+            raise _SlowReaderError
 
         async def paced(message: Message) -> None:
             body = message.get("body", b"")

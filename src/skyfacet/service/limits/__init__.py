@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
+from functools import partial
 from itertools import accumulate
 from typing import TypeVar
 
@@ -26,10 +27,11 @@ MIB = 2**20
 
 @dataclass(frozen=True)
 class Requester:
-    """The user who made the current request, and an event that is set if they disconnect."""
+    """The user who made the current request, and their connection."""
 
     user: str = ""  # empty for a stranger, who may only load the page
     disconnected: threading.Event = field(default_factory=threading.Event)
+    report_progress: Callable[[], None] = lambda: None  # to be called on the event loop
 
 
 REQUESTER = ContextVar("requester", default=Requester())  # noqa: B039 (frozen)
@@ -53,8 +55,7 @@ class Limits(AdmissionLimits):
     plan_bytes: int = 16 * 1024 * MIB  # of memory, likewise
     history_bytes: int = 48 * MIB  # committed at once, and in ten minutes: 40 users fill the rest
     wait_seconds: float = 1.0  # for room, before a refusal
-    stall_seconds: float = 15.0  # that a peer may take, on top of what `slowest_rate` allows
-    slowest_rate: float = 0.25 * MIB  # bytes/s
+    stall_seconds: float = 15.0  # in which a client sends or takes not one byte of a body
 
     def shared_by(self, processes: int) -> "Limits":
         """Return the limits for each of several processes that together must keep to these."""
@@ -66,10 +67,6 @@ class Limits(AdmissionLimits):
             verifications=math.ceil(self.verifications / processes),
         )
 
-    def seconds_for(self, transferred: int) -> float:
-        """Return the seconds that a transfer is allowed for moving `transferred` bytes."""
-        return self.stall_seconds + transferred / self.slowest_rate
-
 
 @dataclass(eq=False)
 class Holding:
@@ -80,6 +77,7 @@ class Holding:
     since: float
     deadline: asyncio.Timeout | None = None  # while it waits for its client
     makes_way: bool = False  # its room has been given to another user, so its work is to stop
+    cpu_seconds: Callable[[], float] = lambda: 0.0  # of the thread or process that is at its work
 
     def make_way(self) -> None:
         self.makes_way = True
@@ -100,6 +98,10 @@ class Holding:
 
 HOLDING = ContextVar[Holding | None]("holding", default=None)
 """The room in which `Budget.run` does the present work."""
+
+REPORT_SECONDS, _WORKING_SHARE = 0.5, 0.01
+"""So often, a client is told that its work is advancing, if that has used this share of a core.
+Work that is paused, or waits for a silent store, says nothing, so the client tries another node."""
 
 TURN_IN_WAITS = 10
 """A turn in a full budget lasts this many times as long as a request waits for room."""
@@ -205,9 +207,26 @@ class Budget:
         return await anyio.to_thread.run_sync(work, limiter=self._threads)
 
     async def run(self, work: Callable[[], T]) -> T:
+        """Run blocking work in a thread once there is room, and report its progress."""
+
+        def metered() -> T:
+            clock = time.pthread_getcpuclockid(threading.get_ident())
+            holding.cpu_seconds = partial(time.clock_gettime, clock)
+            return work()
+
         async with self.room() as holding:
-            outer = HOLDING.set(holding)
+            outer, reporting = HOLDING.set(holding), asyncio.create_task(_report_progress(holding))
             try:
-                return await self.in_thread(work)
+                return await self.in_thread(metered)
             finally:
+                reporting.cancel()
                 HOLDING.reset(outer)
+
+
+async def _report_progress(holding: Holding) -> None:
+    while True:
+        clock = holding.cpu_seconds
+        before = clock()
+        await asyncio.sleep(REPORT_SECONDS)
+        if clock() - before >= _WORKING_SHARE * REPORT_SECONDS:
+            REQUESTER.get().report_progress()

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from skyfacet.api.schemas import BusyError
 from skyfacet.errors import BadInputError, UnavailableError
-from skyfacet.service.limits import HOLDING, MIB, REQUESTER, Limits
+from skyfacet.service.limits import HOLDING, MIB, REQUESTER, Holding, Limits
 from skyfacet.system.killable import Child, ChildDiedError, DeadlineError, ForkServer, StoppedError
 
 T = TypeVar("T")
@@ -45,23 +45,25 @@ class ChildProcessPool:
             REQUESTER.get().disconnected,
         )
         seconds = self._limits.plan_seconds if deadline else math.inf
-        holding = HOLDING.get()
+        holding = HOLDING.get() or Holding("", 0, began)
+        own_clock, holding.cpu_seconds = holding.cpu_seconds, child.cpu_seconds
 
-        def makes_way() -> bool:
-            return bool(holding and holding.makes_way)
+        def is_wanted() -> bool:
+            return not (disconnected.is_set() or holding.makes_way)
 
         try:
-            return child.call(work, seconds, lambda: not (disconnected.is_set() or makes_way()))
+            return child.call(work, seconds, is_wanted)
         except DeadlineError:
             raise _too_large(f"{seconds:,.0f} seconds") from None
         except MemoryError:
             child.close()
             raise _too_large(f"{self._limits.plan_bytes // MIB:,} MiB of memory") from None
         except (StoppedError, ChildDiedError):
-            if makes_way():
+            if holding.makes_way:
                 raise BusyError("This work made way for another user's: try again.") from None
             raise UnavailableError("The work was interrupted: ask again.") from None
         finally:
+            holding.cpu_seconds = own_clock
             if child.usable and time.monotonic() - began < REUSE_SECONDS:
                 self._idle.append(child)
             else:
