@@ -1,4 +1,5 @@
 import re
+from contextlib import suppress
 from dataclasses import replace
 from functools import cache
 
@@ -237,3 +238,15 @@ def test_sparse_data_keep_aliases_out_with_a_wider_kernel_if_facets_are_many(fac
     kernel = make_plan(simulation.image, simulation.footprints(), resources, options).layout.kernel
     assert kernel.support == support
     assert kernel.worst_relative_error <= Kernel(10, 2).worst_relative_error
+
+
+def test_short_memory_makes_facets_smaller_before_it_lets_aliases_in():
+    simulation = Simulation("standin", 1, size=4096, dumps=2, channels=200)
+    options, errors = PlanOptions(duties=ExtraPassWork(antialiasing=True)), []
+    for mebibytes in range(720, 640, -10):
+        resources = WorkerResources(4, 2, mebibytes * GIB // 1024, 8 * GIB)
+        with suppress(BadInputError):
+            plan = make_plan(simulation.image, simulation.footprints(), resources, options)
+            errors.append(plan.layout.kernel.worst_relative_error)
+    keeps = [each <= Kernel(10, 2).worst_relative_error for each in errors]
+    assert sum(keeps) > 4 and keeps == sorted(keeps, reverse=True)

@@ -187,14 +187,37 @@ def _nearest_fit(
     options: PlanOptions,
     resources: WorkerResources,
 ) -> Plan:
-    """Make the facets smaller until the plan fits, or until that stops helping.
+    """Return the plan that fits, or comes nearest, with a kernel against aliases if any fits.
 
-    While some nodes have no facet, go on if facets would spend long on folding planes again.
+    Without one, an image's bound on its error counts the aliases of the kernel that it has.
     """
-    best: Plan | None = None
+    fit = partial(_with_smaller_facets, image, groups, bundles, options, resources)
     error = 0.0
     if options.duties.antialiasing and options.supports is None:
         error = error_against_aliases(groups.visibilities, options.kernel_accuracy)
+
+    def is_accepted(plan: Plan) -> bool:
+        is_slow = _mostly_refolds(plan, resources) and not options.may_refold
+        return _memory_overrun(plan, resources) <= 1 and not (is_slow and options.stands_for == 1)
+
+    plan = fit(error)
+    return fit(0.0) if error and not is_accepted(plan) else plan
+
+
+def _with_smaller_facets(
+    image: ImageGeometry,
+    groups: ChunkGroups,
+    bundles: NDArray[np.uint32],
+    options: PlanOptions,
+    resources: WorkerResources,
+    error: float,
+) -> Plan:
+    """Make the facets smaller until the plan fits, or until that stops helping.
+
+    While some nodes have no facet, go on if facets would spend long on folding planes again.
+    `error` is the `error_against_aliases`, or 0 for the usual kernel.
+    """
+    best: Plan | None = None
 
     def rank(plan: Plan) -> tuple[float, float]:
         seconds = plan.fold_seconds / _folding_threads(plan, resources)
@@ -203,8 +226,6 @@ def _nearest_fit(
     for faceting, duties in _with_room_for_planes(image, resources, options):
         own = replace(options, duties=duties)
         plan = _plan_on(faceting, groups, bundles, own, resources, error)
-        if error and rank(plan)[0] > 1:  # which is no reason to refuse a run
-            plan = _plan_on(faceting, groups, bundles, own, resources)
         overrun, seconds = rank(plan)
         if best and (rank(plan) >= rank(best) or overrun > max(0.98 * rank(best)[0], 1)):
             break
