@@ -39,7 +39,7 @@ from skyfacet.formats.ms import (
 )
 from skyfacet.formats.ms.correcting import check_source
 from skyfacet.science.calibration.gains.directions import SurveyedSky
-from skyfacet.science.calibration.gains.gain_table import ChainTable, GainTable
+from skyfacet.science.calibration.gains.gain_table import ChainTable, GainTable, row_blocks
 from skyfacet.science.calibration.residuals.subtraction import Subtraction
 from skyfacet.science.calibration.sources.sky_survey import visibilities_of
 from skyfacet.science.weighting import Weighting
@@ -176,7 +176,18 @@ def with_gains(
     own = api.observation(destination.observation).pointing
     if peel and info.chain and info.chain.adds_sky_to(own.at(info.direction)):
         shift = PhaseShift(own.direction, info.direction)
-        return replace(correction, peeling=partial(_peeling, table, shift))
+        assert isinstance(table, ChainTable) and isinstance(overall, ChainTable)
+        if all(each.inside for each in table.directions):
+            return replace(correction, peeling=partial(_peeling, table, None, shift))
+        # A source outside may be far brighter than the image, so it needs double precision.
+        inside, outside = copy(table), copy(table)
+        for part, is_inside in (inside, True), (outside, False):
+            part.directions = tuple(
+                each if each.inside == is_inside else replace(each, points=())
+                for each in table.directions
+            )
+        peeling = partial(_peeling, inside, outside, shift)
+        return replace(correction, gains=partial(_exactly, overall, value=1), peeling=peeling)
     return correction
 
 
@@ -458,14 +469,31 @@ def _corrections(table: GainTable, sampling: Sampling) -> NDArray[np.complex64]:
     return _corrected(table, sampling, 1)
 
 
-def _peeling(table: GainTable, shift: PhaseShift, sampling: Sampling) -> NDArray[np.complex64]:
-    """Return what the table's own correction adds to each sample, for directions and screens."""
-    return shift.undo(_corrected(table, shift.sampling(sampling), 0), sampling)
+def _peeling(
+    table: GainTable, outside: ChainTable | None, shift: PhaseShift, sampling: Sampling
+) -> NDArray[np.complexfloating]:
+    """Return what the table's own correction adds to each sample, for directions and screens.
+
+    With the directions of another table, which are `outside` the image, it has double precision.
+    """
+    shifted = shift.sampling(sampling)
+    added: NDArray = _corrected(table, shifted, 0)
+    return shift.undo(added + _exactly(outside, shifted, 0) if outside else added, sampling)
 
 
 def _corrected(table: GainTable, sampling: Sampling, value: int) -> NDArray[np.complex64]:
-    values, weights = np.full(sampling.shape, value, np.complex64), np.ones((1, 1), np.float32)
-    chunk = Chunk(sampling, values, weights.repeat(len(values), axis=0))
-    corrected = table.correct(chunk).with_gain_factors_applied()
+    corrected = table.correct(_constant(sampling, value)).with_gain_factors_applied()
     solved = table.was_solved(sampling.frequencies)  # which are those of a whole window
     return corrected.visibilities * (corrected.weights > 0) * solved
+
+
+def _exactly(table: ChainTable, sampling: Sampling, value: int) -> NDArray[np.complex128]:
+    """Do as `_corrected` does in double precision, but without any screens."""
+    blocks = map(_constant(sampling, value).take, row_blocks(sampling.shape))
+    parts = [table.exact_residuals(each, np.zeros(each.sampling.shape)) for each in blocks]
+    return np.concatenate(parts) * table.was_solved(sampling.frequencies)
+
+
+def _constant(sampling: Sampling, value: int) -> Chunk:
+    weights = np.ones((len(sampling.uvw), 1), np.float32)
+    return Chunk(sampling, np.full(sampling.shape, value, np.complex64), weights)

@@ -18,7 +18,7 @@ from skyfacet.data.sky import STOKES
 from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
 from skyfacet.formats.archive import Field, Rows, VisibilityReader
-from skyfacet.formats.correlations import Samples, SpectralSetup
+from skyfacet.formats.correlations import Samples, SpectralSetup, corrected_stokes
 from skyfacet.formats.h5parm import H5parm
 
 _PIECE_SAMPLES = 2**17
@@ -99,7 +99,7 @@ class WithGains(VisibilityReader):
                 turn = own.hands(each).factor / own.hands(partner).factor
                 other, good = given[partner][0][piece] * turn, (a != 0) & (b != 0)
                 with np.errstate(all="ignore"):  # what overflows is unusable, like a flagged gain
-                    values[:] = (values * (a + b) + other * (a - b)) / 2 * good
+                    values[:] = corrected_stokes(values, other, a, b) * good
                     weights *= good
                     if self.scaled_weights:
                         first, second = (

@@ -79,5 +79,13 @@ class SpectralSetup:
         )
 
 
+def corrected_stokes(own: NDArray, partner: NDArray, a: NDArray, b: NDArray) -> NDArray:
+    """Return a Stokes parameter once its two correlations have been multiplied by `a` and `b`.
+
+    Its `partner` is the same pair of correlations with the other sign.
+    """
+    return np.asarray((own * (a + b) + partner * (a - b)) / 2)
+
+
 def empty_samples(rows: int, channels: int) -> Samples:
     return np.empty((rows, channels), np.complex64), np.empty((rows, channels), np.float32)

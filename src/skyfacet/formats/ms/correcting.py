@@ -23,7 +23,12 @@ from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
-from skyfacet.formats.correlations import CorrelationPair, SpectralSetup, empty_samples
+from skyfacet.formats.correlations import (
+    CorrelationPair,
+    SpectralSetup,
+    corrected_stokes,
+    empty_samples,
+)
 from skyfacet.formats.ms.background import map_ahead, thread_count
 from skyfacet.formats.ms.later_cells import LaterCells, LaterReader
 from skyfacet.formats.ms.model import (
@@ -53,7 +58,7 @@ if TYPE_CHECKING:
 
 _ROUNDING = 1e-6  # of a sample's correlations, since an ingest applies an H5parm in other steps
 
-Corrections = Callable[[Sampling], NDArray[np.complex64]]
+Corrections = Callable[[Sampling], NDArray[np.complexfloating]]
 """A function that gives 1 / (g_p conj(g_q)) as [row, channel], or 0 where there is no good gain."""
 
 
@@ -68,7 +73,8 @@ class Correction:
         stokes: The Stokes parameter of that chunk.
         gains: The corrections, or None if a model is only to be subtracted.
         peeling: Gives the [row, channel] visibilities to add to that parameter, which take
-            away the errors of sources that have gains of their own.
+            away the errors of sources that have gains of their own. If they and the `gains` have
+            double precision, only the result is rounded.
         subtract: Whether predicted visibilities are subtracted, or only mark the outliers.
         origin: What the ingest recorded of the set.
         chunks: Gives all the chunks that were ingested from the set, to be compared with it.
@@ -79,7 +85,7 @@ class Correction:
     ingested: Chunk
     stokes: Stokes = "I"
     gains: Corrections | None = None
-    peeling: Callable[[Sampling], NDArray[np.complex64]] | None = None
+    peeling: Callable[[Sampling], NDArray[np.complexfloating]] | None = None
     subtract: bool = True
     origin: Origin = UNKNOWN_ORIGIN
     chunks: Callable[[], Iterable[Chunk]] | None = None
@@ -135,9 +141,9 @@ class _Uncorrected(NamedTuple):
     data: LaterCells
     flags: LaterCells
     excluded: NDArray[np.bool_]  # [row]
-    gains: NDArray[np.complex64]  # [row, channel]
+    gains: NDArray[np.complexfloating]  # [row, channel]
     applied: NDArray[np.complex128] | None  # the ingest's factors, for each correlation too
-    peeled: NDArray[np.complex64] | None
+    peeled: NDArray[np.complexfloating] | None
     model: NDArray[np.complex64] | None
 
 
@@ -238,7 +244,7 @@ def _corrected_batch(
 
 def _corrected(given: _Uncorrected) -> CorrectedRows:
     field, setup, correction = given.field, given.setup, given.field.correction
-    data = given.data().astype(np.complex64, copy=False)
+    data: NDArray = given.data().astype(np.complex64, copy=False)
     factors: NDArray = given.gains[..., None]
     weighted: NDArray = np.ones_like(factors)
     if given.applied is not None:
@@ -246,7 +252,11 @@ def _corrected(given: _Uncorrected) -> CorrectedRows:
         weighted = given.applied if correction.origin.scaled_weights else weighted
     blanked = (factors == 0).any(axis=-1) | field.target.leaves_out(setup)
     factors, weighted = (np.where(blanked[..., None], 1, each) for each in (factors, weighted))
-    if correction.gains or field.applied:
+    if given.peeled is not None and given.peeled.dtype == np.complex128:
+        data = _as_ingested(data, given.applied, setup.hands(correction.stokes))
+        with np.errstate(invalid="ignore", over="ignore"):  # flagged samples may be anything
+            data *= given.gains[..., None]
+    elif correction.gains or field.applied:
         with np.errstate(invalid="ignore", over="ignore"):  # flagged samples may be anything
             data *= factors
     if given.peeled is not None:
@@ -255,10 +265,32 @@ def _corrected(given: _Uncorrected) -> CorrectedRows:
         blanked |= np.isnan(given.model)
         if correction.subtract:
             _add(data, -np.nan_to_num(given.model), setup.hands("I"))
+    with np.errstate(over="ignore"):
+        data = data.astype(np.complex64, copy=False)
     data[blanked] = BLANK
     scales, ingest_scales = (1 / (e.real**2 + e.imag**2) for e in (factors, weighted))
     from_sigma = correction.origin.from_sigma
     return CorrectedRows(given.rows, data, blanked, scales, ingest_scales, from_sigma)
+
+
+def _as_ingested(
+    data: NDArray[np.complex64], applied: NDArray | None, hands: CorrelationPair
+) -> NDArray[np.complex128]:
+    """Widen some cells and apply any H5parm, so that they give just the stored Stokes parameter.
+
+    An ingest rounded that to single precision. The run has imaged what that rounding added, which
+    is not small beside what remains once a bright source is subtracted.
+    """
+    wide, stored = data.astype(complex), _reduced(data, hands)
+    with np.errstate(invalid="ignore", over="ignore"):  # flagged samples may be anything
+        if applied is not None:
+            wide *= applied
+            partner = _reduced(data, hands._replace(sign=-hands.sign))
+            stored[:] = corrected_stokes(stored, partner, *(applied[..., e] for e in hands[:2]))
+        exact = (wide[..., hands.first] + hands.sign * wide[..., hands.second]) * hands.factor / 2
+        added = stored - exact
+        _add(wide, np.where(np.isfinite(added), added, 0), hands)
+    return wide
 
 
 def _applied(
@@ -374,18 +406,18 @@ def _gives(
 ) -> NDArray[np.bool_]:
     """Return where cells give the ingested values, after an H5parm's `factors` if there are any."""
     if factors is None:
-        return np.asarray(_stokes(data, setup, stokes) == ingested)
+        return np.asarray(_reduced(data, setup.hands(stokes)) == ingested)
     hands = list(setup.hands(stokes)[:2])
     with np.errstate(invalid="ignore", over="ignore"):  # flagged samples may be anything
         size = np.abs(data[..., hands]).sum(axis=-1) * np.abs(factors[..., hands]).max(axis=-1)
-        return np.abs(_stokes(data * factors, setup, stokes) - ingested) <= _ROUNDING * size
+        return np.abs(_reduced(data * factors, setup.hands(stokes)) - ingested) <= _ROUNDING * size
 
 
-def _stokes(data: NDArray, setup: SpectralSetup, stokes: Stokes) -> NDArray[np.complex64]:
+def _reduced(data: NDArray, hands: CorrelationPair) -> NDArray[np.complex64]:
     """Form a Stokes parameter as an ingest would if nothing were flagged."""
     values, weights = empty_samples(*data.shape[:2])
     unflagged = np.ones(data.shape, np.float32), np.zeros(data.shape, bool)
-    setup.hands(stokes).reduce(data, *unflagged, np.zeros(len(data), bool), (values, weights))
+    hands.reduce(data, *unflagged, np.zeros(len(data), bool), (values, weights))
     return values
 
 
