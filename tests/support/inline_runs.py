@@ -14,6 +14,7 @@ from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.contents import Contents
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
+from skyfacet.data.spectra import TaylorTerms
 from skyfacet.operations import Residual
 from skyfacet.operations.base import Input
 from skyfacet.planning import Plan, PlanOptions, WorkerResources
@@ -58,12 +59,19 @@ class InlineService(InlineWorkers):
             observations.accept("sky", count - 1, b"".join(encode_chunk(chunk)))
         self._visibilities = observations.seal("sky", count).accepted.visibilities
 
-    def upload(self, image: ImageGeometry, pixels: np.ndarray) -> str:
-        """Store float32 pixels of the image's square as a model, and return its id."""
-        models, tile, data = self._context.models, (image.size, "float32"), pixels.tobytes()
-        models.accept("model", *tile, data)
+    def upload(
+        self, image: ImageGeometry, pixels: np.ndarray, terms: TaylorTerms | None = None
+    ) -> str:
+        """Store float32 pixels of the image's square as a model, and return its id.
+
+        With `terms`, they are [term, y, x].
+        """
+        models, tile = self._context.models, (image.size, "float32")
+        planes = [each.tobytes() for each in (pixels if terms else [pixels])]
+        for data in planes:
+            models.accept("model", *tile, data)
         pointing = self._context.observations.get("sky").pointing
-        models.commit("model", image, pointing, *tile, [checksum(data)])
+        models.commit("model", image, pointing, *tile, list(map(checksum, planes)), terms=terms)
         return "model"
 
     def clean(self, **request: Any) -> Finished:

@@ -82,7 +82,6 @@ class BeamCorrected:
             info.pointing,
             aim,
             info.sub_bands or info.band_weights,
-            terms.reference if terms else None,
             by_sub_band=bool(info.sub_bands),
             noise=noise_in(status.steps[-1].statistics),
             curve=info.index_curve,

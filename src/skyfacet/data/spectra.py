@@ -33,6 +33,8 @@ IndexCurve = Literal["beam", "parabola"]
 
 _TERMS_FOR_STEPS = 4  # more would swing between them
 _WIDEST_PIECE = 1.25  # the ratio of its edges, so that its moments serve for any smooth function
+_HALF_WIDTH_IN_RMS = math.sqrt(3)  # of evenly spread weights
+_MOST_GROWTH = 8.0  # of a polynomial's terms, from a reference that is off its weights' middle
 _NARROW = 0.005, 0.06  # rms widths, as shares of the frequency, for which 1 and 2 points will do
 
 
@@ -175,6 +177,11 @@ class ImagedBand:
         """The mean frequency by the imaging weights, in Hz."""
         return self.middle * (1 + self.moments[1])
 
+    @property
+    def spread(self) -> float:
+        """The rms of the frequency about that mean, in Hz."""
+        return self.middle * math.sqrt(max(self.moments[2] - self.moments[1] ** 2, 0))
+
     def quadrature(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return up to three frequencies in Hz, and shares, that stand for the band's weights.
 
@@ -231,6 +238,29 @@ def weight_shares(bands: Sequence[ImagedBand]) -> NDArray[np.float64]:
 
     weights = np.array([band.weight for band in bands])
     return weights / (weights.sum() or 1)
+
+
+def weighted_span(bands: Sequence[ImagedBand]) -> tuple[float, float]:
+    """Return about the lowest and the highest frequency in Hz that have weight in some bands."""
+    reaches = [(each.frequency, _HALF_WIDTH_IN_RMS * each.spread) for each in bands]
+    return min(mean - half for mean, half in reaches), max(mean + half for mean, half in reaches)
+
+
+def suitable_reference(
+    bands: Sequence[ImagedBand], count: int, preferred: Sequence[float]
+) -> float:
+    """Choose the frequency in Hz about which to keep a polynomial that is fitted to some bands.
+
+    Far from the weights, its `count` terms would be far larger than their sum, which single
+    precision would then lose. So it is the mean by weight, unless one of the `preferred` is near.
+    """
+    shares = weight_shares(bands)
+    mean = float(shares @ [each.frequency for each in bands])
+    squares = [(each.frequency - mean) ** 2 + each.spread**2 for each in bands]
+    half_width = _HALF_WIDTH_IN_RMS * math.sqrt(shares @ squares)
+    # At a distance d, the terms of the highest power grow by (1 + 2 d / half_width)^(count - 1).
+    reach = half_width * (_MOST_GROWTH ** (1 / (count - 1)) - 1) / 2 if count > 1 else math.inf
+    return next((each for each in preferred if abs(each - mean) <= reach), mean)
 
 
 def band_of(edges: Sequence[float], frequencies: NDArray[np.floating]) -> NDArray[np.intp]:

@@ -88,7 +88,15 @@ class Delta(Residual):
         if old is None or term >= len(old.term_planes):
             return -new
         region = facet.job.layout.facet_region(facet.index)
-        return read_region(facet.store, old.term(term), *region) - new
+        if not (old.terms and model.terms) or old.terms.reference == model.terms.reference:
+            return read_region(facet.store, old.term(term), *region) - new
+        change = np.negative(new, dtype=float)  # since the round has moved the reference
+        factors = old.terms.conversion_to(model.terms)[term]
+        for power in range(term, old.terms.count):
+            pixels = read_region(facet.store, old.term(power), *region)
+            used = pixels != 0
+            change[used] += factors[power] * pixels[used].astype(float)
+        return change.astype(np.float32)
 
     def grid(self, unit: Unit) -> Gridding:
         table, weigh = unit.cached(self._gain_table), unit.cached(self.chunk_weigher)

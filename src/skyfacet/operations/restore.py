@@ -94,6 +94,7 @@ class Restore(ResidualOperation):
 
     def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
         own, found = super().survey(facet, materials)
+        found = found._replace(model_squares=own.model_squares)
         if not (self.rival_model or self.rival_residual or self.given_model):
             return own, found
         images = (
@@ -183,7 +184,7 @@ class Restore(ResidualOperation):
         )
         noise = self._noise(gathered.job, gathered.reports)
         statistics = residual_statistics(gathered.job, gathered.reports, noise)
-        statistics |= ImageChecks.total(checks).statistics
+        statistics |= ImageChecks.total(checks).statistics | _model_sizes(gathered.reports)
         statistics[LEAST_NOISE] = self.decide(gathered.job, materials, gathered.reports)[1]
         if self.gains and restored_noise(box_statistics(gathered.reports)) == math.inf:
             statistics["is_filled"] = 1.0
@@ -196,6 +197,17 @@ class Restore(ResidualOperation):
         manifest = replace(manifest, sources_have_indices=True, sources_have_islands=True)
         manifest = replace(manifest, sources=sources, sources_have_fits=True)
         return Result(replace(manifest, transients=materials.transients), statistics)
+
+
+def _model_sizes(reports: list[FacetStatistics]) -> dict[str, float]:
+    """Return the rms in Jy of the model's visibilities: as seen, and if nothing cancelled.
+
+    `model_rms` is over the whole uv plane, and `terms_rms` the same with each term by itself.
+    """
+    pixels, terms = np.sum([each.model_squares for each in reports], axis=0)
+    seen = max(sum(each.seen_squares for each in box_statistics(reports)), 0.0)
+    squares = {"model_seen": seen, "model_rms": pixels, "terms_rms": terms}
+    return {name: math.sqrt(each) for name, each in squares.items()}
 
 
 def _beam_and_peak(store: Store, psf: StoredImage) -> tuple[Beam, Beam]:

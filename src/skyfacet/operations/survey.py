@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import Beam, ImageGeometry
-from skyfacet.data.spectra import TaylorTerms, weighted_bands
+from skyfacet.data.spectra import weighted_bands, weighted_span
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Dataset, Input, Job, PassResults
 from skyfacet.operations.shapes import Facet, PerFacet
@@ -67,6 +67,7 @@ class FacetStatistics(NamedTuple):
     tiles_read: int  # of the residual and model, because no worker had kept them
     compared: tuple[SourceSums, ...] = ()  # with another image, if there is one
     model_peaks: tuple[ModelPeak, ...] = ()  # of the user's model, if there is one
+    model_squares: tuple[float, float] = (0.0, 0.0)  # see `FacetBoxes.model_squares`
 
 
 class FacetBoxes:
@@ -131,6 +132,17 @@ class FacetBoxes:
     def model_peak(self) -> float:
         """The model's highest pixel in any box or its margin, in Jy."""
         return max(float(scene.model.max()) for scene in self._scenes)
+
+    @property
+    def model_squares(self) -> tuple[float, float]:
+        """The sums of squares in Jy^2 of the model's pixels, and of its terms taken one by one.
+
+        Each is a mean over the band, by the weights.
+        """
+        spectra = self.materials.spectra or BandModel.flat()
+        used = self.terms[:, self.terms.any(axis=0)].astype(float)
+        products = (used @ used.T) * (spectra.in_bands.T * spectra.shares @ spectra.in_bands)
+        return max(float(products.sum()), 0.0), float(products.trace())
 
     def map_boxes(self, work: Callable[[BoxImages], T]) -> Iterator[tuple[Region, T]]:
         """Apply `work` to every box. Yield each result with the box's place in the facet."""
@@ -260,7 +272,11 @@ class ResidualOperation(PerFacet):
             )
         pointing = residual.pointing
         bands = [*weighted.values()] or weighted_bands(residual.band_weights, pointing)
-        spectra = BandModel(TaylorTerms(pointing.frequency, count), bands, wanted)
+        form = model.terms if model else None
+        spectra = BandModel.for_image(bands, wanted, pointing.frequency, form)
+        if 0 < len(weighted) < len(residual.sub_bands):
+            wanted = self.cleaning.terms_within(self.band_edges, weighted_span(bands))
+            spectra = replace(spectra, wanted=wanted)
         return CleaningInputs(
             residual, model, mask, beam, spectra, tuple(weighted), goes_on=self.goes_on
         )
@@ -277,6 +293,7 @@ class ResidualOperation(PerFacet):
                 faintest=float(core.min()),
                 restored_noise=scene.restored_noise(core),
                 restored_squares=float(np.einsum("yx,yx", core, core, dtype=float)),
+                seen_squares=_seen_squares(scene, core),
             )
 
         own = FacetBoxes(facet, materials)
@@ -291,6 +308,13 @@ class ResidualOperation(PerFacet):
         side = gathered.job.layout.facet_size
         image = replace(gathered.materials.residual, tile=side, tiles=tuple(tiles), **labels)
         return gathered.manifest_like(self.residual, image=image)
+
+
+def _seen_squares(scene: BoxImages, restored: Pixels) -> float:
+    """Return a box's share of the mean power of the model's visibilities, by the beam, in Jy^2."""
+    model, residual = scene.model[scene.box.inner], scene.residual[scene.box.inner]
+    used = model != 0
+    return float(model[used].astype(float) @ (restored[used] - residual[used]))
 
 
 def is_seen(image: ImageGeometry, region: Region) -> NDArray[np.bool_]:

@@ -32,7 +32,7 @@ from skyfacet.transform._native import phasors
 from skyfacet.transform.units import MODEL_OVERFLOWS
 
 _PEAK_SHARE, _RMS_SHARE = 0.5, 0.3  # of a kernel's accuracy times the model's size
-_IMAGED_SHARE = 0.15  # the same in an image, of the model's rms
+IMAGED_SHARE = 0.15  # the same in an image, of the model's rms
 _NEARBY_IN_RMS = 0.5  # of the highest amplitude that a sample's kernel reaches
 _UNPROBED_SHARE = 0.02  # of the samples, which may lie at a peak although no probe does
 _HIGHEST_SCATTER = 4.0  # standard deviations, by which the brightest of many samples stands out
@@ -245,9 +245,7 @@ class Probes:
         at_worst = max(_RMS_SHARE * self._worst_ratio(sizes, own), unknown) if is_imaged else 0.0
         planned = KernelChoice.of(accuracy, max(_excess(ample, expected, total), at_worst)).planned
         floor = (
-            planned * _IMAGED_SHARE * float(sums.rms.max())
-            if planned * at_worst > accuracy
-            else 0.0
+            planned * IMAGED_SHARE * float(sums.rms.max()) if planned * at_worst > accuracy else 0.0
         )
         chunk = int(self.chunks[brightest]) if planned * ample.peak > accuracy * usual else None
         return KernelChoice(planned, KernelChoice.of(accuracy, excess).reached, floor, error, chunk)

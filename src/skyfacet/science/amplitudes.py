@@ -33,7 +33,7 @@ _EQUAL = 2e-7  # the share by which making up for rounded weights may part equal
 _HIGHEST_NOISE = 4  # times its rms
 _ROUNDED_RAYS = 0.1  # the same of rays and lattices, as a share of an accuracy of 1e-6 or finer
 _FINE_KERNELS = 1e-7  # an accuracy beyond which there are no rays
-_OWN_PEAK = 0.25  # an image's error from what lies inside it, as a share of the kernel's accuracy
+OWN_PEAK = 0.25  # an image's error from what lies inside it, as a share of the kernel's accuracy
 
 
 def amplitudes_of(chunk: Chunk, image: ImageGeometry, visibilities: int) -> Amplitudes | None:
@@ -126,7 +126,7 @@ def with_own_error(
     error: ImageError, peak: float, rms: float, kernel_accuracy: float, rounded: bool = True
 ) -> ImageError:
     """Add the error that a stored image gets from its own pixels, which shows if a mean cancels."""
-    own = _OWN_PEAK * kernel_accuracy + 2 * _ROUNDED * rounded
+    own = OWN_PEAK * kernel_accuracy + 2 * _ROUNDED * rounded
     rms = math.hypot(error.rms, own * min(rms, peak))
     return ImageError(error.steady, math.hypot(error.random, own * peak), rms)
 

@@ -27,6 +27,7 @@ from skyfacet.store import Ref
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow, finer_of
 from skyfacet.workflows.candidate import Candidate, cleaning_of, gains_of, is_empty
 from skyfacet.workflows.deltas import as_delta
+from skyfacet.workflows.exactness import FinalErrors, read_again
 from skyfacet.workflows.forecast import CLEANING, Forecaster, label_of
 from skyfacet.workflows.image import invert_or_residual
 
@@ -224,7 +225,26 @@ class Cleaner(Generic[C]):
         if last in candidate.rounds and not last.data.thin and self.has_diverged(candidate, last):
             self.history.rename(candidate.last, "diverged-image")
             return self.restore(_without_diverged(candidate, last), name, **rival)
-        return candidate
+        exact = self._with_exact_residual(candidate)
+        return self.restore(exact, name, **rival) if exact else candidate
+
+    def _with_exact_residual(self, restored: C) -> C | None:
+        """Make a restored image's residual again, if it may have missed its accuracy."""
+        errors, residual = FinalErrors.of(restored), restored.residual
+        data, wanted = residual.data, residual.data.precision
+        if not wanted or max(errors.inherited, errors.of_model) <= wanted.wanted:
+            return None
+        if errors.of_model > wanted.wanted or self.settings.needs_finer(self.history):
+            data = finer_of(data) or data
+        assert data.precision
+        if (reached := errors.of_model * data.precision.kernel / wanted.kernel) > wanted.wanted:
+            self.history.warn_of_accuracy("The residual", reached)
+            if data is residual.data and errors.inherited <= wanted.wanted:
+                return None
+        self.history.rename(restored.last, "inexact-image")
+        name, read = self.history.unused("residual-exact"), read_again(restored, data.precision)
+        candidate = replace(restored, steps=restored.steps[:-1])
+        return self.run(candidate, name, read, data, residual.series)
 
     def no_worse_than_before(self, restored: C) -> C:
         """If the residual has grown slowly, restore again from the major cycle that left least."""

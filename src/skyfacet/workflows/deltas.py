@@ -82,7 +82,7 @@ def _coarsest_kernel(candidate: Candidate, data: Dataset) -> tuple[float, float]
     """
     made, rounds = candidate.residual.operation, [each.statistics for each in candidate.rounds]
     spent = made.error_so_far if isinstance(made, Delta) else 0.0
-    cleaned = _round_of_residual(candidate)
+    cleaned = round_of(candidate, candidate.residual)
     if not (cleaned and data.precision and "restored_rms" in cleaned.statistics):
         return 0.0, spent
     found, ratio = cleaned.statistics, 0.0
@@ -96,8 +96,9 @@ def _coarsest_kernel(candidate: Candidate, data: Dataset) -> tuple[float, float]
     return tolerance, spent + (tolerance and tolerance * ratio)
 
 
-def _round_of_residual(candidate: Candidate) -> StepOutcome | None:
-    name = candidate.residual.name
+def round_of(candidate: Candidate, residual: StepOutcome) -> StepOutcome | None:
+    """Return the round of minor cycles that has measured a residual, if any has."""
+    name = residual.name
     return next((e for e in candidate.rounds if e.operation.inputs["residual"] == name), None)
 
 
@@ -118,7 +119,7 @@ def _knows_the_noise(candidate: Candidate) -> bool:
     """
     residual = candidate.residual
     thermal = residual.statistics.get("thermal_noise")
-    if not (thermal and (round := _round_of_residual(candidate))) or shares_of(residual):
+    if not (thermal and (round := round_of(candidate, residual))) or shares_of(residual):
         return True
     visibilities = residual.data.observation.accepted.visibilities
     return round.statistics["rms"] ** 2 * residual.data.pixels < thermal**2 * visibilities

@@ -49,7 +49,6 @@ class JoinedRun:
 
     result: Input  # its restored or dirty image, or its planes
     residual: Input | None  # if it cleaned a single image
-    reference: float | None  # Hz, of its spectral indices
     noise: float  # Jy/beam, with which those were fitted
     primary_beam: str  # as `beam_called` takes it
     aim: Direction
@@ -283,7 +282,6 @@ class MakeTiles(_MosaicTasks):
                 image.pointing,
                 own.aim,
                 image.sub_bands or image.band_weights,
-                own.reference,
                 by_sub_band=bool(image.sub_bands),
                 noise=own.noise,
                 curve=image.index_curve,

@@ -92,14 +92,14 @@ def clean_workflow(
         may_steer=_gains_by_steering(builder, inputs, plan, cleanings),
     )
     if model and workflow.may_steer and isinstance(new, NewInvert) and new.continue_from:
-        workflow = replace(workflow, starts_deltas=_is_like_a_rounds(builder, model, new))
+        workflow = replace(workflow, starts_deltas=_is_like_a_rounds(model, new))
     return workflow, plan, duties
 
 
-def _is_like_a_rounds(builder: WorkflowBuilder, model: StoredImage, new: NewInvert) -> bool:
+def _is_like_a_rounds(model: StoredImage, new: NewInvert) -> bool:
     """Return whether a model's planes can be taken from those of a round's, term by term."""
-    usual = TaylorTerms(builder.observation.pointing.frequency, term_count(model))
-    return model.geometry == new.image and model.terms in (None, usual)
+    usual = model.terms and TaylorTerms(model.terms.reference, model.terms.count)
+    return model.geometry == new.image and model.terms == usual
 
 
 def _gains_by_steering(

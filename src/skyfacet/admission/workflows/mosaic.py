@@ -384,10 +384,9 @@ def _joined(builder: WorkflowBuilder, found: _Imaged, beam: str, grid: SkyGrid) 
             f"The primary beam of run {run.id} is not known: give one like --primary-beam "
             "airy:13.5m, or none."
         )
-    residual, model, terms = None, None, None
+    residual, model = None, None
     if run.cleans and (ref := run.result_of(run.resolve_product("residual"))):
-        residual, components = builder.documents.result(ref), runs.manifest(run, "model").image
-        terms = components.terms if components and found.image.sub_bands else None
+        residual = builder.documents.result(ref)
         if _needs_spectra(found.image) and (ref := run.result_of(run.resolve_product("model"))):
             model = builder.documents.result(ref)
     ref = run.result_of(run.resolve_product(status.steps[-1].psf or "psf"))
@@ -398,7 +397,6 @@ def _joined(builder: WorkflowBuilder, found: _Imaged, beam: str, grid: SkyGrid) 
     return JoinedRun(
         Input(None, found.result),
         residual,
-        terms.reference if terms else None,
         noise_in(status.steps[-1].statistics),
         known[0] if known else "none",
         aim or status.observations[0].pointing.aim,

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data import linear
-from skyfacet.data.spectra import ImagedBand, TaylorTerms, weight_shares
+from skyfacet.data.spectra import ImagedBand, TaylorTerms, suitable_reference, weight_shares
 from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits
 from skyfacet.science.deconvolution.clark import BoxMasks, ClarkCleaner, JoinedPsf
 from skyfacet.science.deconvolution.diffuse import refit_diffuse_sources
@@ -36,11 +36,23 @@ class BandModel:
         terms: The form of the model.
         bands: The sub-bands that have any weight.
         wanted: How many of the terms new components should have.
+        middle: The frequency in Hz of spectral indices, if that is not the terms' reference.
     """
 
     terms: TaylorTerms
     bands: Sequence[ImagedBand]
     wanted: int
+    middle: float | None = None
+
+    @classmethod
+    def for_image(
+        cls, bands: Sequence[ImagedBand], wanted: int, middle: float, form: TaylorTerms | None
+    ) -> "BandModel":
+        """Return that of a residual about this `middle`, whose model has had this `form` so far."""
+        count = max(wanted, form.ordinary_count if form else 1)
+        preferred = [middle, form.reference] if form and form.is_ordinary else [middle]
+        terms = TaylorTerms(suitable_reference(bands, count, preferred), count)
+        return cls(terms, bands, wanted, middle)
 
     @classmethod
     def flat(cls) -> "BandModel":

@@ -322,7 +322,8 @@ def index_map(
     brightness = spectra.in_bands @ terms + side_by_side(left_in, range(len(peaks)))
     # The primary beam's correction repeats this fit, with the restored pixel's signal to noise.
     noises = noise * (spectra.shares @ brightness) / restored[bright]
-    count, fit = math.ceil(len(noises) / _FITS_AT_ONCE), (spectra.shares, spectra.terms.reference)
+    count = math.ceil(len(noises) / _FITS_AT_ONCE)
+    fit = spectra.shares, spectra.middle or spectra.terms.reference
     blocks = zip(np.array_split(brightness, count, 1), np.array_split(noises, count), strict=True)
     out[bright] = np.concatenate([spectral_indices(own, frequencies, *fit, e) for own, e in blocks])
     return out
