@@ -2,16 +2,9 @@
 
 from dataclasses import replace
 
-import pytest
-
 from tests.support.servers import EtcdCluster, Server, reserve_port, wait_until
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/replaced-machine-evicts-its-successor.md",
-)
 def test_a_launcher_whose_address_is_anothers_leaves_that_member_its_seat(tmp_path):
     """The earlier machine's launcher keeps a witness, but its member's ports are now another's."""
     with EtcdCluster(tmp_path) as cluster:

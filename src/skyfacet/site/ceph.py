@@ -8,6 +8,7 @@ stays beside it to keep the proof up. Every port of a daemon demands cephx.
 """
 
 import ctypes.util
+import itertools
 import json
 import logging
 import os
@@ -381,6 +382,7 @@ class OsdLauncher:
         grants = {"mgr": "allow profile osd", "mon": "allow profile osd", "osd": "allow *"}
         _fetch_key(self._admin, f"osd.{self._number}", data / "keyring", **grants)
         if self._host in self._site.osds:
+            _await_own_name(self._host)
             _take_place(self._admin, self._number, self._host, self._site)
         admission = Admission(self._site, self._host, self._admin, self._number, self._disk)
         admission.begin(self._is_held)
@@ -597,6 +599,16 @@ def _make_osd(admin: Connection, data: Path, site: CephSite) -> None:
         shutil.rmtree(new)
         sys.exit(f"{no_room} If it has room, Ceph's own errors above give the cause.")
     _publish(new, data)
+
+
+def _await_own_name(host: str) -> None:
+    """Wait while a machine's name leads to another, which has replaced it and has its share."""
+    for tries in itertools.count():
+        with suppress(OSError), socket.create_server((host, 0)):
+            return
+        if not tries:
+            log.warning("osd: %s is no longer an address of this machine, so it waits.", host)
+        time.sleep(RETRY_SECONDS)
 
 
 def _take_place(admin: Connection, number: int, host: str, site: CephSite) -> None:

@@ -223,6 +223,7 @@ class Launcher:
 
     def _rejoin(self, guide: Member, testimony: Testimony) -> None:
         """Take a new seat in the cluster with an empty disk, or return if it must wait."""
+        self._check_ports()  # or the seat may be that of a machine which has taken this one's name
         seats = self._seats(guide)
         if not self.witness.has_room():
             return
