@@ -2,11 +2,12 @@
 
     python -m benchmarks.no_harm 1000 1100 --jobs 4
     python -m benchmarks.no_harm 1000 1040 --crowded --jobs 4 --save new.jsonl
+    python -m benchmarks.no_harm 1000 1100 --large --jobs 4
     python -m benchmarks.no_harm --compare old.jsonl new.jsonl
 
 The arguments are the first seed and the one after the last. Each case runs in one process, with no
 cluster. Its line gives the errors of cleaning alone > self-calibration (and the true gains), and
-the empty sky's noise over the thermal noise. The last lines give three rates, which docs/selfcal.md
+the empty sky's noise over the thermal noise. The last lines give the rates, which the journal
 defines. It exits with 1 if any case diverged, or came to more harm than the true gains do.
 
 To try an older checkout, copy this file and tests/support/random_skies.py into it.
@@ -25,12 +26,16 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from skyfacet.api.verdict import finding_of
+from skyfacet.errors import BadInputError
 from skyfacet.science.calibration.safeguards import MAX_THERMAL_RATIO
+from skyfacet.science.calibration.selfcal import Strategy
 from tests.support.inline_runs import Finished
 from tests.support.random_skies import EXTRAS, Case, Errors, Trial, harms, has_diverged
 
 _FIGURES = (
     *("rms", "peak", "model_flux", "thermal_noise", "sidelobe", "flux_lost", "flux_invented"),
+    *("flux_regained", "snr"),
     *("phase_rms", "phase_significance", "amplitude_rms", "change", "shift", "possible_shift"),
     *("moved_sky", "directions", "outside_sources", "varying_sources", "transients"),
     *("rejected_fraction", "outliers_sky", "outliers_noise", "peaks_lost"),
@@ -48,9 +53,11 @@ class Outcome(NamedTuple):
     diverged: bool
     warnings: list[str]
     seconds: float  # of one core, with the two cleans
+    doubted: bool = False  # a warning keeps its verdict from being good
 
     def __str__(self) -> str:
-        return f"{self.trial}, noise {self.noise:.2f}" + " DIVERGES" * self.diverged
+        marks = ", doubted" * self.doubted + " DIVERGES" * self.diverged
+        return f"{self.trial}, noise {self.noise:.2f}{marks}"
 
     def to_json(self) -> str:
         return json.dumps(self._asdict() | {"trial": self.trial._asdict()})
@@ -64,9 +71,15 @@ class Outcome(NamedTuple):
 
 def run_case(case: Case, steps: bool) -> tuple[str, Outcome]:
     name, began = str(case) + f" draw {case.draw}" * bool(case.draw), time.process_time()
-    run = case.service.selfcal(**case.request)
+    try:
+        run = case.service.selfcal(**case.request, strategy=Strategy(max_reads=case.max_reads))
+    except BadInputError:
+        if not case.max_reads:
+            raise
+        name, run = f"{name} (too small for its limit)", case.service.selfcal(**case.request)
     found = case.trial(run), case.noise_over_thermal(run), has_diverged(run)
-    outcome = Outcome(name, *found, [*run.history.warnings], time.process_time() - began)
+    doubted = any(finding_of(each).verdict != "good" for each in run.history.warnings)
+    outcome = Outcome(name, *found, [*run.history.warnings], time.process_time() - began, doubted)
     return "\n".join([f"{name} | {outcome}", *(lines_of_steps(run) if steps else ())]), outcome
 
 
@@ -84,11 +97,15 @@ def rates(outcomes: Sequence[Outcome]) -> str:
 
     trials, noises = [each.trial for each in outcomes], [each.noise for each in outcomes]
     given_up = [not each.has_gains for each in trials if each.needs_gains]
+    scaled = [abs(e.scale - 1) < 0.03 for e in trials if abs(e.ideal_scale - 1) < 0.03]
+    silent = [abs(each.trial.scale - 1) > 0.05 and not each.doubted for each in outcomes]
     return (
         f"Harm: {share([bool(each.harms) for each in trials])}, and beyond what the true gains "
         f"do: {share([bool(each.own_harms) for each in trials])}.\n"
         f"Good gains given up: {share(given_up)}.\n"
         f"Within 1.5 times the true gains' error: {share([each.is_near for each in trials])}.\n"
+        f"Fluxes within 3%, where the true gains' are: {share(scaled)}.\n"
+        f"Fluxes that miss by 5%, with no warning: {share(silent)}.\n"
         f"Diverged: {share([each.diverged for each in outcomes])}.\n"
         f"Within {MAX_THERMAL_RATIO} times the thermal noise: "
         f"{share([each <= MAX_THERMAL_RATIO for each in noises])}, "
@@ -130,7 +147,7 @@ def main(arguments: argparse.Namespace) -> int:
     seeds, outcomes = range(arguments.first, arguments.stop), []
     cases = [
         replace(case, draw=draw, missing=arguments.missing)
-        for case in map(Case.crowded if arguments.crowded else Case.random, seeds)
+        for case in map(arguments.kind or Case.random, seeds)
         for draw in range(arguments.draws)
         if not arguments.only or set(arguments.only) & set(case.extras)
     ]
@@ -152,7 +169,12 @@ if __name__ == "__main__":
     )
     parser.add_argument("first", type=int, nargs="?")
     parser.add_argument("stop", type=int, nargs="?")
-    parser.add_argument("--crowded", action="store_true", help="skies on 128 to 520 antennas")
+    for kind, skies in (
+        (Case.crowded, "many bright points on 128 to 520 antennas"),
+        (Case.large, "faint to bright skies on 260 to 2,000 antennas"),
+    ):
+        option = f"--{kind.__name__}"
+        parser.add_argument(option, dest="kind", action="store_const", const=kind, help=skies)
     parser.add_argument("--save", default=os.devnull, help="write a line of JSON for each case")
     parser.add_argument(
         "--compare", type=Path, nargs=2, metavar=("OLD", "NEW"), help="two such files"

@@ -81,7 +81,7 @@ nothing would catch it. The nearest case so far had a significance of 2.4, again
 
 ## The rules in detail
 
-Gains are kept only if they lower the residual without moving, dimming or inventing sources. Errors are **clear** if
+Gains are kept only if they lower the residual or [undo a dimming](dimming.md), without moving, dimming or inventing sources. The two residuals are compared on one flux scale. Errors are **clear** if
 their phases are over 10 degrees and remove ten times the misfit that noise would. A run with clear errors that reaches
 the noise and keeps its first sources needs no more proof. Any other also cleans without gains, and is judged beside that:
 
@@ -91,9 +91,9 @@ the noise and keeps its first sources needs no more proof. Any other also cleans
 | the sources were compared | both images were measured, which `--max-reads` may prevent | |
 | the gains settle | one of the last two solves changes them by under 0.25 radians | at most one source was found outside |
 | the sky stays in place | it shifts by under a tenth of a beam, and the phases are under 67 degrees, or 34 if sidelobes are high | the delays, the Earth's turning or a `--model` bear the gains out |
-| the residual falls | by 2%. Beside slight gains or weak amplitudes, cleaning alone leaves out interference too | the deepest negative has halved, clear errors had dimmed the sky, or at the noise it was 10% below cleaning alone after as many rounds |
-| it falls in as few rounds | by 10% if later rounds lower it as much again | phase errors clearly exceed 10 degrees, or the run reached the noise 10% below cleaning alone |
-| no source is invented | under 3% of the brightness is in sources that have doubled | the residual has halved |
+| the residual falls | by 2%. Beside slight gains or weak amplitudes, cleaning alone leaves out interference too | the deepest negative has halved, the sources regain over 3% of their brightness, or at the noise it was 10% below cleaning alone after as many rounds |
+| it falls in as few rounds | by 10% if later rounds lower it as much again | phase errors clearly exceed 10 degrees, the sources regain over 3%, or the run reached the noise 10% below cleaning alone |
+| no source is invented | under 3% of the brightness is in sources that have doubled | the residual has halved, or all the sources have doubled |
 | no line or flare is absorbed | beside one that the survey missed, the residual is half that of cleaning alone without any interference | the errors are clear, and the cycles reached the noise |
 | the sources stay bright | those too bright to be false peaks of the errors lose under 3% | the residual has halved or is at the noise, and the errors could have added that much |
 | no source is replaced | under 10% is both lost and invented | no source outside could have been moved in |

@@ -60,6 +60,8 @@ class Trial(NamedTuple):
     ideal: Errors  # of the same data without their errors of gain
     has_gains: bool
     reads: float
+    scale: float = 1.0  # see `Case.flux_scale`
+    ideal_scale: float = 1.0
 
     @property
     def harms(self) -> list[str]:
@@ -85,6 +87,7 @@ class Trial(NamedTuple):
             "error {:.2f} > {:.2f} ({:.2f}), ".format(*image)
             + "flux {:.1%} > {:.1%} ({:.1%}), ".format(*flux)
             + "position {:.2f} > {:.2f} ({:.2f}), ".format(*position)
+            + f"scale {self.scale:.3f} ({self.ideal_scale:.3f}), "
             + f"{self.reads:.1f} reads, {'gains' if self.has_gains else 'no gains'}"
             + f" HARMS {' '.join(self.harms)}" * bool(self.harms)
             + " (as the true gains do)" * bool(self.harms and not self.own_harms)
@@ -114,6 +117,8 @@ class Case:
     draw: int = 0  # of the noise: any other has the same array, sky and gains
     missing: float = 0.0  # the share of the rows that are left out, at random
     extras: tuple[str, ...] = ()  # only to describe it
+    ionosphere: float = 0.0  # degrees rms, of phases that differ between antennas and sources
+    max_reads: float | None = None  # for its self-calibration in a trial
 
     @classmethod
     def random(cls, seed: int) -> "Case":
@@ -199,6 +204,49 @@ class Case:
             extras=(f"{count} points on {size} pixels", *extras),
         )
 
+    @classmethod
+    def on_large_array(
+        cls, seed: int, antennas: int, degrees: float, sigmas: float, count: int = 12
+    ) -> "Case":
+        """Draw steady points, the brightest of so many `sigmas`, with as few samples as will do."""
+        dice = np.random.default_rng([seed, 77])
+        fluxes = sigmas * NOISE / np.arange(1, count + 1)
+        return cls(
+            seed,
+            tuple(Source(*dice.uniform(-54, 54, 2), flux) for flux in fluxes),
+            str(dice.choice(["compact", "cored"])),
+            antennas,
+            2 if antennas > 300 else 4,
+            4,
+            (1.12e9, 1.45e9),
+            4.0,
+            degrees=degrees,
+            amplitude=0.08 * (degrees > 0),
+            steady=0.5,
+            extras=(f"{count} points of up to {sigmas:.0f} sigmas",),
+        )
+
+    @classmethod
+    def large(cls, seed: int) -> "Case":
+        """Draw one of those on 260 to 2,000 antennas, mostly few, with phases of up to 80 degrees.
+
+        One antenna sees the brightest source at 4 to 100 sigmas in a dump. A third of the runs have
+        the schedule of vast data, and a fifth of the skies have an ionosphere.
+        """
+        dice = np.random.default_rng([seed, 5])
+        antennas = round(260 * (2000 / 260) ** dice.random() ** 4)
+        sigmas = 4 * 25 ** dice.random() ** 1.5 * math.sqrt(max(antennas, 600))
+        degrees = float(dice.choice([0, 0, 8, 15, 25, 40, 55, 70, 80]))
+        case = cls.on_large_array(seed, antennas, degrees, sigmas, int(dice.choice([12, 12, 40])))
+        is_limited, is_screened, is_briggs = dice.random(3) < [1 / 3, 1 / 5, 1 / 4]
+        return replace(
+            case,
+            ionosphere=8.0 * is_screened,
+            max_reads=8 if is_limited else None,
+            weighting=Weighting("briggs", 0) if is_briggs else NATURAL,
+            extras=case.extras + ("limited",) * int(is_limited) + ("screen",) * int(is_screened),
+        )
+
     def __str__(self) -> str:
         shape = f"{self.layout} {self.antennas}x{self.dumps}x{self.channels}"
         faults = f"{self.degrees:g} deg {self.amplitude:.0%}"
@@ -242,7 +290,12 @@ class Case:
         places = self._places(dice)
         uvw = tracked_uvw(places[pairs[:, 1]] - places[pairs[:, 0]], seconds[dumps], declination)
         uvw *= 0.25 / PIXEL * SPEED_OF_LIGHT / self.band[1] / np.hypot(*uvw.T[:2]).max()
-        data = sum(self._visibilities(each, uvw, frequencies, dumps) for each in self.sources)
+        skies = (self._visibilities(each, uvw, frequencies, dumps) for each in self.sources)
+        if self.ionosphere:
+            paths = (e[dumps, pairs[:, 0]] - e[dumps, pairs[:, 1]] for e in self._screen(places))
+            turns = (np.exp(1j * np.outer(e, frequencies.mean() / frequencies)) for e in paths)
+            skies = map(np.multiply, skies, turns)
+        data = sum(skies)
         gains = self._gains(dice)
         data *= (gains[dumps, pairs[:, 0]] * gains[dumps, pairs[:, 1]].conj())[:, None]
         dice = np.random.default_rng([self.seed, 1, self.draw]) if self.draw else dice
@@ -261,10 +314,11 @@ class Case:
 
     def trial(self, run: Finished) -> Trial:
         request = self.request | {"cleaning": run.history.outcomes[-1].operation.cleaning}
-        cleaned = ideal = self.errors(self.service.clean(**request))
+        cleaned = ideal = self.service.clean(**request)
         if self.degrees or self.amplitude:
-            ideal = self.errors(replace(self, degrees=0, amplitude=0).service.clean(**request))
-        return Trial(cleaned, self.errors(run), ideal, run.has_gains, run.reads)
+            ideal = replace(self, degrees=0, amplitude=0).service.clean(**request)
+        errors = map(self.errors, (cleaned, run, ideal))
+        return Trial(*errors, run.has_gains, run.reads, *map(self.flux_scale, (run, ideal)))
 
     def errors(self, run: Finished) -> Errors:
         half = self.size / 2
@@ -280,6 +334,13 @@ class Case:
             float(np.abs(difference[peaks]).sum() / truth[peaks].sum()),
             math.hypot(*shift) * PIXEL / math.sqrt(run.beam.major * run.beam.minor),
         )
+
+    def flux_scale(self, run: Finished) -> float:
+        """Return the factor by which an image's sources are too bright, weighted by their power."""
+        half = self.size / 2
+        inside = [s for s in self.sources if max(abs(s.x + 0.5), abs(s.y + 0.5)) < half - 3]
+        truth = self._image(inside, run.beam)
+        return float(np.vdot(truth, run.image) / (np.vdot(truth, truth) or 1))
 
     def noise_over_thermal(self, run: Finished) -> float:
         """Return the `empty_rms` of a restored image, over that of a dirty image of the noise."""
@@ -317,6 +378,19 @@ class Case:
         draws = math.sqrt(self.steady) * fixed + math.sqrt(1 - self.steady) * moving
         logarithms = draws @ [self.amplitude, 1j * math.radians(self.degrees)]
         return np.exp(logarithms - logarithms.mean(axis=1, keepdims=True))
+
+    def _screen(self, places: np.ndarray) -> np.ndarray:
+        """Return an ionosphere's phases as [source, dump, antenna], less all that gains share."""
+        dice, shape = np.random.default_rng([self.seed, 6]), (self.dumps, 1, 20)
+        sky = np.array([each.x + 1j * each.y for each in self.sources]) / self.size
+        pierced = sky[:, None, None, None] + places[:, None] / np.ptp(places.real)
+        lengths = np.geomspace(1, 6, shape[-1])  # in widths of the field
+        waves = np.exp(2j * np.pi * dice.random(shape)) / lengths
+        turns = (pierced * waves).real + dice.random(shape)
+        phases = np.cos(2 * np.pi * turns) @ lengths ** (5 / 6)
+        for axis in 0, 2:
+            phases -= phases.mean(axis, keepdims=True)
+        return phases * math.radians(self.ionosphere) / phases.std()
 
     def _visibilities(
         self, source: Source, uvw: np.ndarray, frequencies: np.ndarray, dumps: np.ndarray

@@ -118,6 +118,35 @@ def test_data_at_the_noise_are_read_once_and_the_model_that_judged_them_is_kept(
     assert all(each.tolerance for each in thinned if isinstance(each, Residual | Solve))
 
 
+@pytest.mark.parametrize(("snr", "solves"), [(10, False), (7, True)])
+def test_all_the_data_are_solved_on_if_the_variance_of_a_samples_gains_would_dim_them(snr, solves):
+    kinds = kinds_of(ended(begun(8), snr=snr).history.outcomes)
+    assert (ResidualAndSolve in kinds) == solves
+
+
+@pytest.mark.parametrize(
+    ("found", "goes_on"),
+    [({"snr": 4}, True), ({"snr": 40}, False), ({"snr": 4, "flux_lost": 0.2}, False)],
+)
+def test_a_sample_that_is_too_noisy_to_show_errors_rejects_only_harmful_gains(found, goes_on):
+    state = ended(submitted(**JUDGED), phase_rms=0, phase_significance=2, **found)
+    assert ("no_gains" not in [each.code for each in state.run.warnings]) == goes_on
+    assert (ResidualAndSolve in kinds_of(state.history.outcomes)) == goes_on
+
+
+def test_a_sample_whose_first_cycle_finds_no_source_is_given_a_deeper_one():
+    thin, whole = submitted().workflow.stages
+    first = replace(thin, series="0")
+    state = Stepped(replace(submitted(**JUDGED).workflow, stages=(first, thin, whole)))
+    state = state.until("model-0-1", **CALM).end(**CALM, iterations=0, model_flux=0)
+    assert state.name == "model-1-1" and state.end(**CALM).history.forecast[0].data.thin
+
+
+def test_a_sample_that_shows_no_source_leaves_the_gains_to_all_the_data():
+    state = submitted(**JUDGED).until("model-1-1", **CALM).end(**CALM, iterations=0, model_flux=0)
+    assert "gains" in ended(state).run.agenda.aliases
+
+
 def test_the_wider_sample_has_a_psf_of_its_own_and_its_gains_correct_the_read():
     steps = {each.name: each for each in ended(begun()).history.outcomes}
     assert steps[steps["model-2-2"].operation.inputs["psf"]].data == WIDER

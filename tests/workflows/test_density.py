@@ -27,7 +27,7 @@ def names(state: Stepped) -> list[str]:
 @each_kind
 @pytest.mark.parametrize("found", [{}, {"converged": 1}, {"iterations": 0}])
 def test_the_last_residual_has_the_density_of_its_own_gains(kind, found):
-    state = finished(begun(kind, **UNIFORM), {}, flagged_fraction=0.1, **found)
+    state = finished(begun(kind, **UNIFORM), {}, flagged_fraction=0.1, flux_regained=0.2, **found)
     assert gains_of(state.latest("image")) and counts_what_is_kept(state)
     assert kind != "firm limit" or reads(state) <= 4.3
 

@@ -54,11 +54,13 @@ MAX_PEAKS_LOST = 0.03
 """A run warns if a solve finds that sources lose more of their peaks. A tenth that is lost in a few
 bad dumps may show as only a third of that."""
 
+_MAX_SAMPLE_DIMMING = 0.01  # by a sample's phases. Its delays and curves may each add as much
+
 _LEAST_PEAKS_LOST = 0.02  # that shows an ionosphere: a faint sky without one has shown 0.012
 
 PEAKS_ARE_LOW = "The phases differ from source to source, as they do behind an ionosphere."
 
-_SOURCE_SIGMAS, _VISIBLE_SIGMAS, _LOSS_SIGMAS = 5.0, 3.0, 2.0
+_SOURCE_SIGMAS, VISIBLE_SIGMAS, _LOSS_SIGMAS = 5.0, 3.0, 2.0
 _SHIFT_SIGMAS = 5.0  # errors that never change pass this once in 500 times
 _INCOHERENT = 0.25  # of 67 degrees: the random phases of a far shift give this on five antennas
 _COHERENT = 0.7  # of 34 degrees, which a far shift passes however high the sidelobes are
@@ -134,11 +136,14 @@ def is_at_the_noise(residual: Figures, thermal: float | None) -> bool:
 
 def errors_are_large(solve: Figures) -> bool:
     """Return whether a model that was made without these gains holds false components."""
-    # A refinement keeps only what is significant, as steady errors may be in no single interval.
-    are_real = "change" in solve or solve["phase_significance"] > SIGNIFICANT
-    phases = are_real and solve["phase_rms"] > LARGE_PHASE_DEGREES
+    phases = _phases_are_real(solve) and solve["phase_rms"] > LARGE_PHASE_DEGREES
     amplitudes = solve["amplitudes_applied"] and solve["amplitude_rms"] > LARGE_AMPLITUDE
     return bool(phases or amplitudes)
+
+
+def _phases_are_real(solve: Figures) -> bool:
+    """A refinement keeps only what is significant, as steady errors may be in no one interval."""
+    return "change" in solve or solve.get("phase_significance", 0) > SIGNIFICANT
 
 
 def without_weak_amplitudes(solve: Figures) -> Figures:
@@ -170,6 +175,37 @@ def coherence(solve: Figures) -> float:
     """Return the share of its peak that a source keeps under these errors of phase."""
     degrees = min(solve.get("phase_rms", 0), 360)  # beyond a turn, phases are no more random
     return math.exp(-(math.radians(degrees) ** 2))
+
+
+def dimming_undone(measured: float, solve: Figures) -> float:
+    """Return the share of the sky's brightness that some gains have given back.
+
+    Args:
+        measured: The share of the sources' brightness with gains that they lack without them.
+        solve: The statistics of the gains. Nothing counts unless their phases are significant, as
+            those that fit the noise also brighten a model. Nor does more than twice their variance
+            would take, which allows for the delays and for what a solve has shrunk.
+    """
+    predicted = 1 - coherence(solve) ** 2 if _phases_are_real(solve) else 0.0
+    return max(min(measured, predicted), 0.0)
+
+
+def is_too_noisy_for_others(solve: Figures, share: float) -> bool:
+    """Return whether the gains of a sample are too uncertain to stand for those of all the data.
+
+    A phase has the variance 1 / snr^2, and dims every source by as much in the data that it was
+    not fitted to. No residual of a large array shows that.
+
+    Args:
+        solve: The statistics of a solve on that sample.
+        share: The sample's share of all the data.
+    """
+    return 1 - share > _MAX_SAMPLE_DIMMING * solve["snr"] ** 2
+
+
+def brightest_source(image: Figures) -> float:
+    """Return the peak of a restored image, or of a round's model and residual, in Jy/beam."""
+    return image.get("dynamic_range", 0) * image.get("noise", 0)
 
 
 def ghost_share(solve: Figures) -> float:
@@ -209,13 +245,14 @@ def reason_to_doubt_positions(solve: Figures, centred: bool) -> str | None:
 class SourceSums(NamedTuple):
     """Sums over the pixels of the sources in an image without gains, U, and in one with them, C.
 
-    Differences count only as far as they are beyond the errors of U, and none makes up for another.
+    Losses and inventions count only beyond the errors of U, and none makes up for another.
     """
 
     before: float  # U^2
     lost: float  # U (U - C)
     after: float  # C^2
     invented: float  # C (C - 2 U)
+    shared: float  # U C, over the sources of U
 
     @classmethod
     def of(cls, uncalibrated: NDArray, calibrated: NDArray, rms: float, ghosts: float) -> Self:
@@ -224,19 +261,28 @@ class SourceSums(NamedTuple):
         `rms` is that of the residual without gains, and `ghosts` the height of its false peaks.
         """
 
-        def sums(own: NDArray, other: NDArray, least: float = 0) -> tuple[float, float]:
-            sources = own > max(_SOURCE_SIGMAS * rms, least)
+        def sums(own: NDArray, other: NDArray, sources: NDArray) -> tuple[float, float]:
             heights = own[sources].astype(float)
             excess = heights - other[sources] - _LOSS_SIGMAS * rms
             return heights @ heights, heights @ excess.clip(0)
 
-        return cls(*sums(uncalibrated, calibrated, ghosts), *sums(calibrated, 2 * uncalibrated))
+        old = uncalibrated > max(_SOURCE_SIGMAS * rms, ghosts)
+        new = calibrated > _SOURCE_SIGMAS * rms
+        return cls(
+            *sums(uncalibrated, calibrated, old),
+            *sums(calibrated, 2 * uncalibrated, new),
+            uncalibrated[old].astype(float) @ calibrated[old],
+        )
 
     @classmethod
     def shares(cls, parts: Iterable["SourceSums"]) -> dict[str, float]:
-        """Return the shares of the sources' brightness that are lost, and that are invented."""
-        before, lost, after, invented = map(math.fsum, zip(*parts, strict=True))
-        return {"flux_lost": lost / (before or 1), "flux_invented": invented / (after or 1)}
+        """Return the shares of the sources' brightness that are lost, invented and regained."""
+        before, lost, after, invented, shared = map(math.fsum, zip(*parts, strict=True))
+        return {
+            "flux_lost": lost / (before or 1),
+            "flux_invented": invented / (after or 1),
+            "flux_regained": 1 - before / shared if shared > before else 0.0,
+        }
 
 
 class ModelPeak(NamedTuple):
@@ -313,7 +359,7 @@ def _delays_allow_a_far_shift(solve: Figures) -> bool:
 
 def outliers_hold_sky(outliers: Figures, noise: float) -> bool:
     """Return whether the sky among the outliers is bright enough to matter beside this `noise`."""
-    return outliers.get("outliers_sky", 0) > _VISIBLE_SIGMAS * noise
+    return outliers.get("outliers_sky", 0) > VISIBLE_SIGMAS * noise
 
 
 def outliers_matter(outliers: Figures, noise: float) -> bool:

@@ -21,7 +21,10 @@
 from dataclasses import dataclass
 
 from skyfacet.data.warnings import RunWarning
-from skyfacet.science.calibration.safeguards import scattering_warning, thermal_warning
+from skyfacet.science.calibration.safeguards import (
+    scattering_warning,
+    thermal_warning,
+)
 from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.workflows.base import StepHistory, StepOutcome
 from skyfacet.workflows.candidate import Candidate, gains_of
@@ -117,10 +120,13 @@ class SelfCalibrate(SelfcalSettings):
 
 
 def _is_time_to_judge_sample(imager: Imager, attempt: Attempt) -> bool:
-    """Return whether thinned cycles have ended, whose gains are to be judged on the same data."""
+    """Return whether thinned cycles have ended, whose gains are to be judged on the same data.
+
+    A sample that showed no source to solve against says nothing of the gains of all the data.
+    """
     is_due = attempt.verdict is Verdict.PENDING and imager.settings.judges_sample
     more = any(imager.data_for(attempt, each).thin for each in attempt.stages)
-    return is_due and attempt.residual.data.thin and not more
+    return is_due and attempt.residual.data.thin and bool(attempt.solves) and not more
 
 
 def _final_clean(imager: Imager, attempt: Attempt) -> Attempt:

@@ -9,6 +9,7 @@ from skyfacet.data.warnings import RunWarning
 from skyfacet.operations import MinorCycle, ResidualAndSolve, Solve
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.science.calibration import Span
+from skyfacet.science.calibration.safeguards import brightest_source, dimming_undone
 from skyfacet.science.calibration.selfcal import UNCALIBRATED
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import Candidate, are_alike, gains_of
@@ -70,7 +71,7 @@ class Attempt(Candidate):
 
     @property
     def solves(self) -> list[StepOutcome]:
-        return [each for each in self.steps if isinstance(each.operation, Solve | ResidualAndSolve)]
+        return [each for each in self.steps if is_solve(each)]
 
     @property
     def dirty_image(self) -> StepOutcome:
@@ -117,7 +118,25 @@ class Attempt(Candidate):
         rounds = [each for each in self.rounds if each in recent] or self.rounds[-1:]
         alike = (each for each in rounds if are_alike(each.data, rounds[-1].data))
         own = (each for each in alike if UNCALIBRATED not in each.operation.inputs["residual"])
-        return min(own, key=lambda each: each.statistics["noise"], default=rounds[-1])
+        noises = self.dimmed_noises
+        return min(own, key=lambda each: noises[each.name], default=rounds[-1])
+
+    @property
+    def dimmed_noises(self) -> dict[str, float]:
+        """Each round's noise by its name, as it would be if the sky were as dim as in the first.
+
+        Gains that bring back a dimmed sky bring back its sidelobes, which a round takes for noise.
+        """
+        solves = {each.result: each.statistics for each in self.solves}
+        residuals = ((e.name, gains_of(e)) for e in self.steps if e.kind == "image")
+        applied = {name: solves.get(gains, {}) for name, gains in residuals if gains}
+        noises, rounds = {}, self.rounds
+        for each in rounds:
+            first, own = (brightest_source(e.statistics) for e in (rounds[0], each))
+            solve = applied.get(each.operation.inputs["residual"], {})
+            dimming = dimming_undone(1 - first / own if first and own else 0, solve)
+            noises[each.name] = each.statistics["noise"] * (1 - dimming)
+        return noises
 
     # Going back
 
@@ -184,6 +203,10 @@ class Attempt(Candidate):
             in_cycle=False,
             verdict=Verdict.SETTLED if alone.residual.data.thin else Verdict.CLEANING_ALONE,
         )
+
+
+def is_solve(step: StepOutcome) -> bool:
+    return isinstance(step.operation, Solve | ResidualAndSolve)
 
 
 def _forgets(step: StepOutcome) -> bool:

@@ -10,6 +10,7 @@ from skyfacet.operations.base import Dataset
 from skyfacet.science.calibration import judge, safeguards
 from skyfacet.science.calibration.safeguards import Figures, is_at_the_noise
 from skyfacet.science.calibration.selfcal import (
+    ANTENNAS_TO_READ_ONCE,
     FEW_OUTLIERS,
     FINAL,
     FINAL_CLEANING,
@@ -158,7 +159,7 @@ def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
         alone = imager.restore(alone, "uncalibrated-image")  # which measures its residual
         return judged(imager, replace(attempt, alone=replace(alone, steps=alone.steps[:-1])), name)
     objection = attempt.alone and judge.objection(evidence)
-    if not objection:
+    if not objection or _is_for_more_data_to_decide(imager, attempt, evidence):
         return replace(attempt, verdict=Verdict.SETTLED)
     imager.history.rename(attempt.last, "calibrated-image")
     fair = _with_flagged_rival(imager, attempt)
@@ -206,6 +207,16 @@ def figures_of_gains(imager: Imager, attempt: Attempt) -> Figures:
     solves = (each.statistics for each in attempt.solves if each.result == gains)
     is_solved = gains not in (None, attempt.outside)
     return next(solves, imager.settings.inherited_figures if is_solved else {})
+
+
+def _is_for_more_data_to_decide(imager: Imager, attempt: Attempt, evidence: judge.Evidence) -> bool:
+    """Return whether a large array's sample is too noisy to show that harmless gains are needless.
+
+    Errors that it cannot see may still dim the sky, and the later solves keep only what is real.
+    """
+    is_large = evidence.solve.get("antennas", 0) >= ANTENNAS_TO_READ_ONCE
+    may_solve = is_large and bool(attempt.stages) and imager.needs_more_data(attempt)
+    return may_solve and judge.does_no_harm(evidence)
 
 
 def _clean_alone(imager: Imager, attempt: Attempt, data: Dataset) -> Attempt:
@@ -308,7 +319,6 @@ def _evidence(imager: Imager, attempt: Attempt) -> judge.Evidence:
         inherited=settings.unjudged,
         varies=_sky_may_vary(imager, attempt),
         doubted=settings.inherits_doubt or has_doubted(names),
-        cycles_came_first=_FIRST_IMAGE in names,
         cycles_were_noisy=not _reached_the_noise(imager, attempt),
         is_noisy=ended_freely and not is_quiet,
         is_quiet=is_quiet,

@@ -160,6 +160,8 @@ def _checked(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attem
     if is_empty(round) and attempt.first_cycle is FirstCycle.UNPROVEN:
         return attempt.without_first_cycle()  # deeper cleaning may yet find a source
     if _has_no_sky(attempt, round) and round.data.thin:  # and so may all the data
+        if imager.settings.judges_sample and any(each.cycle.thin for each in attempt.stages):
+            return replace(attempt, in_cycle=False)  # or a later cycle, for far fewer reads
         return replace(
             attempt, stages=attempt.stages[-1:], sample=None, in_cycle=not attempt.stages
         )
@@ -176,7 +178,8 @@ def _checked(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attem
 
 def _rise_of_noise(attempt: Attempt) -> float:
     """Return the noise of the last step, which is a round, over that of the quietest."""
-    return attempt.last.statistics["noise"] / (attempt.quietest_round.statistics["noise"] or 1)
+    noises = attempt.dimmed_noises
+    return noises[attempt.last.name] / (noises[attempt.quietest_round.name] or 1)
 
 
 def _has_room(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:

@@ -1,8 +1,8 @@
 """The last cycle of a large array, which reads all the data once, and then cleans by deltas.
 
 It first solves on a wider sample, which is large enough for its gains to add no noise to the image
-of all the data. If those data then show that a sample was not enough, it goes on to solve
-in every read, as on any other array. See journal/wider-sample.md.
+of all the data. If their measured variance would dim the sky, or if all the data then show that a
+sample was not enough, it solves in every read, as on any other array. See journal/wider-sample.md.
 """
 
 import math
@@ -43,6 +43,7 @@ def deep_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     if attempt.sample not in (None, imager.settings.wider):  # the first had holes
         attempt = _with_new_model_of_all_data(imager, attempt, stage)
     is_ready = imager.reads_once(attempt) and _has_settled(imager, attempt)
+    is_ready = is_ready and not imager.needs_more_data(attempt)
     if imager.may_read(_READS_TO_SOLVE) and not is_ready:
         return _solving_in_every_read(imager, attempt, stage)
     sample_noise = attempt.rounds[-1].statistics["rms"]

@@ -14,7 +14,12 @@ from skyfacet.operations import (
     Solve,
 )
 from skyfacet.operations.base import Dataset, Input, Operation
-from skyfacet.science.calibration.safeguards import AT_THE_NOISE, MAX_THERMAL_RATIO, STILL_CHANGING
+from skyfacet.science.calibration.safeguards import (
+    AT_THE_NOISE,
+    MAX_THERMAL_RATIO,
+    STILL_CHANGING,
+    is_too_noisy_for_others,
+)
 from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, LARGE_ARRAY, UNCALIBRATED
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.finishing import UNKNOWN_FLOOR, NoiseFloor
@@ -125,6 +130,11 @@ class Imager(Cleaner[Attempt]):
         has_screens = any(each.statistics.get("screens") for each in attempt.solves)
         is_plain = not (attempt.survey or attempt.spared)
         return bool(is_usual and is_plain and (self.settings.judges_sample or not has_screens))
+
+    def needs_more_data(self, attempt: Attempt) -> bool:
+        """Return whether the last solve was on a sample that is too small for its noise."""
+        solve = attempt.solves[-1]
+        return is_too_noisy_for_others(solve.statistics, self.settings.share(solve.data))
 
     def reads_once(self, attempt: Attempt) -> bool:
         """Return whether the model is good enough for one read to judge the outliers for good."""

@@ -16,20 +16,22 @@ from skyfacet.data import linear
 from skyfacet.science.calibration.solving.stacks import inverted, solved
 
 _SCALE_RATIO = 6  # between the lengths of one average and the next
-_MIN_VARIANCE = 1.0  # relative to the noise: a spread must double the scatter to be believed
+MIN_VARIANCE = 1.0  # relative to the noise: a spread must double the scatter to be believed
 _CHANCE = 8.0  # and pass that by this over the root of the number of estimates
+_FEW_ANTENNAS = 128
 _ALONE = 36.0  # the chi squared at which one estimate is believed, whatever the others say
 
 Floats = NDArray[np.float64]
 
 
-def shrink(estimates: Floats, precisions: Floats) -> Floats:
+def shrink(estimates: Floats, precisions: Floats, least: float = MIN_VARIANCE) -> Floats:
     """Return the most likely true values of noisy estimates, in the same shape.
 
     Args:
         estimates: [interval, antenna, term], along time or frequency.
         precisions: [interval, antenna, term, term], the inverse of their noise's covariance. Where
             it is 0, the value comes from the neighbouring intervals.
+        least: The smallest variance that is believed, beyond chance, over that of the noise.
     """
     count, fitted = len(estimates), np.zeros_like(estimates)
     if not precisions.any():
@@ -39,7 +41,7 @@ def shrink(estimates: Floats, precisions: Floats) -> Floats:
         edges = count * np.arange(parts + 1) // parts
         pulls = np.add.reduceat(times(precisions, estimates - fitted), edges[:-1])
         pooled = np.add.reduceat(precisions, edges[:-1])
-        if (spread := _significant_spread(pooled, pulls)).any():
+        if (spread := _significant_spread(pooled, pulls, least)).any():
             fitted += _filtered(spread, pooled, pulls).repeat(np.diff(edges), axis=0)
     pulls = times(precisions, estimates - fitted)
     squares = (pulls * (estimates - fitted)).sum(axis=-1)
@@ -48,6 +50,15 @@ def shrink(estimates: Floats, precisions: Floats) -> Floats:
         spreads = typical * squares[alone, None, None]
         fitted[alone] += _filtered(spreads, precisions[alone], pulls[alone])
     return fitted
+
+
+def least_common_variance(antennas: int) -> float:
+    """Return the `least` of `shrink` for the phases that all directions share.
+
+    False phases spoil an image less the more antennas there are to average them out, but true ones
+    that are missed dim it as much on any array. See journal/dimming.md.
+    """
+    return MIN_VARIANCE * min(_FEW_ANTENNAS / antennas, 1)
 
 
 def times(matrices: NDArray, vectors: NDArray) -> NDArray:
@@ -60,7 +71,7 @@ def _filtered(spread: Floats, precisions: Floats, pulls: Floats) -> Floats:
     return solved(matrices, times(spread, pulls)[..., None])[..., 0]
 
 
-def _significant_spread(precisions: Floats, pulls: Floats) -> Floats:
+def _significant_spread(precisions: Floats, pulls: Floats, least: float) -> Floats:
     """Estimate the covariance S of the true values, by the method of moments.
 
     A pull z = H x has the covariance H S H + H. Each is divided by H plus the mean of H, so that no
@@ -77,5 +88,5 @@ def _significant_spread(precisions: Floats, pulls: Floats) -> Floats:
     response = (flat.T @ flat).reshape((terms,) * 4).swapaxes(1, 2).reshape(terms**2, -1)
     spread = linear.lstsq(response, excess.ravel(), rcond=1e-6).reshape(terms, terms)
     variances, axes = np.linalg.eigh(spread)
-    variances *= variances > _MIN_VARIANCE + _CHANCE / math.sqrt(count)
+    variances *= variances > least + _CHANCE / math.sqrt(count)
     return whiten.T @ (axes * variances) @ axes.T @ whiten

@@ -1,0 +1,88 @@
+"""Self-calibration on arrays so large that errors of phase dim the sky, and leave no residual.
+
+See journal/dimming.md.
+"""
+
+import numpy as np
+import pytest
+
+from skyfacet.science.calibration.judge import Evidence, objection
+from skyfacet.science.calibration.safeguards import SourceSums
+from skyfacet.science.calibration.selfcal import Strategy
+from skyfacet.science.calibration.solving.shrinkage import least_common_variance, shrink
+from tests.support.inline_runs import Finished
+from tests.support.random_skies import Case, has_diverged
+from tests.workflows.test_comparison import COMPARED, begun
+from tests.workflows.test_refining import end
+
+RIGHT = pytest.approx(1, abs=0.03)
+
+
+def whole_solves(run: Finished) -> int:
+    steps = run.history.outcomes
+    return sum("phase_rms" in each.statistics and not each.data.thin for each in steps)
+
+
+def test_the_brightness_that_sources_regain_is_measured_over_them_all():
+    sky = np.array([1, 0.5, 0.2, 1e-4])
+    assert SourceSums.shares([SourceSums.of(0.8 * sky, sky, 1e-3, 0)])["flux_regained"] == (
+        pytest.approx(0.2)
+    )
+    caught = np.array([1, 0, 0, 0])  # gains have gathered one source, and lost the others
+    assert not SourceSums.shares([SourceSums.of(0.8 * sky, caught, 1e-3, 0)])["flux_regained"]
+
+
+@pytest.mark.parametrize(
+    ("degrees", "found", "kept"),
+    [
+        (25, {"flux_regained": 0.17}, True),
+        (55, {"flux_regained": 0.6, "flux_invented": 0.2}, True),
+        (55, {"flux_regained": 0.45, "flux_invented": 0.2}, False),
+        (25, {"flux_regained": 0.0}, False),  # the phases predict what did not happen
+        (2, {"flux_regained": 0.17}, False),  # and here they do not predict what did
+        (25, {"flux_regained": 0.17, "dynamic_range": 5}, False),  # it is under the added noise
+    ],
+)
+def test_gains_that_leave_no_lower_residual_are_kept_for_the_brightness(degrees, found, kept):
+    alone = {"rms": 1, "noise": 1, "deepest_negative": -4, "dynamic_range": 300}
+    image = alone | COMPARED | {"rms": 1.3} | found
+    solve = {"phase_rms": degrees, "phase_significance": 9, "change": 0, "possible_shift": 0}
+    assert (objection(Evidence(image=image, solve=solve, alone=alone)) is None) == kept
+
+
+@pytest.mark.parametrize(("antennas", "found"), [(30, False), (520, True)])
+def test_a_large_array_believes_phases_that_are_smaller_than_their_noise(antennas, found):
+    dice, shape = np.random.default_rng(1), (2, 520, 1)
+    true = 0.7 * dice.normal(size=shape[1:])
+    estimates, precisions = true + dice.normal(size=shape), np.ones((*shape, 1))
+    least = least_common_variance(antennas)
+    assert shrink(estimates, precisions, least).any() == found
+    assert not shrink(estimates - true, precisions, least).any()
+
+
+@pytest.mark.parametrize(("brightest", "diverged"), [(50, False), (10, True)])
+def test_noise_may_rise_as_far_as_the_gains_have_brightened_the_sky(brightest, diverged):
+    large = {"phase_rms": 70, "possible_shift": 0}
+    state = begun("thinned")
+    while state.name != "model-2-1":
+        state = end(state, **large, dynamic_range=10)
+    state = end(state, noise=5, dynamic_range=brightest / 5)
+    assert any("diverged" in each for each in state.run.warnings) == diverged
+
+
+def test_a_faint_sky_keeps_the_gains_that_give_back_its_fluxes():
+    case = Case.on_large_array(159, 520, 80, 94)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and case.flux_scale(run) == RIGHT  # and 0.12 without them
+
+
+def test_gains_of_70_degrees_do_not_pass_for_divergence():
+    case = Case.on_large_array(117, 300, 70, 262, 40)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and not has_diverged(run) and case.flux_scale(run) == RIGHT
+
+
+def test_under_a_limit_on_reads_the_gains_of_a_faint_sky_come_from_all_the_data():
+    case = Case.on_large_array(3, 520, 25, 130)
+    run = case.service.selfcal(**case.request, strategy=Strategy(max_reads=8))
+    assert whole_solves(run) and run.reads <= 8 and case.flux_scale(run) == RIGHT
