@@ -12,6 +12,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.operations import Delta
 from skyfacet.science.deconvolution import Cleaning, joined
 from skyfacet.science.weighting import NATURAL
+from skyfacet.workflows import exactness
 from tests.support.clusters import embedded_engine
 from tests.support.hard_cleans import ACCURACY, IMAGE, HardClean
 from tests.support.inline_runs import Finished, InlineService
@@ -130,6 +131,12 @@ def test_exported_data_give_the_runs_residual_after_a_bright_source_is_peeled(cl
     run = next(each for each in client.runs()[::-1] if each.kind == "selfcal").id
     assert np.abs(client.image(run, "residual")).max() < 0.1  # so it was peeled
 
+    client.export_gains(run, gains := tmp_path / "gains.h5")  # which an ingest rounds otherwise
+    case.seed += 1
+    through = {"gains": f"{gains}:POINTING", "scale_weights": False}
+    errors = case.on_service(client, tmp_path, calibrates=True, **through)
+    assert max(errors.values()) <= ACCURACY, errors
+
 
 def cleaned(change) -> Finished:
     case = Case(3, (Source(10, -20, 1),), antennas=12, dumps=8, band=(1.0e9, 1.3e9), size=64)
@@ -158,3 +165,11 @@ def test_a_sky_is_cleaned_alike_in_any_unit(unit):
 def test_an_image_that_is_too_bright_for_its_transform_is_refused_in_a_sentence():
     with pytest.raises(BadInputError, match="flag the corrupt samples"):
         cleaned(partial(with_one, 1e38))
+
+
+def test_a_self_calibration_reads_again_too_if_its_model_cancels(monkeypatch):
+    monkeypatch.setattr(exactness, "IMAGED_SHARE", 5.0)
+    case = Case(3, (Source(10, -20, 1), Source(-15, 12.6, 0.5)), size=64, degrees=10)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and run.agenda.aliases["residual"].startswith("residual-exact")
+    assert names_of(run)[-1] == "image" and case.errors(run).flux < 0.05

@@ -14,12 +14,14 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
+from typing import Any
 from unittest.mock import patch
 
 import numpy as np
 
 from skyfacet import reference
 from skyfacet.client import Client
+from skyfacet.client.ingest.opening import open_files
 from skyfacet.client.models import Model
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.contents import Contents, Window, band_centre_and_width
@@ -177,10 +179,11 @@ class HardClean:
         residual = service.pixels(steps[run.agenda.aliases["residual"]])
         return run, self.error_of(residual, data - sky, sky)
 
-    def on_service(self, client: Client, folder: Path, calibrates: bool) -> Errors:
+    def on_service(self, client: Client, folder: Path, calibrates: bool, **ingest: Any) -> Errors:
         """Ingest a set, and return the errors of a run's residual, predict and exported data."""
         name, hands = f"{self.seed}-{calibrates}", self.hands(degrees=10.0 * calibrates)
-        client.ingest(path := self._write(folder / f"{name}.ms", hands), name)
+        path = self._write(folder / f"{name}.ms", hands)
+        client.ingest(open_files([path], **ingest), name)
         if calibrates:
             settings = {"strategy": Strategy(outliers=0), "cleaning": FINAL_CLEANING}
             run = client.selfcal(name, IMAGE, **settings).id

@@ -64,7 +64,7 @@ def _size_of(step: StepOutcome, restored: Candidate) -> _Size:
     the data's dirty image less the residual, if the run has made that with the same gains.
     """
     found, rounds = step.statistics, restored.rounds
-    brightest = max(found["dynamic_range"] * found["noise"], -found["deepest_negative"])
+    brightest = max(found["dynamic_range"] * found["noise"], -found.get("deepest_negative", 0))
     dirty_images = [
         each
         for each in restored.steps
@@ -79,7 +79,7 @@ def _size_of(step: StepOutcome, restored: Candidate) -> _Size:
         dirty = of_data[-1].statistics[norm] if of_data else 0.0
         return max(found[norm], min(of_restored, highest), dirty - found[norm])
 
-    return _Size(size("peak", brightest), size("rms", found["restored_rms"]))
+    return _Size(size("peak", brightest), size("rms", found.get("restored_rms", 0)))
 
 
 def _of_deltas(restored: Candidate, precision: Precision) -> ImageError:
