@@ -13,7 +13,7 @@
 A chunk does not say which observation it came from, so its first time and frequency tell. Observations with different gains that overlap in both are therefore refused.
 A gridder keeps two to eight tables open, and the plan has room for the largest. With more nights than that it reopens them as units pass from one to the next, which was not timed.
 
-A source that one night's gains subtract cannot be restored, since only some nights lack it. A job whose image would hold one is refused.
+[Another page](what-gains-state.md) says how the nights are made to agree on their sources, flux scale and outliers.
 
 ## How a night is added
 

@@ -15,6 +15,7 @@ from skyfacet.client import Calibration, Refinement
 from skyfacet.client.models import Model
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import write_simulation
+from skyfacet.science.calibration.gains.chain import flux_of
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.simulate import Simulation
@@ -115,13 +116,21 @@ def test_what_cannot_be_right_is_refused_before_any_run(client, gains):
     assert len(client.runs()) == before
 
 
-def test_a_source_that_one_nights_gains_subtract_must_be_outside_the_image(client, gains):
+def test_a_source_that_one_nights_gains_subtract_stays_in_an_image_that_holds_it(client, gains):
     replace(Night.of(SMALL, 6)[5], sources=(*SOURCES, Source(100, 20, 2.0))).send(client, "far")
     both = [gains["a"], solved(client, "far", *[Refinement(search=True)] * 4)]
     assert client.gain_table(both[1]).directions
     done(client, client.invert(["a", "far"], IMAGE, gains=both))
-    with pytest.raises(BadInputError, match="only some nights"):
-        client.invert(["a", "far"], replace(IMAGE, size=256), gains=both)
+
+    def at_source(names, applied):
+        run = client.invert(names, replace(IMAGE, size=256), gains=applied)
+        return client.image(done(client, run))[128 + 20, 128 + 100]
+
+    table = client.gain_table(both[1])
+    flux = flux_of(table.directions[0], table.band, table.frequencies).mean()
+    apart = at_source("a", both[0]) + at_source("far", both[1])
+    assert at_source(["a", "far"], both) == pytest.approx((apart + flux) / 2, rel=0.03)
+    assert flux == pytest.approx(2.0, rel=0.1)
 
 
 def test_a_night_is_added_with_one_read_despite_faults(place, tmp_path):
@@ -198,3 +207,38 @@ def test_each_file_takes_its_own_h5parm(client, tmp_path, monkeypatch):
     assert client.wait(run).description.gains == runs[0]
     with pytest.raises(BadInputError, match="as data are ingested"):
         command(*f"selfcal p --gains {runs[0]} {image}".split())
+
+
+def test_gains_need_the_h5parm_that_was_beneath_them(client, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    sizes = {"antennas": 12, "dumps": 4, "channels": 4, "size": 64, "field": 0.5}
+    sky = Simulation("standin", 4, sources=3, extended=0, noise=0.01, gain_phase=40, **sizes)
+    model = Model.from_array(sky.model(slice(None), slice(None)), sky.image.pixel)
+    write_simulation(sky, Path("r.ms"))
+    command("ingest", "r.ms", "--name", "raw")
+    first, other = (done(client, client.solve("raw", model, e)) for e in (None, AMPLITUDES))
+    client.export_gains(first, "first.h5")
+    command("ingest", "r.ms", "--name", "above", "--gains", "first.h5")
+    rest = done(client, client.solve("above", model))
+    Path("first.h5").rename("moved.h5")
+    client.export_gains(other, "first.h5")
+    for name in "moved", "first":
+        command("ingest", "r.ms", "--name", f"by-{name}", "--gains", f"{name}.h5")
+
+    users = [
+        lambda name, gains: client.invert(name, sky.image, gains=gains),
+        lambda name, gains: client.invert(name, sky.image, gains=[gains]),
+        lambda name, gains: client.predict(name, model, gains=gains),
+        lambda name, gains: client.dynspec(name, [sky.pointing.direction], gains=gains),
+        lambda name, gains: client.solve(name, model, gains=gains, residual=True),
+    ]
+    for name, gains, right in (
+        ("raw", rest, "above"),
+        ("by-first", rest, "above"),
+        ("above", first, "raw"),
+    ):
+        for user in users:
+            with pytest.raises(BadInputError, match=f"H5parm.*name its observation {right},"):
+                user(name, gains)
+    wanted, found = (client.image(done(client, users[0](e, rest))) for e in ("above", "by-moved"))
+    assert np.abs(found - wanted).max() < 1e-6 * wanted.max()

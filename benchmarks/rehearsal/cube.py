@@ -20,8 +20,7 @@ from benchmarks.rehearsal.hardware import GIB, Hardware
 from benchmarks.rehearsal.observation import BRIGGS, AdmittedRun, Api, SimulatedTable, admit_to
 from benchmarks.rehearsal.timing import PassCosts
 from benchmarks.rehearsal.workload import UnitWork, Workload, only_units
-from skyfacet.admission.workflows import subtracted_sources
-from skyfacet.admission.workflows.builder import WorkflowBuilder
+from skyfacet.admission.workflows import given_gains, subtracted_sources
 from skyfacet.admission.workflows.cube_costs import reach_grid
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.data.planes import PlaneAxes
@@ -69,8 +68,8 @@ def admit_cube(table: SimulatedTable, hardware: Hardware, field: float) -> Admit
     gains = _gains_of_selfcal(api, table)
     solved = SkyGrid(whole, flat.pointing.direction)
     with (
-        patch.object(WorkflowBuilder, "find_gains", return_value=gains),
-        patch.object(subtracted_sources, "_grid_of_solve", return_value=solved),
+        patch.object(given_gains, "suited_to_data", return_value=gains),
+        patch.object(subtracted_sources, "grid_of_solve", return_value=solved),
     ):
         run = admit_to(api, "cube", request)
     inputs = {*refs_in(gains), *refs_in(model)}

@@ -3,7 +3,6 @@
 import math
 import shutil
 from collections.abc import Iterator
-from contextlib import nullcontext
 from copy import copy
 from dataclasses import replace
 from pathlib import Path
@@ -269,7 +268,7 @@ def test_nor_is_one_at_a_models_edge_or_a_part_of_one(client, chain, margin, sha
         client.invert("sky", IMAGE, gains=chain, subtract=model_of(pixels, image))
 
 
-def check_edge_model(monkeypatch, share: float, neighbour: float, own_neighbour: float) -> None:
+def edge_model_has_it(monkeypatch, share: float, neighbour: float, own_neighbour: float) -> bool:
     """The gains subtract 1 Jy on the last pixels, and the model has `share` of it.
 
     It has a `neighbour` of so many Jy, for which the solve's model has `own_neighbour`.
@@ -288,7 +287,7 @@ def check_edge_model(monkeypatch, share: float, neighbour: float, own_neighbour:
 
     builder, own = mock.Mock(**{"context.store": store}), [stored("own", 0, own_neighbour)]
     given = stored("given", share, neighbour), SkyGrid(IMAGE, pointing.direction)
-    subtracted_sources._require_model_lacks(builder, gains, *given, own.copy)
+    return [*subtracted_sources._held_by(builder, gains, *given, own.copy)] == ["A"]
 
 
 @pytest.mark.parametrize("share", [0, 1], ids=["without the source", "with it"])
@@ -296,13 +295,11 @@ def check_edge_model(monkeypatch, share: float, neighbour: float, own_neighbour:
 def test_nor_is_one_on_the_last_pixels_of_the_image_that_was_solved_on(
     share, neighbour, monkeypatch
 ) -> None:
-    with pytest.raises(BadInputError, match="subtract too") if share else nullcontext():
-        check_edge_model(monkeypatch, share, neighbour, neighbour)
+    assert edge_model_has_it(monkeypatch, share, neighbour, neighbour) == bool(share)
 
 
 def test_nor_is_one_beside_a_bright_neighbour_that_errors_of_gain_have_dimmed(monkeypatch) -> None:
-    with pytest.raises(BadInputError, match="subtract too"):
-        check_edge_model(monkeypatch, 1, neighbour=9, own_neighbour=10)
+    assert edge_model_has_it(monkeypatch, 1, neighbour=9, own_neighbour=10)
 
 
 def test_the_model_of_the_solve_may_have_a_neighbour_of_the_source(client, path) -> None:

@@ -1,22 +1,17 @@
 """The options that name gains, and the files that a table of them is written to."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
 from typing import Annotated
 
-import msgspec
 import typer
 
 from skyfacet.cli.files import files_among
 from skyfacet.client import Client
 from skyfacet.client.inputs import is_h5parm
 from skyfacet.client.nights import NO_GAINS, paired
-from skyfacet.data.selection import Selection
-from skyfacet.data.sky import Direction, check_direction
 from skyfacet.errors import BadInputError
-from skyfacet.science.calibration import SkyCircle
 
 Applied = Annotated[
     list[str] | None,
@@ -74,47 +69,6 @@ Search = Annotated[bool, typer.Option(help="Find and subtract bright sources out
 Outliers = Annotated[
     float, typer.Option(min=0, help="Reject residuals above this many medians, such as 3.6.")
 ]
-
-
-@dataclass(frozen=True)
-class _SavedCircle(SkyCircle):
-    """A circle in a file of settings. Earlier versions did not note its phase centre."""
-
-    centre: Direction | None = None
-
-    def about(self, centre: Direction) -> SkyCircle:
-        """Return the same part of the sky, in direction cosines from another phase centre."""
-        l, m = self.l, self.m
-        check_direction(self.centre)
-        if self.centre and self.centre != centre:
-            from skyfacet.data.directions import direction_at, direction_cosines
-
-            l, m, depth = direction_cosines(*direction_at(l, m, self.centre), centre).tolist()
-            if depth <= -1:
-                raise BadInputError(f"The region {self.name} is over 90 degrees away: remove it.")
-        return SkyCircle(self.name, l, m, self.radius)
-
-
-def regions_in(
-    path: str | None, client: Client, name: str, selection: Selection
-) -> tuple[SkyCircle, ...]:
-    """Read a DS9 region file, if there is one, relative to the centre of a run's image.
-
-    In its place `skyfacet settings` gives the circles themselves, as JSON.
-    """
-    if path is None:
-        return ()
-    pointing = client.observation(name).pointing
-    centre = selection.centre or pointing.direction
-    if path.startswith("[{"):
-        try:
-            saved = msgspec.json.decode(path, type=tuple[_SavedCircle, ...])
-        except msgspec.DecodeError as error:
-            raise BadInputError(f"Give --regions a DS9 file ({error}).") from None
-        return tuple(each.about(centre) for each in saved)
-    from skyfacet.formats.regions import read_regions
-
-    return read_regions(path, centre, pointing.frame)
 
 
 def for_ingest(applied: str | None, names: Sequence[str]) -> str | None:

@@ -35,6 +35,7 @@ from skyfacet.client.options import (
     Weights,
 )
 from skyfacet.client.parallel import in_daemon_thread
+from skyfacet.client.refinements import regions_in, require_passes
 from skyfacet.data import quantities
 from skyfacet.data.sky import one_stokes, stokes_read
 from skyfacet.errors import BadInputError
@@ -311,8 +312,7 @@ def solve(
     """Find the antennas' gains, taking a model for the true sky."""
     if table or plot:
         require_waiting(detach, "the gains")
-    if (directions or regions or search) and passes < 2:
-        raise BadInputError("Directions take several passes to find and solve: give --refine 6.")
+    require_passes(passes, bool(directions or regions or search))
     gains.check_outputs(table, plot)
     inputs = side_files.files_read(model, regions, _file, sets=files.files_among([name]))
     protect(inputs, gains.files_of(table, plot, bool(directions or regions or search)))
@@ -324,7 +324,7 @@ def solve(
         client.observation(name)
         if table and table.exists():
             protect_h5parms(h5parms_of(client, [name]), [table])
-        circles = gains.regions_in(regions, client, name, selection)
+        circles = regions_in(regions, client, name, selection)
         refinements = [Refinement(directions=directions, regions=circles, search=search)] * passes
         ensure_workers()
         with display.progress_bar("Sending the model") as update:

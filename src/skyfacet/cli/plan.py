@@ -9,11 +9,12 @@ import typer
 
 from skyfacet.api.schemas import NewInvert, NewSelfcal, PlanRequest, SelfcalPlanRequest
 from skyfacet.cli import cleaning, files, jobs, outputs, quality, selecting, settings, sizing
-from skyfacet.cli.gains import AddTo, Applied, Regions, regions_in, with_names
+from skyfacet.cli.gains import AddTo, Applied, Regions, with_names
 from skyfacet.cli.runs import Json
 from skyfacet.cli.selfcal import Count, Each, Origin, Start, cycles_asked, parent_and_its_data
 from skyfacet.cli.service import connect_with_workers
 from skyfacet.client import Client, cycles, display, wording
+from skyfacet.client.nights import aim_of
 from skyfacet.client.options import (
     OptionGroup,
     Pointed,
@@ -24,6 +25,7 @@ from skyfacet.client.options import (
     Weights,
     cleaning_if_asked,
 )
+from skyfacet.client.refinements import regions_in
 from skyfacet.data import quantities
 from skyfacet.data.sky import stokes_in, stokes_read
 from skyfacet.errors import BadInputError
@@ -141,9 +143,14 @@ def plan(
         if add_to or isinstance(gains, list):
             (names, nightly), gains = client.nights(names, gains, add_to, stokes), None
             models |= {"continue_from": add_to} if add_to else {}
+            aim = aim or aim_of(client, add_to)
         found = client.find(names, stokes)
         chunks, members = sum(each.accepted.chunks for each in found), [each.name for each in found]
-        if earlier := parent.run if parent else add_to:
+        if (
+            earlier := parent.run
+            if parent
+            else add_to or cycles.run_of(client, models.get("model"))
+        ):
             image = cycles.image_of(client, earlier, size, wording.pixel(scale), height)
         else:
             image = sizing.geometry(client, names, size, scale, stokes, height)

@@ -30,6 +30,7 @@ from skyfacet.client.options import (
     SolvingInCycles,
     Weights,
 )
+from skyfacet.client.refinements import regions_in
 from skyfacet.science.calibration.selfcal import Cycle
 from skyfacet.science.deconvolution import Cleaning
 
@@ -123,8 +124,8 @@ def selfcal(
         protect_h5parms(h5parms, side_files.found_beside(output))
         done = parent.cycle if parent else 0
         chosen = cycles_asked(context, count, cycle, final, solving, done)
-        if parent:
-            image = cycles.image_of(client, parent.run, size, wording.pixel(scale), height)
+        if earlier := parent.run if parent else cycles.run_of(client, sky):
+            image = cycles.image_of(client, earlier, size, wording.pixel(scale), height)
         else:
             image = sizing.geometry(client, names, size, scale, height=height, follow=follow)
         ensure_workers()
@@ -142,7 +143,7 @@ def selfcal(
             pointing=aim,
             follow=follow,
             strategy=strategy,
-            regions=gains.regions_in(regions, client, client.find(names)[0].name, selection),
+            regions=regions_in(regions, client, client.find(names)[0].name, selection),
         ).id
         if detach:
             jobs.leave(run)

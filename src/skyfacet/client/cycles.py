@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import asdict, fields
 from typing import Any
 
@@ -11,7 +12,7 @@ from skyfacet.api.schemas import Parent, explain
 from skyfacet.client.api import Api
 from skyfacet.data.options import option_in, options_of
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, default_cycles
 from skyfacet.science.deconvolution import Cleaning
@@ -73,6 +74,14 @@ def parent_named(api: Api, text: str) -> Parent:
     if cycle and not cycle.isdigit():
         raise BadInputError(f"Give the cycle to go on from by its number, as in {run}:{good[-1]}.")
     return Parent.model_validate({"run": run, "cycle": cycle or good[-1]})
+
+
+def run_of(api: Api, model: object) -> str | None:
+    """Return a model if it is the id of a run that has one image, whose pixels a job then takes."""
+    if isinstance(model, str):
+        with suppress(NotFoundError):  # it is an upload
+            return model if api.status(model).description.image else None
+    return None
 
 
 def image_of(

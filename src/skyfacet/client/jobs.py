@@ -28,7 +28,7 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.client.api import Api, new_id
 from skyfacet.client.inputs import is_h5parm
-from skyfacet.client.nights import added_to, paired
+from skyfacet.client.nights import added_to, aim_of, paired
 from skyfacet.data.contents import band_centre_and_width
 from skyfacet.data.planes import SpectralFrame
 from skyfacet.data.selection import EVERYTHING, Selection
@@ -177,6 +177,7 @@ class Jobs(Api):
                 raise BadInputError("--add-to cleans on from its run: give --niter, no --continue.")
             names, nightly = self.nights(names, gains, add_to, stokes)
             gains, continue_from = None, add_to or continue_from
+            pointing = pointing or aim_of(self, add_to)
         if parang:
             self.find(names, stokes_read(stokes, parang))  # which says if Q or U is missing
         name, *combined = (each.name for each in self.find(names, stokes))

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 from skyfacet.client.api import Api
+from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError, NotFoundError
 
 Nights = dict[str, str | None]
@@ -21,6 +22,11 @@ def paired(names: Sequence[str], gains: Sequence[str | None]) -> Nights:
     if len(set(names)) < len(names):
         raise BadInputError("An observation would count twice: name each only once.")
     return {name: None if own == NO_GAINS else own for name, own in zip(names, gains, strict=True)}
+
+
+def aim_of(api: Api, run: str | None) -> Direction | None:
+    """Return where a deep image was told that its antennas pointed, if it was."""
+    return api.status(run).description.aim if run else None
 
 
 def added_to(api: Api, run: str, new: Mapping[str, str | None]) -> Nights:

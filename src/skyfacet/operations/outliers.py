@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, replace
 from fractions import Fraction
+from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -49,6 +50,11 @@ class MeasureOutliers(Residual):
 
     model_has_them: bool = False  # it was fitted to the outliers, and so would vouch for them
     judged: Input | None = None  # an earlier pass with a better model, whose flares stay spared
+
+    @classmethod
+    def beside(cls, model: Input | None, gains: Input | None, outliers: float) -> Self:
+        """Return the test of a given model's outliers. It may have been fitted to them."""
+        return cls(model=model, gains=gains, outliers=outliers, model_has_them=True)
 
     @property
     def sub_band_count(self) -> int:

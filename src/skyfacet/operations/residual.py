@@ -103,16 +103,19 @@ class Residual(Invert):
         found = self.gains.read(store) if all(stored) and self.gains else None
         if not (found and found.nights):
             return _corrected(widest(stored), found.gains if found else None)
-        tables = dict(enumerate(Input(None, ref).read(store).gains for ref in found.nights.tables))
+        each_own = (Input(None, ref).read(store).gains for ref in found.nights.tables)
+        tables = dict[int | None, StoredGains | None](enumerate(each_own))
         nights = zip(stored, found.nights.nights, strict=False)  # partners of Q or U come last
         return widest(
-            own if night.table is None else _corrected(own, tables[night.table])
-            for own, night in nights
+            _corrected(own, tables.get(night.table), night.scale) for own, night in nights
         )
 
 
-def _corrected(bounds: NoiseBounds | None, gains: StoredGains | None) -> NoiseBounds | None:
-    """Return the bounds on some data's noise once these gains have corrected them."""
+def _corrected(
+    bounds: NoiseBounds | None, gains: StoredGains | None, scale: float = 1.0
+) -> NoiseBounds | None:
+    """Return the bounds on some data's noise, once they are divided by gains and a `scale`."""
+    bounds = bounds and (bounds[0] / scale**2, bounds[1] / scale**2)
     if not (bounds and gains and gains.amplitudes_applied):
         return bounds
     mean = 1.0 if gains.solving.calibration.normalise else gains.summary.mean_amplitude
@@ -126,9 +129,9 @@ def _selection_counter(job: Job, store: Store) -> Callable[[Sampling], int]:
     A chunk does not name its observation, but no other's selection takes more of it than its own.
     """
     data = job.observation
-    if not data.selection.has_conditions:
+    if not (data.members and data.selection.has_conditions):  # a cube's plane is cut already
         return lambda sampling: math.prod(sampling.shape)
-    cuts = [ChunkSelector(data.selection, whole_source(store, e).contents) for e in data.originals]
+    cuts = [ChunkSelector(data.selection, whole_source(store, e).contents) for e in data.members]
     return lambda sampling: max(each.count(sampling) for each in cuts)
 
 

@@ -43,7 +43,7 @@ from skyfacet.science.deconvolution.restoring import (
 )
 from skyfacet.science.image_checks import ImageChecks
 from skyfacet.science.noise_map import LEAST_NOISE, CleaningDepth, least_noise
-from skyfacet.state.artifacts import StoredGains, StoredImage
+from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.chunks.sources import whole_source
 from skyfacet.state.gains import open_gains
 from skyfacet.state.images.middles import read_middle
@@ -87,8 +87,7 @@ class Restore(ResidualOperation):
         fits = [_beam_and_peak(store, psf.plane(each)) for each in materials.joined]
         beams, peaks = tuple(beam for beam, _ in fits), tuple(peak for _, peak in fits)
         materials = replace(materials, band_beams=beams, band_peaks=peaks)
-        gains = self.gains.read(store).gains if self.gains else None
-        outside = _outside_sources(store, gains, job, materials) if gains else ()
+        outside = _outside_sources(store, self.gains, job, materials) if self.gains else ()
         transients = self.residual.read(store).transients
         return replace(materials, outside=tuple(outside), transients=transients)
 
@@ -237,12 +236,19 @@ def _seen_sources(sources: NDArray[np.void], image: ImageGeometry) -> NDArray[np
 
 
 def _outside_sources(
-    store: Store, gains: StoredGains, job: Job, materials: CleaningInputs
+    store: Store, named: Input, job: Job, materials: CleaningInputs
 ) -> Iterator[tuple[float, ...]]:
     """Yield what some gains took out of these data, in the form of `CleaningInputs.outside`."""
     residual, spectra = materials.residual, materials.spectra
     bands = spectra.bands if spectra else weighted_bands(residual.band_weights, residual.pointing)
     frequencies = np.array([band.frequency for band in bands])
+    found = named.read(store)
+    if found.nights and (sky := found.nights.outside):
+        for each in sky.outside:
+            fluxes = flux_of(each, sky.band, frequencies)
+            yield each.l, each.m, *fluxes.tolist(), float(weight_shares(bands) @ fluxes)
+    if not (gains := found.gains):
+        return
     data, are_anothers = job.observation, bool(gains.chain and gains.chain.centre)
     for each in gains.chain.outside_for(data.pointing) if gains.chain else ():
         fluxes = flux_of(each, gains.solving.intervals.bands[0], frequencies)

@@ -21,7 +21,7 @@ from skyfacet.operations.density import gain_table
 from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.invert import INTERVAL_AXES_BYTES, ImageAndOtherSums
 from skyfacet.operations.refine.assembly import new_gains, varying_sky
-from skyfacet.operations.refine.chain import ChainRefinement
+from skyfacet.operations.refine.chain import ChainRefinement, Tying
 from skyfacet.operations.refine.facet_sums import ChainFacetSums
 from skyfacet.operations.refine.slow_sums import shares_slow_sums
 from skyfacet.operations.refine.unit_sums import ChainUnitSums
@@ -39,6 +39,7 @@ from skyfacet.science.calibration import (
     SolutionIntervals,
     safeguards,
 )
+from skyfacet.science.calibration.gains.directions import Direction
 from skyfacet.science.calibration.residuals.subtraction import Residuals, SolverSums, Subtraction
 from skyfacet.science.calibration.solving.gain_sums import (
     GainShard,
@@ -69,6 +70,10 @@ class Solver:
     model. A refinement then works with that product. None is for a model that is still changing."""
     only_measures: bool = False
     """Whether a refinement serves only to find that factor, so that its gains are not kept."""
+    outside: tuple[Direction, ...] = ()
+    """Sources beside the model, and on its scale, with which a refinement begins a chain."""
+    ties: Tying | None = None
+    """Its place among the refinements against one fixed model, whose flux scale they may take."""
 
     def read(self, job: Job, store: Store) -> GainSolveSetup:
         solving = decode(GainSolveSetup, read_shared(store, self.solving))
@@ -90,7 +95,9 @@ class Solver:
         sky, known = model.image(store), (self.scale, self.only_measures)
         surveyed = surveyed_sky(survey, store) if survey else None
         settings = self.refinement, solving, old, sky, amplitudes, imaging
-        return _ChainSolve(ChainRefinement(job, store, *settings, *known, surveyed))
+        return _ChainSolve(
+            ChainRefinement(job, store, *settings, *known, surveyed, self.outside, self.ties)
+        )
 
     def with_awaited(
         self, awaited: dict[int, list[int]], job: Job, store: Store

@@ -17,7 +17,7 @@ from skyfacet.data.sky import STOKES
 from skyfacet.data.solutions import UPLOADED
 from skyfacet.operations.extend import EXTENDED
 from skyfacet.science.calibration.selfcal import CONTINUUM
-from skyfacet.state.gains import LIGHT_CURVES, WATCHED
+from skyfacet.state.gains import LIGHT_CURVES, NO_GAINS, WATCHED
 from skyfacet.state.records import Run, Step
 
 _SELECTION = TypeAdapter(Selection)
@@ -39,8 +39,10 @@ def describe(run: Run) -> RunDescription:
     centre = read.selection.centre or selection.centre  # a solve may have taken its model's
     frame, rejection = asked.get("spectral_frame"), rejection_of(run)
     gains = run.id if "gains" in run.agenda.aliases else asked.get("gains")
-    gains = None if run.kind == "predict" else gains  # which correct nothing
+    if run.kind == "predict" or f"{NO_GAINS}{gains}" in run.provenance.inputs:
+        gains = None  # since those correct nothing
     is_uploaded = bool(gains) and any(each.startswith(UPLOADED) for each in run.provenance.inputs)
+    is_given_gains = run.kind != "predict" and (asked.get("gains") or asked.get("nightly_gains"))
     with_regions = asked, *asked.get("refinements", ())
     outside = (each.statistics.get("outside_sources", 0) for each in run.accepted_steps)
     return RunDescription(
@@ -67,7 +69,7 @@ def describe(run: Run) -> RunDescription:
         watched=tuple(
             each.removeprefix(WATCHED) for each in run.provenance.inputs if each.startswith(WATCHED)
         ),
-        is_calibrated=bool(gains or asked.get("nightly_gains")) or run.kind in ("solve", "selfcal"),
+        is_calibrated=bool(is_given_gains) or run.kind in ("solve", "selfcal"),
         outliers=rejection.threshold if rejection else 0.0,
         outliers_min_uv=asked.get("calibration", {}).get("min_uv", 0.0),
         regions=tuple({own["name"]: 0 for e in with_regions for own in e.get("regions", ())}),

@@ -145,6 +145,7 @@ class StoredNights:
     nights: tuple[Night, ...]
     tables: tuple[Ref, ...]  # manifests that have `gains`
     kept: int  # how many of them a gridder has room to keep open
+    outside: SurveyedSky | None = None  # the sources that they subtract, with their mean fluxes
 
 
 class ChunkRange(NamedTuple):

@@ -50,6 +50,12 @@ WATCHED = "light curve of "
 LIGHT_CURVES = "light curves"
 """An input in a run's provenance, if the gains that it was given leave them in its data."""
 
+NO_GAINS = "no gains of "
+"""Begins the name of a run's input for each self-calibration that it names, but that kept none."""
+
+FLUX_SCALE = "flux scale of "
+"""Likewise for each night's run whose fluxes it divides. The value is the divisor."""
+
 
 def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, StoredGains]:
     """Return the name and contents of a run's table of gains, by default the one its

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, replace
 
 from skyfacet.data.warnings import RunWarning
-from skyfacet.operations import ResidualAndSolve, Solve
+from skyfacet.operations import MeasureOutliers, ResidualAndSolve, Solve
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.operations.solve import Solver
 from skyfacet.science.calibration import Refinement
@@ -15,6 +15,9 @@ MAX_FLAGGED = 0.5
 
 FAR_TOO_BRIGHT = 0.4
 """Data with less of their model's brightness cannot be judged against it. Bad phases leave 0.5."""
+
+OUTLIERS_STEP = "outliers"
+"""The step of a solve that says which of its outliers are sky, for the images that reject them."""
 
 _MAX_SCALE_PASSES = 3
 
@@ -31,18 +34,26 @@ class Calibrate(Workflow):
     outliers: float = 0.0
     min_uv: float = 0.0  # of the solves, below which the image keeps its outliers
     measures_scale: bool = False  # first, as it must if no plain solve precedes the refinements
+    whole_sky: Input | None = None
+    """For a plain solve: the model with the sources outside it, which refinements have as
+    directions."""
+    tests_outliers: bool = False  # for sky, before the last pass and with the same gains
 
     def steps(self, history: StepHistory) -> None:
         gains, kind = self.gains, ResidualAndSolve if self.residual else Solve
-        model, outliers = self.model, self.outliers
+        outliers = self.outliers
         scale = self._measure_scale(history) if self.measures_scale else 1.0
         for number, solver in enumerate(self.solvers[:-1], 1):
             scaled = replace(solver, scale=scale)
+            model = self._model_for(solver)
             earlier = Solve(model=model, solver=scaled, gains=gains, outliers=outliers)
             solve = history.run(f"gains-{number}", earlier, self.data)
             found = solve.statistics if solve.finished else {}
             gains, scale = solve.result, found.get("scale", 1.0)
-        scaled = replace(self.solvers[-1], scale=scale)
+        if self.tests_outliers:
+            test = MeasureOutliers.beside(self.model, gains, outliers)
+            history.run(OUTLIERS_STEP, test, self.data)
+        scaled, model = replace(self.solvers[-1], scale=scale), self._model_for(self.solvers[-1])
         last = kind(model=model, solver=scaled, gains=gains, outliers=outliers)
         if isinstance(last, ResidualAndSolve):
             last = replace(last, precision=self.data.precision, min_uv=self.min_uv)
@@ -53,6 +64,9 @@ class Calibrate(Workflow):
                 f"Try longer intervals or a better model: {describe_flagging(solve.statistics)}.",
             )
             history.warnings.append(advice)
+
+    def _model_for(self, solver: Solver) -> Input:
+        return self.model if solver.refinement else self.whole_sky or self.model
 
     def _measure_scale(self, history: StepHistory) -> float:
         """Return the corrected data's brightness over the model's, by passes that are discarded."""

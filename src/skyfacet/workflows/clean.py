@@ -10,6 +10,7 @@ from skyfacet.operations import (
     Delta,
     Density,
     Invert,
+    MeasureOutliers,
     MinorCycle,
     Psf,
     Residual,
@@ -81,6 +82,7 @@ class Clean(Workflow):
     earlier_terms: int = 1  # that other runs have fitted to the rest of it
     given_terms: int = 1  # of the whole starting model
     outliers: float = 0.0  # their threshold in every pass, as for `Invert`
+    tests_outliers: bool = False  # first, against the starting model, and keeps any that are sky
     starts_deltas: bool = False  # the starting model has the form of those that rounds write
     may_steer: bool = False  # by coarse kernels on a sample, and by deltas in place of reads
 
@@ -110,9 +112,12 @@ class Clean(Workflow):
     def recipe(self, history: StepHistory) -> Candidate:
         """Take the run's steps in turn, and return the candidate whose image it gives."""
         cleaner = self.cleaner(history)
-        candidate = cleaner.dirty_image(
-            Candidate(model=self.model, gains=self.gains, outliers=self.outliers)
-        )
+        candidate = Candidate(model=self.model, gains=self.gains, outliers=self.outliers)
+        if self.tests_outliers:
+            test = MeasureOutliers.beside(self.model, self.gains, self.outliers)
+            candidate = cleaner.run(candidate, "outliers", test, self.data)
+            candidate = replace(candidate, spared=candidate.last.result)
+        candidate = cleaner.dirty_image(candidate)
         candidate = cleaner.major_cycles(candidate, CLEANING, self.data)
         return cleaner.with_a_model(cleaner.no_worse_than_before(cleaner.restore(candidate)))
 

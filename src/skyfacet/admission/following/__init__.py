@@ -160,10 +160,10 @@ def _keep_inputs(builder: WorkflowBuilder, new: NewInvert | NewSelfcal) -> None:
     for id in filter(None, (first, new.subtract, new.mask)):
         builder.documents.needs |= folders_of(*filter(None, builder.stored_image(id).tiles))
         builder.documents.needs |= {folder(id), f"models/{id}/"}  # it may have no tiles
-    if builder.uploaded_gains(new.gains):
-        raise BadInputError(ONLY_PLAIN_JOBS)
-    if new.gains:
-        builder.documents.needs.add(folder(builder.context.runs.complete(new.gains).id))
+    for id in filter(None, (new.gains, *new.nightly_gains.values())):
+        if builder.uploaded_gains(id):
+            raise BadInputError(ONLY_PLAIN_JOBS)
+        builder.documents.needs.add(folder(builder.context.runs.complete(id).id))
 
 
 def with_next_batch(builder: WorkflowBuilder, run: Run, new: NewInvert, flow: Follow) -> Follow:

@@ -7,12 +7,13 @@ from skyfacet.admission.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.admission.workflows.clean import clean_workflow
 from skyfacet.admission.workflows.cube import cube_workflow
 from skyfacet.admission.workflows.dynspec import dynspec_workflow
+from skyfacet.admission.workflows.field_scale import heed_rescaling
+from skyfacet.admission.workflows.given_gains import gains_for
 from skyfacet.admission.workflows.image import image_workflow
-from skyfacet.admission.workflows.nightly_gains import outliers_of_nights, with_nightly_gains
+from skyfacet.admission.workflows.nightly_gains import rejection_of_nights, with_nightly_gains
 from skyfacet.admission.workflows.predict import predict_workflow
 from skyfacet.admission.workflows.selfcal import selfcal_workflow
 from skyfacet.admission.workflows.solve import solve_workflow
-from skyfacet.admission.workflows.subtracted_sources import heed_subtracted_sources, watching
 from skyfacet.admission.workflows.uploaded_gains import with_uploaded_gains
 from skyfacet.api.schemas import (
     NewDynspec,
@@ -22,6 +23,7 @@ from skyfacet.api.schemas import (
     NewSolve,
 )
 from skyfacet.operations.base import Input
+from skyfacet.operations.refine.memory import SearchingMemory
 from skyfacet.workflows.base import Workflow
 
 
@@ -47,15 +49,16 @@ def build_workflow(
     elif upload := builder.uploaded_gains(new.gains):
         gains, duties = with_uploaded_gains(builder, upload, duties_of(new), named, corrects=True)
     else:
-        found = builder.find_gains(new.gains, splits_times=new.intervals_out > 1)
-        found = watching(builder, found, new)
+        found = gains_for(builder, new)
         gains = builder.documents.gains(found) if found else None
         duties = duties_of(new).needing(builder.chain_size(found))
-        heed_subtracted_sources(builder, found, new)
+        heed_rescaling(builder, new)
     if cube := cube_workflow(builder, new, inputs, duties, gains):
         return cube
     model = builder.find_model(named, new) if named else None
     if new.cleaning:
+        rejecting = rejection_of_nights(builder, new)
+        duties = duties.needing(SearchingMemory() if rejecting.tests_outliers else None)
         clean = clean_workflow(builder, new, inputs, duties, [new.cleaning], model, gains)[0]
-        return replace(clean, outliers=outliers_of_nights(builder, new))
+        return replace(clean, **rejecting._asdict())
     return image_workflow(builder, new, inputs, duties, model, gains)

@@ -34,7 +34,6 @@ from skyfacet.data.sky import (
     Pointing,
     direction_text,
     same_centre,
-    separation,
 )
 from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError, NotFoundError
@@ -48,9 +47,7 @@ from skyfacet.planning import ExtraPassWork, Plan, WorkerResources
 from skyfacet.science.calibration import (
     Calibration,
     GainSolveSetup,
-    common_antennas,
 )
-from skyfacet.science.calibration.gains.directions import Chain
 from skyfacet.science.calibration.gains.gain_table import solution_dtype
 from skyfacet.science.calibration.selfcal import CONTINUUM
 from skyfacet.science.calibration.solving.gain_sums import weight_scale_for
@@ -58,11 +55,9 @@ from skyfacet.science.weighting import NATURAL
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.chunks.sources import ChunkSource
 from skyfacet.state.chunks.window_times import as_recorded
-from skyfacet.state.gains import LIGHT_CURVES, covers, for_all_times, gains_of
-from skyfacet.state.records import Observation, Run, decode, encode
-from skyfacet.store import Ref, checksum, read
+from skyfacet.state.records import Observation, decode, encode
+from skyfacet.store import Ref, checksum
 from skyfacet.transform.direct import can_be_summed
-from skyfacet.upgrades.migration import setup_of, shares_clock
 from skyfacet.workflows.base import RunDocuments, Workflow
 
 W = TypeVar("W", bound=Workflow)
@@ -71,9 +66,6 @@ ONLY_PLAIN_JOBS = (
     "An H5parm's directions serve only a predict, a dirty image, or one clean image that subtracts "
     "no other model: for this job, apply one direction with `ingest --gains`."
 )
-
-_SAME_AIM = 1e-4  # radians, which is far less than any dish's beam
-
 
 _BRIGHTEST = 1e30  # Jy, so that single precision holds a sum of sources
 
@@ -130,6 +122,7 @@ class WorkflowBuilder:
     ) -> None:
         """`longer` is only for forecasts: it leaves room for so many times the dumps."""
         self.longer = longer
+        self._longest: dict[str, float] = {}  # by the id of an observation
         self.model_errors = 0.0, 0.0
         self._ordered: dict[Ref, ChunkSource] = {}  # by the order for their spare plan
         self.documents = RunDocuments(run)
@@ -317,82 +310,11 @@ class WorkflowBuilder:
         upload = self.context.models.find(id) if id else None
         return upload if upload and upload.solutions else None
 
-    def find_gains(
-        self, id: str | None, refined_on: ImageGeometry | None = None, splits_times: bool = False
-    ) -> StoredGains | None:
-        """Return the final gains of the run `id`, or raise if they do not suit the observation.
-
-        `refined_on` has the pixels of the model against which they are to be improved, if any.
-        They leave sources their light curves if the job `splits_times`, or has only some of theirs.
-        """
-        if id is None:
-            return None
-        if self.uploaded_gains(id):
-            raise BadInputError(ONLY_PLAIN_JOBS)
-        run, observation = self.context.runs.complete(id), self.observation
-        name, gains = gains_of(self.context.runs, run)
-        intervals, contents = gains.solving.intervals, self.contents()
-        if intervals.antennas != common_antennas(contents):
-            raise BadInputError(
-                f"The gains of run {id} are not for the antennas of {observation.name}: "
-                "name a run that solved on these data."
-            )
-        if not all(shares_clock(run, each.pointing) for each in observation.originals):
-            raise BadInputError(
-                f"The times of only one of {observation.name} and run {id} were converted to UTC, "
-                "which earlier versions did not do: solve again, or write the gains with "
-                f"`skyfacet export {id} --gains gains.h5` and apply that file."
-            )
-        solving = setup_of(self.context.store, run, gains)
-        sources = map(self.context.source, observation.originals)
-        if not all(covers(solving, each, observation.selection) for each in sources):
-            raise BadInputError(
-                f"The gains of run {id} do not cover all these times and channels: select only "
-                "what it solved on, or if that was an averaged copy, write them with `skyfacet "
-                f"export {id} --gains gains.h5`, and give that to --gains with the set itself."
-            )
-        if gains.summary.flagged == gains.summary.solutions:
-            raise BadInputError(f"Every gain of run {id} is flagged: solve with longer intervals.")
-        if gains.chain and (gains.chain.directions or gains.chain.has_screens):
-            self._require_directions_suit(run, gains.chain, refined_on)
-        manifest = run.result_of(name)
-        assert manifest
-        self.fingerprints["gains"] = manifest.checksum
-        if not (gains.chain and gains.chain.leaves_changes):
-            return gains
-        if not splits_times and intervals.all_hold_data(contents, observation.selection):
-            return for_all_times(gains)
-        self.fingerprints[LIGHT_CURVES] = manifest.checksum
-        return gains
-
-    def _require_directions_suit(
-        self, run: Run, chain: Chain, refined_on: ImageGeometry | None
-    ) -> None:
-        """Raise unless the directions of a run's chain are sources in these data too.
-
-        Their fluxes are apparent ones, and their patches are pixels of that run's model.
-        """
-        data = self.observation.pointing
-        aims = [each.pointing.aim for each in run.observation.originals]
-        for each in self.observation.originals:
-            if all(separation(each.pointing.aim, aim) > _SAME_AIM for aim in aims):
-                raise BadInputError(
-                    f"The gains of run {run.id} have directions in another field than "
-                    f"{each.name}'s: name gains that have none."
-                )
-        chain.directions_for(data)  # which refuses any that cannot be placed
-        if refined_on:
-            solved = Plan.decode(read(self.context.store, run.finished_with("gains")[0].plan))
-            image = solved.layout.image
-            if not (
-                chain.stokes == data.stokes
-                and same_centre(run.observation.pointing.direction, data.direction, image)
-                and image.has_pixels_of(refined_on)
-            ):
-                raise BadInputError(
-                    f"The gains of run {run.id} have directions: refine them with its Stokes "
-                    "parameter, and a model of its centre, size and scale."
-                )
+    def longest_baseline(self, observation: Observation) -> float:
+        """Return that of an observation, in wavelengths."""
+        if observation.id not in self._longest:
+            self._longest[observation.id] = extent_of(self.context, observation).longest
+        return self._longest[observation.id]
 
     def chain_size(self, stored: StoredGains | None) -> ChainSize | None:
         """Return the dimensions of some gains, if they are a whole chain."""

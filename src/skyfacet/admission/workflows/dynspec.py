@@ -12,7 +12,8 @@ from functools import partial
 from skyfacet.admission.inputs import InvertInputs
 from skyfacet.admission.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.admission.workflows.cube import PlannedScatter, plan_scatter, scratch_bytes, tasks_of
-from skyfacet.admission.workflows.subtracted_sources import heed_subtracted_sources, watching
+from skyfacet.admission.workflows.field_scale import heed_rescaling
+from skyfacet.admission.workflows.given_gains import gains_for
 from skyfacet.api.schemas import NewDynspec, NewInvert
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.sky import ImageGeometry
@@ -35,10 +36,10 @@ def dynspec_workflow(builder: WorkflowBuilder, new: NewDynspec) -> DynamicSpectr
     inputs = InvertInputs(builder.context, reading, by_channel=True)
     builder.observation, whole = inputs.whole.observation, inputs.whole
     builder.warnings += inputs.warnings
-    found = watching(builder, builder.find_gains(new.gains, splits_times=True), reading, new.places)
+    found = gains_for(builder, reading, places=new.places)
     gains = builder.documents.gains(found) if found else None
     duties = duties_of(reading).needing(builder.chain_size(found))
-    heed_subtracted_sources(builder, found, reading, new.places)
+    heed_rescaling(builder, reading)
     axes = PlaneAxes.finest(builder.contents(), new.selection)
     plan = partial(plan_scatter, builder, reading, inputs, gains=gains, doubles=True)
     scatter = _finest(builder, plan, duties) if new.subtract else plan(duties)

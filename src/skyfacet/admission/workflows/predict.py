@@ -1,21 +1,25 @@
 """From a request for a prediction to its workflow."""
 
-from dataclasses import replace
+from dataclasses import dataclass, replace
+from typing import Self
 
 from skyfacet.admission.cancelling import kernel_for
 from skyfacet.admission.inputs import ImageData
 from skyfacet.admission.workflows.builder import WorkflowBuilder, term_count
+from skyfacet.admission.workflows.given_gains import gains_for
 from skyfacet.admission.workflows.uploaded_gains import with_uploaded_gains
 from skyfacet.api.schemas import (
     NewPredict,
 )
 from skyfacet.data.listed import cost_in_points
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import same_centre
+from skyfacet.data.sky import ImageGeometry, same_centre
 from skyfacet.data.warnings import RunWarning
 from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.planning import ExtraPassWork
-from skyfacet.state.artifacts import StoredImage
+from skyfacet.planning.request import LargestChunk, OperationMemory
+from skyfacet.science.calibration.gains.gain_table import BLOCK_ROWS
+from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.chunks.views import View
 from skyfacet.workflows import Prediction
 
@@ -23,6 +27,20 @@ _WITH_SCREENS = RunWarning(
     "screens_approximate",
     "The gains have screens, whose effect may differ from a direct sum by 2% of itself.",
 )
+
+
+@dataclass(frozen=True)
+class _PointsMemory(OperationMemory):
+    """The memory for the points of a chain's directions, of which a given model may have many."""
+
+    points: int
+
+    @classmethod
+    def of(cls, gains: StoredGains) -> Self:
+        return cls(sum(len(each.points) for each in gains.chain.directions) if gains.chain else 0)
+
+    def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
+        return 16 * self.points * (min(chunk.rows, BLOCK_ROWS) + 4 * chunk.channels)
 
 
 def data_and_model(builder: WorkflowBuilder, new: NewPredict) -> tuple[ImageData, StoredImage]:
@@ -52,9 +70,11 @@ def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
     gains = None
     if upload := builder.uploaded_gains(new.gains):
         gains, duties = with_uploaded_gains(builder, upload, duties, new.model, corrects=False)
-    elif found := builder.find_gains(new.gains):
+    elif found := gains_for(builder, new, model):
         gains = builder.documents.gains(found)
-        duties = duties.needing(CorrectingMemory(), builder.chain_size(found))
+        duties = duties.needing(
+            CorrectingMemory(), builder.chain_size(found), _PointsMemory.of(found)
+        )
         builder.warnings += [_WITH_SCREENS] * bool(found.chain and found.chain.has_screens)
     is_plain = not (model.terms or model.listed or gains) and kernel.planned == new.options.accuracy
     plan = builder.planner(whole.source, model.geometry, None if is_plain else duties, None)[0]

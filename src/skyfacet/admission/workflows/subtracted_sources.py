@@ -10,47 +10,173 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from itertools import compress
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
-from skyfacet.admission.inputs.extents import extent_of
 from skyfacet.admission.workflows.builder import WorkflowBuilder
 from skyfacet.api.schemas import NewInvert
 from skyfacet.data.directions import direction_at, direction_cosines
-from skyfacet.data.sky import Direction, separation
+from skyfacet.data.sky import Direction, Pointing, separation
 from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.operations.base import Input
 from skyfacet.planning import Plan
 from skyfacet.reporting.description import describe
-from skyfacet.science.calibration.gains.chain import flux_of
+from skyfacet.science.calibration import OUTSIDE_PREFIX, Span
+from skyfacet.science.calibration.gains.chain import fitted_spectra, flux_of
+from skyfacet.science.calibration.gains.directions import (
+    Chain,
+    PointSource,
+    SurveyedSky,
+    unused_name,
+)
+from skyfacet.science.calibration.gains.directions import Direction as Source
 from skyfacet.science.calibration.sources.outside import is_outside, on_pixels, pixels_about
 from skyfacet.science.mosaic import Floats, SkyGrid
 from skyfacet.state.artifacts import StoredGains, StoredImage
-from skyfacet.state.gains import WATCHED
+from skyfacet.state.gains import LIGHT_CURVES, WATCHED
 from skyfacet.state.images import read_region
+from skyfacet.state.records import Run
 from skyfacet.store import read
 
-_BEAMS = 2.0  # within which a place or a listed source is that of a subtracted one
+_BEAMS = 2.0
+_FREQUENCIES = 33
+_BEYOND_BAND = 1e-6  # of a night's weight, so that its last flux stands in where no night has one
 _HELD = 0.5  # of a source's flux: a model with more has that source
 _HELD_BEYOND = 0.05  # likewise, beyond the image of the solve
 
 
-def heed_subtracted_sources(
+class Share(NamedTuple):
+    """Those of a job's observations that have the same gains."""
+
+    run: Run | None  # that has calibrated them
+    gains: StoredGains | None
+    weight: float  # the sum of their weights
+    scale: float = 1.0  # their brightness over the field's, once they are corrected
+
+    def outside_for(self, data: Pointing) -> tuple[Source, ...]:
+        return self.gains.chain.outside_for(data) if self.gains and self.gains.chain else ()
+
+
+def without_any_twice(
     builder: WorkflowBuilder,
-    gains: StoredGains | None,
+    gains: StoredGains,
     new: NewInvert,
     places: Sequence[Direction] = (),
+    is_nightly: bool = False,
+) -> StoredGains:
+    """Return gains for an image or for spectra at some `places`, and say what those will lack.
+
+    Raises:
+        BadInputError: If the job's model has a source that the gains subtract. Those of a night
+            have been through `alike_in_all`, and have none.
+    """
+    if not (new.gains and gains.chain and gains.chain.outside_for(builder.observation.pointing)):
+        return gains
+    if not is_nightly and (name := next(_in_model(builder, gains, new), None)):
+        raise BadInputError(
+            f"The model has the source {name}, which the gains subtract too: take it out "
+            "of the model, or subtract a run that was cleaned with these gains."
+        )
+    gains = _watching(builder, gains, new, places)
+    _warn(builder, gains, new, places)
+    return gains
+
+
+def alike_in_all(builder: WorkflowBuilder, new: NewInvert, shares: list[Share]) -> list[Share]:
+    """Return the gains of several nights, which subtract the same sources wherever that shows.
+
+    A source stays in all the nights' data if the job's model has it, or if it is on the image's
+    pixels and some night's gains lack it. Its own gains still correct it.
+    """
+    data, kept = builder.observation.pointing, list[Source]()
+    for share in shares:
+        if not (share.run and share.gains and (sources := share.outside_for(data))):
+            continue
+        held = {*_in_model(builder, share.gains, new.model_copy(update={"gains": share.run.id}))}
+        for each in sources:
+            is_in_all = all(_among(builder, each, own.outside_for(data)) for own in shares)
+            if each.name in held or (on_pixels(new.image, each.l, each.m) and not is_in_all):
+                kept.append(each)
+
+    def with_kept(share: Share) -> Share:
+        names = {e.name for e in share.outside_for(data) if _among(builder, e, kept)}
+        if not (names and share.gains and (chain := share.gains.chain)):
+            return share
+        directions = tuple(e.left_in_data() if e.name in names else e for e in chain.directions)
+        gains = replace(share.gains, chain=replace(chain, directions=directions))
+        return share._replace(gains=gains)
+
+    return list(map(with_kept, shares))
+
+
+def mean_sources(builder: WorkflowBuilder, shares: list[Share]) -> SurveyedSky | None:
+    """Return the sources that some nights' gains subtract, with those nights' mean fluxes."""
+    data, sources = builder.observation.pointing, list[Source]()
+    for each in (each for share in shares for each in share.outside_for(data)):
+        if not _among(builder, each, sources):
+            name = unused_name(OUTSIDE_PREFIX, (own.name for own in sources))
+            sources.append(replace(each, name=name))
+    band = data.frequency - abs(data.bandwidth) / 2, data.frequency + abs(data.bandwidth) / 2
+    hertz = np.linspace(*band, _FREQUENCIES)
+
+    def averaged(source: Source) -> Source:
+        totals, weights = np.zeros((2, len(hertz)))
+        for share in shares:
+            for each in _among(builder, source, share.outside_for(data)):
+                assert share.gains
+                [own] = share.gains.solving.intervals.bands
+                nearest = hertz.clip(*own)
+                weight = (share.weight or 1) * np.where(nearest == hertz, 1, _BEYOND_BAND)
+                totals += weight * flux_of(each, own, nearest) / share.scale
+                weights += weight
+        return _with_fluxes(source, totals / weights)
+
+    return SurveyedSky(band, tuple(map(averaged, sources))) if sources else None
+
+
+def sources_beside_model(builder: WorkflowBuilder, id: str, band: Span) -> tuple[Source, ...]:
+    """Return the sources that a run's model lacks since its gains subtract them.
+
+    They are as the builder's data see them, with spectra in a `band` of those data.
+    """
+    context, data = builder.context, builder.observation.pointing
+    if context.models.find(id) or (run := context.runs.get(id)).step.kind != "restored":
+        return ()
+    if not (named := run.step.operation.get("gains")):
+        return ()
+    found, solved = msgspec.convert(named, Input).read(context.store), run.observation.pointing
+    if found.gains and (chain := found.gains.chain):
+        [own] = found.gains.solving.intervals.bands
+    elif found.nights and (sky := found.nights.outside):
+        chain, own = Chain(sky.outside), sky.band
+    else:
+        return ()
+    if not chain.centre:
+        chain = replace(chain, centre=solved.direction, stokes=solved.stokes)
+    hertz = np.linspace(*band, _FREQUENCIES).clip(*own)
+    return tuple(_with_fluxes(e, flux_of(e, own, hertz)) for e in chain.outside_for(data))
+
+
+def _with_fluxes(source: Source, fluxes: Floats) -> Source:
+    """Return a point whose spectrum fits some Jy at even steps across a band."""
+    [spectrum] = fitted_spectra(fluxes[None])
+    return replace(source, points=(PointSource(source.l, source.m, tuple(spectrum.tolist())),))
+
+
+def _among(builder: WorkflowBuilder, source: Source, others: Sequence[Source]) -> list[Source]:
+    """List those of some sources that the data cannot tell from this one."""
+    reach = reach_of_beam(builder) if others else 0
+    return [each for each in others if math.hypot(each.l - source.l, each.m - source.m) < reach]
+
+
+def _warn(
+    builder: WorkflowBuilder, gains: StoredGains, new: NewInvert, places: Sequence[Direction]
 ) -> None:
-    """Refuse to subtract a source twice, and say if the image or its `places` would have one."""
-    data = builder.observation.pointing
-    if not (new.gains and gains and gains.chain and (sources := gains.chain.outside_for(data))):
-        return
-    if id := new.subtract or new.continue_from:
-        model, context = builder.stored_image(id), builder.context
-        is_run = not context.models.find(id)
-        if not (is_run and describe(context.runs.get(id)).gains == new.gains):
-            own = partial(_models_of_solve, builder, new.gains)
-            _require_model_lacks(builder, gains, model, _grid_of_solve(builder, new.gains), own)
+    assert gains.chain
+    sources = gains.chain.outside_for(builder.observation.pointing)
     for each in sources:
         is_seen = _is_seen(builder, each.l, each.m, new, places)
         keeps_changes = each.name in gains.chain.watched
@@ -77,21 +203,19 @@ def heed_subtracted_sources(
             )
 
 
-def watching(
-    builder: WorkflowBuilder,
-    gains: StoredGains | None,
-    new: NewInvert,
-    places: Sequence[Direction] = (),
-) -> StoredGains | None:
+def _watching(
+    builder: WorkflowBuilder, gains: StoredGains, new: NewInvert, places: Sequence[Direction]
+) -> StoredGains:
     """Return gains that subtract only the steady flux of the sources where a run seeks changes.
 
     That is at its `places`, or in an image of some of the times from which the sky is subtracted.
     """
-    if not (gains and gains.chain and gains.chain.leaves_changes and (places or new.subtract)):
+    if not (gains.chain and gains.chain.leaves_changes and (places or new.subtract)):
         return gains
     sources = gains.chain.outside_for(builder.observation.pointing)
     watched = tuple(e.name for e in sources if _is_seen(builder, e.l, e.m, new, places))
-    builder.fingerprints |= {WATCHED + name: builder.fingerprints["gains"] for name in watched}
+    curves = builder.fingerprints[LIGHT_CURVES]
+    builder.fingerprints |= {WATCHED + name: curves for name in watched}
     return replace(gains, chain=replace(gains.chain, watched=watched))
 
 
@@ -104,11 +228,18 @@ def _is_seen(
 
 
 def _are_at(builder: WorkflowBuilder, source: Direction, places: Sequence[Direction]) -> list[bool]:
-    longest = max(extent_of(builder.context, e).longest for e in builder.observation.originals)
-    return [separation(source, each) * longest < _BEAMS for each in places]
+    reach = reach_of_beam(builder)
+    return [separation(source, each) < reach for each in places]
 
 
-def _grid_of_solve(builder: WorkflowBuilder, id: str) -> SkyGrid:
+def reach_of_beam(builder: WorkflowBuilder) -> float:
+    """Return the radians within which a place or a listed source is that of a subtracted one."""
+    originals = builder.observation.originals
+    return _BEAMS / (max(builder.longest_baseline(each) for each in originals) or 1)
+
+
+def grid_of_solve(builder: WorkflowBuilder, id: str) -> SkyGrid:
+    """Return the pixels on which the run `id` solved for gains."""
     run = builder.context.runs.get(id)
     plan = Plan.decode(read(builder.context.store, run.finished_with("gains")[0].plan))
     return SkyGrid(plan.layout.image, run.observation.pointing.direction)
@@ -122,14 +253,24 @@ def _models_of_solve(builder: WorkflowBuilder, id: str) -> Iterator[StoredImage]
             yield builder.stored_image(each)
 
 
-def _require_model_lacks(
+def _in_model(builder: WorkflowBuilder, gains: StoredGains, new: NewInvert) -> Iterator[str]:
+    """Yield the names of the subtracted sources that the job's model holds too."""
+    if not (new.gains and (id := new.subtract or new.continue_from)):
+        return
+    model, context = builder.stored_image(id), builder.context
+    if context.models.find(id) or describe(context.runs.get(id)).gains != new.gains:
+        own = partial(_models_of_solve, builder, new.gains)
+        yield from _held_by(builder, gains, model, grid_of_solve(builder, new.gains), own)
+
+
+def _held_by(
     builder: WorkflowBuilder,
     gains: StoredGains,
     model: StoredImage,
     solved: SkyGrid,
     lacking: Callable[[], Iterable[StoredImage]],
-) -> None:
-    """Raise if a model holds one of the sources too.
+) -> Iterator[str]:
+    """Yield the names of the subtracted sources that a model holds.
 
     Within the image that was `solved` on, it may rightly have a neighbour of the source. So there
     it is allowed half of the source's flux, or the pixels of a model that is known to be `lacking`.
@@ -142,7 +283,7 @@ def _require_model_lacks(
         """Return an image's Jy about a source, by the l and m of the solve's nearest pixel."""
         l, m, _ = direction_cosines(*source, image.pointing.direction).tolist()
         found, pixel = defaultdict[tuple[float, ...], float](float), solved.geometry.pixel
-        for place, flux in _components_near(builder, image, l, m, frequencies):
+        for place, flux in components_near(builder, image, l, m, frequencies):
             offsets = np.rint(direction_cosines(*place, solved.centre)[:2] / pixel)
             found[tuple((pixel * offsets).tolist())] += flux
         return found
@@ -155,13 +296,10 @@ def _require_model_lacks(
         apart = (sum(abs(held.get(at, 0) - e.get(at, 0)) for at in held | e) for e in known)
         is_held = sum(held.values()) / whole > _HELD and all(x > _HELD * abs(whole) for x in apart)
         if is_held or beyond / whole > _HELD_BEYOND:
-            raise BadInputError(
-                f"The model has the source {each.name}, which the gains subtract too: take it out "
-                "of the model, or subtract a run that was cleaned with these gains."
-            )
+            yield each.name
 
 
-def _components_near(
+def components_near(
     builder: WorkflowBuilder, model: StoredImage, l: float, m: float, frequencies: Floats
 ) -> Iterator[tuple[Direction, float]]:
     """Yield the direction and the Jy of each listed source and pixel that is about this place."""
@@ -171,7 +309,11 @@ def _components_near(
         for source in compress(model.listed, near):
             yield source.direction, float(source.flux(data.stokes, frequencies).mean())
     rows, columns = pixels_about(image, l, m)
-    pixels = read_region(builder.context.store, model, rows, columns)
+    terms = [
+        read_region(builder.context.store, model.plane(e), rows, columns) for e in model.term_planes
+    ]
+    factors = model.terms.powers(frequencies).mean(axis=1) if model.terms else [1.0]
+    pixels = np.tensordot(factors, terms, 1)
     for y, x in np.argwhere(pixels).tolist():
         north, west = image.pixel * (np.add([y, x], [rows.start, columns.start]) - image.size / 2)
         yield direction_at(-west, north, data.direction), float(pixels[y, x])

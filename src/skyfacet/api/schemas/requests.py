@@ -114,10 +114,9 @@ class PlanRequest(RequestBody):
                 f"A run may have at most {MAX_PORTIONS} observations, and {MAX_PLANES:,} sub-bands "
                 "times intervals: share them between several runs."
             )
-        if self.nightly_gains and (self.gains or getattr(self, "follow", False)):
+        if self.nightly_gains and self.gains:
             raise errors.BadInputError(
-                "Each observation's own gains go with neither other gains nor --follow: leave "
-                "those out."
+                "Each observation's own gains go with no other gains: leave those out."
             )
         if strangers := sorted(self.nightly_gains.keys() - {self.observation, *self.combined}):
             raise errors.BadInputError(

@@ -23,9 +23,12 @@ from skyfacet.client.options import (
     Weights,
     with_options,
 )
+from skyfacet.client.refinements import regions_in, require_passes
 from skyfacet.data import quantities
 from skyfacet.data.quantities import Written
+from skyfacet.data.selection import Selection
 from skyfacet.formats.fits import Role
+from skyfacet.science.calibration import Refinement, SkyCircle
 from skyfacet.science.suggestion import ImageSuggestion
 
 Sky: TypeAlias = Run | Model | SourceList | Path | str
@@ -70,6 +73,7 @@ class Cluster:
         spw: str | None = None,
         template: bool = False,
         independent: bool = False,
+        bits: int = 0,
     ) -> ObservationInfo:
         """Send one or more Measurement Sets or MSv4s, and wait. If interrupted, call it again.
 
@@ -90,7 +94,9 @@ class Cluster:
             template=template,
         )
         with display.progress_bar("Ingesting") as update:
-            return self.client.ingest(files, name, independent=independent, progress=update)
+            return self.client.ingest(
+                files, name, independent=independent, bits=bits, progress=update
+            )
 
     def suggest(
         self, names: str | Sequence[str], size: int | None = None, scale: "Written | None" = None
@@ -119,7 +125,7 @@ class Cluster:
         parang: bool = False,
         make_psf: bool = False,
         subtract: Sky | None = None,
-        gains: Run | str | Path | list[Run | str | None] | None = None,
+        gains: Run | str | Path | Sequence[Run | str | None] | None = None,
         add_to: Run | str | None = None,
         mask: Sky | None = None,
         continue_from: Sky | None = None,
@@ -161,7 +167,7 @@ class Cluster:
                 psf=make_psf,
                 follow=follow,
                 subtract=None if subtract is None else _model(subtract),
-                gains=list(map(_id, gains)) if isinstance(gains, list) else _id(gains),
+                gains=list(map(_id, gains)) if isinstance(gains, list | tuple) else _id(gains),
                 add_to=deep,
                 continue_from=None if continue_from is None else _model(continue_from),
                 cleaning=cleaning,
@@ -196,12 +202,38 @@ class Cluster:
 
     @with_options
     def solve(
-        self, name: str, model: Sky, *, selection: Selecting, solving: Solving, options: Running
+        self,
+        name: str,
+        model: Sky,
+        *,
+        refine: int = 0,
+        directions: int = 0,
+        regions: str | Path | None = None,
+        search: bool = False,
+        outliers: float = 0.0,
+        selection: Selecting,
+        solving: Solving,
+        options: Running,
     ) -> Run:
-        """Find the antennas' gains, taking a model for the true sky."""
+        """Find the antennas' gains, taking a model for the true sky.
+
+        `refine` further passes improve a chain of gains, in which the brightest `directions` and
+        the sources in a DS9 file's `regions` have their own. `search` finds sources outside the
+        image. `outliers` is the threshold for rejecting residuals.
+        """
+        require_passes(refine, bool(directions or regions or search))
+        circles = self._circles(regions, name, selection)
+        passes = [Refinement(directions=directions, regions=circles, search=search)] * refine
         with display.progress_bar("Sending the model") as update:
             status = self.client.solve(
-                name, _model(model), solving, options, selection=selection, progress=update
+                name,
+                _model(model),
+                solving,
+                options,
+                selection=selection,
+                refinements=passes,
+                outliers=outliers,
+                progress=update,
             )
         return Run(self.client, status.id)
 
@@ -217,6 +249,7 @@ class Cluster:
         cycle: str | Sequence[str] = (),
         parent: Run | str | None = None,
         model: Sky | None = None,
+        regions: str | Path | None = None,
         mask: Sky | None = None,
         follow: bool = False,
         selection: Selecting,
@@ -236,8 +269,9 @@ class Cluster:
         cycle = [cycle] if isinstance(cycle, str) else cycle
         origin = parent.id if isinstance(parent, Run) else parent
         start = cycling.parent_named(self.client, origin) if origin else None
-        if start:
-            image = cycling.image_of(self.client, start.run, size, wording.pixel(scale), height)
+        sky = None if model is None else _model(model)
+        if earlier := start.run if start else cycling.run_of(self.client, sky):
+            image = cycling.image_of(self.client, earlier, size, wording.pixel(scale), height)
         else:
             pixel = wording.pixel(scale)
             image = self.client.suggest(names, size, pixel, height=height, follow=follow).image
@@ -252,7 +286,8 @@ class Cluster:
                 weighting=weighting,
                 mask=None if mask is None else _model(mask, "mask"),
                 parent=start,
-                model=None if model is None else _model(model),
+                model=sky,
+                regions=self._circles(regions, names, selection),
                 strategy=strategy,
                 follow=follow,
                 pointing=aim,
@@ -286,6 +321,13 @@ class Cluster:
             primary_beam=primary_beam,
         )
         return Run(self.client, status.id)
+
+    def _circles(
+        self, regions: str | Path | None, names: str | Sequence[str], selection: Selection
+    ) -> tuple[SkyCircle, ...]:
+        if regions is None:
+            return ()
+        return regions_in(str(regions), self.client, self.client.find(names)[0].name, selection)
 
     def run(self, id: str) -> Run:
         """Look up a run by its id, whoever submitted it."""

@@ -13,7 +13,7 @@ from skyfacet.science.calibration import (
     BRIGHT_PREFIX,
     OUTSIDE_PREFIX,
 )
-from skyfacet.science.calibration.gains.chain import Floats, flux_of
+from skyfacet.science.calibration.gains.chain import FAST_TERMS, Floats, fast_basis, flux_of
 from skyfacet.science.calibration.gains.directions import (
     Chain,
     Direction,
@@ -23,6 +23,7 @@ from skyfacet.science.calibration.refinement import (
     RefinementStatistics,
     following_gains,
 )
+from skyfacet.science.calibration.refinement.flux_scale import brightened, mean_basis, steady_level
 from skyfacet.science.calibration.refinement.pooled_track import pooled_offset
 from skyfacet.science.calibration.residuals.loudness import median_levels, usual_levels
 from skyfacet.science.calibration.sources import outside, scattering
@@ -65,10 +66,11 @@ def new_gains(
     power = total.typical_power * (scale / refinement.scale) ** 2
     refitted = {p.place: p.scaled(scale).points for shard in shards for p in shard.refitted}
     offsets, summary = total.offsets, total.summary()
+    brighter = np.zeros_like(offsets[1:])
     if not refinement.solving.calibration.normalise:
-        offsets[0] = 0
+        offsets, brighter = _left_to_sky(refinement, shards, total)
         offsets[0, 0] += math.log(unit) / 2
-        summary = replace(summary, mean_amplitude=summary.mean_amplitude / unit**0.5)
+        summary = replace(summary, mean_amplitude=summary.mean_amplitude / math.exp(offsets[0, 0]))
     common = total.amplitude_changes / (total.kept or 1) - offsets[0]
     from_outside = iter(_outside_sources(refinement, last, total, common))
     directions = [
@@ -77,6 +79,11 @@ def new_gains(
         else next(from_outside)
         for each in refinement.table.directions
     ]
+    if brighter.any():  # a direction's gains act on its source as the corrected data have it
+        directions = [
+            brightened(each, refinement.table.band, own) if each.inside else each
+            for each, own in zip(directions, brighter, strict=True)
+        ]
     columns = [
         column
         for column, each in enumerate(directions, 1)
@@ -162,6 +169,45 @@ def new_gains(
         **({} if last.lines is None else as_figures(last.lines)),
         **(as_figures([*last.suspects], "suspect") if last.suspects else {}),
     }
+
+
+def _left_to_sky(
+    refinement: ChainRefinement, shards: list[RefinedShard], total: RefinementStatistics
+) -> tuple[Floats, Floats]:
+    """Tie gains to the flux scale that most of a model has, in the band where that model holds.
+
+    A step fits the whole model. So that later steps start from small residuals, the gains take all
+    that the sky differs by, such as a source that has changed, until the last one gives it back.
+
+    Returns:
+        The `Chain.offsets`, and the [direction, term] log amplitudes by which each source inside
+        the image is brighter in the corrected data than in the model.
+    """
+    offsets, band = total.offsets, refinement.table.band
+    brighter = np.zeros_like(offsets[1:])
+    offsets[0] = 0
+    if not (refinement.ties and refinement.amplitudes and total.good):
+        return offsets, brighter
+    is_last = refinement.ties == "last"
+    if is_last and (tied := refinement.solving.tied_band):
+        offsets[0] = total.offsets[0]
+        offsets[0, 0] -= (offsets[0] @ fast_basis(band, np.linspace(*tied))).mean()
+        brighter += offsets[0]
+    sums = np.sum([each for shard in shards for each in shard.brightness], axis=0)
+    inside = [each.inside for each in refinement.table.directions]
+    if not (total.kept and (found := steady_level(sums, total.precisions, inside))):
+        return offsets, brighter
+    level, changed = found
+    if changed[0] and not is_last and sums[1, 0] > sums[1, 1:].sum():
+        return offsets, brighter  # the rest rules the sky, and has no gains to take its change
+    level -= float(total.amplitude_changes @ mean_basis(band)) / total.kept  # as stepped already
+    steady = np.eye(FAST_TERMS)[0] * level
+    offsets[0] -= steady
+    if is_last:
+        brighter += (offsets[1:] - steady) * changed[1:, None]
+    else:
+        offsets[1:][changed[1:]] = steady
+    return offsets, brighter
 
 
 def varying_sky(refinement: ChainRefinement, shards: list[RefinedShard]) -> SurveyedSky | None:

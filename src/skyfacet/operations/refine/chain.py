@@ -1,6 +1,7 @@
 """What one refinement of a chain is to do, and the gains that it starts from."""
 
 from dataclasses import replace
+from typing import Literal
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +19,7 @@ from skyfacet.science.calibration import (
 from skyfacet.science.calibration.gains.chain import BandpassBins
 from skyfacet.science.calibration.gains.directions import (
     Chain,
+    Direction,
     SurveyedSky,
 )
 from skyfacet.science.calibration.gains.gain_table import SOLUTION, ChainTable
@@ -29,6 +31,8 @@ from skyfacet.science.transients.flare_hosts import FlareHosts
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import open_gains
 from skyfacet.store import Store
+
+Tying = Literal["early", "last"]
 
 MANY_ANTENNAS = 20
 """With so many, even such a source gets gains of its own, which keep its light curve from the rest.
@@ -49,6 +53,8 @@ class ChainRefinement:
         only_measures: As for `Solver`.
         surveyed: Any lines and flares in the model. The frequencies of lines have no say, since
             any delay would fit one that ruled the sums.
+        beside: As `Solver.outside`.
+        ties: As for `Solver`.
     """
 
     def __init__(
@@ -64,6 +70,8 @@ class ChainRefinement:
         scale: float | None = None,
         only_measures: bool = False,
         surveyed: SurveyedSky | None = None,
+        beside: tuple[Direction, ...] = (),
+        ties: Tying | None = None,
     ) -> None:
         if any(
             len(each.intervals.bands) > 1 for each in (solving, old.solving if old else solving)
@@ -78,7 +86,9 @@ class ChainRefinement:
         self.had_amplitudes = bool(old and old.amplitudes_applied)
         self.was_absolute = bool(old and _is_absolute(old))
         self.old_amplitude = old.summary.mean_amplitude if old and self.was_absolute else 1.0
-        self.given = as_chain(store, old, solving)
+        self.given, self.ties = as_chain(store, old, solving), ties
+        if beside:
+            self.given.directions = tuple(each.scaled(self.scale) for each in beside)
         self.table = self.given.constant_within(solving.intervals.times)
         """The gains that the step starts from, by which its sums must therefore be corrected."""
         times = np.array(solving.intervals.times)

@@ -33,6 +33,7 @@ from skyfacet.science.calibration.refinement import (
     refine_fast_terms,
     refine_spectrum,
 )
+from skyfacet.science.calibration.refinement.flux_scale import sums_of_parts
 from skyfacet.science.calibration.refinement.pooled_track import Pools, pooled
 from skyfacet.science.calibration.refinement.sky_parts import SteadySky
 from skyfacet.science.calibration.refinement.statistics import VARIABLE
@@ -100,6 +101,7 @@ class RefinedShard(NamedTuple):
     sampled_loss: float | None = None  # by the runners-up, in the last facet's sample
     has_fan_beam: bool = False  # in which neighbours overlap, so that their curves would swing
     screens: FacetScreens | None = None
+    brightness: Sequence[Floats] = ()  # of the parts of the sky, in each block: see `sums_of_parts`
 
 
 class ChainFacetSums:
@@ -171,11 +173,14 @@ class ChainFacetSums:
         return partial(self._with_slow_fits, searched._replace(lines=lines), sources)
 
     def _own_fits(self) -> RefinedShard:
-        tiles, statistics, flares, pools = [], [], [], Pools()
+        tiles, statistics, flares, brightness, pools = [], [], [], [], Pools()
         times = self._refinement.solving.intervals.times
         for block in self._blocks:
             solutions, found, shares = self._refine_block(block)
             flares.append(shares)
+            if self._refinement.ties:
+                old = self._old_solutions(block)
+                brightness.append(sums_of_parts(self._sums_of(block), old, self._table.band))
             step = max(TILE_BYTES // solutions[0].nbytes, 1)
             for first in range(0, len(block), step):
                 tiles.append(self._facet.write("gains", solutions[first : first + step].tobytes()))
@@ -187,7 +192,7 @@ class ChainFacetSums:
             tiles, statistics, *self._patches.for_directions(), pools=pools, flares=flares
         )
         shard = shard._replace(has_fan_beam=has_fan_beam(self._fast), losses=self._losses())
-        return shard._replace(screens=self._screens.finish())
+        return shard._replace(screens=self._screens.finish(), brightness=brightness)
 
     def _with_slow_fits(self, shard: RefinedShard, new_sources: list[Direction]) -> RefinedShard:
         """Add the bandpass, and better spectra for the known sources outside the image."""
@@ -318,7 +323,8 @@ class ChainFacetSums:
         if not refinement.settings.bandpass:
             return [old]
         calibration = refinement.solving.calibration
-        freedoms = refinement.amplitudes, calibration.normalise, calibration.cautious
+        keeps_spectrum = calibration.normalise or bool(refinement.solving.tied_band)
+        freedoms = refinement.amplitudes, keeps_spectrum, calibration.cautious
         new = refine_bandpass(slow, old, refinement.bins, table.band, *freedoms)
         return [old, old + np.float32(refinement.settings.step) * (new - old)]
 

@@ -277,6 +277,8 @@ class GainSolveSetup:
     """Hz, of every window of the data, which its gains may outlive. Format 4 did not keep them."""
     unsolved_dumps: tuple[float, ...] = field(default=(), compare=False, repr=False)
     """Likewise, the first and the last of each run of dumps that lie in no interval."""
+    tied_band: Span | None = None
+    """The Hz at which alone it takes its model's flux scale. The data then keep their spectrum."""
 
     @classmethod
     def of(

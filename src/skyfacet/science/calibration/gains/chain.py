@@ -15,6 +15,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.linear import lstsq
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.gains.directions import Direction, PointSource
 
@@ -60,6 +61,12 @@ def spectra_of(points: Sequence[PointSource], band: Span, frequencies: Floats) -
     """Return each point's flux in Jy, as [point, channel]."""
     x = band_position(band, frequencies)
     return np.reshape([np.polyval(each.spectrum[::-1], x) for each in points], (-1, len(x)))
+
+
+def fitted_spectra(fluxes: Floats) -> Floats:
+    """Return the [point, power] spectra of [point, frequency] Jy at even steps across a band."""
+    powers = np.vander(np.linspace(-1, 1, fluxes.shape[1]), SPECTRUM_TERMS, increasing=True)
+    return lstsq(powers, fluxes.T).T
 
 
 def flux_of(direction: Direction, band: Span, frequencies: Floats) -> Floats:

@@ -19,10 +19,6 @@ class Correction:
 
     ACTS_IN_SWEEP: ClassVar[bool] = False
 
-    def for_chunk(self, sampling: Sampling) -> "Correction | None":
-        """Return the correction of one chunk, which is this one unless it joins several."""
-        return self
-
     def before_sweep(self, chunk: Chunk) -> Chunk:
         """Apply all that the sweep does not. The chunk keeps its tally and its precision."""
         return chunk

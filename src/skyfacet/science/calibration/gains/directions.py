@@ -13,6 +13,8 @@ from skyfacet.science.calibration import BRIGHT_PREFIX, VARIABLE_PREFIX, Span
 
 Axis = Literal["time", "frequency"]
 
+_FAR_FROM_ANY_IMAGE = -(2**20), -(2**20)  # the patch of a source that stands for no pixels
+
 
 @dataclass(frozen=True)
 class PointSource:
@@ -43,6 +45,13 @@ class Direction:
     @property
     def inside(self) -> bool:
         return bool(self.patches)
+
+    def scaled(self, factor: float) -> Direction:
+        return replace(self, points=tuple(each.scaled(factor) for each in self.points))
+
+    def left_in_data(self) -> Direction:
+        """Return it as a source that a correction leaves, less the effect of its own gains."""
+        return replace(self, patches=self.patches or (_FAR_FROM_ANY_IMAGE,))
 
     @property
     def is_automatic(self) -> bool:

@@ -1,14 +1,17 @@
 """Correcting each of several observations by its own table of gains. See docs/deep-fields.md."""
 
+import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import product
 
 from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.rejection import Rejection
 from skyfacet.errors import SkyfacetError
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.gains.correction import Correction
+from skyfacet.science.calibration.gains.directions import Spared
 from skyfacet.science.calibration.gains.gain_table import GainTable
 
 
@@ -19,6 +22,19 @@ class Night:
     times: Span  # seconds since MJD 0
     windows: tuple[Span, ...]  # Hz
     table: int | None  # the number of its gains, or None if it is taken as it is
+    scale: float = 1.0  # its brightness over the field's, once those have corrected it
+    outliers: float | None = None
+    """The threshold of its own run, which is 0 if that kept every sample. Format 6 has none."""
+    min_uv: float = 0.0  # as for `Rejection`
+    spared: tuple[Spared, ...] = ()  # where that run found its outliers to be sky
+
+    def own(self, rejection: Rejection | None) -> Rejection | None:
+        """Return how a pass that rejects outliers does so in this night."""
+        if not rejection or self.outliers is None:
+            return rejection
+        if not self.outliers:
+            return replace(rejection, min_uv=math.inf)  # so every sample is short enough to stay
+        return replace(rejection, threshold=self.outliers, min_uv=self.min_uv)
 
     def holds(self, sampling: Sampling) -> bool:
         assert sampling.times is not None
@@ -44,15 +60,15 @@ class NightlyGains(Correction):
     ) -> None:
         self._nights, self._open = nights, lru_cache(kept)(open_table)
 
-    def for_chunk(self, sampling: Sampling) -> GainTable | None:
+    def for_chunk(self, sampling: Sampling) -> tuple[Night, GainTable | None]:
         night = next((each for each in self._nights if each.holds(sampling)), None)
         if night is None:
             raise SkyfacetError("A chunk lies outside the times and channels of its observation.")
-        return None if night.table is None else self._open(night.table)
+        return night, None if night.table is None else self._open(night.table)
 
     def flag(self, chunk: Chunk) -> Chunk:
         """Return a chunk with the weights that its own table would give it."""
-        table = self.for_chunk(chunk.sampling)
+        _, table = self.for_chunk(chunk.sampling)
         return table.flag(chunk) if table else chunk
 
 

@@ -24,6 +24,7 @@ from skyfacet.science.calibration.gains.gain_table import (
     row_blocks,
     without_flagged_rows,
 )
+from skyfacet.science.calibration.gains.nightly import Night, NightlyGains
 from skyfacet.science.calibration.residuals.outliers import (
     find_limits,
     spared_limits,
@@ -135,8 +136,8 @@ class Subtraction:
             model: [row, channel], Jy. It may be overwritten, unless the chunk is swept.
             sums: If they need other gains than the residual, the chunk is swept once for each.
         """
-        if self.gains and (own := self.gains.for_chunk(stored.sampling)) is not self.gains:
-            return replace(self, gains=own).residuals(stored, model, sums)
+        if isinstance(self.gains, NightlyGains):
+            return self._of_night(*self.gains.for_chunk(stored.sampling), stored, model, sums)
         if sums.gains and sums.gains is not self.gains:
             singles = stored.as_type(np.complex64), np.asarray(model, np.complex64)
             replace(self, gains=sums.gains, doubles=False).residuals(*singles, sums)
@@ -158,6 +159,28 @@ class Subtraction:
         chunk = chunk.with_gain_factors_applied()
         difference = np.subtract(chunk.visibilities, model, out=model)
         return Residuals(replace(chunk, visibilities=difference))
+
+    def _of_night(
+        self,
+        night: Night,
+        table: Correction | None,
+        stored: Chunk,
+        model: Visibilities | None,
+        sums: SolverSums,
+    ) -> Residuals:
+        """Find the residuals by one night's gains and outliers, and on the field's flux scale."""
+        rejection, spared = night.own(self.rejection), self.spared + night.spared
+        own = replace(self, gains=table, rejection=rejection, spared=spared)
+        if night.scale == 1:
+            return own.residuals(stored, model, sums)
+        kind = np.complex128 if self.doubles else np.complex64
+        if model is not None:
+            model = np.multiply(model, night.scale, dtype=complex).astype(kind, copy=False)
+        found = own.residuals(stored, model, sums)
+        with np.errstate(invalid="ignore", over="ignore"):  # a flagged sample need not be finite
+            values = np.divide(found.chunk.visibilities, night.scale, dtype=complex)
+            chunk = replace(found.chunk, visibilities=values.astype(kind, copy=False))
+        return found._replace(chunk=chunk)
 
     def taken_away(self, stored: Chunk, model: Visibilities, has_model: bool) -> Visibilities:
         """Return what the rejection takes from each residual, or NaN where it takes the whole.
