@@ -16,11 +16,6 @@ GIB = 2**30
 OPTIONS = {"antennas": 90, "channels": 16, "dumps": 2, "size": 128, "field": 2.0}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/a-restart-costs-a-run-its-screens.md",
-)
 def test_a_run_that_needs_a_restarting_node_for_screens_is_told_to_try_again(service, monkeypatch):
     monkeypatch.setattr(memory, "CELLS_BYTES", 8 * GIB)  # which only the large node has
     service.add_node("small", memory=4 * GIB)

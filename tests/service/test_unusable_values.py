@@ -28,6 +28,8 @@ def test_no_command_takes_an_empty_value_for_none(blank):
 def test_nor_does_a_notebook(service):
     with pytest.raises(BadInputError, match="gains is empty"):
         Cluster(service.client).invert("obs", gains="")
+    with pytest.raises(BadInputError, match="add_to is empty"):
+        service.client.invert("obs", SIMULATION.image, add_to="")
 
 
 @pytest.mark.parametrize("band", [{"frequency": 0.0}, {"frequency": 1e-300}, {"bandwidth": 1e300}])

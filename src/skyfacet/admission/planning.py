@@ -20,6 +20,7 @@ from skyfacet.admission.submission import (
     batch_submission,
     build_submission,
     following_submission,
+    is_pared_down,
     plan_pass,
 )
 from skyfacet.admission.workflows.clean import NO_ROOM_FOR_SPECTRA
@@ -128,7 +129,7 @@ def _follow(context: AdmissionContext, run: Run, new: NewRun) -> Submission:
 def _build(context: AdmissionContext, run: Run, new: NewRun) -> Submission:
     """Plan a run for the cluster that accepted it, or failing that, for the present one.
 
-    A node may have been restarting when it was accepted, so a flat model counts as a failure too.
+    A node may have been restarting then, so being pared down counts as a failure too.
     """
     accepted = accepting_cluster(run)
     try:
@@ -138,8 +139,7 @@ def _build(context: AdmissionContext, run: Run, new: NewRun) -> Submission:
             raise
         made = _build_for(context, run, new, present)
     if run.provisional:
-        is_flat = NO_ROOM_FOR_SPECTRA in made.run.warnings
-        if is_flat and (present := present_cluster(context.catalog)) != accepted:
+        if is_pared_down(made.run) and (present := present_cluster(context.catalog)) != accepted:
             with suppress(BadInputError):
                 made = build_submission(context, run.id, new, present, may_flatten=False)
         made.require_room_to_grow(context.catalog)

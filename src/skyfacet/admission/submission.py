@@ -25,6 +25,7 @@ from skyfacet.admission.workflows.clean import NO_ROOM_FOR_SPECTRA
 from skyfacet.admission.workflows.cube_costs import cube_figures
 from skyfacet.admission.workflows.mosaic import mosaic_workflow
 from skyfacet.admission.workflows.regrouping import regrouping_workflow
+from skyfacet.admission.workflows.selfcal import NO_ROOM_FOR_SCREENS
 from skyfacet.api.schemas import (
     BusyError,
     NewInvert,
@@ -178,13 +179,18 @@ def _submit_regrouping(
 def quick_submission(context: AdmissionContext, id: str, new: NewRun) -> Submission:
     """Check a request, and plan its run, or only a sample of its chunks if they are many.
 
-    No run is refused or given a flat model for want of a node that is restarting.
+    No run is refused or pared down for want of a node that is restarting.
     """
     with minding_restarts(context.catalog) as require_whole:
         made = _for_present_cluster(context, id, new)
-    if NO_ROOM_FOR_SPECTRA in made.run.warnings:
+    if is_pared_down(made.run):
         require_whole()
     return made
+
+
+def is_pared_down(run: Run) -> bool:
+    """Return whether a run has given up its model's spectrum or its screens, for lack of memory."""
+    return any(each in run.warnings for each in (NO_ROOM_FOR_SPECTRA, NO_ROOM_FOR_SCREENS))
 
 
 def _for_present_cluster(context: AdmissionContext, id: str, new: NewRun) -> Submission:
@@ -214,9 +220,12 @@ def following_submission(
     return replace(made, run=run)
 
 
-def check_fit(context: AdmissionContext, request: PlanRequest) -> None:
-    """Raise if a pass would be refused, as quickly as a submission does."""
-    with minding_restarts(context.catalog):
+def check_fit(context: AdmissionContext, request: PlanRequest, memory: bool = True) -> None:
+    """Raise if a pass would be refused, as quickly as a submission does.
+
+    Without `memory`, a lack of that is left to the run itself, which alone knows what will do.
+    """
+    with minding_restarts(context.catalog), suppress(*[TooLittleMemoryError] * (not memory)):
         on_a_sample_if_vast(context, request, partial(forecast, request=request))
 
 
@@ -248,14 +257,17 @@ def build_submission(
     """Check a request and plan its run, for this cluster or the present one. This stores nothing.
 
     All of a run's plans are for one set of workers. A clean's model is made flat only if no set has
-    room for its spectrum, and then only if it `may_flatten`.
+    room for its spectrum, and then only if it `may_flatten`. So it is with screens.
     """
     cluster, refusals = cluster or present_cluster(context.catalog), {}
     *better, last = cluster
     tries = [*((each, False) for each in better), (last, may_flatten)]
     if may_flatten and getattr(new, "cleaning", None):
         tries += [(each, True) for each in better]
+    pared_down = None
     for workers, flattens in tries:
+        if pared_down and flattens and workers != last:
+            break
         builder = _builder_for(context, id, new, (workers,), is_accepted)
         builder.may_flatten = flattens
         try:
@@ -263,7 +275,12 @@ def build_submission(
         except BadInputError as refusal:
             refusals[workers] = refusal
         else:
-            return replace(made, run=replace(made.run, accepted_by=as_recorded(cluster)))
+            made = replace(made, run=replace(made.run, accepted_by=as_recorded(cluster)))
+            if not is_pared_down(made.run):
+                return made
+            pared_down = pared_down or made
+    if pared_down:
+        return pared_down
     if isinstance(error := refusals[last], TooLittleMemoryError):
         raise _refusal_of_whole_run(context, new, error, last)
     raise error

@@ -30,6 +30,7 @@ from skyfacet.client.api import Api, new_id
 from skyfacet.client.inputs import is_h5parm
 from skyfacet.client.nights import added_to, aim_of, paired
 from skyfacet.data.contents import band_centre_and_width
+from skyfacet.data.options import refusing_empty
 from skyfacet.data.planes import SpectralFrame
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import (
@@ -105,6 +106,7 @@ class Jobs(Api):
         )
         return suggest(extents, size, pixel, memory)
 
+    @refusing_empty
     def plan(
         self,
         name: str,
@@ -126,6 +128,7 @@ class Jobs(Api):
         )
         return self.estimate(request, self.observation(name).accepted.chunks)
 
+    @refusing_empty
     def invert(
         self,
         names: str | Sequence[str],
@@ -224,6 +227,7 @@ class Jobs(Api):
             )
             return self._queue(new)
 
+    @refusing_empty
     def dynspec(
         self,
         name: str,
@@ -254,6 +258,7 @@ class Jobs(Api):
             )
             return self._queue(new)
 
+    @refusing_empty
     def selfcal(
         self,
         names: str | Sequence[str],
@@ -319,6 +324,7 @@ class Jobs(Api):
             each for of_one_parameter in zip(*holders, strict=True) for each in of_one_parameter
         ]
 
+    @refusing_empty
     def predict(
         self,
         name: str,
@@ -375,6 +381,7 @@ class Jobs(Api):
             )
             return self._queue(new)
 
+    @refusing_empty
     def solve(
         self,
         name: str,
@@ -594,13 +601,17 @@ class Jobs(Api):
             *better, last = model.models(*data, prefers_sum)
             for make in better:
                 with suppress(BadInputError):
-                    return upload(make(), pointing)
+                    return upload(make(), pointing, must_fit=True)
             return upload(last(), pointing)
 
-        def upload(model: Model, pointing: Pointing, any_pixels: bool = False) -> str:
+        def upload(
+            model: Model, pointing: Pointing, any_pixels: bool = False, must_fit: bool = False
+        ) -> str:
             if image and not any_pixels:
                 image.require_pixels_of(model.geometry)
-            sent.append(self._upload(names[0], model, options, progress, pointing, follow))
+            sent.append(
+                self._upload(names[0], model, options, progress, pointing, follow, must_fit)
+            )
             return sent[-1]
 
         try:
@@ -623,7 +634,9 @@ class Jobs(Api):
         progress: Progress | None,
         pointing: Pointing,
         follow: bool = False,
+        must_fit: bool = False,
     ) -> str:
+        """Upload a model. Unless it `must_fit` a plain pass, its run will judge the memory."""
         from skyfacet.client.models import upload_model
 
         if model.check_pointing:
@@ -631,7 +644,7 @@ class Jobs(Api):
         request = PlanRequest(observation=name, image=model.geometry, options=options)
         found = self.observation(name)
         if found.state == "sealed" or not follow:  # to be refused before anything is stored
-            self.estimate(request, found.accepted.chunks, check=True)
+            self.estimate(request, found.accepted.chunks, check=True, memory=must_fit)
         self.nodes()
         if model.centre and not is_rounding_of(model.centre, pointing.direction):
             pointing = pointing.at(model.centre)

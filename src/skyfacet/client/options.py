@@ -14,7 +14,7 @@ from pydantic import ValidationError
 
 from skyfacet.api.schemas import RunOptions, explain
 from skyfacet.client import wording
-from skyfacet.data.options import option_in, options_of, refuse_empty
+from skyfacet.data.options import option_in, options_of, refusing_empty
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
@@ -111,11 +111,8 @@ def with_options(job: Callable[..., T]) -> Callable[..., T]:
         if unknown := sorted(given.keys() - flat.keys()):
             known = ", ".join(name for name in flat if name != "self")
             raise BadInputError(f"There is no option {unknown[0]}: choose from {known}.")
-        for name, value in given.items():
-            if not (isinstance(value, str) and value == flat[name].default):
-                refuse_empty(name, value)
         made = {name: group.take(given) for name, group in groups.items()}
         return job(*arguments, **given, **made)
 
     run.__signature__ = inspect.Signature(list(flat.values()))  # type: ignore[attr-defined]
-    return run
+    return refusing_empty(run)

@@ -9,10 +9,14 @@ see `client.options`.
 import inspect
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from functools import wraps
+from typing import Any, ParamSpec, TypeVar
 
 from skyfacet.data.quantities import Dimension
 from skyfacet.errors import BadInputError
+
+P = ParamSpec("P")
+T = TypeVar("T")
 
 
 @dataclass(frozen=True)
@@ -53,3 +57,19 @@ def refuse_empty(name: str, value: object) -> None:
     values = value if isinstance(value, list | tuple) else [value]
     if any(isinstance(each, str) and not each.strip() for each in values):
         raise BadInputError(f"{name} is empty: give it a value, or leave it out.")
+
+
+def refusing_empty(job: Callable[P, T]) -> Callable[P, T]:
+    """Make a function refuse blank text for any keyword whose default is something else."""
+    parameters = inspect.signature(job).parameters
+
+    @wraps(job)
+    def run(*arguments: P.args, **given: P.kwargs) -> T:
+        for name, value in given.items():
+            if name in parameters and not (
+                isinstance(value, str) and value == parameters[name].default
+            ):
+                refuse_empty(name, value)
+        return job(*arguments, **given)
+
+    return run

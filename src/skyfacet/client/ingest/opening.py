@@ -15,6 +15,7 @@ from skyfacet.client.parallel import (
     forks_on_demand,
     process_pool,
 )
+from skyfacet.data.options import refusing_empty
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Direction
 from skyfacet.errors import (
@@ -28,6 +29,7 @@ if TYPE_CHECKING:  # each sending process would pay for importing it
 _MIN_FILES_FOR_POOL = 4
 
 
+@refusing_empty
 def open_files(
     sources: Sequence[str | Path | ChunkedFile],
     column: str = "DATA",

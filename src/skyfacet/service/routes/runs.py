@@ -27,13 +27,16 @@ router = APIRouter(tags=["runs"])
 
 
 @router.post("/plans")
-async def plan_run(context: Shared, request: PlanRequest, check: bool = False) -> dict[str, float]:
+async def plan_run(
+    context: Shared, request: PlanRequest, check: bool = False, memory: bool = True
+) -> dict[str, float]:
     """Work out the memory and time that a run would need, without starting it.
 
     Refused as the run itself would be. With `check`, no figures are returned, and so even a vast
-    observation takes only seconds.
+    observation takes only seconds. Give `memory=false` with it to check all but that.
     """
-    work = partial(admission.check_fit if check else admission.forecast, context, request)
+    asked = partial(admission.check_fit, memory=memory) if check else admission.forecast
+    work = partial(asked, context, request)
     return await context.planning.run(partial(context.run_in_child_process, work)) or {}
 
 
