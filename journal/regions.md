@@ -36,7 +36,7 @@ So a direction costs about one plain pass, which is the roofline of this design,
 ## Details that left the guide
 
 - An H5parm has no windows, so other programs cannot tell apart two channels of one frequency.
-- Readers take the nearest solution, so we write each interval at its middle, or at both ends if that is safer. Delays and bandpasses are written at every channel, up to 2^27 gains.
+- Readers take the nearest solution, so we write each interval at its middle, or at both ends if that is safer. Delays and bandpasses are written at every channel.
 - If `gains.reg` is a file of the user's own, the regions go to `gains.h5.reg`.
 - Any one of a direction's patches also names it. Tables such as `error` are passed over.
 - If an earlier release solved a file in TAI without converting its times, apply those gains as an H5parm.

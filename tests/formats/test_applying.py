@@ -21,10 +21,10 @@ def path(tmp_path):
     return build(tmp_path / "a.ms", rows=40, blemished=False)
 
 
-def write_gains(path, band=BAND, antennas=9, directions=("[A]",), places=(), **kinds):
+def write_gains(path, band=BAND, antennas=9, directions=("[A]",), places=(), times=(5e9,), **kinds):
     """Write tables beside a set, by default of amplitudes of 2."""
     names = np.array(open_chunked_file(path).contents.antennas[:antennas], "S")
-    axes = {"time": [5e9], "freq": band, "ant": names, "dir": np.array(directions, "S")}
+    axes = {"time": times, "freq": band, "ant": names, "dir": np.array(directions, "S")}
     shape = tuple(map(len, axes.values()))
     with h5py.File(path.with_name("g.h5"), "w") as file:
         if len(places):
@@ -140,18 +140,79 @@ def test_the_example_for_tables_that_may_be_fits_to_others_is_accepted(path):
     assert factors(path, f"{gains}:B,amplitude000,phase000") == pytest.approx(0.25)
 
 
-@pytest.mark.parametrize("dead", [1e-4, 1e-12, 1e-30])
-def test_a_dead_antennas_noise_is_weighted_down_as_it_is_amplified(path, dead):
-    amplitudes = np.r_[dead, dead, np.linspace(0.5, 2, 7)]
+@pytest.mark.parametrize("dead", [0.05, 1e-4, 1e-30])
+@pytest.mark.parametrize("count", [2, 6])
+def test_a_dead_antenna_is_flagged_and_the_other_weights_follow_their_gains(path, dead, count):
+    """Uniform weights would restore one that was only weighted down."""
+    amplitudes = np.r_[np.linspace(0.7, 2, 9 - count), [dead] * count]
     gains = write_gains(path, amplitude=amplitudes[:, None])
     choices = {}, {"gains": gains}, {"gains": gains, "scale_weights": False}
     files = (all_chunks(open_chunked_file(path, **each)) for each in choices)
+    kept = 0
     for raw, scaled, unscaled in zip(*files, strict=True):
         products = amplitudes[raw.sampling.antennas].prod(axis=1, keepdims=True)
-        assert products.min() <= 2 * dead and np.isfinite(scaled.visibilities).all()
-        np.testing.assert_allclose(scaled.weights, raw.weights * products**2, 1e-6, 1e-37)
-        usable = products[:, 0] > 1e-35
-        np.testing.assert_array_equal(unscaled.weights[usable], raw.weights[usable])
+        alive = raw.weights * (raw.sampling.antennas < 9 - count).all(axis=1, keepdims=True)
+        assert np.isfinite(scaled.visibilities).all()
+        np.testing.assert_allclose(scaled.weights, alive * products**2, 1e-6)
+        np.testing.assert_array_equal(unscaled.weights, alive)
+        kept += alive.sum()
+    assert 0 < kept < sum(each.weights.sum() for each in all_chunks(open_chunked_file(path)))
+
+
+@pytest.mark.parametrize("axis", ["time", "freq"])
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda own: np.r_[own[:-1], np.nan],
+        lambda own: own[1:],
+        lambda own: np.r_[own, own[-1] + 1],
+        lambda own: own[:0],
+        lambda own: own[0],
+        lambda own: own[None],
+    ],
+)
+def test_an_axis_that_does_not_fit_its_values_is_refused(path, axis, damage):
+    gains = write_gains(path, times=[5e9, 5e9 + 8, 5e9 + 16])
+    with h5py.File(gains, "r+") as file:
+        table = file["sol000/amplitude000"]
+        table[axis] = damage(table.pop(axis)[()])
+    with pytest.raises(BadInputError, match=f"is damaged, as /sol000/amplitude000 has .*{axis}"):
+        factors(path, gains)
+
+
+@pytest.mark.parametrize(
+    ("names", "places", "words"),
+    [
+        ("AB", [(1, 0), (np.nan, 0)], "direction B at nan, 0, which is no place"),
+        ("AB", [(135, 0.5), (135.1, 0.4)], "direction A at 135, 0.5, which is no place in radians"),
+        ("ABA", [(1, 0), (1.1, 0), (1.2, 0)], "direction A two places"),
+    ],
+)
+def test_directions_must_each_have_one_place_unless_one_is_named(path, names, places, words):
+    gains = write_gains(path, directions=("A", "B"))
+    with h5py.File(gains, "r+") as file:
+        rows = [*zip(names, places, strict=True)]
+        file["sol000/source"] = np.array(rows, [("name", "S128"), ("dir", "f4", 2)])
+    with pytest.raises(BadInputError, match=words):
+        has_many_directions(gains)
+    assert factors(path, f"{gains}:B") == pytest.approx(0.25)
+
+
+def test_two_directions_of_one_name_are_refused(path):
+    with pytest.raises(BadInputError, match="a name twice along dir"):
+        factors(path, write_gains(path, directions=("A", "B", "A")) + ":A")
+
+
+def test_a_phase_with_no_axis_of_frequency_is_the_offset_of_a_tec(path):
+    gains = write_gains(path, band=[BAND.mean()], tec=0.1, phase=1)
+    with h5py.File(gains, "r+") as file:
+        table = file["sol000/phase000"]
+        for name in "val", "weight":
+            table[name] = table.pop(name)[:, 0]
+        table["val"].attrs["AXES"] = np.bytes_("time,ant,dir")
+        del table["freq"]
+    [label] = open_chunked_file(path, gains=gains).pointing.h5parms
+    assert label == "g.h5:sol000,amplitude000,phase000,tec000,[A]"
 
 
 def test_samples_are_rounded_as_format_5_did_so_that_its_ingests_can_be_resumed_and_mended(path):

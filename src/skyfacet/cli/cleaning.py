@@ -28,6 +28,8 @@ PRODUCTS = ("dirty", "psf", "model", "residual")
 CORRECTED = frozenset(["beam", "pb", "alpha-pb", "catalogue"])
 """The products that a primary beam changes."""
 
+_LARGEST_UNASKED = 3e9  # bytes of an H5parm, which has every channel of every interval
+
 ONLY_CORRECTED = "the products beam, pb, alpha-pb and catalogue: name one, or leave it out"
 ONLY_FILES = "files, and is not kept with the run: add -o, or give it to `skyfacet export`"
 ONLY_ONE_CLEAN = (
@@ -121,7 +123,21 @@ def write_outputs(
     print(f"Wrote {catalogue}.")
     judge.write(client, run, verdict)
     if status.chief_gains:
-        gains.write_outputs(client, run, *_gain_files(image))
+        _write_gains(client, run, *_gain_files(image))
+
+
+def _write_gains(client: Client, run: str, table: Path, plot: Path) -> None:
+    """Write the gains beside an image, unless they are so large that the user must ask for them."""
+    from skyfacet.client.results import export_h5parm
+    from skyfacet.formats.h5parm.writing import TooManyGainsError
+
+    client.check_gains(run)
+    try:
+        for path in export_h5parm(client, run, None, table, _LARGEST_UNASKED):
+            print(f"Wrote {path}.")
+    except TooManyGainsError as error:
+        print(f"{error} To write it, run `skyfacet export {run} --gains {table}`.")
+    gains.write_outputs(client, run, None, plot)
 
 
 def _text_files(image: Path) -> list[Path]:

@@ -281,8 +281,13 @@ def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":
     return gain_dataset(*fetch_gain_table(api, run, info).sampled(), attributes)
 
 
-def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[Path]:
-    """Write a run's gains as an H5parm, and their directions as regions. Return the files."""
+def export_h5parm(
+    api: Api, run: str, product: str | None, path: Path, most_bytes: float = math.inf
+) -> list[Path]:
+    """Write a run's gains as an H5parm, and their directions as regions. Return the files.
+
+    `most_bytes` is as for `write_h5parm`.
+    """
     from skyfacet.formats.h5parm import write_h5parm
     from skyfacet.formats.regions import regions_beside, write_regions
 
@@ -300,13 +305,13 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
             f"The sets of run {run} count time on different clocks, and an H5parm has only one: "
             "write the gains as Zarr, or solve for each set by itself."
         )
-    write_h5parm(path, table, info.direction, channels, run, dumps, offsets[0])
+    image = status.description.image
+    facets = write_h5parm(
+        path, table, info.direction, channels, run, dumps, offsets[0], image, most_bytes
+    )
     if not regions:
         return [path]
-    image = table.screens.screen.field if table.screens else status.description.image
-    farthest = max((max(abs(d.l), abs(d.m)) for d in table.directions), default=0)
-    reach = 0.51 * image.size * image.pixel if image else min(1.2 * farthest, 0.7)
-    write_regions(regions, table, info.direction, reach, run, info.frame)
+    write_regions(regions, facets, run, info.frame)
     return [path, regions]
 
 

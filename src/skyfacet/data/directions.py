@@ -37,8 +37,7 @@ def direction_cosines(
 def direction_at(l: float, m: float, centre: Direction) -> Direction:
     """Return the right ascension and declination of the direction (l, m) about a phase centre.
 
-    The right ascension is within half a turn of the centre's. WSClean needs that of an H5parm,
-    since it finds a facet's nearest direction by plain differences.
+    The right ascension is within half a turn of the centre's.
     """
     x, y, z = np.array([l, m, math.sqrt(max(1 - l * l - m * m, 0))]) @ uvw_axes(centre)
     east = math.remainder(math.atan2(y, x) - centre[0], math.tau)

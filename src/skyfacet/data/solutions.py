@@ -4,11 +4,12 @@ import math
 from dataclasses import dataclass
 from itertools import combinations, pairwise
 
+from skyfacet.data.contents import MAX_DUMPS
 from skyfacet.data.sky import Direction, separation
 from skyfacet.errors import BadInputError
 
 MAX_DIRECTIONS = 256
-MAX_EDGES = 2**15
+MAX_EDGES = MAX_DUMPS + 1  # so that every dump may have its own gains
 RADIANS_PER_TEC = -8.44797245e9  # at 1 Hz
 
 UPLOADED = "uploaded gains"

@@ -5,17 +5,12 @@ import warnings
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-
-from skyfacet.data.directions import direction_at
 from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
 from skyfacet.formats import marks
-from skyfacet.formats.h5parm import named_directions
-from skyfacet.formats.h5parm.layout import Floats
+from skyfacet.formats.h5parm import Facets
 from skyfacet.formats.output import atomic_output
 from skyfacet.science.calibration import SkyCircle
-from skyfacet.science.calibration.gains.gain_table import GainTable
 
 
 def read_regions(
@@ -82,58 +77,25 @@ def regions_beside(h5parm: Path) -> Path:
     )
 
 
-def write_regions(
-    path: str | Path,
-    table: GainTable,
-    centre: Direction,
-    reach: float,
-    run: str,
-    frame: str = "FK5",
-) -> None:
-    """Write DS9 regions that divide a field among the directions of a table's H5parm.
+def write_regions(path: str | Path, facets: Facets, run: str, frame: str = "FK5") -> None:
+    """Write the facets of an H5parm as DS9 regions, in the form of WSClean's -facet-regions.
 
-    Each direction has a named point, and a polygon around the part of the field that is nearer to
-    it than to any other. This is the form that WSClean's -facet-regions takes.
+    Each polygon is followed by a point, which has the very coordinates of its direction.
 
     Args:
         path: The text file.
-        table: The gains.
-        centre: The phase centre.
-        reach: Half the width of the square field, in direction cosines.
+        facets: Those of the H5parm.
         run: The id of the run that solved for the gains.
         frame: That of the phase centre, FK5 or ICRS.
     """
-    places = np.array([(0.0, 0.0), *((each.l, each.m) for each in table.directions)])
-    places = np.vstack([places, table.screens.places]) if table.screens else places
     lines = ["# Region file format: DS9 version 4.1", "global color=green", frame.lower()]
-    for (name, direction), place in zip(
-        named_directions(table, centre).items(), places, strict=True
-    ):
-        corners = reach * np.array([(-1.0, -1), (1, -1), (1, 1), (-1, 1)])
-        for other in places:
-            corners = _nearer_part(corners, place, other)
-        if len(corners) > 2:
-            outline = ",".join(_degrees(direction_at(l, m, centre)) for l, m in corners)
-            lines += [f"polygon({outline}) # text={{{name}}}", f"point({_degrees(direction)})"]
-        else:  # a source far outside the field has no part of it
-            lines += [
-                f"circle({_degrees(direction)},{math.degrees(reach) / 50:.6g}) # text={{{name}}}"
-            ]
+    for owner, corners in facets.polygons():
+        outline = ",".join(_degrees((ra % math.tau, dec)) for ra, dec in corners)
+        lines.append(f"polygon({outline}) # text={{{owner.name}}}")
+        lines.append(f"point({_degrees(owner.coordinates)})")
     with atomic_output(path, replace=True) as draft:
         draft.write_text(marks.signed("\n".join(lines) + "\n", run), "utf-8")
 
 
-def _nearer_part(corners: Floats, own: Floats, other: Floats) -> Floats:
-    """Cut a convex polygon, as [corner, 2], to the points no further from `own` than `other`."""
-    excess, kept = (corners - (own + other) / 2) @ (other - own), []
-    for here, there in zip(range(-1, len(corners) - 1), range(len(corners)), strict=True):
-        if excess[here] <= 0:
-            kept.append(corners[here])
-        if excess[here] * excess[there] < 0:
-            share = excess[here] / (excess[here] - excess[there])
-            kept.append(corners[here] + share * (corners[there] - corners[here]))
-    return np.reshape(kept, (-1, 2))
-
-
 def _degrees(direction: Direction) -> str:
-    return f"{math.degrees(direction[0]) % 360:.10f},{math.degrees(direction[1]):.10f}"
+    return ",".join(f"{math.degrees(each):.12f}" for each in direction)

@@ -10,18 +10,20 @@ import h5py
 from skyfacet.data.sky import Direction, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats import marks
+from skyfacet.formats.h5parm.checking import check_table, places_of
 from skyfacet.formats.h5parm.layout import (
     CENTRE,
+    DP3_NAME_BYTES,
     FITS,
     KINDS,
     SCREEN,
+    axes_of,
     is_ours,
     kind_of,
     refusal,
     texts,
 )
 
-_DP3_NAME_BYTES = 127  # of a direction's name in DP3's table `source`; its axes keep one more
 _NAME = re.compile(r"\[[^\]]*\]?|[^,]+")  # DP3 joins patches as [A,B], and may cut that short
 _MOST_LISTED = 8  # names in a refusal
 _NO_GAINS = re.compile(r"error|weight|flag|chi_?(2|sq\w*)|snr|rms|noise|\w*resid\w*")
@@ -57,6 +59,8 @@ class Choice:
         wanted = set(self._named)
         solutions = file[self._choose_set(file, wanted)]
         tables = self._choose_tables(solutions, wanted)
+        for each in tables:
+            check_table(self.path, each)
         directions = _directions(solutions, tables, centre)
         direction = self._named_direction(directions, wanted)
         if direction is None and directions[1:]:
@@ -69,20 +73,15 @@ class Choice:
         return solutions, tables, direction or next(iter(self.every), None)
 
     def _places(self, solutions: h5py.Group, tables: list[h5py.Group]) -> dict[str, Direction]:
-        """Find each direction in the table of sources, which may have cut its name shorter."""
-        sources = solutions["source"][()] if "source" in solutions else ()
-        known = {each["name"][:_DP3_NAME_BYTES]: each["dir"].tolist() for each in sources}
-        places = {
-            each: known.get(each.encode()[:_DP3_NAME_BYTES]) for each in _direction_axis(tables)
-        }
-        apart = {tuple(each) for each in places.values() if each}  # a model column has no place
-        if len(apart) < len(_direction_axis(tables)):
+        """Find where each direction is. DP3 gives one place to all that had a model column."""
+        places = places_of(self.path, solutions, names := _direction_axis(tables))
+        if len(set(places.values())) < len(names):
             raise refusal(
                 self.path,
-                f"does not say where each of its directions is, {_listed(list(places))}",
+                f"does not say where each of its directions is, {_listed(names)}",
                 f"name the one to apply to the whole field, as in {self._example(['NAME'])}",
             )
-        return {name: (place[0], place[1]) for name, place in places.items() if place}
+        return places
 
     def _choose_set(self, file: h5py.File, wanted: set[str]) -> str:
         """Return the name of the solution set. Like its siblings, remove it from `wanted`."""
@@ -96,13 +95,13 @@ class Choice:
     def _choose_tables(self, solutions: h5py.Group, wanted: set[str]) -> list[h5py.Group]:
         """Take the tables that are named, or else all gains, unless some may be fits to others.
 
-        A phase with one frequency is no rival of a TEC or a clock, but its constant offset.
+        A phase that is the same at all frequencies is no rival of a TEC or a clock, but its offset.
         """
         tables = {name: each for name, each in solutions.items() if isinstance(each, h5py.Group)}
         if not (chosen := sorted(wanted.intersection(tables))):
             chosen = [name for name in tables if not _NO_GAINS.fullmatch(kind_of(tables[name]))]
             first = {kind_of(tables[name]): name for name in reversed(chosen)}
-            if "phase" in first and len(tables[first["phase"]].get("freq", ())) != 1:
+            if "phase" in first and _varies_with_frequency(tables[first["phase"]]):
                 first = {kind: name for kind, name in first.items() if kind not in FITS}
             if not chosen or len(first) < len(chosen):
                 example = sorted(name for kind, name in first.items() if kind in KINDS)
@@ -163,6 +162,10 @@ class Choice:
         return shlex.quote(f"{self.path.name}:{','.join([*kept, *names])}")
 
 
+def _varies_with_frequency(table: h5py.Group) -> bool:
+    return "freq" in axes_of(table) and table["freq"].size > 1
+
+
 def _direction_axis(tables: list[h5py.Group]) -> list[str]:
     return max((texts(each["dir"]) for each in tables if "dir" in each), key=len, default=[])
 
@@ -180,7 +183,7 @@ def _directions(solutions: h5py.Group, tables: list[h5py.Group], centre: Directi
 def _is_short_for(name: str, direction: str) -> bool:
     """Tell whether a name is one of a direction's patches, or the whole of one that DP3 has cut."""
     patches = direction.removeprefix("[").removesuffix("]").split(",")
-    if len(direction.encode()) < _DP3_NAME_BYTES or direction.endswith("]"):
+    if len(direction.encode()) < DP3_NAME_BYTES or direction.endswith("]"):
         return name in patches
     return name in patches[:-1] or name.startswith(direction)
 

@@ -23,6 +23,7 @@ SPANS = "skyfacet_time_spans"  # of its intervals, and of each run of dumps that
 KINDS = {"amplitude", "phase", "tec", "clock"}
 FITS = {"tec", "clock"}  # which may have been fitted to a table of phases
 DP3_TOLERANCE = 0.01  # seconds, by its default for timetolerance
+DP3_NAME_BYTES = 127  # of a direction's name in DP3's table `source`; its axes keep one more
 Floats = NDArray[np.float64]
 
 
@@ -44,6 +45,11 @@ def is_ours(file: h5py.File) -> bool:
 def kind_of(table: h5py.Group) -> str:
     kind = texts([table.attrs["TITLE"]])[0].removeprefix("common").removeprefix("scalar")
     return "clock" if kind == "delay" else kind
+
+
+def axes_of(table: h5py.Group) -> list[str]:
+    """Return the names of the axes of a table's values, in order."""
+    return texts([table["val"].attrs["AXES"]])[0].split(",")
 
 
 def texts(values: Any) -> list[str]:

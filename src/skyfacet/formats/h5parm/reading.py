@@ -32,6 +32,7 @@ from skyfacet.formats.h5parm.layout import (
     WHOLE,
     WINDOWS,
     Floats,
+    axes_of,
     edges_of,
     is_ours,
     kind_of,
@@ -40,12 +41,14 @@ from skyfacet.formats.h5parm.layout import (
     texts,
 )
 from skyfacet.science.calibration import WindowLimits
+from skyfacet.science.calibration.gains.dead import are_dead
 from skyfacet.science.calibration.solving.gain_sums import find_spans
 
 _DAY = 86400.0
 _OWN_REACH = _DAY / 2  # across a pause, which is short of the next night
 _DP3_BLOCK = 200  # dumps, by its default for timeslotsperparmupdate
 _WIDEST_BAND = 2.0  # the factor in frequency over which a solution may hold, to each side
+_VALUES_AT_ONCE = 2**22
 _AXES = "time", "freq", "ant", "dir", "pol"
 _FEEDS = {"X": 0, "Y": 1, "R": 0, "L": 1}  # DP3 calls the two XX and YY, whichever they are
 
@@ -208,7 +211,9 @@ class H5parm:
         feed: str,
         channels: slice = ALL_CHANNELS,
     ) -> NDArray[np.complex128]:
-        """Return one feed's gain for each row's antenna as [row, channel], and 0 where flagged.
+        """Return one feed's gain for each row's antenna as [row, channel].
+
+        It is 0 where it is flagged, or too small to divide by: see `are_dead`.
 
         Args:
             times: [row], seconds since MJD 0.
@@ -287,13 +292,20 @@ class H5parm:
         return any(term.kind == "amplitude" for term in self._terms)
 
     @property
+    def has_dead_gains(self) -> bool:
+        """Whether `gains` flags any that the file does not."""
+        own = (each for each in self._terms if each.kind == "amplitude")
+        return any(_has_dead_gains(self.path, self.stamp, e.name, e.direction) for e in own)
+
+    @property
     def is_scalar(self) -> bool:
         return not any(term.feeds for term in self._terms)
 
     def _term(self, table: h5py.Group, direction: str | None) -> _Term:
-        axes = tuple(texts([table["val"].attrs["AXES"]])[0].split(","))
+        axes = axes_of(table)
         hands = texts(table["pol"]) if "pol" in axes else []
-        if kind_of(table) not in KINDS or len(hands) > 2 or not set(axes) <= set(_AXES):
+        is_diagonal = not hands[1:] or sorted(_FEEDS.get(e[:1], -1) for e in hands) == [0, 1]
+        if kind_of(table) not in KINDS or not is_diagonal or not set(axes) <= set(_AXES):
             raise self._refusal(
                 f"has {table.name}, which is not an amplitude, phase, TEC or clock for each feed",
                 "apply that with DP3's applycal, or name other tables after a colon",
@@ -366,14 +378,26 @@ def _digest(path: Path, stamp: tuple[int, ...]) -> str:
 @lru_cache(maxsize=8)
 def _solutions(path: Path, stamp: tuple[int, ...], name: str, direction: int, time: int) -> Floats:
     with opened(path) as file:
-        return np.asarray(read_values(file[name], direction, slice(time, time + 1))[0])
+        values = read_values(file[name], direction, slice(time, time + 1))[0]
+        is_dead = kind_of(file[name]) == "amplitude" and are_dead(values, axis=1)
+        return np.where(is_dead, np.nan, values)
+
+
+@lru_cache(maxsize=8)
+def _has_dead_gains(path: Path, stamp: tuple[int, ...], name: str, direction: int) -> bool:
+    with opened(path) as file:
+        table = file[name]
+        times = len(table["time"]) if "time" in axes_of(table) else 1
+        step = max(1, _VALUES_AT_ONCE * times // table["val"].size)
+        blocks = (slice(first, first + step) for first in range(0, times, step))
+        return any(are_dead(read_values(table, direction, each), axis=2).any() for each in blocks)
 
 
 def read_values(table: h5py.Group, direction: int, times: slice) -> Floats:
     """Read one direction as [time, feed, antenna, frequency], with NaN where it is flagged."""
-    axes = texts([table["val"].attrs["AXES"]])[0].split(",")
+    axes = axes_of(table)
     where = tuple({"time": times, "dir": direction}.get(axis, slice(None)) for axis in axes)
-    values = np.where(table["weight"][where] != 0, table["val"][where], np.nan)
+    values = np.where(np.abs(table["weight"][where]) > 0, table["val"][where], np.nan)
     left, order = [axis for axis in axes if axis != "dir"], ["time", "pol", "ant", "freq"]
     absent = [axis for axis in order if axis not in left]
     values = values.reshape(*values.shape, *[1] * len(absent))

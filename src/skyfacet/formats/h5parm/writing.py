@@ -5,6 +5,7 @@ import math
 import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from itertools import product
 from pathlib import Path
 from typing import Any
 
@@ -12,15 +13,14 @@ import h5py
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.directions import direction_at
-from skyfacet.data.sky import Direction
+from skyfacet.data.sky import Direction, ImageGeometry
+from skyfacet.errors import BadInputError
 from skyfacet.formats import marks
+from skyfacet.formats.h5parm.facets import Facets
 from skyfacet.formats.h5parm.layout import (
-    CENTRE,
     DP3_TOLERANCE,
     HAS_MARGINS,
     KNOWN,
-    SCREEN,
     SPANS,
     TRIMMED,
     UNSOLVED,
@@ -32,14 +32,15 @@ from skyfacet.formats.h5parm.layout import (
 )
 from skyfacet.formats.output import atomic_output
 from skyfacet.science.calibration import Span
-from skyfacet.science.calibration.gains.directions import unused_name
 from skyfacet.science.calibration.gains.gain_table import ChainTable, GainTable
 from skyfacet.science.calibration.solving.gain_sums import find_spans
 
-MAX_GAINS = 2**27
-"""The most gains that are written by sampling every channel, at 20 bytes each."""
-
+_GAIN_BYTES = 20  # an amplitude and a phase, each with its weight
 _GAINS_AT_ONCE = 2**21
+
+
+class TooManyGainsError(BadInputError):
+    """An H5parm would be larger than its writer was allowed to make it."""
 
 
 def write_h5parm(
@@ -50,12 +51,14 @@ def write_h5parm(
     run: str,
     dumps: Sequence[float] = (),
     clock_offset: float = 0.0,
-) -> None:
+    image: ImageGeometry | None = None,
+    most_bytes: float = math.inf,
+) -> Facets:
     """Write a table of gains as the tables amplitude000 and phase000 of an H5parm.
 
-    The first direction is the phase centre's, and holds for the whole field. Each of the others
-    has the whole gain towards one source, or towards one of the places at which any screens are
-    sampled. Antennas' positions are not known, and are written as 0.
+    The first direction holds for the whole field. Each of the others has the whole gain towards
+    one source, or towards one of the places at which any screens are sampled. Antennas' positions
+    are not known, and are written as 0. Returns the directions, with their facets.
 
     Args:
         path: The file.
@@ -66,29 +69,30 @@ def write_h5parm(
         run: The id of the run that solved for them.
         dumps: The observation's times. Those that are in no solution interval get flagged gains.
         clock_offset: Seconds to add to every time, since readers compare them with the set's own.
+        image: That of the run, if it made one.
+        most_bytes: Above this size, nothing is written and `TooManyGainsError` is raised.
     """
-    directions = named_directions(table, centre)
-    names = np.char.encode(table.intervals.antennas, "utf-8")
-    antennas = np.zeros(
-        len(names), [("name", f"S{max(16, names.itemsize)}"), ("position", "f4", 3)]
-    )
+    facets = Facets(table, centre, image)
+    names = _terminated(table.intervals.antennas, 16)
+    antennas = np.zeros(len(names), [("name", names.dtype), ("position", "f4", 3)])
     antennas["name"] = names
-    sources = np.array(
-        [(name.encode(), place) for name, place in directions.items()],
-        [("name", f"S{max(128, *(len(name.encode()) for name in directions))}"), ("dir", "f4", 2)],
-    )
+    labels = _terminated([each.name for each in facets.targets], 128)
+    sources = np.zeros(len(labels), [("name", labels.dtype), ("dir", "f4", 2)])
+    sources["name"], sources["dir"] = labels, [each.coordinates for each in facets.targets]
     spans = _time_spans(table.intervals.times, np.unique(dumps))
     times = _samples_of(spans)
     channels = np.unique(np.hstack(windows))
     solved = np.isin(channels, np.hstack([each[table.was_solved(each)] for each in windows]))
     during, held = _coverage(table, times, channels)
     held &= solved
-    frequencies = _frequencies(table, channels, held, len(times) * len(names) * len(sources))
+    frequencies = _frequencies(table, channels, held)
     held = held[:, nearest_in(channels, frequencies)]
     axes = {"time": times + clock_offset, "freq": frequencies}
     axes |= {"ant": antennas["name"], "dir": sources["name"]}
     shape = tuple(map(len, axes.values()))
-    room = 20 * math.prod(shape) + 4 * sum(each.nbytes for each in axes.values()) + 2**20
+    room = _GAIN_BYTES * math.prod(shape) + 4 * sum(each.nbytes for each in axes.values()) + 2**20
+    if room > most_bytes:
+        raise TooManyGainsError(f"The H5parm of run {run} would take {room / 1e9:,.1f} GB.")
     with atomic_output(path, replace=True) as draft, _created(draft, room) as file:
         file.attrs[marks.RUN_ATTRIBUTE] = np.bytes_(run)
         file.attrs[HAS_MARGINS] = 1
@@ -109,27 +113,40 @@ def write_h5parm(
             group.update(axes)
             for name, dtype in (("val", "f8"), ("weight", "f2")):
                 group.create_dataset(name, shape, dtype).attrs["AXES"] = np.bytes_(",".join(axes))
-        step = max(1, _GAINS_AT_ONCE // math.prod(shape[1:]))
-        for own in (slice(first, first + step) for first in range(0, len(times), step)):
-            places = [None, *range(len(table.directions))]
-            gains = np.stack([table.evaluate(times[own], frequencies, k) for k in places], axis=-1)
-            if screens := table.screens:
-                sampled = [screens.evaluate(e, frequencies, screens.places) for e in times[own]]
-                gains = np.concatenate([gains, gains[..., :1] * sampled], axis=-1)
-            good = (gains != 0) & (during[own] @ held)[..., None, None]
+        for rows, columns in _blocks(shape):
+            gains = _evaluate(table, facets, times[rows], frequencies[columns])
+            good = (gains != 0) & (during[rows] @ held[:, columns])[..., None, None]
             gains = np.where(good, gains, 1).astype(np.complex128)
             for kind, values in (("amplitude", np.abs(gains)), ("phase", np.angle(gains))):
-                solutions[f"{kind}000/val"][own] = values
-                solutions[f"{kind}000/weight"][own] = good
+                solutions[f"{kind}000/val"][rows, columns] = values
+                solutions[f"{kind}000/weight"][rows, columns] = good
+    return facets
 
 
-def named_directions(table: GainTable, centre: Direction) -> dict[str, Direction]:
-    """Return the J2000 directions of a table's H5parm, in order, by name."""
-    sources = {each.name: direction_at(each.l, each.m, centre) for each in table.directions}
-    for l, m in table.screens.places.tolist() if table.screens else ():
-        sources[unused_name(SCREEN, sources)] = direction_at(l, m, centre)
-    own = unused_name(CENTRE, sources) if CENTRE in sources else CENTRE
-    return {own: centre} | sources
+def _terminated(names: Sequence[str], least: int) -> NDArray[np.bytes_]:
+    """Encode names with room for a final zero, without which WSClean drops their last byte."""
+    encoded = np.char.encode(names, "utf-8")
+    return encoded.astype(f"S{max(least, encoded.itemsize + 1)}")
+
+
+def _blocks(shape: tuple[int, ...]) -> Iterator[tuple[slice, ...]]:
+    """Cut the times and the frequencies of a table into blocks of bounded size."""
+    steps = (max(1, _GAINS_AT_ONCE // math.prod(shape[axis + 1 :])) for axis in (0, 1))
+    cuts = (
+        [slice(first, first + step) for first in range(0, length, step)]
+        for length, step in zip(shape, steps, strict=False)
+    )
+    return product(*cuts)
+
+
+def _evaluate(table: GainTable, facets: Facets, times: Floats, frequencies: Floats) -> NDArray[Any]:
+    """Return the gains as [time, frequency, antenna, direction], and 0 where there are none."""
+    places = [None, *range(len(table.directions))]
+    gains = np.stack([table.evaluate(times, frequencies, k) for k in places], axis=-1)
+    if not table.screens:
+        return gains
+    sampled = [table.screens.evaluate(each, frequencies, facets.screens) for each in times]
+    return np.concatenate([gains, gains[..., :1] * sampled], axis=-1)
 
 
 class _FileThatHidesErrors(io.FileIO):
@@ -202,10 +219,8 @@ def _coverage(
     return np.transpose(during), np.array(held)
 
 
-def _frequencies(
-    table: GainTable, channels: Floats, held: NDArray[np.bool_], gains_in_each: int
-) -> Floats:
-    """Choose the frequency axis: every channel for gains that vary smoothly, if there is room.
+def _frequencies(table: GainTable, channels: Floats, held: NDArray[np.bool_]) -> Floats:
+    """Choose the frequency axis, which has every solved channel if the gains vary smoothly.
 
     `held` is [part, channel]: whether each part of the data had that channel solved on.
     """
@@ -217,7 +232,4 @@ def _frequencies(
     runs = np.split(channels, np.flatnonzero(np.diff([labels, *held]).any(axis=0)) + 1)
     if not isinstance(table, ChainTable):
         return _samples_of([(run[0], run[-1]) for run in runs])
-    own = channels[solved]
-    count = min(len(own), max(len(table.frequencies), MAX_GAINS // gains_in_each))
-    middles = [part.mean() for part in np.array_split(own, count)]
-    return np.union1d(middles, [run[end] for run in runs for end in (0, -1) if runs[1:]])
+    return np.union1d(channels[solved], [run[end] for run in runs for end in (0, -1)])

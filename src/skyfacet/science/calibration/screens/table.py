@@ -82,17 +82,9 @@ class ScreenTable:
 
     @property
     def places(self) -> Floats:
-        """Where other programs are given the screens, as [place, (l, m)]: on an even grid.
-
-        They also have the common gains at its middle, so four close places there leave those
-        next to none of the field.
-        """
-        field, steps = (
-            self.screen.field,
-            np.indices((_SAMPLED,) * 2).reshape(2, -1).T - _SAMPLED // 2,
-        )
-        around = 2 * np.array([(1, 0), (0, 1), (-1, 0), (0, -1)])
-        return np.vstack([steps[steps.any(axis=1)] * field.size / _SAMPLED, around]) * field.pixel
+        """Where other programs are given the screens, as [place, (l, m)]: on an even grid."""
+        field, steps = self.screen.field, np.indices((_SAMPLED,) * 2).reshape(2, -1).T
+        return (steps - _SAMPLED // 2) * field.size / _SAMPLED * field.pixel
 
     def at(self, time: float) -> Singles:
         """Return the [antenna, mode] coefficients at some seconds since MJD 0, or else zeros."""
