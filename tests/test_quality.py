@@ -4,6 +4,7 @@ import json
 import math
 import pickle
 import re
+from dataclasses import replace
 from pathlib import Path
 from typing import get_args
 
@@ -17,11 +18,14 @@ from skyfacet.api.schemas.quality import Comparison, Quality
 from skyfacet.api.verdict import finding_of, judged
 from skyfacet.cli import app
 from skyfacet.cli.application import run
+from skyfacet.client import display
 from skyfacet.client.quality import compare
-from skyfacet.data.sky import Beam
+from skyfacet.data.sky import Beam, ImageGeometry, Pointing
+from skyfacet.data.spectra import ImagedBand
 from skyfacet.data.warnings import Doubting, RunWarning, Spoiling
 from skyfacet.errors import BadInputError
 from skyfacet.formats.references import Reference, read_reference
+from skyfacet.formats.sources import source_table
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.science.image_checks import ImageChecks
 from skyfacet.state.records import Agenda, decode, encode
@@ -121,6 +125,77 @@ def test_a_table_is_read_in_its_own_units_and_scaled_to_the_frequency(tmp_path, 
     found = read_reference(path)
     np.testing.assert_allclose(found.positions.ra.deg, [10, 30])
     np.testing.assert_allclose(found.fluxes_at(7e8), np.array([5e-3, 7e-3]) * 2**0.7)
+
+
+STATED = "# Reference frequency of the detection image: 1.40000e+09 Hz\n# Equinox : 2000.0 \n\n"
+
+
+@pytest.mark.parametrize(
+    ("text", "hertz"),
+    [
+        (f"{STATED}# Id, RA, DEC, Total_flux\n   0, 10.0, -5, 2.5\n   1, 30.0, -7, 4\n", 1.4e9),
+        (f"{STATED}# Id RA DEC Total_flux\n   0 10.0 -5 2.5\n   1 30.0 -7 4\n", 1.4e9),
+        ("\ufeffRA;DEC;flux;a note\r\n10;-5;2.5;a, b\r\n;;;\r\n30;-7;4;\r\n", None),
+        ('My sources,,\n"ra","dec","flux"\n10,-5,2.5\n20,-6,\n30,-7,4\n', None),
+        ("Frequency = 700 MHz\nname\tRA\tDEC\tflux\n3C 1\t10\t-5\t2.5\n\t30\t-7\t4\n", 7e8),
+    ],
+)
+@pytest.mark.parametrize("suffix", ["csv", "txt"])
+def test_text_is_read_as_source_finders_and_spreadsheets_write_it(tmp_path, text, hertz, suffix):
+    (path := tmp_path / f"other.{suffix}").write_text(text, "utf-8")
+    found = read_reference(path)
+    assert found.frequency == hertz and found.positions.dec.deg.tolist() == [-5, -7]
+    np.testing.assert_allclose(found.fluxes_at(hertz or 1e8), [2.5, 4])
+
+
+def test_a_refusal_passes_on_the_reason(tmp_path):
+    (path := tmp_path / "other.csv").write_text("ra;dec;flux\n10,5;-5;2\n")
+    with pytest.raises(BadInputError, match="10,5"):
+        read_reference(path)
+
+
+@pytest.mark.parametrize("where", ["FREQ0", "RESTFRQ", "a column", "nowhere"])
+def test_a_comparison_says_which_frequency_it_found_and_used(tmp_path, where):
+    table = QTable({"RA": [10.0, 10.1, 10.2], "DEC": [0.0] * 3, "flux": [1, 2, 3] * units.Jy})
+    ours = QTable({"position": SkyCoord(table["RA"], table["DEC"], unit="deg")})
+    ours["flux"] = ours["peak"] = table["flux"] * 2**-0.7
+    ours.meta["frequency"] = 1.4e9
+    if where == "a column":
+        table["freq"] = 700 * units.MHz
+    elif where != "nowhere":
+        table.meta[where] = 7e8
+    table.write(path := tmp_path / "other.fits")
+    found = compare(ours, 1e-3, Beam(ASEC, ASEC, 0), read_reference(path))
+    ratio, words = (2**-0.7, "no frequency") if where == "nowhere" else (1, "from 700 MHz")
+    assert found.flux_ratio == pytest.approx(ratio)
+    assert re.search(f"1400 MHz.*{words}", display.comparison(found))
+
+
+def test_fluxes_are_compared_and_labelled_as_means_by_the_imaging_weights():
+    bands = [replace(ImagedBand.even(f, 4e8), weight=w) for f, w in ((7e8, 5.0), (1.5e9, 1.0))]
+    hertz = np.linspace(-2e8, 2e8, 2001) + np.c_[[7e8, 1.5e9]]
+    rows, image = np.zeros(3, SOURCE), ImageGeometry(256, ASEC)
+    rows["x"], rows["noise"] = [20, 120, 220], np.nan
+    for index in -2, -0.7:
+        rows["flux"] = rows["peak"] = np.average(((hertz / 1e9) ** index).mean(axis=1), 0, [5, 1])
+        beam = Beam(ASEC, ASEC, 0)
+        ours = source_table(rows, image, Pointing(1, 0, 1.1e9, 1.2e9), beam, bands)
+        true = Reference("", ours["position"], lambda f, a=index: np.ones(3) * (f / 1e9) ** a)
+        assert compare(ours, 1e-3, beam, true, bands).flux_ratio == pytest.approx(1, 1e-3)
+    assert true.fluxes_at(ours.meta["frequency"]) == pytest.approx(rows["flux"], 1e-3)
+
+
+def test_the_components_of_a_cleaned_list_are_added_up():
+    dice, centre = np.random.default_rng(2), SkyCoord(10, -30, unit="deg")
+    offsets, fluxes = dice.uniform(-900, 900, (2, 40, 1)), dice.uniform(0.1, 1, 40)
+    pixels = np.array([[-0.6, 1.4, -0.6, 1.4, -2.6, 7], [-0.8, -0.8, 1.2, 1.2, -0.8, 1.2]])
+    places = centre.spherical_offsets_by(*(offsets + pixels[:, None]) * units.arcsec).ravel()
+    parts = np.outer(fluxes, [0.5, 0.2, 0.3, 0.1, -0.11, 0.01]).ravel()
+    columns = {"position": centre.spherical_offsets_by(*offsets[..., 0] * units.arcsec)}
+    columns |= dict.fromkeys(["flux", "peak"], 2 * fluxes * units.Jy)
+    ours, beam = QTable(columns, meta={"frequency": 1e9}), Beam(6 * ASEC, 6 * ASEC, 0)
+    found = compare(ours, 1e-3, beam, Reference("", places, lambda _: parts, is_list=True))
+    assert found.matched == 40 and found.flux_ratio == pytest.approx(2) and found.offset_beams < 0.1
 
 
 def test_a_source_list_is_read_with_its_own_spectra(tmp_path):

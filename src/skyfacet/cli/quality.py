@@ -68,6 +68,8 @@ class Judge:
         if not (self._found or client.status(run).quality):
             return self.require(False)
         found = self._quality(client, run)
+        if found.reference:
+            print(display.comparison(found.reference))
         print(f"The image is {display.verdict(found)}")
         if self._strict and found.verdict == "poor":
             print(f"Run {run} has made a poor image, which --strict refuses.", file=sys.stderr)

@@ -309,7 +309,8 @@ class Client(Jobs):
             compare_with = read_reference(compare_with)
         image, sources = self.manifest(run).image, self.sources(run, primary_beam, pointing)
         assert image and image.beam
-        matched = compare(sources, found.noise or 0, image.beam, compare_with)
+        bands = image.sub_bands or image.band_weights
+        matched = compare(sources, found.noise or 0, image.beam, compare_with, bands)
         return judged(found.model_copy(update={"reference": matched}))
 
     def export_image(

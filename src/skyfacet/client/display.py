@@ -13,7 +13,7 @@ from datetime import datetime, timedelta
 from pydantic import BaseModel
 
 from skyfacet.api.schemas import RunStatus, StepInfo
-from skyfacet.api.schemas.quality import Quality
+from skyfacet.api.schemas.quality import Comparison, Quality
 
 _WIDE = 10_000
 _CYCLE_COLUMNS = {
@@ -164,6 +164,18 @@ def verdict(quality: Quality) -> str:
     codes = dict.fromkeys(each.code for each in quality.warnings if each.verdict != "good")
     warned = [f"The run warns: {', '.join(codes)}."] * bool(codes)
     return " ".join([f"{quality.verdict}.", *(each.text for each in quality.faults), *warned])
+
+
+def comparison(found: Comparison) -> str:
+    """Say at which frequencies an image and a reference catalogue were compared."""
+    fluxes = "fluxes" if found.is_beam_corrected else "apparent fluxes"
+    how = "states no frequency, so it is taken to have the same"
+    if found.has_spectra:
+        how = "is averaged over the band by its own spectra"
+    elif found.catalogue_frequency:
+        how = f"is scaled from {found.catalogue_frequency / 1e6:.6g} MHz by an index of -0.7"
+    megahertz = (found.frequency or 0) / 1e6
+    return f"The image has {fluxes} at {megahertz:.6g} MHz. {found.catalogue} {how}."
 
 
 def saved(run: RunStatus | StepInfo) -> str:

@@ -359,7 +359,8 @@ def fetch_sources(api: Api, run: str) -> "QTable":
     rows = in_threads(fetch, range(len(info.tiles)), _TRANSFERS_AT_ONCE)
     sources = np.frombuffer(b"".join(rows), SOURCE)
     assert info.beam
-    return source_table(sources, info.geometry, info.pointing, info.beam)
+    bands = info.sub_bands or info.band_weights
+    return source_table(sources, info.geometry, info.pointing, info.beam, bands)
 
 
 def require_visibilities(api: Api, run: str) -> int:

@@ -19,6 +19,9 @@ if TYPE_CHECKING:
     import numpy as np
     from numpy.typing import ArrayLike, NDArray
 
+USUAL_INDEX = -0.7
+"""The spectral index that a source is taken to have, if its own is not known."""
+
 MAX_TERMS = 16
 MAX_STEPS = 64
 MAX_INDEX = 4.0  # which spans pulsars and dust
@@ -238,6 +241,21 @@ def weight_shares(bands: Sequence[ImagedBand]) -> NDArray[np.float64]:
 
     weights = np.array([band.weight for band in bands])
     return weights / (weights.sum() or 1)
+
+
+def quadrature_of(bands: Sequence[ImagedBand]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return frequencies in Hz, with shares, whose mean of a spectrum is that of a whole image."""
+    import numpy as np
+
+    frequencies, shares = zip(*(band.quadrature() for band in bands), strict=True)
+    of_bands = np.repeat(weight_shares(bands), list(map(len, shares)))
+    return np.concatenate(frequencies), np.concatenate(shares) * of_bands
+
+
+def flux_frequency(bands: Sequence[ImagedBand]) -> float:
+    """Return the frequency in Hz at which a usual source has the flux that an image shows."""
+    frequencies, shares = quadrature_of(bands)
+    return float(shares @ frequencies**USUAL_INDEX) ** (1 / USUAL_INDEX)
 
 
 def weighted_span(bands: Sequence[ImagedBand]) -> tuple[float, float]:

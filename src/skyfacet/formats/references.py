@@ -1,5 +1,6 @@
 """Reading the catalogue of another survey, with which an image's sources are compared."""
 
+import re
 import warnings
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -8,18 +9,22 @@ from typing import NamedTuple
 import numpy as np
 from astropy import units
 from astropy.coordinates import SkyCoord
+from astropy.io.registry import identify_format
 from astropy.table import Table
 from numpy.typing import NDArray
 
 from skyfacet.data.listed import fluxes_of
+from skyfacet.data.spectra import USUAL_INDEX
 from skyfacet.errors import BadInputError
 from skyfacet.formats.source_lists import is_source_list, read_source_list
 
 Floats = NDArray[np.float64]
 
-_USUAL_INDEX = -0.7
 _RA, _DEC = ("ra", "raj2000", "ra_deg"), ("dec", "dej2000", "decj2000", "dec_deg")
 _FLUX = "flux_pb", "total_flux", "int_flux", "flux"
+_FREQUENCY = "frequency", "freq", "freq0", "reffreq", "ref_freq", "restfrq", "restfreq"
+_IN_COMMENT = re.compile(r"freq[^:=\n]*[:=]\s*([\d.]+(?:e[-+]?\d+)?\s*[kMG]?Hz)", re.IGNORECASE)
+_DELIMITERS = "\t;,| "  # a name may hold those that come after its own
 
 
 class Reference(NamedTuple):
@@ -28,6 +33,8 @@ class Reference(NamedTuple):
     name: str
     positions: SkyCoord
     fluxes_at: Callable[[float], Floats]  # Jy in Stokes I, given a frequency in Hz
+    frequency: float | None = None  # Hz, if it is a table that states one for its fluxes
+    is_list: bool = False  # of components, each with its own spectrum
 
 
 def read_reference(path: str | Path) -> Reference:
@@ -37,18 +44,47 @@ def read_reference(path: str | Path) -> Reference:
         raise BadInputError(f"There is no file {path}: name a catalogue or a source list.")
     if is_source_list(path):
         listed = read_source_list(path)
-        places = SkyCoord(np.reshape([each.direction for each in listed], (-1, 2)), unit="rad")
-        return Reference(path.name, places, lambda f: fluxes_of(listed, "I", np.array([f]))[:, 0])
+        return Reference(
+            path.name,
+            SkyCoord(np.reshape([each.direction for each in listed], (-1, 2)), unit="rad"),
+            lambda hertz: fluxes_of(listed, "I", np.array([hertz]))[:, 0],
+            is_list=True,
+        )
     try:
         with warnings.catch_warnings(action="ignore"):  # such as of units that we do not need
-            return _from_table(path.name, Table.read(path))
+            return _from_table(path.name, _read_table(path))
     except BadInputError:
         raise
-    except Exception:  # each of astropy's readers has errors of its own
+    except Exception as error:  # each of astropy's readers has errors of its own
+        reason = (str(error).strip() or type(error).__name__).splitlines()[0][:200].rstrip(".")
         raise BadInputError(
-            f"{path} cannot be read as a catalogue: give a source list, or a table in FITS, ECSV, "
-            "CSV or VOTable, with positions in degrees and fluxes in Jy."
+            f"{path} cannot be read as a catalogue ({reason}): give a source list, or a table in "
+            "FITS, ECSV, CSV or VOTable, with positions in degrees and fluxes in Jy."
         ) from None
+
+
+def _read_table(path: Path) -> Table:
+    """Read any table that astropy knows, or else text from the line that names its columns on."""
+    with path.open("rb") as file:
+        if set(identify_format("read", Table, str(path), file, [], {})) - {"ascii.csv"}:
+            return Table.read(path)
+    lines = path.read_text("utf-8-sig", "replace").splitlines()
+    if lines and lines[0].startswith("# %ECSV"):
+        return Table.read(lines, format="ascii.ecsv")
+    for number, line in enumerate(lines):
+        header = line.lstrip("# ")
+        for delimiter in _DELIMITERS:
+            names = {each.strip(" \"'").lower() for each in header.split(delimiter)}
+            if names & set(_RA) and names & set(_DEC):
+                rows = [each for each in lines[number + 1 :] if each.strip(_DELIMITERS)]
+                kind = "ascii.tab" if delimiter == "\t" else "ascii.basic"
+                table = Table.read([header, *rows], format=kind, delimiter=delimiter, guess=False)
+                table.meta["comments"] = lines[:number]
+                return table
+    raise BadInputError(
+        f"{path} has no line that names the columns RA and DEC: add one, or give a source list, "
+        "or a table in FITS, ECSV or VOTable."
+    )
 
 
 def _from_table(name: str, table: Table) -> Reference:
@@ -69,10 +105,24 @@ def _from_table(name: str, table: Table) -> Reference:
     is_known = np.isfinite([ra, dec, fluxes]).all(axis=0)
     if not is_known.any():
         raise BadInputError(f"{name} has no source with a position and a flux: name another.")
-    said = {key.lower(): value for key, value in table.meta.items()}
-    own = units.Quantity(said.get("frequency", said.get("freq", 0)), "Hz").value
+    own = _frequency_of(table)
     return Reference(
         name,
         SkyCoord(ra[is_known], dec[is_known], unit="deg"),
-        lambda hertz: fluxes[is_known] * ((hertz / own) ** _USUAL_INDEX if own > 0 else 1),
+        lambda hertz: fluxes[is_known] * ((hertz / own) ** USUAL_INDEX if own else 1),
+        own,
     )
+
+
+def _frequency_of(table: Table) -> float | None:
+    """Find the frequency of a table's fluxes in Hz: in a keyword, a column or a comment.
+
+    A column needs its unit, since surveys give theirs in MHz as often as in Hz.
+    """
+    keywords = {key.lower(): value for key, value in table.meta.items()}
+    stated = [keywords[each] for each in _FREQUENCY if each in keywords]
+    columns = (table[each] for each in table.colnames if each.lower() in _FREQUENCY)
+    stated += [np.nanmedian(each.quantity) for each in columns if each.unit]
+    stated += _IN_COMMENT.findall("\n".join(map(str, keywords.get("comments", ()))))
+    hertz = (float(units.Quantity(each, "Hz").value) for each in stated)
+    return next((each for each in hertz if 0 < each < np.inf), None)

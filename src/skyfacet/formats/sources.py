@@ -1,7 +1,7 @@
 """A catalogue of sources, and a model's components in the text format of WSClean and DP3."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import count
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from astropy.wcs import WCS
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
+from skyfacet.data.spectra import ImagedBand, flux_frequency, weighted_bands
 from skyfacet.formats.fits import sky_keywords
 from skyfacet.formats.output import Piece, atomic_output
 
@@ -25,12 +26,17 @@ _DECIMALS = 12  # of a second: baselines across the Earth need all that double p
 
 
 def source_table(
-    sources: NDArray[np.void], geometry: ImageGeometry, pointing: Pointing, beam: Beam
+    sources: NDArray[np.void],
+    geometry: ImageGeometry,
+    pointing: Pointing,
+    beam: Beam,
+    bands: Sequence[ImagedBand] = (),
 ) -> QTable:
     """Build an astropy table of the sources, brightest first.
 
     A source is resolved if its components spread over more than the beam. It is blended if it
     shares its island with others, in which case only the flux of the island is sure.
+    Fluxes are means by the imaging weights of the `bands`, which also give the table its frequency.
     """
     sources = sources[np.argsort(-np.abs(sources["flux"]), kind="stable")]
     ra, dec = _celestial_wcs(geometry, pointing).pixel_to_world_values(sources["x"], sources["y"])
@@ -50,7 +56,7 @@ def source_table(
         columns["island_flux"] = sources["island_flux"] * units.Jy
     if not np.isnan(sources["noise"]).any():
         columns |= _fitted_columns(sources, geometry, pointing)
-    return QTable(columns, meta={"frequency": pointing.frequency})
+    return QTable(columns, meta={"frequency": flux_frequency(weighted_bands(bands, pointing))})
 
 
 def _fitted_columns(

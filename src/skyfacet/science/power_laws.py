@@ -15,13 +15,13 @@ from numpy.typing import NDArray
 
 from skyfacet.data.spectra import (
     MAX_TERMS,
+    USUAL_INDEX,
     ImagedBand,
     TaylorTerms,
     fit_terms,
     frequencies_across,
     weight_shares,
 )
-from skyfacet.science.primary_beam import USUAL_INDEX
 
 _SMOOTHING = 2.0  # pixels: the sigma of about a beam, within which components share an index
 MARGIN = round(4 * _SMOOTHING)

@@ -19,7 +19,13 @@ import scipy
 from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.data.sky import SPEED_OF_LIGHT, Direction, ImageGeometry, Pointing, separation
-from skyfacet.data.spectra import ImagedBand, IndexCurve, weight_shares, weighted_bands
+from skyfacet.data.spectra import (
+    USUAL_INDEX,
+    ImagedBand,
+    IndexCurve,
+    quadrature_of,
+    weighted_bands,
+)
 from skyfacet.errors import BadInputError
 from skyfacet.science.deconvolution.spectral_index import spectral_indices
 
@@ -31,9 +37,6 @@ It is NaN where it is not known."""
 
 FAINTEST_BEAM = 0.05
 """A corrected image is blank (NaN) where the beam's mean over the band is below this."""
-
-USUAL_INDEX = -0.7
-"""The spectral index that is assumed for a pixel which is too faint to have one measured."""
 
 _INDEX_RANGE = -2.5, 1.5
 _INDEX_ROUNDS = 4
@@ -255,15 +258,13 @@ class BeamCorrection:
         They are its sub-bands if `by_sub_band`, and else the pieces of its only one.
         """
         bands = weighted_bands(bands, where)
-        frequencies, shares = zip(*(band.quadrature() for band in bands), strict=True)
-        counts = list(map(len, shares))
+        counts = [len(band.quadrature()[0]) for band in bands]
         return cls(
             beam,
             image,
             where.direction,
             aim,
-            np.concatenate(frequencies),
-            np.concatenate(shares) * np.repeat(weight_shares(bands), counts),
+            *quadrature_of(bands),
             where.frequency,
             np.repeat(range(len(bands)), counts).tolist() if by_sub_band else [0] * sum(counts),
             noise,

@@ -24,6 +24,11 @@ class Comparison(ResponseBody):
     possible: int = Field(description="The bright sources or the listed ones, whichever are fewer.")
     matched: int
     is_beam_corrected: bool = Field(description="Or else the image's fluxes are apparent.")
+    frequency: float | None = Field(default=None, description="Of the image's fluxes, in Hz.")
+    catalogue_frequency: float | None = Field(
+        default=None, description="If a table states one, from which an index of -0.7 scaled it."
+    )
+    has_spectra: bool = Field(default=False, description="If the reference was scaled by its own.")
     flux_ratio: float | None = Field(default=None, description="The median of ours over theirs.")
     east: float | None = Field(default=None, description="The median of ours less theirs, in asec.")
     north: float | None = None
