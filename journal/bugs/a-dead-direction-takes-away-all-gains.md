@@ -10,4 +10,4 @@ State: fixed. No release has it.
 
 **Test.** `tests/uses/test_regional_gains.py::test_a_direction_that_has_no_solution_at_all_is_refused`
 
-**What is left.** A direction that is mostly flagged still takes most of the gains from a predict, with no warning. The manual states that rule.
+**Since then.** A direction that was mostly flagged still took most of the gains from a predict. A predict now keeps each direction's flags to itself: `test_a_mostly_flagged_direction_leaves_the_others_their_gains_in_a_predict`. An image still leaves such samples out everywhere, which costs noise, and keeps one PSF exact.

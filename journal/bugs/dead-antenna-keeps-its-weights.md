@@ -20,8 +20,10 @@ At first the data were corrected by correlation too. That changed their last bit
 
 `invert FILE --gains FILE.h5` ingests in the same way. `--copy-to` already scaled its weights by the H5parm, and with `--no-scale-weights` it now gives the run's own. An export in place may not change weights, and says that they do not suit the column.
 
-**Test.** `tests/formats/test_applying.py::test_a_dead_antennas_noise_is_weighted_down_as_it_is_amplified`, and `tests/test_other_programs.py::test_we_apply_dp3s_gains_for_each_feed_as_it_does`.
+**Test.** `tests/formats/test_applying.py::test_a_dead_antenna_is_flagged_and_the_other_weights_follow_their_gains`, and `tests/test_other_programs.py::test_we_apply_dp3s_gains_for_each_feed_as_it_does`.
 
 **Cost.** An image by a run's H5parm with amplitudes is no longer that by `--gains RUN`, unless it is ingested with `--no-scale-weights`.
 
-**Not covered.** Uniform weighting gives a cell its full weight even if only a dead antenna's baselines reach it. With DP3's own gains for 24 antennas, three of them dead, the residual's rms was 0.52 mJy with natural weights and 0.62 mJy with Briggs 0, but 75 Jy with uniform ones. An amplitude that is wrongly large gives its antenna too much weight. Both follow from the rule that DP3 and CASA use too.
+**Since then.** Uniform weighting gave a cell its full weight even if only a dead antenna's baselines reached it: 75 Jy rms, for 0.52 mJy with natural weights. So [dead antennas are now flagged](dead-antenna-drowns-an-image.md).
+
+**Not covered.** An amplitude that is wrongly large gives its antenna too much weight. That follows from the rule that DP3 and CASA use too.

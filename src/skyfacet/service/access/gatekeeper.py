@@ -25,7 +25,7 @@ from skyfacet.state.chunks.format import LARGEST_ENCODED
 from skyfacet.state.cluster.users import CLUSTER
 
 LARGEST_JSON = MIB // 4
-LARGEST_OPENING = 8 * MIB  # it lists an observation's channels and times
+LARGEST_OPENING = 8 * MIB  # it lists the channels and times of an observation, or of gains
 LARGEST_MODEL = 2 * MIB  # it may list thousands of sources
 MAX_JSON_MEMBERS = 2**17  # objects, arrays and fields: enough for 20,000 windows or files
 
@@ -33,8 +33,8 @@ REQUEST_SHARES = 8
 """All users together may have this many times one user's requests under way."""
 
 _SPARE_THREADS = 40  # for the cluster's own token, which takes no share
-_MODEL_PATH = re.compile(r"/models/[^/]+(/gains)?")
-_OPENING_PATH = re.compile(r"/observations/[^/]+(/senders/[^/]+)?")
+_MODEL_PATH = re.compile(r"/models/[^/]+")
+_OPENING_PATH = re.compile(r"/observations/[^/]+(/senders/[^/]+)?|/models/[^/]+/gains")
 
 
 class _SlowReaderError(Exception):
