@@ -14,7 +14,6 @@ from regions import Regions
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.directions import direction_cosines
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import ImageGeometry
 from skyfacet.formats.h5parm import H5parm, write_h5parm, writing
 from skyfacet.formats.h5parm.sampling import SampledH5parm
 from skyfacet.formats.ms import write_simulation

@@ -53,7 +53,8 @@ class Facets:
     ) -> None:
         self._centre = centre
         inside = [each for each in table.directions if each.inside]
-        self._sources = np.reshape([(e.l, e.m) for d in inside for e in (d, *d.points)], (-1, 2))
+        points = [(each.l, each.m) for source in inside for each in source.points]
+        self._sources = np.reshape([*((each.l, each.m) for each in inside), *points], (-1, 2))
         if image := table.screens.screen.field if table.screens else image:
             self._pixel, self._half = image.pixel, np.array(image.sides[::-1]) * image.pixel / 2
         else:
