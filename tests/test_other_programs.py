@@ -465,6 +465,7 @@ def test_we_apply_losotos_clocks_and_ionosphere_as_dp3_does(shell):
     solutions.obj.source.append([("near", SIMULATION.pointing.direction), ("far", (1, 1))])
     axes = {"time": times, "ant": names[::-1], "dir": ["near", "far"]}
     for kind, scale in (("clock", 1e-9), ("tec", 0.1), ("phase", 1)):
+        axes |= {"freq": [1e9, 2e9]} if kind == "phase" else {}  # to which the others may be fits
         values = scale * rng.normal(size=[len(each) for each in axes.values()])
         weights = rng.random(values.shape) > 0.1
         solutions.makeSoltab(

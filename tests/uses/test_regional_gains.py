@@ -5,17 +5,20 @@ import shutil
 from dataclasses import dataclass, replace
 from functools import cached_property
 
+import h5py
 import numpy as np
 import pytest
 from astropy.io import fits
 from losoto.h5parm import h5parm
 
 from skyfacet import reference
+from skyfacet.api.schemas import NewGains
 from skyfacet.client import Cleaning, RunOptions, Selection, Weighting
 from skyfacet.client.models import Model, SourceList
 from skyfacet.data.directions import direction_at, direction_cosines
 from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.solutions import SolutionAxes
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.formats.h5parm.sampling import SampledH5parm
@@ -94,7 +97,7 @@ class Solved(Case):
 
     @cached_property
     def factors(self):
-        """As [row, channel, direction], and NaN in all of them where one is flagged."""
+        """As [row, channel, direction], and NaN where one is flagged."""
         gains, hertz = 1, HERTZ[:, None, None, None]
         for kind, (times, frequencies, values) in self.tables.items():
             rows = np.abs(column(self.path, "TIME")[:, None] - times).argmin(axis=1)
@@ -102,8 +105,7 @@ class Solved(Case):
             radians = {"phase": 1, "tec": -8.44797245e9 / hertz, "clock": 2 * np.pi * hertz}
             gains = gains * (own if kind == "amplitude" else np.exp(1j * own * radians[kind]))
         p, q = (gains[range(len(gains)), :, column(self.path, f"ANTENNA{end}")] for end in (1, 2))
-        factors = (p * q.conj()).mean(axis=-1)
-        return factors + 0 * factors.sum(axis=-1, keepdims=True)
+        return (p * q.conj()).mean(axis=-1)
 
     def through(self, pixels):
         factors = np.where(np.isnan(self.factors), 1, self.factors)[..., REGIONS]
@@ -111,7 +113,7 @@ class Solved(Case):
 
     def corrected_image(self, values):
         weights = column(self.path, "WEIGHT_SPECTRUM")[..., [0, -1]].min(axis=-1)
-        weights = weights * np.isfinite(self.factors[..., 0])
+        weights = weights * np.isfinite(self.factors).all(axis=-1)
         fringes = (
             self.fringes().conj() / np.where(np.isnan(self.factors), 1, self.factors)[..., REGIONS]
         )
@@ -279,13 +281,76 @@ def test_a_job_that_cannot_apply_them_is_refused_and_leaves_no_upload(case, aske
 
 
 def test_a_direction_that_has_no_solution_at_all_is_refused(case):
-    """It would flag every other, so a predict had no gains, and did not say so."""
+    """It would flag every other in an image."""
     case.tables["amplitude"][2][:, :, :, 2] = np.nan
     before = case.client.models()
     for job in case.imaged, lambda: case.predicted(Model.from_array(DENSE, IMAGE.pixel)):
         with pytest.raises(BadInputError, match=r"only flagged gains .* direction \[P2\]"):
             job()
     assert case.client.models() == before
+
+
+def test_a_mostly_flagged_direction_leaves_the_others_their_gains_in_a_predict(case):
+    case.tables["amplitude"][2][:, :, 2:, 2] = np.nan
+    case.tables["amplitude"][2][:, :, 5, 3] = 1e-4  # which nothing is divided by
+    found = case.predicted(Model.from_array(DENSE, IMAGE.pixel))
+    assert reference.error(found, case.through(DENSE)) < 1e-6
+
+
+@pytest.mark.parametrize("directions", [slice(None), 2])
+@pytest.mark.parametrize("scheme", ["natural", "uniform"])
+def test_a_dead_antenna_is_left_out_of_an_image_as_if_it_were_flagged(case, directions, scheme):
+    amplitudes, images = case.tables["amplitude"][2], []
+    amplitudes[:, :, 7, -1] = 1e-4  # a direction far outside divides no pixel
+    for dead in 1e-4, np.nan:
+        amplitudes[:, :, 5, directions] = dead
+        vars(case).pop("file", None)
+        case.path.with_name("g.h5").unlink(missing_ok=True)
+        images.append(case.client.image(case.imaged(weighting=Weighting(scheme)).id))
+    assert reference.error(*images) < 1e-6
+    if scheme == "natural":
+        assert reference.error(images[0], case.corrected_image(case.data)) < 1e-6
+
+
+def test_directions_that_are_all_far_from_the_sky_of_a_job_are_refused(case):
+    with h5py.File(case.file, "r+") as file:
+        sources = file["sol000/source"][()]
+        sources["dir"][:, 0] += 1
+        file["sol000/source"][...] = sources
+    for job in case.imaged, lambda: case.predicted(Model.from_array(DENSE, IMAGE.pixel)):
+        with pytest.raises(BadInputError, match="degrees from the field"):
+            job()
+    there = ListedSource("", tuple(sources["dir"][0].tolist()), (1, 0, 0, 0))
+    assert case.predicted(SourceList([there])).any()
+
+
+@pytest.mark.parametrize(
+    ("part", "value", "words"),
+    [(0, 0, "Direction 1 has only flagged"), (0, 1e20, "only flagged"), (3, 1e300, "clock of 1e")],
+)
+def test_values_that_no_run_could_apply_are_refused_at_their_commit(case, part, value, words):
+    where = tuple(map(tuple, DIRECTIONS[:2].tolist())), (0, 1e10), (0, 1e10)
+    axes = SolutionAxes(*where, SIMULATION.contents.antennas, has_slopes=True)
+    values, id = np.full((2, *axes.shape), 0.5), f"bad-{part}-{bool(value)}"
+    values[1, ..., part] = value
+    tiles = np.pad(values.ravel(), (0, -axes.size % 32**2)).reshape(-1, 32**2)
+    for each in tiles:
+        case.client.add_tile(id, 32, "float64", [each.data])
+    new = NewGains(axes=axes, tile=32, tiles=[checksum(each.data) for each in tiles])
+    with pytest.raises(BadInputError, match=words):
+        case.client.commit_gains(id, new)
+
+
+@pytest.mark.parametrize(
+    ("directions", "times", "words"),
+    [(((1, 0), (1, 0)), (0, 1), "the same place"), (((1, 0),), (1, 0), "edges that ascend")],
+)
+def test_the_slow_checks_of_axes_are_made_at_the_commit_and_not_in_decoding(
+    case, directions, times, words
+):
+    axes = SolutionAxes(directions, times, (0, 1), ("a",))
+    with pytest.raises(BadInputError, match=words):
+        case.client.commit_gains("unchecked", NewGains(axes=axes, tile=32, tiles=[None]))
 
 
 def test_an_upload_of_gains_is_no_model_and_suits_no_other_job(case):

@@ -44,20 +44,24 @@ class SolutionAxes:
             raise BadInputError(f"Give gains for 1 to {MAX_DIRECTIONS} directions.")
         if not all(math.isfinite(ra) and abs(dec) <= math.pi / 2 for ra, dec in self.directions):
             raise BadInputError("Give each direction of the gains a place on the sky, in radians.")
+        if not all(2 <= len(each) <= MAX_EDGES for each in (self.time_edges, self.band_edges)):
+            raise BadInputError(f"Give the gains 1 to {MAX_EDGES - 1:,} times and bands.")
+        if not (self.antennas and self.feeds in (1, 2) and len(self.label) <= 1024):
+            raise BadInputError("Give the gains some antennas, 1 or 2 feeds, and a short label.")
+
+    def check_distinct(self) -> None:
+        """Raise unless the directions differ and the edges ascend.
+
+        It is too slow for each reading of a record, so it is done once, as gains are committed.
+        """
         if any(separation(*pair) < _SAME_PLACE for pair in combinations(self.directions, 2)):
             raise BadInputError(
                 "Two directions of the gains have the same place, as DP3 gives those that it "
                 "solved on model columns: give each its own, or name one direction."
             )
         for edges in self.time_edges, self.band_edges:
-            ascends = all(a < b for a, b in pairwise((-math.inf, *edges, math.inf)))
-            if not (ascends and 2 <= len(edges) <= MAX_EDGES):
-                raise BadInputError(
-                    f"Give the gains 1 to {MAX_EDGES - 1:,} times and bands, between finite edges "
-                    "that ascend."
-                )
-        if not (self.antennas and self.feeds in (1, 2) and len(self.label) <= 1024):
-            raise BadInputError("Give the gains some antennas, 1 or 2 feeds, and a short label.")
+            if not all(a < b for a, b in pairwise((-math.inf, *edges, math.inf))):
+                raise BadInputError("Give the gains' times and bands finite edges that ascend.")
 
     @property
     def shape(self) -> tuple[int, int, int, int, int]:

@@ -31,10 +31,10 @@ class WithGains(VisibilityReader):
         weight = weight * |g_p g_q|^2        if it is to `scale_weights`
 
     A weight thus stays the inverse of its sample's variance, as with DP3's `updateweights` and
-    CASA's `calwt`, and a dead antenna's amplified noise counts for nothing.
+    CASA's `calwt`.
 
     A sample that the H5parm does not cover is refused if it is `wanted`. Otherwise it gets weight
-    0, as does one with a flagged gain.
+    0, as does one with a flagged or dead gain.
     """
 
     def __init__(
@@ -153,7 +153,8 @@ class WithGains(VisibilityReader):
     def stamps(self) -> Sequence[object] | None:
         stamps = self._file.stamps()
         own = self.gains, self._gains.stamp, self._gains.chosen, self._interval
-        return None if stamps is None else [*stamps, *own, *["scaled"] * self.scaled_weights]
+        ways = ["scaled"] * self.scaled_weights + ["dead flagged"] * self._gains.has_dead_gains
+        return None if stamps is None else [*stamps, *own, *ways]
 
     def any_order(self, keep: bool = False) -> AbstractContextManager[None]:
         return self._file.any_order(keep)

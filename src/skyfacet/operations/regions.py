@@ -55,8 +55,11 @@ class RegionalMemory(OperationMemory):
 def regional_gains(gains: Input | None, job: Job, store: Store) -> RegionalGains | None:
     """Open the gains that an input names, if they were uploaded."""
     upload = gains.read(store).image if gains and job.layout.directions else None
+    if not upload:
+        return None
     corrects = "visibilities" not in job.operation.makes
-    return open_uploaded_gains(store, upload, corrects) if upload else None
+    divisors = regions.regions_near(job.layout.image, job.layout.directions) if corrects else []
+    return open_uploaded_gains(store, upload, divisors)
 
 
 def gains_of_regions(job: Job, store: Store) -> RegionalGains | None:

@@ -190,8 +190,8 @@ def open_gains(
     return ChainTable(intervals, row, bins, bandpass, directions, chain.levels, screens)
 
 
-def open_uploaded_gains(store: Store, upload: StoredImage, corrects: bool) -> RegionalGains:
-    """Open an upload that has `solutions`. `corrects` is as for `RegionalGains`."""
+def open_uploaded_gains(store: Store, upload: StoredImage, divisors: list[int]) -> RegionalGains:
+    """Open an upload that has `solutions`. `divisors` are as for `RegionalGains`."""
     axes, area = upload.solutions, upload.tile**2
     assert axes
     size = math.prod(axes.shape)
@@ -207,7 +207,7 @@ def open_uploaded_gains(store: Store, upload: StoredImage, corrects: bool) -> Re
                 out[max(offset, 0) :][: len(tile)] = tile
         return out.reshape(axes.shape)
 
-    return RegionalGains(axes, values, corrects)
+    return RegionalGains(axes, values, divisors)
 
 
 def _open_screens(

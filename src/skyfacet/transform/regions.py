@@ -9,9 +9,11 @@ from itertools import pairwise, product
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.transform.layout import Faceting, Places
 
 _PIXELS_AT_ONCE = 2**16
+_CELLS = 16  # across an image, each of which is asked for its regions
 
 
 def nearest(directions: Places, places: NDArray[np.float64]) -> NDArray[np.intp]:
@@ -26,6 +28,12 @@ def regions_in(faceting: Faceting, facet: int) -> list[int]:
 
 def regions_in_image(faceting: Faceting) -> list[int]:
     return np.flatnonzero(_reach(faceting).any(axis=0)).tolist()
+
+
+def regions_near(image: ImageGeometry, directions: Places) -> list[int]:
+    """List the regions that may have pixels in an image, however it is cut into facets."""
+    edges = np.linspace(-0.5, 0.5, _CELLS + 1) * image.size * image.pixel
+    return np.flatnonzero(_reach_between(tuple(edges.tolist()), directions).any(axis=0)).tolist()
 
 
 def most_regions(faceting: Faceting) -> int:

@@ -47,7 +47,7 @@ def build_workflow(
     if new.nightly_gains:
         gains, duties = with_nightly_gains(builder, new, duties_of(new))
     elif upload := builder.uploaded_gains(new.gains):
-        gains, duties = with_uploaded_gains(builder, upload, duties_of(new), named, corrects=True)
+        gains, duties = with_uploaded_gains(builder, upload, duties_of(new), named, new.image)
     else:
         found = gains_for(builder, new)
         gains = builder.documents.gains(found) if found else None

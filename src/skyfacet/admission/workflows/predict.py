@@ -69,7 +69,7 @@ def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
     duties = replace(duties, finer_accuracy=kernel.planned, summed=cost_in_points(model.listed))
     gains = None
     if upload := builder.uploaded_gains(new.gains):
-        gains, duties = with_uploaded_gains(builder, upload, duties, new.model, corrects=False)
+        gains, duties = with_uploaded_gains(builder, upload, duties, new.model, None)
     elif found := gains_for(builder, new, model):
         gains = builder.documents.gains(found)
         duties = duties.needing(

@@ -1,10 +1,14 @@
 """Whether uploaded gains suit a job, and what its passes must do for them."""
 
+import math
 from dataclasses import replace
+
+import numpy as np
 
 from skyfacet.admission.workflows.builder import WorkflowBuilder
 from skyfacet.data.directions import direction_cosines
-from skyfacet.data.solutions import UPLOADED
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.data.solutions import UPLOADED, SolutionAxes
 from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Input
@@ -16,6 +20,8 @@ from skyfacet.state.records import encode
 from skyfacet.store import checksum
 
 _BEHIND = 9.0, 9.0  # the place of a direction over 90 degrees away, which no pixel is nearest to
+_BEAMS_AWAY = 2.0  # wavelengths over the dish's diameter, within which a direction is in the field
+_USUAL_FIELD = math.radians(5)  # likewise, if the dish is not known
 _TWO_FEEDS = RunWarning(
     "feeds_averaged",
     "Each feed has its own gains, and Stokes I is given their mean. An image leaves out antennas "
@@ -33,7 +39,7 @@ def with_uploaded_gains(
     upload: StoredImage,
     duties: ExtraPassWork,
     model: str | None,
-    corrects: bool,
+    image: ImageGeometry | None,
 ) -> tuple[Input, ExtraPassWork]:
     """Register an upload as a run's gains, and return it with the passes' work.
 
@@ -42,7 +48,7 @@ def with_uploaded_gains(
         upload: Which has `solutions`.
         duties: The passes' work without them.
         model: The id of any model that is predicted through them.
-        corrects: Whether data are divided by them.
+        image: That for which data are divided by them. A predict has none.
     """
     axes, data = upload.solutions, builder.observation
     assert axes
@@ -58,12 +64,14 @@ def with_uploaded_gains(
                     f"These gains do not span the times and channels of {data.name}: "
                     "upload them for it, with amplitudes of 0 where there are none."
                 )
-    is_for_ingest = corrects and len(axes.directions) == 1
+    is_for_ingest = image and len(axes.directions) == 1
     if axes.feeds == 2 and (is_for_ingest or data.pointing.stokes != "I"):
         raise BadInputError(
             f"Each feed has its own gains, but {data.name} holds Stokes {data.pointing.stokes}: "
             "apply one direction with `ingest --gains`."
         )
+    if axes.directions[1:]:
+        _require_in_field(builder, axes, builder.stored_image(model) if model else None, image)
     if axes.feeds == 2:
         builder.warnings.append(_TWO_FEEDS)
     if axes.lacking:
@@ -79,3 +87,34 @@ def with_uploaded_gains(
     places = tuple((l, m) if n_less_one > -1 else _BEHIND for l, m, n_less_one in cosines)
     duties = duties.needing(CorrectingMemory(), RegionalMemory(axes))
     return builder.documents.image("gains", upload), replace(duties, directions=places)
+
+
+def _require_in_field(
+    builder: WorkflowBuilder,
+    axes: SolutionAxes,
+    model: StoredImage | None,
+    image: ImageGeometry | None,
+) -> None:
+    """Raise unless some direction is near the sky that the job images or predicts.
+
+    Each part of it takes the nearest direction however far that is, so nothing else would notice
+    the gains of another field, or places that are in degrees.
+    """
+    pointing, dish = builder.observation.pointing, min(each.dish for each in builder.contents())
+    lowest = max(pointing.frequency - pointing.bandwidth / 2, pointing.frequency / 2)
+    beam = _BEAMS_AWAY * SPEED_OF_LIGHT / lowest / dish if dish else _USUAL_FIELD
+    squares = [each for each in (image, model and model.geometry) if each]
+    corner = max(math.asin(each.size * each.pixel / math.sqrt(2)) for each in squares)
+    sky = [
+        pointing.direction,
+        pointing.aim,
+        *(e.direction for e in (model.listed if model else ())),
+    ]
+    east, north = np.transpose(sky)
+    depths = [direction_cosines(east, north, each)[2] for each in axes.directions]
+    apart = np.arccos(np.clip(1 + np.max(depths, axis=0), -1, 1))
+    if apart[0] > corner + beam and apart.min() > beam:
+        raise BadInputError(
+            f"The nearest direction of these gains is {math.degrees(apart[0]):.3g} degrees from "
+            "the field: give this field's own, with their places in radians, or name one direction."
+        )

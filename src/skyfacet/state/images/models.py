@@ -19,12 +19,13 @@ from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.data.solutions import SolutionAxes
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnreadableError
+from skyfacet.science.calibration.gains.regional import check_values
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.changes import marking
 from skyfacet.state.cluster.nodes import cluster_time
 from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.state.records import ModelClaim, decode, decode_readable_entries, encode
-from skyfacet.store import Bytes, Ref, Store, checksum, delete_many, find_missing, write
+from skyfacet.store import Bytes, Ref, Store, checksum, delete_many, find_missing, read, write
 
 log = logging.getLogger(__name__)
 
@@ -87,6 +88,13 @@ class Models:
             if ref and ref.key in missing and self._catalog.get(key) is None:
                 self._require_no_run(model)  # which would be why
                 raise BadInputError(f"Tile {index} of the model has not arrived: send it first.")
+        if solutions and self._catalog.get(key) is None:
+            self.is_claimed(model, by)  # which refuses another user's, before any tile is read
+            solutions.check_distinct()
+            sent = ((index * tile**2, ref) for index, ref in enumerate(refs) if ref)
+            check_values(
+                solutions, ((n, np.frombuffer(read(self._store, r), "<f8")) for n, r in sent)
+            )
         refs = refs[:in_plane] + refs if terms else refs
         image = StoredImage(
             geometry,
