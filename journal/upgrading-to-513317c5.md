@@ -1,6 +1,6 @@
 # Upgrading to 513317c5
 
-This was the changelog of that release. Whoever comes from an earlier one must do these steps as well as those of [the present one](../CHANGELOG.md).
+This was the changelog of that release. Whoever comes from an earlier one must do these steps as well as those of [the next](upgrading-to-6f4d27a4.md).
 
 ## From 61a1122a
 
