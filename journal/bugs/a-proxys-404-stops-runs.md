@@ -1,6 +1,6 @@
 # An S3 gateway that answers a bare 404 stops runs, although another is sound
 
-State: open.
+State: fixed.
 
 Found by: an independent tester.
 
@@ -12,6 +12,6 @@ Behind one address that gave such answers to three requests in ten, a node took 
 **Cause.** `_download` in `store/s3.py` takes any 404 but `NoSuchBucket` for a missing key. That is no `UnavailableError`, so `Failover` does not move on.
 `IdentifiedStore` then asks the same gateway for the identity, and raises `WrongStoreError` outside the failover.
 
-**What is wanted.** Only a 404 with the code `NoSuchKey` should mean that a key is missing.
+**Fix.** Only a 404 with the code `NoSuchKey` means that a key is missing. Any other is an outage of that gateway, so the request goes to the next. It costs nothing.
 
-**Test.** `tests/store/test_gateway_errors.py`, whose case of 404 is expected to fail.
+**Test.** `tests/store/test_gateway_errors.py`.

@@ -39,15 +39,18 @@ def gateway(status: int, body: bytes) -> Iterator[str]:
             server.shutdown()
 
 
-BARE_404 = pytest.mark.xfail(
-    strict=True, raises=NotFoundError, reason="journal/bugs/a-proxys-404-stops-runs.md"
-)
-
-
-@pytest.mark.parametrize("status", [503, pytest.param(404, marks=BARE_404)])
+@pytest.mark.parametrize("status", [503, 404])
 def test_a_read_leaves_a_proxy_that_has_no_backend(status, monkeypatch):
     for name, value in CREDENTIALS.items():
         monkeypatch.setenv(name, value)
     monkeypatch.setattr("random.randrange", lambda _: 0)  # so that it begins with the first
     with gateway(status, b"There is no backend.") as broken, gateway(200, OBJECT) as sound:
         assert S3Store("bucket", "", [broken, sound]).get("key") == OBJECT
+
+
+def test_a_key_is_missing_if_the_server_itself_says_so(monkeypatch):
+    for name, value in CREDENTIALS.items():
+        monkeypatch.setenv(name, value)
+    answer = b"<Error><Code>NoSuchKey</Code></Error>"
+    with gateway(404, answer) as sound, pytest.raises(NotFoundError):
+        S3Store("bucket", "", [sound]).get("key")

@@ -268,7 +268,7 @@ def _download(key: str, length: int | None, start: int, bucket: Bucket) -> memor
         response = bucket.get(key, options=options)
         return memoryview(response.bytes())[:length]
     except (FileNotFoundError, exceptions.NotFoundError) as error:
-        if "NoSuchBucket" in str(error):
+        if "NoSuchKey" not in str(error):  # a proxy with no backend also answers 404
             raise
         raise NotFoundError(f"The store has no object {key}.") from None
     except exceptions.GenericError as error:
