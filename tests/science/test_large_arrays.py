@@ -3,6 +3,8 @@
 See journal/dimming.md.
 """
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -11,7 +13,7 @@ from skyfacet.science.calibration.safeguards import SourceSums
 from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.science.calibration.solving.shrinkage import least_common_variance, shrink
 from tests.support.inline_runs import Finished
-from tests.support.random_skies import Case, has_diverged
+from tests.support.random_skies import Case, Source, has_diverged
 from tests.workflows.test_comparison import COMPARED, begun
 from tests.workflows.test_refining import end
 
@@ -86,3 +88,25 @@ def test_under_a_limit_on_reads_the_gains_of_a_faint_sky_come_from_all_the_data(
     case = Case.on_large_array(3, 520, 25, 130)
     run = case.service.selfcal(**case.request, strategy=Strategy(max_reads=8))
     assert whole_solves(run) and run.reads <= 8 and case.flux_scale(run) == RIGHT
+
+
+def test_a_given_model_finds_unknown_phases_on_over_512_antennas():
+    case = Case.on_large_array(1, 520, 300, 200)
+    sky = tuple(Source(round(each.x), round(each.y), each.flux) for each in case.sources)
+    case, pixels = replace(case, sources=sky), np.zeros((128, 128), np.float32)
+    for each in sky:
+        pixels[64 + each.y, 64 + each.x] = each.flux
+    model = case.service.upload(case.request["image"], pixels)
+    run = case.service.selfcal(**case.request, model=model)
+    errors = case.errors(run)
+    assert errors.image < 1.5 and errors.position < 0.05 and case.flux_scale(run) == RIGHT
+
+
+def test_a_run_that_has_no_room_for_the_sums_of_every_baseline_starts_from_ones(monkeypatch):
+    case = replace(Case.on_large_array(1, 520, 0, 200), dumps=1)
+    model = case.service.upload(case.request["image"], np.eye(128, dtype=np.float32))
+    assert case.service.workflow(**case.request, model=model).stages[0].starter
+    assert not case.service.workflow(**case.request).stages[0].starter
+    monkeypatch.setattr("skyfacet.operations.solve.interval_bytes", lambda *_: 2**40)
+    workflow = case.service.workflow(**case.request, model=model)
+    assert workflow.stages[0].solver.refinement.screens and not workflow.stages[0].starter

@@ -43,6 +43,7 @@ Informing = Literal[
     "model_left_out",
     "no_gains",
     "no_screens",
+    "no_starter",
     "outliers_left_out",
     "rescaled",
     "restored",

@@ -2,8 +2,10 @@
 
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
+from itertools import product
 from typing import TypeVar
 
 from skyfacet.admission.inputs import ImageData, InvertInputs
@@ -67,6 +69,11 @@ NO_ROOM_FOR_SCREENS = RunWarning(
     "This run cannot look for screens, since the cluster lacks the memory. Behind an ionosphere, "
     "give the workers more.",
 )
+NO_ROOM_TO_START = RunWarning(
+    "no_starter",
+    "The cluster lacks the memory to solve for the first gains from every baseline, so they begin "
+    "from 1. If the data's phases are unknown, give the workers more.",
+)
 MIN_MAJOR_CYCLES_TO_THIN = 4
 _VERY_WIDE_FIELD = 0.35
 """Radians. In a wider field the PSF changes so much that multiscale cleaning has diverged, and
@@ -93,7 +100,7 @@ def selfcal_workflow(
     model = builder.find_model(new.model, new) if new.model else None
     cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
     extended = new.strategy.extended and new.image.size * new.image.pixel < _VERY_WIDE_FIELD
-    stages, (clean, plan, duties) = _with_any_screens(
+    stages, (clean, plan, duties) = _with_what_fits(
         builder,
         partial(_stages, builder, new, solvings, first, inherited, bool(sample)),
         partial(
@@ -221,26 +228,37 @@ def _plan_like(
         return builder.planner(sample.source, image, duties, None)[0]
 
 
-def _with_any_screens(
+def _with_what_fits(
     builder: WorkflowBuilder,
-    stages_of: Callable[[bool], tuple[list[SelfcalStage], ExtraPassWork]],
+    stages_of: Callable[[bool, bool], tuple[list[SelfcalStage], ExtraPassWork]],
     plan_for: Callable[[ExtraPassWork], T],
 ) -> tuple[list[SelfcalStage], T]:
-    """Plan with room for screens, or else without them, which costs less than a flat spectrum.
+    """Plan with room for screens and a large array's starter, or else for as much as fits.
 
-    So a sample accepts a vast run even if it cannot show that every chunk would fit beside screens.
+    Lacking either costs less than a flat spectrum. So a sample accepts a vast run even if it cannot
+    show that every chunk would fit beside screens.
     """
-    (stages, duties), may_flatten = stages_of(True), builder.may_flatten
-    if any(each.solver.refinement and each.solver.refinement.screens for each in stages):
-        builder.may_flatten = False
-        try:
-            return stages, plan_for(duties)
-        except BadInputError:
-            stages, duties = stages_of(False)
-            builder.warnings.append(NO_ROOM_FOR_SCREENS)
-        finally:
-            builder.may_flatten = may_flatten
-    return stages, plan_for(duties)
+    stages, _ = stages_of(True, True)
+    screens = any(each.solver.refinement and each.solver.refinement.screens for each in stages)
+    starter = bool(stages and stages[0].starter and not stages_of(True, False)[0][0].starter)
+    wishes = {NO_ROOM_FOR_SCREENS: screens, NO_ROOM_TO_START: starter}
+    *ample, least = product(*([True, False] if each else [False] for each in wishes.values()))
+
+    def planned(has_room: tuple[bool, ...]) -> tuple[list[SelfcalStage], T]:
+        stages, duties = stages_of(*has_room)
+        plan = plan_for(duties)
+        pairs = zip(wishes, has_room, strict=True)
+        builder.warnings.extend(lack for lack, fits in pairs if wishes[lack] and not fits)
+        return stages, plan
+
+    may_flatten, builder.may_flatten = builder.may_flatten, False
+    try:
+        for has_room in ample:
+            with suppress(BadInputError):
+                return planned(has_room)
+    finally:
+        builder.may_flatten = may_flatten
+    return planned(least)
 
 
 def _stages(
@@ -250,7 +268,8 @@ def _stages(
     first: int,
     inherited: StoredGains | None,
     thinned: bool,
-    has_room: bool,
+    room_for_screens: bool,
+    room_to_start: bool,
 ) -> tuple[list[SelfcalStage], ExtraPassWork]:
     """Give each cycle its solvers, and find the work that one plan for all must have room for.
 
@@ -259,7 +278,7 @@ def _stages(
     """
     wanted = Refinement(True, new.strategy.directions, tuple(new.regions), new.strategy.outside)
     is_large = bool(solvings) and len(solvings[0].intervals.antennas) >= MIN_SCREEN_ANTENNAS
-    wanted = replace(wanted, screens=new.strategy.screens and is_large and has_room)
+    wanted = replace(wanted, screens=new.strategy.screens and is_large and room_for_screens)
     one_band = not inherited or len(inherited.solving.intervals.bands) == 1
     stages, plain = list[SelfcalStage](), list[GainSolveSetup]()
     known = chain = builder.chain_size(inherited)
@@ -268,7 +287,8 @@ def _stages(
         few = len(solving.intervals.antennas) <= MAX_BASELINE_SOLVE
         refines = cycle.refined and one_band
         solver = starter = refiner = None
-        if not refines or (few and not stages and not inherited):
+        starts = few or (new.model and room_to_start)
+        if not refines or (starts and not stages and not inherited):
             plain.append(replace(solving, centred=cycle.centred and few and not thinned))
             starter = builder.solver(plain[-1])
         if refines:
