@@ -12,7 +12,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.science.calibration.gains.chain import flux_of
 from skyfacet.science.calibration.gains.extrapolation import with_only_sure_terms
 from skyfacet.science.calibration.selfcal import CONTINUUM, Strategy, default_cycles
-from skyfacet.science.calibration.sources.outside import on_pixels
+from skyfacet.science.calibration.sources.outside import Search, on_pixels
 from skyfacet.state.runs import Runs
 from skyfacet.workflows.selfcal.continuum import HAS_FAINT_LINES
 from skyfacet.workflows.selfcal.surveying import HAS_TRANSIENTS
@@ -146,3 +146,20 @@ def test_a_branch_with_no_cycles_fits_its_continuum_without_faint_lines(monkeypa
     assert HAS_FAINT_LINES in run.history.warnings
     [continuum] = (each for each in run.history.kept_finished_steps if each.series == CONTINUUM)
     assert abs(case.service.pixels(continuum.result)[37:42, 92:97].sum()) < 0.3 * line.flux
+
+
+def test_a_source_outside_is_restored_where_its_gains_put_it(monkeypatch):
+    """A search has misplaced it, as one does beside the part of it that the model has taken."""
+    usual = Search.sources
+
+    def moved(each):
+        return replace(each, l=each.l + 0.3 * PIXEL, m=each.m - 0.2 * PIXEL)
+
+    def misplaced(search):
+        return [replace(moved(e), points=tuple(map(moved, e.points))) for e in usual(search)]
+
+    monkeypatch.setattr(Search, "sources", misplaced)
+    sky = Source(64.5, 10, 1), Source(-20, 30, 0.8), Source(10, -40, 0.5)
+    case = Case(0, sky, "compact", 24, 8, 4)
+    run = case.service.selfcal(**case.request)
+    assert np.abs(run.image - case._image(sky, run.beam)).max() < 0.007  # Jy/beam, or 7 sigmas

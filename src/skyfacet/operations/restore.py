@@ -246,7 +246,7 @@ def _outside_sources(
     if found.nights and (sky := found.nights.outside):
         for each in sky.outside:
             fluxes = flux_of(each, sky.band, frequencies)
-            yield each.l, each.m, *fluxes.tolist(), float(weight_shares(bands) @ fluxes)
+            yield *each.true_place, *fluxes.tolist(), float(weight_shares(bands) @ fluxes)
     if not (gains := found.gains):
         return
     data, are_anothers = job.observation, bool(gains.chain and gains.chain.centre)
@@ -256,7 +256,7 @@ def _outside_sources(
             table = open_gains(store, gains, data.pointing)
             where = _times_of(store, data), frequencies, table.directions.index(each)
             fluxes = fluxes * _mean_brightening(table, *where)
-        yield each.l, each.m, *fluxes.tolist(), float(weight_shares(bands) @ fluxes)
+        yield *each.true_place, *fluxes.tolist(), float(weight_shares(bands) @ fluxes)
 
 
 def _times_of(store: Store, data: Observation) -> Floats:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
@@ -73,11 +74,13 @@ def new_gains(
         summary = replace(summary, mean_amplitude=summary.mean_amplitude / math.exp(offsets[0, 0]))
     common = total.amplitude_changes / (total.kept or 1) - offsets[0]
     from_outside = iter(_outside_sources(refinement, last, total, common))
+    antennas = total.good / len(refinement.solving.intervals.times) or 1
+    displacement = partial(total.displacement, band=refinement.table.band, antennas=antennas)
     directions = [
         replace(each, points=sum((refitted[place] for place in each.patches), ()))
         if each.inside
-        else next(from_outside)
-        for each in refinement.table.directions
+        else replace(next(from_outside), displacement=displacement(column))
+        for column, each in enumerate(refinement.table.directions, 1)
     ]
     if brighter.any():  # a direction's gains act on its source as the corrected data have it
         directions = [
@@ -101,7 +104,6 @@ def new_gains(
         refinement.table.band,
     )
     faintest = unit * MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
-    antennas = total.good / len(refinement.solving.intervals.times) or 1
     may_vary = refinement.follows_any_point(antennas)
     dominant = math.inf if may_vary else DOMINANT_SHARE * power**0.5
     directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)

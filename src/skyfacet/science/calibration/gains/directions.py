@@ -41,6 +41,9 @@ class Direction:
     image has none."""
     cores: tuple[tuple[int, int], ...] = ()
     """Those of the patches that have only their middles, since the emission around is steady."""
+    displacement: tuple[float, float] = (0.0, 0.0)
+    """How far the steady phases of a source outside move it from (l, m). One in the image needs
+    none, since its points follow the model."""
 
     @property
     def inside(self) -> bool:
@@ -52,6 +55,10 @@ class Direction:
     def left_in_data(self) -> Direction:
         """Return it as a source that a correction leaves, less the effect of its own gains."""
         return replace(self, patches=self.patches or (_FAR_FROM_ANY_IMAGE,))
+
+    @property
+    def true_place(self) -> tuple[float, float]:
+        return self.l + self.displacement[0], self.m + self.displacement[1]
 
     @property
     def is_automatic(self) -> bool:

@@ -49,10 +49,20 @@ def phases_of_offset(offset: ArrayLike, precisions: Floats, patterns: Floats) ->
 
 def fitted_patterns(values: Floats, precisions: Floats, patterns: Floats) -> Floats:
     """Return the mixture of some patterns that fits the values best."""
+    offset = fitted_offset(offset_equations(values, precisions, patterns))
+    return phases_of_offset(offset, precisions, patterns)
+
+
+def offset_equations(values: Floats, precisions: Floats, patterns: Floats) -> Floats:
+    """Return that fit's normal equations, as [pattern, pattern + 1]. They add across blocks."""
     patterns = np.array([each - weighted_mean(each, precisions, 1) for each in patterns])
     pulls = times(precisions, patterns).reshape(len(patterns), -1)
-    normal = pulls @ patterns.reshape(pulls.shape).T
-    return np.tensordot(lstsq(normal, pulls @ values.ravel(), rcond=1e-6), patterns, 1)
+    return np.c_[pulls @ patterns.reshape(pulls.shape).T, pulls @ values.ravel()]
+
+
+def fitted_offset(equations: Floats) -> Floats:
+    """Solve `offset_equations`, for the radians of phase in each unit of each pattern."""
+    return lstsq(equations[:, :-1], equations[:, -1], rcond=1e-6)
 
 
 def hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Floats:

@@ -7,11 +7,13 @@ from typing import NamedTuple
 import numpy as np
 
 from skyfacet.data.linear import lstsq
-from skyfacet.science.calibration import GainSummary
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.science.calibration import GainSummary, Span
 from skyfacet.science.calibration.gains.chain import (
     Floats,
 )
 from skyfacet.science.calibration.refinement.newton import SIGNIFICANT_SIGMAS
+from skyfacet.science.calibration.refinement.sky_shift import fitted_offset
 
 _MAX_CHANGE_FOR_BANDPASS = 0.2
 VARIABLE = 0.05  # rms, of a source's flux
@@ -54,6 +56,7 @@ class RefinementStatistics(NamedTuple):
     varying: float  # parts of the image whose brightness varies as that of a line or a flare does
     light_curves: Floats  # [2, 1 + direction], of their shared log amplitudes a, and of exp(2 a)
     changes_of_sky: Floats  # likewise, of a and a^2, with that which the rest of the sky asks for
+    own_offsets: Floats  # [1 + direction], the `offset_equations` of the phases of those outside
     flag_digest: float = 0.0  # equal in two tables only if they take the same samples away
 
     @classmethod
@@ -109,6 +112,15 @@ class RefinementStatistics(NamedTuple):
     def shift(self) -> float:
         """How far the gains move the sky, as the rms phase that it gives a baseline, in radians."""
         return math.sqrt(2 * self.shift_squares / (self.good or 1))
+
+    def displacement(self, column: int, band: Span, antennas: float) -> tuple[float, float]:
+        """Return how far the own phases of a source outside move it, along l and m.
+
+        An antenna's place is measured from the middle of the other `antennas`, and so too far out.
+        """
+        per_metre = fitted_offset(self.own_offsets[column]) * antennas / max(antennas - 1, 1)
+        along_l, along_m = (per_metre * SPEED_OF_LIGHT / (math.pi * sum(band))).tolist()
+        return along_l, along_m
 
     def possible_shifts(self, antennas: float) -> tuple[float, float]:
         """Return the least and largest `shift` that the delays allow, however the phases wrap.
