@@ -1,12 +1,15 @@
 """The verdict counts the selected samples, as their gains leave them."""
 
 from dataclasses import dataclass, replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from skyfacet.client import Calibration, Selection
+from skyfacet.reporting.quality import quality_of
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.state.records import Step
 from tests.support.jobs import cluster_for_commands
 from tests.support.nights import Night
 from tests.support.random_skies import NOISE
@@ -61,6 +64,18 @@ def test_samples_that_another_runs_gains_flag_are_counted(client, is_nightly):
     found = judged(client, name, gains=[gains] if is_nightly else gains)
     assert found.flagged == pytest.approx(1 - 6 * 5 / (16 * 15), abs=0.01)
     assert found.verdict == "poor"
+
+
+def test_only_the_last_read_says_what_is_flagged():
+    """An earlier one may have had gains that flagged more, and were given up."""
+    earlier, last = (
+        Step(name, "image", None, None, {}, statistics=figures)
+        for name, figures in [("first", {"flagged_samples_fraction": 0.6}), ("second", {})]
+    )
+    restored = Step("image", "restored", None, None, {}, statistics={"sources": 1})
+    run = Mock(state="complete", step=restored, accepted_steps=[earlier, last, restored])
+    run.configure_mock(id="r", warnings=[], agenda=Mock(planes=None, aliases={}))
+    assert quality_of(run).flagged == 0
 
 
 def test_each_nights_phases_leave_the_ingests_bounds_on_the_noise(client):

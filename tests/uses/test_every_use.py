@@ -203,6 +203,9 @@ def place(tmp_path_factory):
         main.putcol("DATA", data * np.float32([1.3, 1, 1, 0.7]))
     with cluster_for_commands(folder) as (cluster, client):
         command("ingest", folder / "obs.ms", "--name", "obs", "--stokes", "IQU")
+        with edit(later := shutil.copytree(folder / "obs.ms", folder / "later.ms")) as main:
+            main.putcol("TIME", main.getcol("TIME") + 86164)
+        command("ingest", later, "--name", "later")
         yield cluster, client, folder / "obs.ms"
 
 
@@ -232,6 +235,7 @@ def test_each_user_takes_a_run_rightly_or_refuses_it(place, tmp_path, monkeypatc
     groups += ["settings"] * (name != "deep")  # whose list of one night's gains no option gives
     is_whole = kind.planes == ("",) and kind.given is None
     groups += ["verdict"] * (kind.cleans and is_whole and kind.stokes == "I")
+    groups += ["add-to"] * ("verdict" in groups and not kind.north)
 
     def wanted(user):
         return "right" if {user, user.partition(":")[0]} & {*groups} else "refused"
@@ -259,7 +263,7 @@ def test_the_table_has_every_kind_of_run():
 
 
 def test_the_table_has_every_user_of_a_run():
-    inputs = {*INPUT_FIELDS, "run", "origin", "applied"}
+    inputs = {*INPUT_FIELDS, "run", "origin", "applied", "add_to"}
     wanted = {
         f"{name} {each.opts[0]}"
         for name, own in COMMAND.commands.items()

@@ -116,6 +116,16 @@ def test_the_field_keeps_the_flux_scale_of_its_first_night(survey, job, factor):
         assert np.abs(survey.peaks(left, FIELD, plane)).max() < 5 * NOISE
 
 
+def test_sources_that_a_night_resolves_do_not_rescale_it(survey):
+    """Its self-calibration lacks short baselines, so its model has less of each of them."""
+    blobs = tuple(each._replace(width=9) for each in FIELD)
+    first, second = (replace(each, sources=blobs, **STILL) for each in (MONDAY, TUESDAY))
+    name, deep = survey.name(second), survey.first(first)
+    gains = survey.run(f"selfcal {name} {PIXELS} --min-uv 1200lambda --cycles 1")
+    added = survey.client.status(survey.add(second, deep, gains=gains))
+    assert "rescaled" not in added.warning_codes
+
+
 def test_gains_that_were_rescaled_for_a_field_say_so_by_themselves(survey):
     deep, night = survey.first(MONDAY), replace(TUESDAY, sources=brighter(1.3))
     gains, deeper = survey.gains(night, deep, "selfcal"), survey.add(night, deep, "selfcal")

@@ -135,6 +135,14 @@ def nightly_gains(case):
     return found, case.image_of(case.corrected)
 
 
+def add_to(case):
+    """The next night has the same samples and no gains, and nothing more is cleaned."""
+    image = case.client.status(case.run).description.image or IMAGE
+    run = case.result(case.client.invert("later", image, add_to=case.run, cleaning=NOTHING))
+    left = (case.corrected + case.data) / 2 - case.as_model(case.kind.planes)
+    return case.image(run, "residual"), case.image_of(left) * case.window
+
+
 def predict_gains(case):
     """The correction turns it back into the model, as it turns the data into the corrected."""
     found, model = np.zeros_like(case.data), Model.from_array(SKY, IMAGE.pixel)
@@ -330,6 +338,7 @@ USERS = {
     "gains:h5parm": User(h5parm, "export --gains"),
     "gains:zarr": User(gains_in_zarr, "export --gains"),
     "gains:plot": User(plot, "export --plot"),
+    "add-to": User(add_to, "invert --add-to"),
     "branch": User(branch, "selfcal --from"),
     "mosaic": User(mosaic, "mosaic runs"),
     "images:fits": User(partial(images, "fits"), "export run, export --output"),

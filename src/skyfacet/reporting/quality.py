@@ -2,6 +2,7 @@
 
 from skyfacet.api.schemas.quality import Quality
 from skyfacet.api.verdict import finding_of, judged
+from skyfacet.reporting.description import last_pass_of
 from skyfacet.state.records import Run
 
 
@@ -14,6 +15,7 @@ def quality_of(run: Run) -> Quality | None:
     # A delta, or a residual that is only copied, has the rest of its figures from the last read.
     read = {name: value for each in residuals for name, value in each.items()}
     last, gains = (steps.get(run.agenda.aliases.get(each, "")) for each in ("residual", "gains"))
+    counts = counted.statistics if (counted := last_pass_of(run)) else read  # with the last gains
     thermal, noise = read.get("thermal_noise"), image.get("noise")
     level = max(noise or 0, image.get("rms", 0))
     has_one_sign = run.observation.pointing.stokes == "I"
@@ -28,7 +30,7 @@ def quality_of(run: Run) -> Quality | None:
             "sources": image.get("sources"),
             "negative_peaks": image.get("negative_peaks") if has_one_sign else None,
             "peak_over_total": image.get("peak_over_total"),
-            "flagged": read.get("flagged_samples_fraction", 0 if "sources" in image else None),
+            "flagged": counts.get("flagged_samples_fraction", 0 if "sources" in image else None),
             "outliers": last.statistics.get("rejected_fraction", 0) if last else None,
             "antennas": gains.statistics.get("antennas") if gains else None,
             "gains_flagged": gains.statistics.get("flagged_fraction") if gains else None,

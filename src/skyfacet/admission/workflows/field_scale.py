@@ -15,7 +15,7 @@ from skyfacet.reporting.description import describe
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.refinement.flux_scale import agreement_of
 from skyfacet.science.calibration.sources.patches import cosines_of
-from skyfacet.science.deconvolution.sources import SOURCE
+from skyfacet.science.deconvolution.sources import SOURCE, with_columns
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.gains import FLUX_SCALE
 from skyfacet.state.records import Run
@@ -24,6 +24,7 @@ from skyfacet.store import read
 _ANY_REACH = 0.015  # of a frequency, over which a usual spectrum changes by 1%
 _FITTED_REACH = 0.25  # of the band, by which a fitted spectrum holds beyond it
 _SOURCES = 32
+_COMPACT = 0.75  # of its flux, which a point between pixels still has in its peak
 _NOISE_OF_FLUX = 2.0  # times that of an image, for the sum of a source's components
 _SIGMAS = 3.0
 
@@ -108,7 +109,7 @@ def _measured_scale(builder: WorkflowBuilder, field: Run, night: Run) -> float |
     shared = _nearest_part(_band_of(ours), theirs)
     if not shared or ours.pointing.stokes != theirs.pointing.stokes:
         return None
-    hertz, places = np.linspace(*shared, 9), _brightest_sources(builder, field, theirs)
+    hertz, places = np.linspace(*shared, 9), _brightest_points(builder, field, theirs)
 
     def flux_at(model: StoredImage, place: Direction) -> float:
         l, m, _ = direction_cosines(*place, model.pointing.direction).tolist()
@@ -121,12 +122,14 @@ def _measured_scale(builder: WorkflowBuilder, field: Run, night: Run) -> float |
     return found.ratio if found and abs(math.log(found.ratio)) > _SIGMAS * found.error else None
 
 
-def _brightest_sources(builder: WorkflowBuilder, run: Run, model: StoredImage) -> list[Direction]:
-    manifest, context = builder.context.runs.manifest(run), builder.context
-    layout = np.dtype(SOURCE.descr[: manifest.source_columns])
-    rows = np.empty(0, layout)
+def _brightest_points(builder: WorkflowBuilder, run: Run, model: StoredImage) -> list[Direction]:
+    """Only a compact source has the same flux in the models of nights whose baselines differ."""
+    manifest, rows = builder.context.runs.manifest(run), np.empty(0, SOURCE)
     for ref in manifest.sources:
-        rows = np.concatenate([rows, np.frombuffer(read(context.store, ref), layout)])
+        stored = read(builder.context.store, ref), manifest.source_columns
+        own = np.frombuffer(with_columns(*stored, len(SOURCE.descr)), SOURCE)
+        are_points = own["peak"] > _COMPACT * np.fmax(own["flux"], own["island_flux"])
+        rows = np.concatenate([rows, own[are_points]])
         rows = rows[np.argsort(-rows["peak"], kind="stable")[:_SOURCES]]
     places = zip(*cosines_of(model.geometry, rows["y"], rows["x"]), strict=True)
     return [direction_at(l, m, model.pointing.direction) for l, m in places]
