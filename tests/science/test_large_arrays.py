@@ -8,13 +8,14 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from skyfacet.api.verdict import finding_of
 from skyfacet.science.calibration.judge import Evidence, objection
 from skyfacet.science.calibration.safeguards import SourceSums
 from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.science.calibration.solving.shrinkage import least_common_variance, shrink
 from tests.support.inline_runs import Finished
 from tests.support.random_skies import Case, Source, has_diverged
-from tests.workflows.test_comparison import COMPARED, begun
+from tests.workflows.test_comparison import COMPARED, begun, finished, is_cleaning_alone
 from tests.workflows.test_refining import end
 
 RIGHT = pytest.approx(1, abs=0.03)
@@ -50,6 +51,20 @@ def test_gains_that_leave_no_lower_residual_are_kept_for_the_brightness(degrees,
     image = alone | COMPARED | {"rms": 1.3} | found
     solve = {"phase_rms": degrees, "phase_significance": 9, "change": 0, "possible_shift": 0}
     assert (objection(Evidence(image=image, solve=solve, alone=alone)) is None) == kept
+
+
+@pytest.mark.parametrize(("degrees", "verdict"), [(25, "doubtful"), (1, "good")])
+def test_a_run_that_rejects_large_gains_is_not_good(degrees, verdict):
+    found = {"phase_rms": degrees, "flux_lost": 0.5, "thermal_noise": 1}
+    state = finished("whole", {}, **found)
+    assert is_cleaning_alone(state)
+    assert min(finding_of(each).verdict for each in state.run.warnings) == verdict
+
+
+@pytest.mark.parametrize(("degrees", "snr", "warns"), [(40, 1, True), (40, 9, False)])
+def test_nor_is_one_whose_sources_are_too_faint_to_measure_them(degrees, snr, warns):
+    state = finished("whole", {"rms": 9}, phase_rms=degrees, snr=snr, possible_shift=0)
+    assert [each.code for each in state.run.warnings] == ["errors_uncorrected"] * warns
 
 
 @pytest.mark.parametrize(("antennas", "found"), [(30, False), (520, True)])

@@ -85,7 +85,8 @@ def test_gains_are_kept_only_if_they_improve_the_image(rms, flux, kept):
         assert {"residual-uncalibrated-3", "model-uncalibrated-3"} < set(state.run.products)
         state = state.end()
     assert state.over
-    assert (has_gains(state), len(state.run.warnings)) == (kept, 0 if kept else 1)
+    codes = [each.code for each in state.run.warnings]  # the later solves have found 30 degrees
+    assert (has_gains(state), codes) == (kept, [] if kept else ["no_gains", "errors_uncorrected"])
 
 
 def test_a_source_too_faint_for_the_first_cycle_is_left_to_the_deep_clean():

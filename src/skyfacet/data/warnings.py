@@ -11,6 +11,7 @@ Doubting = Literal[
     "burst_kept",
     "burst_left_out",
     "cycles_stopped",
+    "errors_uncorrected",
     "filled",
     "flare_dimmed",
     "flare_unplaced",

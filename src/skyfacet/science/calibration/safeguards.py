@@ -54,6 +54,7 @@ MAX_PEAKS_LOST = 0.03
 """A run warns if a solve finds that sources lose more of their peaks. A tenth that is lost in a few
 bad dumps may show as only a third of that."""
 
+_LEAST_SNR = 3.0  # of a gain: below it, errors that a solve cannot see may dim the sky by 5%
 _MAX_SAMPLE_DIMMING = 0.01  # by a sample's phases. Its delays and curves may each add as much
 
 _LEAST_PEAKS_LOST = 0.02  # that shows an ionosphere: a faint sky without one has shown 0.012
@@ -411,6 +412,23 @@ def thermal_warning(
         "above_noise",
         f"The {what} is {level / thermal:.1f} times the thermal noise of {thermal:.3g} Jy/beam, "
         f"and the deepest negative peak is {negative:.3g} Jy/beam. {reason}.",
+    )
+
+
+def uncorrected_warning(solve: Figures, is_applied: bool) -> RunWarning | None:
+    """Return a warning if a run's last solve found large errors, and its image may keep them."""
+    if not errors_are_large(without_weak_amplitudes(solve)):
+        return None
+    fate = f"this image keeps. Its fluxes may be {1 - coherence(solve):.0%} too low"
+    if is_applied:
+        if solve["snr"] >= _LEAST_SNR:
+            return None
+        fate = "the sources are too faint to measure well. What is left may lower the fluxes"
+    return RunWarning(
+        "errors_uncorrected",
+        f"The solves found errors of {solve['phase_rms']:.0f} degrees in phase and "
+        f"{solve.get('amplitude_rms', 0):.0%} in amplitude, which {fate}: give a --model of the "
+        "sky, or check them with --compare-with.",
     )
 
 

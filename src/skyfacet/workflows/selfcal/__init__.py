@@ -22,8 +22,10 @@ from dataclasses import dataclass
 
 from skyfacet.data.warnings import RunWarning
 from skyfacet.science.calibration.safeguards import (
+    Figures,
     scattering_warning,
     thermal_warning,
+    uncorrected_warning,
 )
 from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.workflows.base import StepHistory, StepOutcome
@@ -31,7 +33,7 @@ from skyfacet.workflows.candidate import Candidate, gains_of
 from skyfacet.workflows.deltas import OUTLIERS_MODEL, model_of_shares
 from skyfacet.workflows.forecast import Forecaster
 from skyfacet.workflows.selfcal import comparison, cycles, deepening, surveying
-from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, Verdict
+from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, Verdict, is_solve
 from skyfacet.workflows.selfcal.continuum import with_continuum, with_suspects_tested
 from skyfacet.workflows.selfcal.forecast import forecast_selfcal
 from skyfacet.workflows.selfcal.imaging import Imager
@@ -88,7 +90,7 @@ class SelfCalibrate(SelfcalSettings):
         attempt = surveying.with_transients_told(
             imager, comparison.with_doubts_told(imager, attempt)
         )
-        attempt = _with_scattering_told(imager, attempt)
+        attempt = _with_scattering_told(imager, _with_errors_told(imager, attempt))
         return with_continuum(imager, imager.with_a_model(_with_thermal_warning(imager, attempt)))
 
     def forecast(self, ahead: Forecaster, candidate: Candidate) -> None:
@@ -140,6 +142,16 @@ def _final_clean(imager: Imager, attempt: Attempt) -> Attempt:
 def _is_calibrated(restored: Attempt) -> bool:
     """Return whether it has other gains than those of 1, which only subtract sources."""
     return restored.gains not in (None, restored.outside)
+
+
+def _with_errors_told(imager: Imager, restored: Attempt) -> Attempt:
+    """Warn of large errors that the image may keep, by its gains or else by the last rejected."""
+    solves = [each.statistics for each in imager.history.outcomes if is_solve(each)]
+    last: Figures = solves[-1] if solves else imager.settings.inherited_figures
+    if is_applied := _is_calibrated(restored):
+        last = comparison.figures_of_gains(imager, restored)
+    warning = uncorrected_warning(last, is_applied) if last else None
+    return restored.warn(warning) if warning else restored
 
 
 def _with_scattering_told(imager: Imager, restored: Attempt) -> Attempt:
