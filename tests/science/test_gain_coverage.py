@@ -64,3 +64,21 @@ def test_an_observation_that_joins_files_is_judged_window_by_window(late, is_cov
     source.sampling = lambda chunk: SimpleNamespace(times=page["times"][chunk])
     assert gains.covers(solving, source, EVERYTHING) == is_covered
     assert gains.covers(solving, source, Selection(windows=(0,)))
+
+
+@pytest.mark.parametrize(
+    "count",
+    [
+        100,
+        pytest.param(
+            150,
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bugs/bins-cross-the-edges-of-many-windows.md"
+            ),
+        ),
+    ],
+)
+def test_no_bin_of_a_bandpass_crosses_a_windows_edge(count):
+    contents = observed((0, 10), *(LOW + 4e6 * np.arange(count)).tolist())
+    solving = GainSolveSetup.of(Calibration(), [contents], EVERYTHING)
+    assert all(high - low <= 1e6 for window in solving.bins for low, high in window)

@@ -25,7 +25,7 @@ from skyfacet.admission.workflows.clean import NO_ROOM_FOR_SPECTRA
 from skyfacet.admission.workflows.cube_costs import cube_figures
 from skyfacet.admission.workflows.mosaic import mosaic_workflow
 from skyfacet.admission.workflows.regrouping import regrouping_workflow
-from skyfacet.admission.workflows.selfcal import NO_ROOM_FOR_SCREENS
+from skyfacet.admission.workflows.selfcal import NO_ROOM_FOR_SCREENS, NO_ROOM_TO_START
 from skyfacet.api.schemas import (
     BusyError,
     NewInvert,
@@ -189,8 +189,9 @@ def quick_submission(context: AdmissionContext, id: str, new: NewRun) -> Submiss
 
 
 def is_pared_down(run: Run) -> bool:
-    """Return whether a run has given up its model's spectrum or its screens, for lack of memory."""
-    return any(each in run.warnings for each in (NO_ROOM_FOR_SPECTRA, NO_ROOM_FOR_SCREENS))
+    """Return whether a run has given up its spectra, screens or starter, for lack of memory."""
+    lacks = NO_ROOM_FOR_SPECTRA, NO_ROOM_FOR_SCREENS, NO_ROOM_TO_START
+    return any(each in run.warnings for each in lacks)
 
 
 def _for_present_cluster(context: AdmissionContext, id: str, new: NewRun) -> Submission:
