@@ -116,6 +116,14 @@ def test_the_field_keeps_the_flux_scale_of_its_first_night(survey, job, factor):
         assert np.abs(survey.peaks(left, FIELD, plane)).max() < 5 * NOISE
 
 
+def test_points_on_a_halo_still_tie_a_night(survey):
+    sky = *FIELD, Source(0, 0, 1.0, width=60)
+    first = replace(MONDAY, sources=sky, layout="cored")
+    second = replace(first, draw=2, sources=tuple(e._replace(flux=1.3 * e.flux) for e in sky))
+    deeper = survey.add(second, deep := survey.first(first), "selfcal")
+    np.testing.assert_allclose(survey.peaks(deeper, FIELD), survey.peaks(deep, FIELD), 0.02)
+
+
 def test_sources_that_a_night_resolves_do_not_rescale_it(survey):
     """Its self-calibration lacks short baselines, so its model has less of each of them."""
     blobs = tuple(each._replace(width=9) for each in FIELD)

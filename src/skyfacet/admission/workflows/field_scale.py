@@ -128,7 +128,7 @@ def _brightest_points(builder: WorkflowBuilder, run: Run, model: StoredImage) ->
     for ref in manifest.sources:
         stored = read(builder.context.store, ref), manifest.source_columns
         own = np.frombuffer(with_columns(*stored, len(SOURCE.descr)), SOURCE)
-        are_points = own["peak"] > _COMPACT * np.fmax(own["flux"], own["island_flux"])
+        are_points = own["peak"] > _COMPACT * own["flux"]
         rows = np.concatenate([rows, own[are_points]])
         rows = rows[np.argsort(-rows["peak"], kind="stable")[:_SOURCES]]
     places = zip(*cosines_of(model.geometry, rows["y"], rows["x"]), strict=True)
