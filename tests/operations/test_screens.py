@@ -6,6 +6,7 @@ from functools import cache
 import numpy as np
 import pytest
 
+from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.operations import Copy, Solve
 from skyfacet.science.calibration import Calibration, Refinement
 from skyfacet.science.calibration.screens import sky, table, taps
@@ -68,6 +69,35 @@ def test_looking_ahead_changes_no_value(batch, rows, expected, monkeypatch):
 def test_the_screens_are_found_and_their_size_is_reported():
     found = solved()[0].statistics
     assert found["screens"] and 8 < found["screen_phase_rms"] < 20
+
+
+@pytest.mark.parametrize(
+    "ionosphere",
+    [
+        {"sources": 30, "ionosphere": 35, "ionosphere_scale": 2.0, "field": 3.3, "frequency": 75e6},
+        {"sources": 100, "ionosphere": 25, "field": 28.0, "frequency": 10e6},
+    ],
+    ids=["rough", "wide"],
+)
+def test_screens_stay_within_two_per_cent_of_what_is_applied(ionosphere):
+    sizes = {"size": 256, "channels": 8, "dumps": 2, "antennas": 82, "noise": 0.05}
+    cluster, gains = InlineCluster(SimulationSpec("karoo", 7, sizes | ionosphere), 1, 1), None
+    model = cluster.model(cluster.simulation.model(slice(None), slice(None)))
+    solver = cluster.solver(Calibration("amplitude"), refinement=Refinement(screens=True))
+    for _ in range(8):
+        gains = cluster.run(Solve(model=model, solver=solver, gains=gains))
+    screens, wanted = cluster.gains(gains).screens, []
+    places, spectra = screens.points()
+    towards = np.c_[places, np.sqrt(1 - (places**2).sum(axis=1)) - 1]
+    for at in (each.sampling for each in cluster.chunks):
+        times, dumps = np.unique(at.times, return_inverse=True)
+        each = np.array([screens.evaluate(time, at.frequencies, places) for time in times])
+        first, second = (each[dumps, :, antennas] for antennas in at.antennas.T)
+        turns = (at.uvw @ towards.T)[:, None] * at.frequencies[:, None] / SPEED_OF_LIGHT
+        wanted += [((first * second.conj() - 1) * np.exp(2j * np.pi * turns)) @ spectra[:, 0]]
+    wanted = np.concatenate(wanted, axis=None)
+    assert np.linalg.norm(effect_of(cluster, gains) - wanted) < 0.02 * np.linalg.norm(wanted)
+    assert cluster.statistics["screen_phase_rms"] > 0.5 * ionosphere["ionosphere"]
 
 
 def test_data_without_any_get_none():

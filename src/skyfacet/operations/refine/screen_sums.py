@@ -8,6 +8,7 @@ then on each one improves them, and lists its own model for them.
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +21,7 @@ from skyfacet.science.calibration.gains.chain import Floats
 from skyfacet.science.calibration.gains.directions import Screen
 from skyfacet.science.calibration.screens import sky
 from skyfacet.science.calibration.screens.fitting import ScreenStatistics, refine_screens
+from skyfacet.science.calibration.screens.misfit import Misfit
 from skyfacet.science.calibration.screens.sums import COLUMNS, ScreenTerms, UnitScreenSums
 from skyfacet.science.calibration.screens.table import ScreenTable
 from skyfacet.science.calibration.screens.taps import pieces_of
@@ -115,7 +117,13 @@ class FacetScreenSums:
         old = np.array([self._old.at(each) for each in times], float)
         sums = self._sums[block.start - self._times.start :][: len(block)]
         with turn_to_fit(self._facet):
-            return refine_screens(sums, self._normal, old, self._refinement.settings.step)
+            share = self._refinement.settings.step
+            return refine_screens(sums, self._normal, old, share, self._misfit)
+
+    @cached_property
+    def _misfit(self) -> Misfit:
+        assert self._old
+        return Misfit(self._old.points(), self._old.screen.field, self._refinement.table.band)
 
     def _strips_of_model(self) -> Iterator[tuple[NDArray, tuple[int, int]]]:
         model = self._refinement.model

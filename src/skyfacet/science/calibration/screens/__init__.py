@@ -16,5 +16,6 @@ the data depends on no later model and on no plan.
 | `taps`    | the sum above and its gradient, as a filter on those cells             |
 | `lookahead` | the same for many of a unit's chunks at once                         |
 | `sums`    | what a solve adds up for each antenna                                  |
+| `misfit`  | what the taps leave of a screen, which is kept within the promise      |
 | `fitting` | one step of Newton's method, with a prior that all the antennas teach  |
 """

@@ -15,6 +15,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from skyfacet.science.calibration.gains.chain import Floats
+from skyfacet.science.calibration.screens.misfit import Misfit
 from skyfacet.science.calibration.screens.modes import IS_PHASE, MODES, RINGS
 
 _VARIES = RINGS > 0
@@ -26,6 +27,7 @@ _MOST_VARIANCES = np.where(_KINDS[:, 0], 0.3, 3e-3) * _KINDS[:, 1] ** (-11 / 3)
 screen would follow the errors of bright sources, by what cleaning has scattered around them."""
 _ROUNDS = 40  # of learning the prior
 _LONGEST_STEP = 0.6  # rms radians over the sky's power, since a step is linear
+_SMOOTHINGS = np.geomspace(1e-6, 1, 13)  # a prior's weight, over the data's on their best mode
 _CLEAR_SIGMAS = 6.0
 _LEAST_SIGNAL = 4.0  # chi squared for each antenna and interval
 _LEAST_RMS = math.radians(0.5)  # a model's own errors have passed for a fifth of this
@@ -66,7 +68,7 @@ class ScreenStatistics(NamedTuple):
 
 
 def refine_screens(
-    sums: Floats, normal: Floats, old: Floats, share: float
+    sums: Floats, normal: Floats, old: Floats, share: float, misfit: Misfit
 ) -> tuple[Floats, ScreenStatistics]:
     """Improve the screens in one block of intervals.
 
@@ -75,6 +77,7 @@ def refine_screens(
         normal: [column, column], as in `ScreenTerms`.
         old: [interval, antenna, mode], the old coefficients.
         share: How much of the change is made.
+        misfit: Keeps them within what the taps can apply.
 
     Returns:
         The new coefficients, which are the old where an antenna lacks data, and their statistics.
@@ -110,10 +113,14 @@ def refine_screens(
     squares = _squares(step, hessian)
     steps = np.zeros((*used.shape, 1, _VARIES.sum()))
     steps[used, 0] = step * (share / np.maximum(np.sqrt(squares) / _LONGEST_STEP, 1))[:, None]
+    to_modes = np.zeros((_VARIES.sum(), MODES))  # which keeps the mean over the sky's power
+    to_modes[:, _VARIES], to_modes[:, ~_VARIES] = np.eye(len(to_modes)), -means.T
+    steps, smoothings = _about_antennas(steps, weights), _smoothings(hessian) @ to_modes
+    for own, before, change in zip(used, old, steps[:, :, 0], strict=True):
+        after = misfit.bounded(before[own] + change[own] @ to_modes, smoothings)
+        change[own] = (after - before[own])[:, _VARIES]
     step, new = _about_antennas(steps, weights)[used, 0], old.copy()
-    changes = np.zeros((count, MODES))
-    changes[:, _VARIES], changes[:, ~_VARIES] = step, -step @ means.T
-    new[used] += changes
+    new[used] += step @ to_modes
     found = new[used][:, _VARIES]
     return new, ScreenStatistics(
         solutions=count,
@@ -135,6 +142,20 @@ def _beyond_the_mean(normal: Floats) -> tuple[Floats, Floats]:
     across = normal[~_VARIES][:, _VARIES]
     means = np.linalg.solve(normal[~_VARIES][:, ~_VARIES], across)
     return normal[_VARIES][:, _VARIES] - across.T @ means, means
+
+
+def _smoothings(hessian: Floats) -> Floats:
+    """Return [strength, mode, varying mode] matrices that smooth a screen as firmer priors would.
+
+    They first take what the sky cannot see, and at last everything.
+    """
+    roots = np.sqrt(_MOST_VARIANCES[_GROUPS])
+    values, vectors = np.linalg.eigh(roots[:, None] * hessian * roots)
+    values = values.clip(0)
+    kept = values / (values + values[-1] * _SMOOTHINGS[:, None])
+    out = np.zeros((len(kept) + 1, MODES, len(roots)))
+    out[:-1, _VARIES] = (vectors / roots[:, None] * kept[:, None]) @ (vectors.T * roots)
+    return out
 
 
 def _about_antennas(values: Floats, weights: Floats) -> Floats:
