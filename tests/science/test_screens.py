@@ -11,7 +11,7 @@ from skyfacet.science.calibration.safeguards import PEAKS_ARE_LOW, scattering_wa
 from skyfacet.science.calibration.samples import SAMPLE
 from skyfacet.science.calibration.sources.coarse_images import coarse_image
 from skyfacet.science.calibration.sources.pursuit import Pursuit
-from skyfacet.science.calibration.sources.scattering import typical_loss
+from skyfacet.science.calibration.sources.scattering import LOSS, losses_in_sample, typical_loss
 from skyfacet.science.transients import light_curves
 from skyfacet.science.transients.faint_flares import find_flares
 from skyfacet.science.transients.variables import clear_changes, sampled_loss
@@ -56,6 +56,53 @@ def sample_of(case: ScreenedCase, share: float = 1.0) -> np.ndarray:
 
 def behind(kind: str, degrees: float, sources=POINTS) -> ScreenedCase:
     return ScreenedCase(1, sources, "cored", 48, 16, 2, kind=kind, screen=degrees)
+
+
+def measured(shares, errors) -> np.ndarray:
+    """Return [time] losses and errors as those of three sources, by both formulae."""
+    losses = np.empty((len(shares), 3, 2), LOSS)
+    losses["share"], losses["error"] = (np.reshape(each, (-1, 1, 1)) for each in (shares, errors))
+    return losses
+
+
+def faint_sample(seed: int, degrees: float) -> tuple[np.ndarray, np.ndarray]:
+    """Return four dumps' residuals of 12 points, and their places.
+
+    One of the 60 antennas sees the first at 8 sigmas in a dump, and the last at 0.7.
+    """
+    dice, (first, second) = np.random.default_rng(seed), np.triu_indices(60, 1)
+    places, fluxes = dice.uniform(-0.01, 0.01, (12, 2)), 1 / np.arange(1, 13)
+    samples = np.zeros((4, len(first)), SAMPLE)
+    samples["uvw"][..., :2] = dice.normal(0, 3e3, (*samples.shape, 2))
+    samples["time"], samples["antennas"] = np.arange(4)[:, None], np.c_[first, second]
+    waves = fluxes * np.exp(2j * np.pi * samples["uvw"][..., :2] @ places.T)
+    phases = np.radians(degrees) * dice.normal(size=(4, 60, 12))
+    model = waves.sum(axis=-1) * np.exp(-(np.radians(degrees) ** 2))
+    seen = (waves * np.exp(1j * (phases[:, first] - phases[:, second]))).sum(axis=-1)
+    samples["value"] = seen - model + dice.normal(size=(*samples.shape, 2)) @ [1, 1j]
+    samples["run"]["model"], samples["weight"] = model, 1
+    return samples.ravel(), places
+
+
+def faint_loss(seed: int, degrees: float) -> float | None:
+    samples, places = faint_sample(seed, degrees)
+    return typical_loss(losses_in_sample(samples, places, np.arange(5) - 0.5), places)
+
+
+def test_noise_on_faint_sources_is_never_taken_for_a_loss():
+    assert not any(faint_loss(seed, 0) for seed in range(100))
+
+
+def test_but_their_true_loss_is_found_in_that_noise():
+    found = [faint_loss(seed, 25) or 0 for seed in range(20)]
+    assert min(found) > 0.03 and np.mean(found) == pytest.approx(0.17, abs=0.04)
+
+
+def test_the_errors_of_the_losses_are_their_scatter():
+    skies = (faint_sample(seed, 0) for seed in range(100))
+    losses = np.vstack([losses_in_sample(*each, np.arange(5) - 0.5)[:, :3] for each in skies])
+    ratios = losses["share"].std(axis=0) / np.sqrt(np.mean(losses["error"] ** 2, axis=0))
+    assert ratios[:, 1] == pytest.approx(1, abs=0.15) and ratios[0, 0] == pytest.approx(1, abs=0.15)
 
 
 def test_a_sample_shows_what_sources_lose_of_their_peaks():
@@ -114,12 +161,12 @@ def test_a_storm_of_three_dumps_makes_no_flare(seed, degrees):
 
 def test_a_spell_of_bad_dumps_counts_in_full():
     losses = np.r_[0.02, 0.03, 0.02, 0.7, 0.5, 0.6, 0.03, 0.02, 0.04, 0.04]
-    assert typical_loss(losses[:, None, None] * np.ones((3, 2)), APART) == pytest.approx(0.2)
+    assert typical_loss(measured(losses, 0.6 * losses), APART) == pytest.approx(0.2)
 
 
 def test_the_peaks_of_one_disk_are_behind_no_ionosphere_however_wide_the_image():
-    losses = np.full((10, 4, 2), 0.2)
-    losses[:, 3] = np.nan  # of the only source that is far from the others
+    losses = measured(np.full(10, 0.2), 0.01)[:, [0, 1, 2, 0]]
+    losses[:, 3] = np.nan, np.nan  # of the only source that is far from the others
     assert typical_loss(losses, np.vstack([APART / 1000, [0.1, 0]])) is None
 
 
@@ -131,9 +178,9 @@ def test_an_image_without_gains_has_lost_what_they_would_have_saved_too():
 
 
 def test_a_large_loss_counts_although_it_scatters_widely():
-    swings = np.resize([-0.3, 0.3], 16)[:, None, None] * np.ones((3, 2))
-    assert typical_loss(0.35 + swings, APART) == pytest.approx(0.35)
-    assert typical_loss(0.1 + swings, APART) is None
+    swings = np.resize([-0.3, 0.3], 16)
+    assert typical_loss(measured(0.35 + swings, 0.3), APART) == pytest.approx(0.35)
+    assert typical_loss(measured(0.1 + swings, 0.3), APART) is None
 
 
 def test_the_last_solve_to_measure_the_loss_decides_on_the_warning():

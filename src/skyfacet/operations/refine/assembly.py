@@ -139,7 +139,8 @@ def new_gains(
     losses = np.vstack([each for shard in shards for each in shard.losses])
     places = np.array([(each.l, each.m) for each in refinement.table.directions if each.inside])
     # A sample sees sources that are too faint to be directions, but the model hides more of theirs.
-    lost = scattering.typical_loss(losses, places) or last.sampled_loss
+    lost = scattering.typical_loss(losses, places)
+    lost = last.sampled_loss if lost is None else lost
     gains = StoredGains(refinement.solving, summary, tiles, amplitudes, chain)
     gains, of_screens = with_screens(gains, refinement, [e.screens for e in shards], scale)
     if of_screens.get("screens"):  # only a sample shows what they leave

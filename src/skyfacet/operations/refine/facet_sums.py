@@ -97,7 +97,7 @@ class RefinedShard(NamedTuple):
     sightings: Sightings | None = None  # from the last facet's sample
     measured: Mapping[Transient, Transient | None] = {}  # likewise: what each faint flare is now
     variables: Sequence[Patch] = ()  # likewise: the runners-up that vary, by falling change
-    losses: Sequence[Floats] = ()  # by the directions, in each of its blocks: see `scattering`
+    losses: Sequence[scattering.Losses] = ()  # by the directions, in each of its blocks
     sampled_loss: float | None = None  # by the runners-up, in the last facet's sample
     has_fan_beam: bool = False  # in which neighbours overlap, so that their curves would swing
     screens: FacetScreens | None = None
@@ -247,7 +247,7 @@ class ChainFacetSums:
         patches = {each: self._patches.fitter().point_at(places[each]) for each in clear.tolist()}
         return [e for n, e in patches.items() if e and 0 < VARIABLE * e.flux < changes[n] < e.flux]
 
-    def _losses(self) -> list[Floats]:
+    def _losses(self) -> list[scattering.Losses]:
         inside = [each.inside for each in self._table.directions]
         return [
             scattering.losses_of_directions(self._sums_of(each), self._old_solutions(each), inside)

@@ -267,7 +267,7 @@ def _scattered_light(sky: Pursuit, edges: Floats) -> Floats:
     if len(peaks := model.peaks(1, CLEAR)[:MOST_MEASURED]) < FEWEST_SOURCES:
         return np.zeros(len(edges) - 1)
     losses = losses_in_sample(sky.samples, np.array([(each.l, each.m) for each in peaks]), edges)
-    typical = np.median(np.nan_to_num(losses), axis=1).max(axis=1)
+    typical = np.median(np.nan_to_num(losses["share"]), axis=1).max(axis=1)
     excess = typical - np.median(typical)
     return np.asarray(excess * (excess > CLEAR * _spread(excess)) * sum(e.height for e in peaks))
 

@@ -81,7 +81,7 @@ def _scattered_light(
 
     That light lands all over the image, so any source may rise by a part of it.
     """
-    losses = np.nan_to_num(losses_of_directions(sums, old, inside)[..., -1])
+    losses = np.nan_to_num(losses_of_directions(sums, old, inside)["share"][..., -1])
     janskys = losses @ fluxes[inside, 0]
     return np.asarray(janskys - np.median(janskys)).clip(0)
 

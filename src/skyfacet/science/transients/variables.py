@@ -61,7 +61,7 @@ def clear_changes(residuals: Samples, places: Floats, has_flare: bool) -> Floats
     if has_flare:
         rises = fluxes.real - np.median(fluxes.real, axis=0)
         is_clear &= np.abs(rises).mean(axis=0) > MOST_FILLED * rises.max(axis=0)
-    losses = np.nan_to_num(losses_in_sample(residuals, places[is_clear], edges)[..., -1])
+    losses = np.nan_to_num(losses_in_sample(residuals, places[is_clear], edges)["share"][..., -1])
     is_clear[is_clear] = ~_are_dimmed(fluxes.real[:, is_clear], losses)
     return np.asarray(np.sqrt((powers - noises) * is_clear / weights.sum(axis=0)))
 

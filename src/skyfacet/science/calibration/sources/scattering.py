@@ -7,7 +7,9 @@ time. Noise and other sources scatter z alike in all directions, and so drop out
     A^4 = 2 <|z|^2>^2 - <|z|^4>                for any phases, if each antenna sees the source well
     loss = -Re <(z - <z>)^2> / <z>^2           for Gaussian phases, however faint it is
 
-A source's size or changes add no loss. See journal/bugs/refraction-passes-for-a-flare.md.
+A source's size or changes add no loss. Noise leaves each formula an error, which the scatter of
+the antennas measures, and only a loss that is clear of it counts.
+See journal/bugs/refraction-passes-for-a-flare.md.
 """
 
 import math
@@ -25,16 +27,21 @@ from skyfacet.science.calibration.solving.antenna_sums import parts_of
 from skyfacet.science.calibration.sources._native import wave
 from skyfacet.system.threads import side_by_side
 
+LOSS = np.dtype([("share", float), ("error", float)])
+"""The share of its peak that a source loses, and the standard error of that."""
+
+Losses = NDArray[np.void]
+
 _LARGEST_ERROR = 0.05  # of one source's loss, if that is to count
-_CLEAR = 3.0  # sigmas: a large loss also scatters widely
-_FEWEST_TIMES = 8  # that have a usual scatter, apart from a spell
+_BY_CHANCE = 1e-4  # of one median. A run tries some dozens, which have much in common
+_FEWEST_TIMES = 2  # since a model takes up the shifts of one
 FEWEST_SOURCES = 3  # of which most must agree, since a turning beam may spoil any one
 _LEAST_SPREAD = math.radians(1 / 60)
 """Closer sources are seen through one column of air, so what seems a loss is the model's error."""
 MOST_MEASURED = 16  # sources of a sample, for their typical loss
 
 
-def losses_of_directions(sums: Floats, old: NDArray[np.void], inside: list[bool]) -> Floats:
+def losses_of_directions(sums: Floats, old: NDArray[np.void], inside: list[bool]) -> Losses:
     """Return what the directions in the image would lose without their gains.
 
     Args:
@@ -43,7 +50,7 @@ def losses_of_directions(sums: Floats, old: NDArray[np.void], inside: list[bool]
         inside: For each direction, whether it is inside the image.
 
     Returns:
-        [interval, direction, formula], the shares of their peaks, or NaN where there are no data.
+        [interval, direction, formula], each a `LOSS`, which is NaN where there are no data.
     """
     own = 1 + np.flatnonzero(inside)
     parts = parts_of(sums)[:, :, own]
@@ -54,7 +61,7 @@ def losses_of_directions(sums: Floats, old: NDArray[np.void], inside: list[bool]
     return _losses(gains * (1 + left), moments[..., 0] * (old["flag"] == Flag.GOOD)[..., None])
 
 
-def losses_in_sample(residuals: Samples, places: Floats, edges: Floats) -> Floats:
+def losses_in_sample(residuals: Samples, places: Floats, edges: Floats) -> Losses:
     """Return the same for other sources of the model, as [bin of time, place, formula].
 
     Args:
@@ -73,7 +80,7 @@ def losses_in_sample(residuals: Samples, places: Floats, edges: Floats) -> Float
     )
     powers, losses = (
         (first + second).sum(axis=1).reshape(shape),
-        np.empty((shape[0], len(places), 2)),
+        np.empty((shape[0], len(places), 2), LOSS),
     )
     uvw, values = np.asfortranarray(residuals["uvw"]), residuals["value"].copy()
     model = (residuals["run"]["model"] * (weights / weights.sum())).conj()
@@ -93,45 +100,76 @@ def losses_in_sample(residuals: Samples, places: Floats, edges: Floats) -> Float
     return losses
 
 
-def typical_loss(losses: Floats, places: Floats) -> float | None:
-    """Return the median source's mean loss, or None if too few are well measured.
+def typical_loss(losses: Losses, places: Floats) -> float | None:
+    """Return the median source's mean loss, or 0 if chance could have given that.
 
-    Either formula comes out too low where it does not hold, so the larger counts.
+    It is None if too few sources are measured well enough to tell. Either formula comes out too
+    low where it does not hold, so the larger counts.
 
     Args:
         losses: [time, source, formula].
         places: [source, (l, m)]. Those that are measured must not all be close together.
     """
-    medians = []
-    for by_formula in losses.T:
-        curves = [own[~np.isnan(own)] for own in by_formula]
-        measured = [number for number, each in enumerate(curves) if _is_measured(each)]
-        if len(measured) >= FEWEST_SOURCES and np.ptp(places[measured], 0).max() > _LEAST_SPREAD:
-            medians.append(float(np.median([curves[number].mean() for number in measured])))
-    return max(medians, default=None)
+    counts = np.isfinite(losses["share"]).sum(axis=0)
+    enough = counts.min(axis=1) >= _FEWEST_TIMES
+    if enough.sum() < FEWEST_SOURCES:
+        return None
+    losses, places, counts = losses[:, enough], places[enough], counts[enough]
+    shares, variances = np.nan_to_num(losses["share"]), losses["error"].clip(1e-50) ** 2
+    plain = np.stack([shares.sum(axis=0), np.nansum(variances, axis=0) ** 0.5]) / counts
+    weights = np.nan_to_num(1 / variances[..., -1])
+    totals = weights.sum(axis=0)
+    weighted = np.stack([(weights * shares[..., -1]).sum(axis=0) / totals, totals**-0.5])
+    found = (_clear_median(each, weighted, places) for each in np.moveaxis(plain, -1, 0))
+    return max((each for each in found if each is not None), default=None)
 
 
-def _is_measured(losses: Floats) -> bool:
-    """Return whether the mean of a source's [time] losses has a small error, or is clear.
+def _clear_median(plain: Floats, weighted: Floats, places: Floats) -> float | None:
+    """Return the median of as many of the best measured sources as show a loss clearly.
 
-    A spell of bad dumps is no error of measurement, so the scatter is that of most of the times.
+    They are chosen by their errors alone, since a choice by their losses would pick chance's.
+
+    Args:
+        plain: [(mean, error), source], over the times, by one formula.
+        weighted: Likewise by the second, with each time weighted by its error. A spell of bad
+            dumps hardly counts in these, so they show more surely that there is a loss at all.
+        places: [source, (l, m)].
     """
-    if len(losses) < 2:
-        return False
-    usual = 1.4826 * np.median(np.abs(losses - np.median(losses)))
-    error = min(usual if len(losses) >= _FEWEST_TIMES else math.inf, losses.std(ddof=1))
-    error /= math.sqrt(len(losses))
-    return bool(error < max(_LARGEST_ERROR, losses.mean() / _CLEAR))
+    order, good = np.argsort(plain[1], kind="stable"), int(sum(plain[1] < _LARGEST_ERROR))
+    found = None
+    for count in range(max(good, FEWEST_SOURCES), FEWEST_SOURCES - 1, -1):
+        own, is_good = order[:count], count <= good
+        if np.ptp(places[own], 0).max() <= _LEAST_SPREAD:
+            break
+        if _is_clear(*plain[:, own]) or (is_good and _is_clear(*weighted[:, own])):
+            return max(float(np.median(plain[0, own])), 0.0)
+        found = 0.0 if is_good else None
+    return found
+
+
+def _is_clear(means: Floats, errors: Floats) -> bool:
+    """Return whether chance would hardly ever put most of the sources so many errors above 0."""
+    others = len(means) // 2
+    chance = scipy.special.ndtr(-np.sort(means / errors)[-1 - others])
+    return bool(scipy.special.bdtrc(others, len(means), chance) < _BY_CHANCE)
 
 
 @np.errstate(divide="ignore", invalid="ignore")
-def _losses(seen: NDArray[np.complex128], weights: Floats) -> Floats:
+def _losses(seen: NDArray[np.complex128], weights: Floats) -> Losses:
     """Apply both formulae to [time, antenna, ...] values of z, as [time, ..., formula]."""
+    shares = weights / weights.sum(axis=1, keepdims=True)
 
     def mean(values: NDArray) -> NDArray:
-        return (weights * values).sum(axis=1) / weights.sum(axis=1)
+        return (shares * values).sum(axis=1, keepdims=True)
 
-    ratios = seen / mean(seen)[:, None]
-    squares = np.abs(ratios) ** 2
+    ratios = seen / mean(seen)
+    squares, offsets = np.abs(ratios) ** 2, ratios - 1
     by_sizes = 1 - (2 * mean(squares) ** 2 - mean(squares**2)).clip(0) ** -0.5
-    return np.stack([by_sizes, -mean((ratios - 1) ** 2).real], axis=-1).clip(-1, 1)
+    # What each antenna adds to a formula, to first order about no loss. Their scatter is its error.
+    of_sizes = 2 * mean(squares) * squares - squares**2 / 2 - 2 * ratios.real
+    pulls = np.stack([of_sizes - mean(of_sizes), np.abs(offsets) ** 2 / math.sqrt(2)], axis=-1)
+    errors = np.sqrt(((shares[..., None] * pulls) ** 2).sum(axis=1))
+    found = np.empty(errors.shape, LOSS)
+    found["share"] = np.stack([by_sizes, -mean(offsets**2).real], axis=-1)[:, 0].clip(-1, 1)
+    found["error"] = errors.clip(max=1)
+    return found
