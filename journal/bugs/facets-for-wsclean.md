@@ -26,4 +26,4 @@ Found by: an independent tester, at commit 6f4d27a4.
 
 **Cost.** The position of `POINTING` is no longer always the phase centre. Braces, semicolons and control characters in a name become `_`.
 
-**Not covered.** A solve has no image, so one that holds its sources is assumed. WSClean refuses an image so much smaller that it misses a facet.
+**Not covered.** A source within a few pixels of another, or of the edge, may have too little room for a facet, and gets its neighbour's gains. [Two faults of WSClean's reading](wsclean-and-the-borders-of-facets.md) remain.

@@ -9,12 +9,13 @@ import h5py
 import numpy as np
 import pytest
 from astropy.io import fits
+from matplotlib.path import Path as Outline
 from regions import Regions
 
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.directions import direction_cosines
 from skyfacet.data.selection import Selection
-from skyfacet.formats.h5parm import H5parm, write_h5parm, writing
+from skyfacet.formats.h5parm import Facets, H5parm, write_h5parm, writing
 from skyfacet.formats.h5parm.sampling import SampledH5parm
 from skyfacet.formats.ms import write_simulation
 from skyfacet.formats.regions import write_regions
@@ -143,6 +144,35 @@ def test_wsclean_and_skyfacet_give_a_pixel_the_same_place_of_a_screen(tmp_path, 
     np.testing.assert_allclose(found, found.round(), atol=0.05)
     theirs = np.take_along_axis(apart, found.round().astype(int)[..., None], -1)[..., 0]
     assert (theirs - apart.min(axis=-1)).max() < 3 and found.min() > 0.5  # it rounds the borders
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_polygons_of_any_sources_cover_the_image_once(seed):
+    dice = np.random.default_rng(seed)
+    pixels = dice.uniform(-1, 1, (dice.integers(1, 14), 2)) * dice.choice([20, 60, 200])
+    centre = dice.choice([0, 3, 6.283]), dice.choice([-0.6, 0, 1.5705])
+    facets = Facets(chain(pixels.round(), has_screens=seed % 4 == 0), centre, IMAGE)
+    points, polygons = dice.uniform(-0.5, 0.5, (4000, 2)) * SIZE * PIXEL, facets.polygons()
+    outlines = (direction_cosines(*np.transpose(each), centre)[:2].T for _, each in polygons)
+    assert (sum(Outline(each).contains_points(points) for each in outlines) == 1).all()
+    assert len(polygons) == len(facets.targets)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/wsclean-and-the-borders-of-facets.md")
+def test_wsclean_counts_no_pixel_of_a_nearly_level_border_twice(tmp_path):
+    dice = np.random.default_rng(63)
+    pixels = dice.uniform(-1, 1, (dice.integers(1, 14), 2)) * dice.choice([20, 60, 90, 200])
+    write(tmp_path, chain(pixels.round()), (3.5, -0.6))
+    found = wscleans_directions(tmp_path, (3.5, -0.6), SIZE + 32)
+    np.testing.assert_allclose(found, found.round(), atol=0.1)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/wsclean-and-the-borders-of-facets.md")
+def test_the_facets_of_a_solve_suit_an_image_that_is_much_smaller_than_its_model(tmp_path):
+    table = chain([(30, 20), (300, 0)])
+    table.directions = [replace(each, patches=((0, 0),)) for each in table.directions]
+    write(tmp_path, table, (3.5, -0.6), None)
+    wscleans_directions(tmp_path, (3.5, -0.6))
 
 
 def test_a_name_stays_text_and_is_the_same_in_both_files(tmp_path):
