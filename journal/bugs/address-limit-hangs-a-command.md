@@ -8,7 +8,7 @@ Found by: an independent tester of 6f4d27a4.
 
 **Cause.** A gridder mapped up to 4.6 GiB of addresses in advance, and the caps were taken from the machine's memory alone.
 
-**Fix.** Under such a limit nothing is mapped in advance, and no derived cap is more than the limit leaves. A limit under 2 GiB is refused at once, by name. A worker that cannot start for any other reason tells the command why, and the third ends it.
+**Fix.** Under such a limit nothing is mapped in advance, and no derived cap is more than the limit leaves. A limit under 2 GiB is refused at once, by name, if the command needs workers. At first every command was refused, as an independent review found. A worker that cannot start for any other reason tells the command why, and the third ends it.
 
 **Test.** `tests/embedded/test_alone.py::test_closed_streams_and_a_limit_on_addresses_change_no_image` and the two after it
 

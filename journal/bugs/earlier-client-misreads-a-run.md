@@ -12,6 +12,8 @@ Found by: an independent tester of 6f4d27a4.
 
 **Test.** `tests/service/test_earlier_clients.py`
 
-**Cost.** The clients of 513317c5 and 6f4d27a4 send the same headers, so the later one is refused those requests too. They are known by httpx's own name, and by a token that follows the fence. A program of a user's that looks just like that is refused those requests until it sends the header, as the answer says. An earlier client is refused every export to a set that such a run has read, since it does not name the run.
+**Cost.** The clients of 513317c5 and 6f4d27a4 send the same headers, so the later one is refused those requests too. They are known by httpx's own name, by a token that follows the fence, and by the `id` with which they ask for the files. An independent review found that a proxy which sorts headers hid them, so a request now passes for another program's only if it has httpx's own order. A program of a user's that looks just like that is refused those requests until it sends the header, as the answer says. An earlier client is refused every export to a set that such a run has read, since it does not name the run.
+
+So the client of 6f4d27a4 must be upgraded for some exports that it would have made rightly. Its requests are the same as the earlier one's, byte for byte, and no field of the answers is required by only one of them.
 
 **Not chosen.** Refusing the run's status is exact about the run, but would stop every `httpx` program that waits for one. Changing a field so that the earlier client trips over it needs a false answer for each case. Refusing every client that states no format would stop all of 6f4d27a4's.

@@ -8,4 +8,4 @@ State: fixed. Found by: an independent tester.
 
 **Test.** `tests/formats/test_damaged_recordings.py::test_a_blosc_chunk_that_is_cut_short_is_refused`
 
-**Fix.** Before an array is read, each of its Blosc files is held against the length in its own frame. That costs one small read for each file.
+**Fix.** Before an array is read, each of its Blosc files is held against the length in its own frame. That costs one small read for each file. An independent review then cut a shard whose index is at its start, which is now held against that index, and a gzip chunk, whose error gave a traceback.

@@ -40,6 +40,11 @@ def test_too_few_addresses_are_named(laptop):  # noqa: F811
     assert done.returncode == 1 and "raise `ulimit -v`" in done.stderr
 
 
+def test_a_command_with_no_workers_needs_fewer(laptop):  # noqa: F811
+    done = in_shell(laptop, "ulimit -v 2000000; skyfacet observations")
+    assert done.returncode == 0 and "obs" in done.stdout, done.stderr
+
+
 def test_workers_that_cannot_start_end_the_command_with_their_error(laptop):  # noqa: F811
     (laptop.folder / "sitecustomize.py").write_text(
         "import sys\n"

@@ -10,8 +10,10 @@ import pytest
 import zarr
 from astropy.io import fits
 from numcodecs import Blosc
+from zarr.codecs import BloscCodec, BytesCodec, GzipCodec, ShardingCodec
 
 from skyfacet.errors import BadInputError
+from skyfacet.formats.msv4.partitions import Partition, translating_zarr_errors
 from skyfacet.formats.recordings import open_chunked_file
 from tests.formats.test_msv4 import write_as_xarray_ms
 from tests.formats.test_uvfits import write_by_hand
@@ -46,6 +48,21 @@ def test_a_blosc_chunk_that_is_cut_short_is_refused(tmp_path):
     os.truncate(chunk, chunk.stat().st_size - 1)  # any more could crash the process
     with pytest.raises(BadInputError):
         read_whole(path)
+
+
+@pytest.mark.parametrize("index_location", ["start", "end", None])
+def test_so_is_a_shard_or_a_gzip_chunk(tmp_path, index_location):
+    values, inner = np.ones((1, 1, 2, 2), "c8"), [BytesCodec(), BloscCodec(cname="lz4")]
+    options = {"compressors": GzipCodec()}
+    if index_location:
+        shard = ShardingCodec(chunk_shape=(1, 1, 1, 2), codecs=inner, index_location=index_location)
+        options = {"serializer": shard, "compressors": None}
+    zarr.create_array(tmp_path / "A", data=values, chunks=values.shape, **options)
+    partition = Partition(tmp_path, {})
+    np.testing.assert_array_equal(partition.values("A"), values)
+    os.truncate(chunk := tmp_path / "A/c/0/0/0/0", chunk.stat().st_size - 1)
+    with pytest.raises(BadInputError), translating_zarr_errors(tmp_path):
+        partition.values("A")
 
 
 def test_a_partition_with_visibilities_but_no_weights_or_uvw_is_refused(tmp_path):

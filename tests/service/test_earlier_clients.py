@@ -48,6 +48,15 @@ def test_an_earlier_client_does_not_delete_gains_whose_use_it_cannot_see(service
     assert service.http.delete(f"/runs/{ended.id}").status_code == 204
 
 
+def test_nor_behind_a_proxy_that_sorts_its_headers(service, ended):
+    record(service, ended, nightly_gains={"obs": ended.id})
+    with httpx.Client(base_url=service.url, headers=BEARER, trust_env=False) as http:
+        fence = http.post("/fences", params={"path": (path := f"/runs/{ended.id}")}).text
+        request = http.build_request("DELETE", path, headers={FENCE_HEADER: fence})
+        request.headers = httpx.Headers(sorted(request.headers.items()))
+        assert http.send(request).status_code == 409
+
+
 def test_it_still_deletes_what_it_can_judge(service, ended):
     record(service, ended, gains=ended.id)
     assert as_earlier_client(service, "DELETE", f"/runs/{ended.id}").status_code == 204
@@ -55,7 +64,7 @@ def test_it_still_deletes_what_it_can_judge(service, ended):
 
 @pytest.mark.parametrize("gains", ["nightly", "uploaded", "screens"])
 def test_an_earlier_client_exports_nothing_that_it_would_correct_wrongly(service, ended, gains):
-    path = "/observations/obs/files"
+    path = f"/observations/obs/files?id={ended.observation.id}"
     assert as_earlier_client(service, "GET", path).status_code == 200
     if gains == "screens":
         step = replace(ended.step, statistics={"screens": 1.0})
@@ -67,6 +76,7 @@ def test_an_earlier_client_exports_nothing_that_it_would_correct_wrongly(service
     answer = as_earlier_client(service, "GET", path)
     assert answer.status_code == 409 and "upgrade" in answer.text
     assert service.client.source_files("obs")
+    assert as_earlier_client(service, "GET", "/observations/obs/files").status_code == 200
     for plain in {"User-Agent": "curl/8"}, {FORMAT_HEADER: "6"}:
         assert as_earlier_client(service, "GET", path, **plain).status_code == 200
 
@@ -78,7 +88,8 @@ def test_nor_a_set_whose_weights_were_scaled(service, tmp_path):
     told = source.files.model_copy(update={"description": replace(whole, files=files)})
     source = replace(source, files=told)
     ingest(service.client, observations_of(source, "I", "obs", "tester"), source, 1, None)
-    assert as_earlier_client(service, "GET", "/observations/obs/files").status_code == 409
+    path = f"/observations/obs/files?id={service.client.observation('obs').id}"
+    assert as_earlier_client(service, "GET", path).status_code == 409
     assert service.client.source_files("obs")[0].scaled_weights
 
 

@@ -34,7 +34,6 @@ class EmbeddedService:
 
         Until workers are wanted, it then imports `libraries`, which each would have to later.
         """
-        address_room()  # or its processes would fail with no word of why
         self._libraries = libraries
         self.home, self.token, self._will_work = home, secrets.token_urlsafe(), will_work
         self._listeners = [_listen()]  # one for each process of the API
@@ -70,6 +69,7 @@ class EmbeddedService:
 
         By default they take the whole machine.
         """
+        address_room()  # or they would fail with no word of why
         if len(self._failed_births) >= _FAILED_BIRTHS:
             reason = self._failed_births[-1].reason.rstrip(".")
             raise SkyfacetError(

@@ -7,11 +7,11 @@ import heapq
 import math
 import os
 import re
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, NamedTuple, Self
+from typing import Any, BinaryIO, NamedTuple, Self
 
 import numpy as np
 import zarr
@@ -48,12 +48,42 @@ def translating_zarr_errors(path: Path) -> Iterator[None]:
         yield
     except SkyfacetError:
         raise
-    except (AttributeError, LookupError, OSError, RuntimeError, TypeError, ValueError) as error:
+    except MemoryError:
+        raise
+    except Exception as error:  # each codec has errors of its own
         detail = " ".join(f"{type(error).__name__}: {error}".split()).rstrip(".")[:200]
         raise BadInputError(
             f"{path} is not a whole MSv4, or is damaged ({detail}): "
             "check it with xradio, or copy it again from its source."
         ) from error
+
+
+def _reader_of_length(array: zarr.Array) -> Callable[[BinaryIO], int] | None:
+    """Return what reads the length that one of an array's files states at its start, if any does.
+
+    Other codecs, and a shard whose index is at its end, notice a cut for themselves.
+    """
+
+    def of_frame(file: BinaryIO) -> int:
+        stated = int.from_bytes(file.read(_BLOSC_LENGTH.stop)[_BLOSC_LENGTH], "little")
+        return max(stated, _BLOSC_LENGTH.stop)
+
+    if not array.shards:
+        return (
+            of_frame if any("Blosc" in type(e).__name__ for e in array.compressors[-1:]) else None
+        )
+    sharding: Any = array.metadata.to_dict()["codecs"]
+    settings = sharding[0]["configuration"]
+    order = settings["index_codecs"][0]["configuration"]["endian"]
+    size = 16 * math.prod(array.shards) // math.prod(array.chunks)
+
+    def of_index(file: BinaryIO) -> int:
+        index = np.frombuffer(
+            file.read(size).ljust(size, b"\0"), np.dtype("i8").newbyteorder(order)
+        )
+        return max(size, int(index.reshape(-1, 2).sum(axis=1).max()))  # an absent chunk has -1
+
+    return of_index if settings["index_location"] == "start" else None
 
 
 class Named(NamedTuple):
@@ -112,17 +142,13 @@ class Partition:
             raise BadInputError(f"{self._folder(name)} is not in {unit}: convert it to that.")
 
     def require_whole_files(self, name: str) -> None:
-        """Raise if a chunk is shorter than its Blosc frame says, which its decoder would trust.
-
-        Other codecs, and the index of a shard, notice that for themselves.
-        """
-        array = self.array(name)
-        if array.shards or not any("Blosc" in type(e).__name__ for e in array.compressors[-1:]):
+        """Raise if a file is shorter than it says, since Blosc would then read beyond it."""
+        if not (stated_length := _reader_of_length(self.array(name))):
             return
         for key, _ in self._chunks(name, stored=True):
             with (self._folder(name) / key).open("rb") as file:
-                head, size = file.read(_BLOSC_LENGTH.stop), file.seek(0, os.SEEK_END)
-            if size < max(_BLOSC_LENGTH.stop, int.from_bytes(head[_BLOSC_LENGTH], "little")):
+                is_cut = stated_length(file) > file.seek(0, os.SEEK_END)
+            if is_cut:
                 raise BadInputError(
                     f"{file.name} is damaged, or cut short: copy it again from its source."
                 )

@@ -2,7 +2,8 @@
 
 A client skips the fields that it does not know, and so may write wrong data into a user's set, or
 delete what a run has used. Each says which format it knows, and is held against the format that
-first had what the runs in question use. Programs that speak plain HTTP are never refused.
+first had what the runs in question use. Programs that speak plain HTTP are refused only
+if they cannot be told from such a client.
 See journal/bugs/earlier-client-misreads-a-run.md.
 """
 
@@ -23,15 +24,20 @@ from skyfacet.state.runs import Runs
 _UNSTATED = 5
 """What a client is taken to know if it does not say. Formats 5 and 6 cannot be told apart."""
 
+_PLAIN_ORDER = "accept", "user-agent", "authorization", FENCE_HEADER.lower()
+
 
 async def _format_of_client(request: Request) -> int:
-    """Clients before format 7 sent httpx's own name, and put their token after any fence."""
+    """Clients before format 7 sent httpx's own name, and put their token after any fence.
+
+    So a token before the fence shows another program, unless a proxy has changed the order.
+    """
     headers = request.headers
     if (stated := headers.get(FORMAT_HEADER, "")).isdecimal() and len(stated) < 10:
         return int(stated)
-    ours = [name for name in headers if name in ("authorization", FENCE_HEADER.lower())]
+    is_plain = tuple(name for name in headers if name in _PLAIN_ORDER) == _PLAIN_ORDER
     is_httpx = headers.get("user-agent", "").startswith("python-httpx/")
-    return _UNSTATED if is_httpx and ours[-1:] == ["authorization"] else FORMAT_VERSION
+    return _UNSTATED if is_httpx and not is_plain else FORMAT_VERSION
 
 
 ClientFormat = Annotated[int, Depends(_format_of_client)]

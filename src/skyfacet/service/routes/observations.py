@@ -158,10 +158,11 @@ def get_source_files(
 
     A regrouped copy has its original's one file. If it cannot name one, the answer is 409.
     """
-    files = context.observations.source_files(observation := context.observations.get(name, id))
-    # Every export to a Measurement Set asks this, and nothing else that only exports ask.
-    require_format(known, 6 * any(each.scaled_weights for each in files), f"the weights of {name}")
-    require_format_of_users(context, known, chunk_objects.folder(observation.id), format_to_export)
+    files = context.observations.source_files(context.observations.get(name, id))
+    if id:  # every export to a Measurement Set asks so, and nothing else that only exports ask
+        is_scaled = any(each.scaled_weights for each in files)
+        require_format(known, 6 * is_scaled, f"the weights of {name}")
+        require_format_of_users(context, known, chunk_objects.folder(id), format_to_export)
     return files
 
 
