@@ -182,7 +182,7 @@ class _Worker:
         return max(sent, serve(machine.disk, now, copies / runtime.disk), self.read(size, size))
 
     ping = _answering(1)
-    wait_for_store = measure_traffic = _answering(0.0)
+    wait_for_store, measure_traffic = _answering((0.0, math.inf)), _answering(0.0)
     probe_store = _answering("")
 
     def give_up_on(self, reply: Reply, peers: list[str]) -> None:

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import psutil
 import typer
 
 from skyfacet.api.schemas import ObservationInfo
@@ -83,11 +84,10 @@ def send(host: Host, urls: str, observation: ObservationInfo, indices: range, up
         list(threads.map(put, indices))
 
 
-def bytes_sent(hosts: list[Host]) -> int:
-    rows = [
-        line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().split("\n")
-    ]
-    return sum(int(row[1]) for row in rows if row and row[0] in {host.name for host in hosts})
+def link_bytes(hosts: list[Host]) -> np.ndarray:
+    """Return the bytes that each host has sent and received, as [host, 2]."""
+    ends = psutil.net_io_counters(pernic=True)  # at the bridge
+    return np.array([(ends[host.name].bytes_recv, ends[host.name].bytes_sent) for host in hosts])
 
 
 def uploads_in(site: Site, observation: ObservationInfo) -> int:
@@ -114,7 +114,7 @@ def main(
     observation = client.open("obs", NEW)
     for host in hosts:
         limit(host, mbit)
-    began, before, senders = time.monotonic(), bytes_sent(hosts), []
+    began, before, senders = time.monotonic(), link_bytes(hosts)[:, 0].sum(), []
     for number, host in enumerate(hosts):
         arguments = host, ",".join(urls), observation, range(number, count, MACHINES), uploads
         senders.append(multiprocessing.Process(target=send, args=arguments, daemon=True))
@@ -122,7 +122,7 @@ def main(
     for sender in senders:
         sender.join(max(began + seconds - time.monotonic(), 0))
         sender.kill()
-    took, sent = time.monotonic() - began, bytes_sent(hosts) - before
+    took, sent = time.monotonic() - began, link_bytes(hosts)[:, 0].sum() - before
     for host in hosts:
         limit(host, 10_000)
     accepted, held = len(client.received("obs")), uploads_in(site, observation)

@@ -18,6 +18,7 @@ from skyfacet.scheduler.links import (
     PAYLOAD_BYTES,
     PROBE_BYTES,
     SAMPLES,
+    Probe,
     SlowLinkDetector,
 )
 from skyfacet.scheduler.messages import Worker
@@ -64,7 +65,7 @@ class Network:
         self.now += 1
         workers = [Worker(f"{node}{number}", node, 0) for number in range(3)]
         peers = [Worker(f"{other}0", other, 0) for other in self.nodes if other != node]
-        if not await link_watch.probe_is_slow(self.call, workers[0], peers):
+        if await link_watch.probe(self.call, workers[0], peers) is not Probe.SLOW:
             return False
         found = await link_watch.examine(self.call, workers, peers)
         return self.links.judge(node, found, len(self.nodes), self.now)
@@ -104,6 +105,7 @@ def test_when_all_links_are_slow_none_is_singled_out():
     network = Network("abcd")
     network.slow_down("abcd")
     assert not any(network.alarms(node, SAMPLES) for node in "abcd")
+    assert PAYLOAD_BYTES not in network.sizes
 
 
 def test_a_saturated_link_is_not_slow_and_does_not_make_its_peer_look_so():

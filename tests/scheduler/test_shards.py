@@ -177,6 +177,7 @@ def test_a_worker_that_is_offered_few_units_is_not_taken_for_a_slow_one() -> Non
         pace.starve(100.0)
         for host in (MAIN, LOW):
             pace.record(host, seconds=2.0, size=100, waiting=20)
+            pace.note_answers(host, 100)
         pace.record(HIGH, seconds=2.0, size=5, waiting=waiting_on_high)
         return pace.lagging_worker([MAIN, LOW, HIGH], gridders=4, now=2.0)
 

@@ -1,11 +1,18 @@
 """A node that answers every ping, but cannot work or lead, stops no run. Times are virtual."""
 
 import time
+from functools import wraps
+from typing import Any
 
 import pytest
 
+from skyfacet.errors import UnavailableError
 from skyfacet.service.app import list_nodes
+from skyfacet.state.cluster.identity import identity_key
+from skyfacet.workers.actor import WorkerActor
+from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
+from tests.simulation.cluster import STORE_IDENTITY
 from tests.simulation.runtime.world import this_thread
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_sick_nodes import before
@@ -85,3 +92,85 @@ def units_hang(desk: Desk) -> None:
 
 def test_a_run_that_stands_still_says_so() -> None:
     play(units_hang, 2)
+
+
+def a_unit_reads_slowly(desk: Desk) -> None:
+    def read_for_long(self: Gridder, *arguments: Any) -> Any:
+        for _ in range(90):
+            time.sleep(10)
+            self._store.get(identity_key(STORE_IDENTITY))
+        return grid(self, *arguments)
+
+    def grid_first_slowly(self: Gridder, *arguments: Any) -> Any:
+        return (grid if arguments[-1] else read_for_long)(self, *arguments)
+
+    grid, Gridder.grid = Gridder.grid, wraps(Gridder.grid)(grid_first_slowly)
+    id, workers = desk.submit("invert", "run", facets=4), desk.cluster.processes()
+    time.sleep(850)
+    assert all(each.alive for each in workers if "/" in each.name)
+    desk.completed(id)
+
+
+def test_a_unit_has_no_deadline_while_its_reads_go_on() -> None:
+    play(a_unit_reads_slowly, 1)
+
+
+def a_save_is_crowded_out(desk: Desk) -> None:
+    def save(*_: object) -> None:
+        events.append("save")
+        if events.count("save") == 1:
+            raise UnavailableError("The store did not answer in time.")
+        time.sleep(100)
+        events.append("saved")
+
+    def grid(*_: object) -> None:
+        events.append("grid")
+        time.sleep(5 * events.count("grid"))
+
+    events: list[str] = []
+    before(Gridder, "grid", grid)
+    before(FacetWorker, "save", save)
+    desk.completed(desk.submit("invert", "run", facets=1, checkpoint_seconds=1))
+    assert events[events.index("save") :][:4] == ["save", "save", "saved", "grid"], events
+
+
+def test_the_stream_gives_way_to_a_checkpoint_that_has_timed_out() -> None:
+    play(a_save_is_crowded_out, 2)
+
+
+def the_store_bears_few_units(desk: Desk) -> None:
+    """A unit times out if over four have begun about the same time."""
+
+    @wraps(grid := Gridder.grid)
+    def grid_unless_crowded(*arguments: Any) -> Any:
+        begun.append(world.now)
+        time.sleep(20)
+        if sum(when > world.now - 39 for when in begun) > 4:
+            raise UnavailableError("The store did not answer in time.")
+        return grid(*arguments)
+
+    world, begun, Gridder.grid = desk.cluster.world, list[float](), grid_unless_crowded
+    desk._check_image(desk.completed(desk.submit("invert", "run", facets=4)), "invert")
+
+
+def test_a_store_that_times_out_under_load_is_given_less_until_the_run_ends() -> None:
+    play(the_store_bears_few_units, 4)
+
+
+def every_link_is_slow(desk: Desk) -> None:
+    def count(_: object, size: int, __: float) -> None:
+        probes.append(size)
+
+    probes: list[int] = []
+    before(Gridder, "grid", lambda *_: time.sleep(20))
+    before(WorkerActor, "time_exchanges", count)
+    for node in desk.cluster.nodes.values():
+        desk.cluster.network.slow(node.machine, 0.15, 1e9)
+    workers, began = [e for e in desk.cluster.processes() if "/" in e.name], desk.cluster.world.now
+    status = desk.completed(desk.submit("invert", "run", facets=4))
+    assert all(each.alive for each in workers) and not status.statistics["facets_moved"]
+    assert len(probes) < 0.4 * len(desk.cluster.nodes) * (desk.cluster.world.now - began)
+
+
+def test_links_that_are_all_slow_are_seldom_timed_and_cost_no_worker() -> None:
+    play(every_link_is_slow, 4)

@@ -139,6 +139,7 @@ def the_new_head_is_silent(desk: Desk, has_bug: bool) -> None:
     if has_bug:
         loop.raylets_of_session = lambda *_: {}
     before(Gridder, "grid", lose_the_leader)
+    desk.leaving = True  # or the user might cancel the run, which then ends whatever the head does
     desk._run("invert", "run")  # which checks the image
     assert at_the_end == [False], "The run waited for the head."
 

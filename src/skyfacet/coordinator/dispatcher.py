@@ -1,5 +1,6 @@
 """Handing out units to gridders, by each run's share. `scheduler.dispatch` chooses the units."""
 
+import logging
 import math
 from collections import OrderedDict
 from functools import partial
@@ -9,10 +10,12 @@ from skyfacet.coordinator.drainer import NodeDrainer
 from skyfacet.coordinator.failures import FailureWatch
 from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.run_queue import RunQueue
-from skyfacet.scheduler.dispatch import choose_run_and_unit
+from skyfacet.scheduler.dispatch import DEPTH, choose_run_and_unit
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.schedule import Schedule
 from skyfacet.scheduler.sharing import ClusterSharingPolicy
+
+log = logging.getLogger(__name__)
 
 REFUSALS_PER_CHORE = 32
 
@@ -58,6 +61,18 @@ class UnitDispatcher:
         for gridder in sorted(self._sharing.backfill.lent - was_lent):  # ahead of the long line
             self._fleet.pacer.add("lent", partial(self.feed, gridder))
 
+    def pace(self, store_is_out: bool) -> None:
+        """Narrow or widen the window of units, by how the store has lately answered."""
+        fleet, before = self._fleet, self._fleet.window.limit
+        places, nodes = DEPTH * len(fleet.gridders), len(fleet.facet_workers)
+        fleet.window.tick(places, nodes, store_is_out, self._clock.now())
+        if (limit := fleet.window.limit) < before:
+            log.warning("The store is overloaded, so only %d units may be under way", limit)
+
+    def _is_window_full(self) -> bool:
+        limit, passes = self._fleet.window.limit, self._queue.passes
+        return limit < math.inf and sum(len(e.schedule.running) for e in passes) + 1 > limit
+
     def has_gridder(self, size: int) -> bool:
         return any(each.memory >= size for each in self._drainer.staying(self._fleet.gridders))
 
@@ -94,7 +109,7 @@ class UnitDispatcher:
             pass
 
     def _dispatch_one_unit(self, gridder: Worker) -> bool:
-        if gridder.node in self._drainer.leaving:
+        if gridder.node in self._drainer.leaving or self._is_window_full():
             return False
         passes = {each.schedule: each for each in self._queue.passes if each.streaming}
         barred = self._sharing.backfill.runs_barred_from(gridder)

@@ -21,6 +21,7 @@ from skyfacet.coordinator.pacing import RUN, Pacer
 from skyfacet.runtime import FencedError, Method, P, Runtime, T, TransportError
 from skyfacet.scheduler.links import SlowLinkDetector
 from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.overload import UnitWindow
 from skyfacet.scheduler.silence import CEILING, AdaptivePingTimeout
 from skyfacet.scheduler.stragglers import SlowWorkerDetector
 from skyfacet.workers.actor import WorkerActor
@@ -102,6 +103,7 @@ class WorkerFleet:
         self.pacer = Pacer()
         self.speeds = SlowWorkerDetector()
         self.links = SlowLinkDetector()
+        self.window = UnitWindow()
         self.silence = AdaptivePingTimeout()
         self.deposed = False
         """Whether this coordinator is ending, and must leave the workers to its successor."""

@@ -8,7 +8,7 @@ from typing import Protocol
 
 from skyfacet.runtime import Method, P, T
 from skyfacet.scheduler import links
-from skyfacet.scheduler.links import LinkExamination
+from skyfacet.scheduler.links import LinkExamination, Probe
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.silence import CEILING
 from skyfacet.workers.actor import TRAFFIC_SECONDS, WorkerActor
@@ -29,14 +29,18 @@ class Caller(Protocol):
     ) -> T: ...
 
 
-async def probe_is_slow(call: Caller, host: Worker, peers: Sequence[Worker]) -> bool:
-    """Return whether small exchanges with a facet worker are slow for two of its peers in turn."""
+async def probe(call: Caller, host: Worker, peers: Sequence[Worker]) -> Probe:
+    """Time small exchanges with a facet worker, from two of its peers in turn while they are slow.
+
+    The second also times other peers, which shows whether it is only this link that is slow.
+    """
     size, limit = links.PROBE_BYTES, links.SUSPECT_SECONDS
-    for peer in peers[:2]:
-        [seconds] = await call(peer, CEILING, WorkerActor.time_exchanges, [host.name], size, limit)
-        if seconds < limit:
-            return False
-    return True
+    for peer, others in (peers[0], [host]), (peers[1], [host, peers[0], *peers[2:3]]):
+        names = [each.name for each in others]
+        own, *controls = await call(peer, CEILING, WorkerActor.time_exchanges, names, size, limit)
+        if own < limit:
+            return Probe.QUICK
+    return Probe.SLOW if min(controls) < limit else Probe.CROWDED
 
 
 async def time_exchanges(call: Caller, peer: Worker, *others: Worker) -> list[float]:

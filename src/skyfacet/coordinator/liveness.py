@@ -35,6 +35,9 @@ WATCH_SECONDS = 60.0
 STALLED_SECONDS = 5.0
 """A worker that misses a deadline is not at fault if one call to the store has lasted so long."""
 
+MOVING_SECONDS = 20.0
+"""A gridder whose store has answered within this time is slow, and so gets that much longer."""
+
 OLD_REPORT_SECONDS = 30.0
 
 REVIEWS_PER_SECOND = 4000
@@ -97,13 +100,18 @@ class LivenessWatch:
 
         A folder can hang on a few objects, which no node's check of the store would notice.
         """
-        waited = 0.0
+        waited, idle = 0.0, math.inf
         if worker in self._fleet.gridders or worker in self._fleet.facet_workers:
             with suppress(WorkerLostError, TimeoutError):
                 async with asyncio.timeout(WORKER_FLOOR):
-                    waited = await self._fleet.command(worker, CEILING, WorkerActor.wait_for_store)
+                    ask = WorkerActor.wait_for_store
+                    waited, idle = await self._fleet.command(worker, CEILING, ask)
                 member.has_hung = waited < STALLED_SECONDS
-        if waited >= STALLED_SECONDS:
+        if worker in self._fleet.gridders and idle < MOVING_SECONDS:
+            later = self._clock.now() + MOVING_SECONDS
+            member.calls.update({call: max(due, later) for call, due in member.calls.items()})
+            member.overdue = member.has_hung = False
+        elif waited >= STALLED_SECONDS:
             self._fleet.retire(worker, f"it has waited {waited:.0f} s for the store", stalled=True)
         else:
             self._fleet.retire(worker, "it did not answer in time")

@@ -290,6 +290,7 @@ class Coordinator:
             self._staffing.liveness.attention.update(self._fleet.facet_workers, hosts)
             self._staffing.liveness.tick()
             self._watch.tick()
+            self._dispatcher.pace(self._staffing.liveness.store_is_out)
             self._dispatcher.share()
             self._housing.admit()
             self._housing.move_facets()

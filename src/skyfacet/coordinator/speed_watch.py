@@ -10,6 +10,7 @@ from skyfacet.coordinator import link_watch
 from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.fleet import Spawn, WorkerFleet, WorkerLostError
 from skyfacet.coordinator.liveness import GRIDDER_PINGS_PER_SECOND, LivenessWatch
+from skyfacet.scheduler.links import LONGEST_LULL, Probe
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.silence import CEILING
 from skyfacet.workers.facet_worker import FacetWorker
@@ -63,31 +64,33 @@ class SpeedWatch:
 
         That frees the pass of everything there at once. Their replacements are left idle.
         """
-        node = host.node
+        node, lull = host.node, 1
         for turn in count():
-            await self._liveness.rest(host, LINK_SECONDS * self._liveness.attention.crowding)
+            await self._liveness.rest(host, lull * LINK_SECONDS * self._liveness.attention.crowding)
             if host not in self._fleet.facet_workers:
                 return
             is_slow, nodes = node in self._fleet.links.slow, len(self._fleet.facet_workers)
             is_watched = self.busy and self._fleet.links.may_raise_alarm(nodes, self._clock.now())
-            if not (is_slow or is_watched):
-                continue
-            peers = self._link_peers(host, turn)
+            is_crowded, peers = False, self._link_peers(host, turn) if is_slow or is_watched else []
             with suppress(WorkerLostError):
                 if is_slow and peers:
                     [seconds] = await link_watch.time_exchanges(self._fleet.command, peers[0], host)
                     self._fleet.links.clear_if_recovered(node, seconds, self._clock.now())
-                elif len(peers) >= 2 and await link_watch.probe_is_slow(
-                    self._fleet.command, host, peers
-                ):
-                    workers = [host, *self._fleet.gridders_on(node)]
-                    found = await link_watch.examine(self._fleet.command, workers, peers)
-                    now = self._clock.now()
-                    if host in self._fleet.members and self._fleet.links.judge(
-                        node, found, nodes, now
-                    ):
-                        for worker in (host, *self._fleet.gridders_on(node)):
-                            self._fleet.retire(worker, "its node's link is slow")
+                elif len(peers) >= 2:
+                    is_crowded = await self._judge_link(host, peers)
+            lull = min(2 * lull, LONGEST_LULL) if is_crowded else 1
+
+    async def _judge_link(self, host: Worker, peers: list[Worker]) -> bool:
+        """Probe a link, and examine it if need be. Return whether it and the others are slow."""
+        fleet, node = self._fleet, host.node
+        if (probe := await link_watch.probe(fleet.command, host, peers)) is not Probe.SLOW:
+            return probe is Probe.CROWDED
+        found = await link_watch.examine(fleet.command, [host, *fleet.gridders_on(node)], peers)
+        nodes, now = len(fleet.facet_workers), self._clock.now()
+        if host in fleet.members and fleet.links.judge(node, found, nodes, now):
+            for worker in (host, *fleet.gridders_on(node)):
+                fleet.retire(worker, "its node's link is slow")
+        return not (found.is_cleared or found.shows_slow_link)
 
     def _link_peers(self, host: Worker, turn: int) -> list[Worker]:
         """Return the facet workers that time this one's link, with another first at each turn.

@@ -16,7 +16,7 @@ from skyfacet.coordinator.speed_watch import SpeedWatch
 from skyfacet.runtime import Runtime, TransportError
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.silence import CEILING, WORKER_FLOOR
-from skyfacet.scheduler.stragglers import StoreCutOffDetector
+from skyfacet.scheduler.stragglers import CutOffDetector
 from skyfacet.state.cluster.nodes import worker_name
 from skyfacet.state.records import Leader, Node, Roster
 from skyfacet.workers.actor import WorkerActor
@@ -79,7 +79,7 @@ class Staffing:
         self._adoption_ends = math.inf
         self._greeting_seconds = 0.0  # that greeting all the inherited workers may take
         self._unadopted: list[str] = []
-        self._stranding = StoreCutOffDetector()
+        self._stranding, self._stalling = CutOffDetector(), CutOffDetector()
         self._processes: dict[tuple[str, int], Worker] = {}  # facet workers, by node and process id
         self._raylets: dict[str, list[Worker]] = {}  # living ones, by Ray's id
         self._node_of: dict[str, str] = {}  # the name of each
@@ -164,8 +164,9 @@ class Staffing:
                 self._on_overflow(killed)
         reaches_store = {name: node.reaches_store for name, node in working.items()}
         self.liveness.store_is_out = 2 * sum(reaches_store.values()) < len(reaches_store)
-        is_able = {name: node.reaches_store and not node.stalled for name, node in working.items()}
-        stranded = self._stranding.update(is_able, self._clock.now())
+        now, slow = self._clock.now(), [name for name in working if working[name].store_is_slow]
+        stranded = self._stranding.update(reaches_store, now, slow)
+        stranded |= self._stalling.update({n: not each.stalled for n, each in working.items()}, now)
         alive = {id: name for id, name in raylets.items() if name not in stranded}
         for raylet in sorted(self._raylets.keys() - alive.keys()):
             for worker in self._raylets.pop(raylet):

@@ -3,7 +3,7 @@
 import socket
 import sys
 
-_BYTES_ACKED = slice(120, 128)  # in Linux's `struct tcp_info`
+_BYTES_ACKED, _BYTES_RECEIVED = slice(120, 128), slice(128, 136)  # in Linux's `struct tcp_info`
 
 
 def acknowledged_bytes(connection: socket.socket) -> int:
@@ -11,8 +11,17 @@ def acknowledged_bytes(connection: socket.socket) -> int:
 
     Our own writes cannot tell. The kernel takes megabytes at once, and then none for a long time.
     """
+    return _counter(connection, _BYTES_ACKED)
+
+
+def received_bytes(connection: socket.socket) -> int:
+    """Return how many bytes have arrived, read or not, or 0 unless it is open and TCP."""
+    return _counter(connection, _BYTES_RECEIVED)
+
+
+def _counter(connection: socket.socket, place: slice) -> int:
     try:
-        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTES_ACKED.stop)
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, place.stop)
     except OSError:
         return 0
-    return int.from_bytes(info[_BYTES_ACKED], sys.byteorder)
+    return int.from_bytes(info[place], sys.byteorder)

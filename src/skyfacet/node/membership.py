@@ -76,6 +76,7 @@ _LOOK_SECONDS = 0.13
 _WAKINGS = 11  # of which the median lateness is taken
 _STORE_CHECK_SECONDS = 5.0
 _STORE_PATIENCE = 15.0
+_SLOW_CHECK_SECONDS = 1.0
 _FAREWELL_SECONDS = 2.0
 _MARK_ATTEMPTS = 3
 _STALLED_STEPS = round(10.0 / STEP_SECONDS)
@@ -165,7 +166,7 @@ class Membership:
         self._overslept = [0.0] * _WAKINGS  # seconds
         self._prompt_heir_among = 0  # the number of nodes, if it leads and a standby is prompt
         self._reported: tuple[NodeProcessStatus, float] | None = None
-        self._store_answered = -math.inf
+        self._store_answered = self._store_was_slow = -math.inf
         self._marked_place: str | None = None
         self._store_recognised = threading.Event()
         self._leaving = threading.Event()
@@ -380,6 +381,7 @@ class Membership:
             standby=condition.holds_epoch == condition.epoch and not (term and term.leading),
             has_redis=self._redis is not None,
             reaches_store=self._reaches_store(),
+            store_is_slow=time.monotonic() < self._store_was_slow + 2 * _STORE_PATIENCE,
             gridder_resident=condition.gridder_resident,
             facet_resident=condition.facet_resident,
             failed_starts=condition.failed_starts,
@@ -392,6 +394,7 @@ class Membership:
     def _check_store(self) -> None:
         with suppress(UnavailableError):  # a full store must still be served
             self._mark_new_place()
+        began = time.monotonic()
         try:
             self._store.check()
         except WrongStoreError as error:
@@ -399,6 +402,9 @@ class Membership:
                 self.store_went_back = True
             self._store_answered = -math.inf
             raise
+        finally:
+            if time.monotonic() > began + _SLOW_CHECK_SECONDS:
+                self._store_was_slow = time.monotonic()
         self._store_answered = time.monotonic()
         self._store_recognised.set()
 

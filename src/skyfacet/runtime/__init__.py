@@ -84,6 +84,9 @@ class Runtime(Protocol):
         coordinator's calls carry its fence, and get `FencedError` once a later one has called.
         """
 
+    def bytes_from(self, name: str) -> int:
+        """Return a count that changes while a worker's replies are arriving over the network."""
+
     def give_up(self, names: Iterable[str], only: bool = False) -> None:
         """Fail this process's calls to these workers, now and in future, with `TransportError`.
 

@@ -311,6 +311,7 @@ class InvertSchedule(Schedule):
         self._stop_awaiting(wanted, answered)
         for unit in dict.fromkeys(wanted[self._awaited_count[wanted] == 0].tolist()):
             self._free_unit_if_added(self._griddings[unit])
+        self.pace.note_answers(host, len(units))
         self.pace.record(host, size=len(applied) * int(sizes.sum()))
         size, subgrids = self._pulled[:, wanted].sum(axis=1).tolist()
         self.counts["exchanged_bytes"] += round(size * len(applied))

@@ -16,6 +16,7 @@ other is raised for a long time.
 
 from collections import Counter
 from dataclasses import dataclass, field
+from enum import Enum, auto
 
 PROBE_BYTES, PAYLOAD_BYTES = 256 << 10, 2 << 20
 """The bytes that are sent each way in a routine probe, and in an examination."""
@@ -48,6 +49,16 @@ ALARM_GAP = 20.0
 
 DISTRUST_SECONDS = 600.0
 """The seconds for which no link is called slow after a false alarm. They double each time."""
+
+LONGEST_LULL = 64
+"""Timing a link adds to its load. So while the others are slow too, the time between its probes
+doubles, up to so many times the usual."""
+
+
+class Probe(Enum):
+    QUICK = auto()
+    SLOW = auto()
+    CROWDED = auto()  # it was slow, but so were the exchanges between other nodes
 
 
 @dataclass

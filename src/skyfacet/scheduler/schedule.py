@@ -9,6 +9,7 @@ import math
 from abc import ABC, abstractmethod
 from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from itertools import count
 
@@ -123,6 +124,7 @@ class Schedule(ABC):
         self.last_succeeded: float | None = None
         self.last_served = now
         self.paused_until = -math.inf
+        self._given_way = 0  # to so many calls
         self.cost, self.longest_unit = float(plan.costs.sum()), float(plan.costs.max())
         self.portion = RunShare()
         self.crowded = False
@@ -266,7 +268,7 @@ class Schedule(ABC):
         return has_one or self._unit_to_repeat(now) is not None
 
     def _withholds_units(self, now: float) -> bool:
-        return self.winding_down or now < self.paused_until
+        return self.winding_down or now < self.paused_until or self._given_way > 0
 
     def _has_pending_unit(self) -> bool:
         while self._pending and not self._is_open(self._pending[0][1]):
@@ -377,6 +379,15 @@ class Schedule(ABC):
     def pause(self, now: float) -> None:
         """Stop handing out units for a while, because the store is unavailable."""
         self.paused_until = now + STORE_PAUSE
+
+    @contextmanager
+    def giving_way(self) -> Iterator[None]:
+        """Hand out no units within this block, so that some other traffic has the links."""
+        self._given_way += 1
+        try:
+            yield
+        finally:
+            self._given_way -= 1
 
     def failed(
         self, attempt: UnitAttempt, reason: str, now: float, died: bool = False, counts: bool = True

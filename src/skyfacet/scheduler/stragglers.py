@@ -1,8 +1,8 @@
 """Finding who holds a pass back: a slow facet worker, or a worker or node that is cut off."""
 
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Mapping
-from statistics import median
+from statistics import median, median_low
 
 from skyfacet.scheduler.messages import Worker
 
@@ -21,8 +21,8 @@ STRANDED_SECONDS = 15.0
 it."""
 
 
-class StoreCutOffDetector:
-    """A detector of nodes that cannot reach the store while at least half of the nodes can.
+class CutOffDetector:
+    """A detector of nodes that cannot reach the store, or their disk, while at least half can.
 
     Every pass would wait for them.
 
@@ -33,13 +33,16 @@ class StoreCutOffDetector:
         self._since: dict[str, float] = {}
         self._stranded: set[str] = set()
 
-    def update(self, reaches_store: Mapping[str, bool], now: float) -> set[str]:
+    def update(
+        self, reaches_store: Mapping[str, bool], now: float, slow: Collection[str] = ()
+    ) -> set[str]:
         """Return the nodes that are cut off from the store.
 
-        Each stays so until it reaches the store itself.
+        Each stays so until it reaches the store itself. Nodes whose checks have lately been `slow`
+        are no proof that the store is well: under overload, any of them may be the next to fail.
         """
         failing = {name for name, reaches in reaches_store.items() if not reaches}
-        few = failing if 2 * len(failing) <= len(reaches_store) else ()
+        few = failing if 2 * len(failing.union(slow)) <= len(reaches_store) else ()
         self._since = {name: self._since.get(name, now) for name in few}
         self._stranded &= failing
         self._stranded |= {name for name in few if now >= self._since[name] + STRANDED_SECONDS}
@@ -54,7 +57,7 @@ class SlowWorkerDetector:
     """
 
     def __init__(self) -> None:
-        self._seconds: dict[Worker, float] = {}
+        self._seconds: dict[Worker, deque[float]] = {}
         self._slow_in_a_row: Counter[Worker] = Counter()
 
     @property
@@ -66,8 +69,9 @@ class SlowWorkerDetector:
         return 0 < self._slow_in_a_row[worker] < PROBES
 
     def record(self, worker: Worker, seconds: float) -> None:
-        others = [last for each, last in self._seconds.items() if each != worker]
-        self._seconds[worker] = seconds
+        """Judge a probe against each peer's slowest of late, since its own work delays it too."""
+        others = [max(recent) for each, recent in self._seconds.items() if each != worker]
+        self._seconds.setdefault(worker, deque(maxlen=PROBES)).append(seconds)
         if len(others) >= PEERS and seconds > SLUGGISH * median(others):
             self._slow_in_a_row[worker] += 1
         else:
@@ -85,11 +89,15 @@ class LaggingWorkerDetector:
     are slow that is back-pressure, and moving facets would only add to it. In a replay most have
     nothing to do, so one that gets work done is compared only with others that do. One that is
     offered few units gets little done too, so a laggard must also have as many waiting as most.
+    Nobody is judged until most have had the time for several units, however slow their links are.
     """
 
     def __init__(self, window: float, now: float) -> None:
         self._window = window
         self.restart(now)
+
+    def note_answers(self, host: Worker, units: int) -> None:
+        self._answered[host] += units
 
     def record(self, host: Worker, seconds: float = 0.0, size: int = 0, waiting: int = 0) -> None:
         """Note a worker's seconds at work, with the units that were `waiting`, or its bytes."""
@@ -101,7 +109,7 @@ class LaggingWorkerDetector:
         self._starved += gridder_seconds
 
     def lagging_worker(self, hosts: list[Worker], gridders: int, now: float) -> Worker | None:
-        if now < self._start + self._window:
+        if now < self._start + self._window or now < self._start + SLOWER * self._delay(hosts):
             return None
         starved = self._starved > STARVED_SHARE * gridders * (now - self._start)
         pace = {host: self._seconds[host] / (self._bytes[host] + 1) for host in hosts}
@@ -115,11 +123,17 @@ class LaggingWorkerDetector:
         peers = [each for host, each in pace.items() if host in busy or slowest not in busy]
         return slowest if peers and worst > SLOWER * median(peers) else None
 
+    def _delay(self, hosts: list[Worker]) -> float:
+        """Return the seconds for which a unit usually waits at a host, by Little's law."""
+        delays = [self._waited[host] / max(self._answered[host], 1) for host in hosts]
+        return median_low(delays or [0.0])
+
     def restart(self, now: float) -> None:
         self._start, self._starved = now, 0.0
         self._seconds: defaultdict[Worker, float] = defaultdict(float)
         self._waited: defaultdict[Worker, float] = defaultdict(float)
         self._bytes: Counter[Worker] = Counter()
+        self._answered: Counter[Worker] = Counter()
 
 
 class BrokenConnections:

@@ -39,7 +39,7 @@ def open_store(
 
         return DirectoryStore(Path(rest or url), create, cache_puts)
     if scheme == "ceph":
-        return _open_ceph(url, local_writes, cache_puts)
+        return _open_ceph(url, local_writes, not cache_puts)
     if scheme == "s3":
         from skyfacet.store.s3 import S3Store
 
@@ -53,14 +53,14 @@ def open_store(
             store = S3Store(
                 parts.netloc, parts.path.strip("/"), endpoints, ca=ca, capacity=capacity
             )
-            return HedgedStore(store, store.alternative(), hedges_large_puts=cache_puts)
+            return HedgedStore(store, store.alternative(), streams=not cache_puts)
     raise BadInputError(
         "Give the store as a folder, as ceph://host:port/pool?keyring=FILE or as "
         f"s3://bucket/prefix?endpoint=http://host:port, not {url!r}."
     )
 
 
-def _open_ceph(url: str, local_writes: bool, hedges_large_puts: bool) -> Store:
+def _open_ceph(url: str, local_writes: bool, streams: bool) -> Store:
     from skyfacet.store.ceph import CephStore
 
     place, _, query = url.removeprefix("ceph://").partition("?")
@@ -73,7 +73,7 @@ def _open_ceph(url: str, local_writes: bool, hedges_large_puts: bool) -> Store:
         )
     keyring = _require_readable(options["keyring"])
     store = CephStore(monitors, pool, prefix.strip("/"), options["user"], keyring, local_writes)
-    return HedgedStore(store, store.alternative(), hedges_large_puts)
+    return HedgedStore(store, store.alternative(), streams)
 
 
 def open_catalog(url: str) -> Catalog:

@@ -162,6 +162,7 @@ class Node:
     format: int = FORMAT_VERSION  # that it stores
     crashed: tuple[int, ...] = ()  # the process ids of the workers that have lately crashed
     router: str | None = None  # the `host:port` at which other machines call its workers
+    store_is_slow: bool = False  # some recent check of it was slow, whether or not that failed
     trouble: str = ""  # a sentence, if its supervisor finds it unfit for work
     stalled: bool = False  # its supervisor stands still, so the rest of this report is old
 

@@ -61,6 +61,9 @@ UPLOAD_STRIPES = 4
 """On a quick link, an upload's stripes are so many times as long, so that it usually needs one.
 Each costs two transactions on every OSD that has a part of it."""
 
+STRIPE_SECONDS = 1.0
+"""On a slow link, stripes are cut to take about so long, since Ceph's deadline is for each one."""
+
 MAX_INLINE_BYTES = 2048
 SHARDS = 256
 TIMEOUT_SECONDS = 20.0
@@ -386,7 +389,8 @@ class CephStore:
         deadline, is_upload = None, isinstance(views[0].obj, Checksummed)
         while True:
             is_long = is_upload and self._stripe_writes.link_is_quick
-            step = STRIPE_BYTES * (UPLOAD_STRIPES if is_long else 1)
+            step = self._stripe_writes.piece_bytes(STRIPE_BYTES, STRIPE_SECONDS)
+            step *= UPLOAD_STRIPES if is_long else 1
             entry = self._name_stripes(session, known, key, sum(map(len, views)), step)
             if entry:
                 uploads = {entry.record(key): entry}

@@ -5,6 +5,7 @@ first answer wins. This is safe because a key only ever gets the same bytes. Del
 against recent ones, so a store that is merely busy is not sent everything twice.
 """
 
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -29,6 +30,10 @@ MIN_DEADLINE_SECONDS, DEADLINE_FACTOR = 10.0, 80
 """A request's least deadline, and its deadline as a multiple of the usual time of such a
 request."""
 
+READ_BACKLOG_SECONDS = 1.0
+"""A streamed read waits while the link needs longer than this for those under way. Every gridder
+does so, which lowers the whole cluster's reads in flight to what its links can carry in time."""
+
 HEALTH_SECONDS = 3.0
 """The timeout for the store's report of its health, well within that of a Prometheus scrape."""
 
@@ -44,14 +49,16 @@ class HedgedStore:
 
     remote = True
 
-    def __init__(self, store: Store, alternative: Store, hedges_large_puts: bool = True) -> None:
+    def __init__(self, store: Store, alternative: Store, streams: bool = False) -> None:
         """Take the two routes.
 
-        A writer that keeps the network full should do without `hedges_large_puts`. Its puts are
-        late because of its own queue, which second attempts only lengthen, and each needs a copy.
+        A process that `streams` keeps the network full, so its requests are late because of its
+        own queue. Its large puts get no second attempt, and its large reads take turns once they
+        are slow.
         """
         self._routes = store, alternative
-        self._largest_hedged_put = MAX_HEDGED_BYTES if hedges_large_puts else LARGE_BYTES
+        self._largest_hedged_put = LARGE_BYTES if streams else MAX_HEDGED_BYTES
+        self._read_backlog = READ_BACKLOG_SECONDS if streams else math.inf
         self._reads, self._writes = TypicalRequestTime(), TypicalRequestTime()
         self._lock = threading.Lock()
         self._spare_bytes = self._spare_requests = 0
@@ -72,7 +79,7 @@ class HedgedStore:
             return self._routes[0].get(key, length, start)
 
         def read() -> memoryview:
-            with self._reads.timing(length) as expected:
+            with self._reads.timing(length, self._read_backlog) as expected:
                 return self._race(lambda store: store.get(key, length, start), length, expected)
 
         # A server of S3 may try a bad object for longer than the deadline before it says so, and

@@ -6,11 +6,20 @@ from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from math import inf
+from typing import NamedTuple
 
 UNIT_BYTES = 4 * 2**20
 LARGE_BYTES = 2**19
 _UNMEASURED_SECONDS = {False: 0.1, True: 0.25}  # for each unit of a small or a large request
 _QUICK_SECONDS = 0.1  # for each unit of a large one
+_OUTDATING_SECONDS = 2.0
+"""A request that takes so long outdates all that had ended before it began. Otherwise a link that
+has become slow would pass for a quick one until dozens of requests had timed out."""
+
+
+class _Timing(NamedTuple):
+    seconds_per_unit: float
+    ended: float
 
 
 class TypicalRequestTime:
@@ -22,7 +31,7 @@ class TypicalRequestTime:
     """
 
     def __init__(self) -> None:
-        self._seconds_per_unit = {large: deque[float](maxlen=32) for large in (False, True)}
+        self._recent = {large: deque[_Timing](maxlen=32) for large in (False, True)}
         self._changed, self._bytes_under_way = threading.Condition(), 0
 
     @property
@@ -36,6 +45,13 @@ class TypicalRequestTime:
         """Whether large requests have been timed, and have moved 40 MB a second or more."""
         with self._changed:
             return self._usual(large=True) < _QUICK_SECONDS
+
+    def piece_bytes(self, most: int, seconds: float) -> int:
+        """Halve `most` until a request of that size should take `seconds`, or is barely large."""
+        with self._changed:
+            while most > LARGE_BYTES and self._usual(large=True) * most / UNIT_BYTES > seconds:
+                most //= 2
+        return most
 
     @contextmanager
     def timing(self, size: int, backlog: float = inf) -> Iterator[float]:
@@ -55,14 +71,17 @@ class TypicalRequestTime:
         finally:
             with self._changed:
                 self._bytes_under_way -= size
-                self._seconds_per_unit[large].append((time.monotonic() - started) / units)
+                recent, now = self._recent[large], time.monotonic()
+                while recent and now - started > _OUTDATING_SECONDS and recent[0].ended < started:
+                    recent.popleft()
+                recent.append(_Timing((now - started) / units, now))
                 self._changed.notify_all()
 
     def _backlog(self) -> float:
         """Return the seconds that the link needs. Until it is measured, it must get little."""
-        units = self._bytes_under_way // UNIT_BYTES
-        return inf if units > 2 and not self._seconds_per_unit[True] else self._usual(True) * units
+        units = self._bytes_under_way / UNIT_BYTES
+        return inf if units >= 3 and not self._recent[True] else self._usual(True) * units
 
     def _usual(self, large: bool) -> float:
-        recent = sorted(self._seconds_per_unit[large]) or [_UNMEASURED_SECONDS[large]]
-        return recent[len(recent) // 4]
+        recent = sorted(each.seconds_per_unit for each in self._recent[large])
+        return recent[len(recent) // 4] if recent else _UNMEASURED_SECONDS[large]

@@ -1,5 +1,6 @@
 """Telling whether a process is held up by its store, since a folder's calls have no deadline."""
 
+import math
 import time
 from typing import Any
 
@@ -11,6 +12,10 @@ class WatchedStore:
 
     def __init__(self, store: Store) -> None:
         self._store, self._begun = store, dict[object, float]()
+        self._answered = -math.inf
+
+    def seconds_since_answer(self) -> float:
+        return time.monotonic() - self._answered
 
     def longest_wait(self) -> float:
         """Return the seconds for which the oldest call that is under way has lasted."""
@@ -24,7 +29,8 @@ class WatchedStore:
         def call(*args: Any, **kwargs: Any) -> Any:
             self._begun[token := object()] = time.monotonic()
             try:
-                return found(*args, **kwargs)
+                result, self._answered = found(*args, **kwargs), time.monotonic()
+                return result
             finally:
                 del self._begun[token]
 

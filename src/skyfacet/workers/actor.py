@@ -67,9 +67,9 @@ class WorkerActor(ABC, Generic[State]):
         return os.getpid()
 
     @served_by_thread_pool("control")
-    def wait_for_store(self) -> float:
-        """Return the seconds for which this process has been waiting for one call to the store."""
-        return self._watched.longest_wait()
+    def wait_for_store(self) -> tuple[float, float]:
+        """Return the seconds of the oldest call to the store, and those since it last answered."""
+        return self._watched.longest_wait(), self._watched.seconds_since_answer()
 
     @served_by_thread_pool("control")
     def introduce(self, epoch: int, lost: list[str]) -> tuple[int, list[WorkerHoldings]]:

@@ -99,8 +99,7 @@ class PeerCall(Generic[T]):
         repeats = 0
         for _ in range(MAX_PINGS + int(self.size / SLOWEST_LINK / QUIET_SECONDS)):
             if not _reply_arrives_within(self._reply, QUIET_SECONDS):
-                ping = runtime.current().send(self.peer.name, FacetWorkerPeerMethods.ping)
-                if not (_reply_arrives_within(ping, PING_SECONDS) and not ping.exception()):
+                if not self._peer_answers():
                     break
             elif (error := self._reply.exception()) is None:
                 return self._reply.result()
@@ -112,6 +111,16 @@ class PeerCall(Generic[T]):
                 repeats += 1
                 self._ask()
         raise PeerUnreachableError(self.peer)
+
+    def _peer_answers(self) -> bool:
+        """Ping the peer. Its answer comes behind its other replies, so wait while those flow."""
+        calls, name = runtime.current(), self.peer.name
+        ping, received = calls.send(name, FacetWorkerPeerMethods.ping), calls.bytes_from(name)
+        while not _reply_arrives_within(ping, PING_SECONDS):
+            before, received = received, calls.bytes_from(name)
+            if received <= before:
+                return False
+        return not ping.exception()
 
     def _ask(self) -> None:
         self._times = times = [time.monotonic()]

@@ -218,6 +218,10 @@ class SimulatedRuntime:
         self._network.send(here, there, arrive, fail)
         return outcome
 
+    def bytes_from(self, name: str) -> int:
+        """Simulated messages arrive whole."""
+        return 0
+
     def give_up(self, names: Iterable[str], only: bool = False) -> None:
         self._open_calls().give_up(names, only)
 

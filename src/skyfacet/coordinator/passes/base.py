@@ -6,7 +6,7 @@ import time
 from abc import ABC, abstractmethod
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from contextvars import copy_context
 from dataclasses import dataclass, field, replace
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
@@ -28,6 +28,7 @@ from skyfacet.errors import (
     DamagedError,
     MissingObjectError,
     SkyfacetError,
+    StoreFullError,
     SuspectObjectError,
     UnavailableError,
 )
@@ -78,6 +79,7 @@ hangs."""
 
 SLOWEST_CORE = 100.0  # times the planner's estimate
 SLOWEST_STORE = 1e6  # bytes/s
+PRIORITY_REPEATS = 3  # beyond which a call that never succeeds would stop its pass for good
 CONTROL_SECONDS = 60.0
 FAREWELL_SECONDS = 0.5
 SUSPECT_SECONDS = 10.0  # for which one object fails before the run names it
@@ -445,12 +447,18 @@ class Pass(ABC, Generic[S, O]):
         incarnation: FacetIncarnation,
         step: Callable[[FacetIncarnation], Coroutine[Any, Any, None]],
     ) -> None:
-        """Load, save or finish a facet, repeating the call while the store is unavailable."""
+        """Load, save or finish a facet, repeating the call while the store is unavailable.
+
+        It may be the stream itself that crowds the call out, so the first repeats stop that.
+        """
+        outages = 0
         while self.schedule.facets.is_current(incarnation):
-            began = self._now()
+            began, has_priority = self._now(), 0 < outages <= PRIORITY_REPEATS
             try:
-                return await step(incarnation)
+                with self.schedule.giving_way() if has_priority else nullcontext():
+                    return await step(incarnation)
             except UnavailableError as error:
+                outages += 1
                 self._pause_for_store(incarnation.host.node, error)
                 await asyncio.sleep(STORE_PAUSE)
             except (WorkerLostError, WorkAbandonedError):
@@ -517,6 +525,8 @@ class Pass(ABC, Generic[S, O]):
         """Pause the pass. Name the first object that fails again while the store serves others."""
         self._store_watch.suspect(node, error.unwritten_bytes)
         self.schedule.pause(self._now())
+        if not isinstance(error, StoreFullError):
+            self._fleet.window.note_failure(node, self._now())
         if error.unwritten_bytes:
             self._spawn_task(self._own_room.require(error.unwritten_bytes))
         if isinstance(error, SuspectObjectError) and self._suspects is not None:

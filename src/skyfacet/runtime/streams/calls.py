@@ -10,6 +10,7 @@ from itertools import count
 from pathlib import Path
 from typing import Any
 
+from skyfacet.network.progress import received_bytes
 from skyfacet.runtime import Method, P, PendingCalls, T, TransportError, WorkerRole
 from skyfacet.runtime.streams.addresses import (
     DIRECT,
@@ -76,6 +77,10 @@ class Streams:
         else:
             self._transmit(name, request, outcome)
         return outcome
+
+    def bytes_from(self, name: str) -> int:
+        link = self._links.get(name)
+        return link.received_bytes() if link else 0
 
     def give_up(self, names: Iterable[str], only: bool = False) -> None:
         self._pending.give_up(names := list(names), only)
@@ -158,6 +163,10 @@ class _ToWorker(Link):
         self.send(request.pieces())
         if self.is_closed:  # perhaps before the call was noted
             self._fail_calls()
+
+    def received_bytes(self) -> int:
+        with self._lock:
+            return received_bytes(self._channel.socket)
 
     def on_message(self, message: Message) -> None:
         if outcome := self._outcomes.pop(message.call, None):

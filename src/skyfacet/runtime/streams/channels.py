@@ -9,6 +9,10 @@ UNANSWERED_SECONDS = 10
 _IDLE_SECONDS = 60
 """It then probes an idle one. A facet worker has thousands, and pings find dead peers sooner."""
 
+_TCP_THIN_LINEAR_TIMEOUTS = 16
+"""With this option, a lone lost packet is sent again six times before the waits begin to double.
+Otherwise five losses in a row on a full link would silence a sound worker for over 6 s."""
+
 _KERNEL_BYTES = 1 << 20
 """The most bytes that wait in the kernel for the network. The rest wait where they are counted."""
 
@@ -40,6 +44,7 @@ class Channel:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for option, value in (
             (socket.TCP_NODELAY, 1),
+            (_TCP_THIN_LINEAR_TIMEOUTS, 1),
             (socket.TCP_NOTSENT_LOWAT, _KERNEL_BYTES),
             (socket.TCP_USER_TIMEOUT, 1000 * UNANSWERED_SECONDS),
             (socket.TCP_KEEPIDLE, _IDLE_SECONDS),
