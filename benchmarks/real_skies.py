@@ -49,7 +49,8 @@ def measure(arguments: argparse.Namespace, client: Client, recipe: SimulationRec
     for name_of_peak in ("gridder_peak_bytes", "facet_worker_peak_bytes"):
         peak = max(step.statistics.get(name_of_peak, 0) for step in run.steps)
         print(f"{name_of_peak.replace('_', ' ')}: {peak:.3g}", flush=True)
-    verdict = truth.judge(client.image(run.id), client.manifest(run.id).image.beam)
+    beam, refracted = client.manifest(run.id).image.beam, bool(simulation.preset.ionosphere)
+    verdict = truth.judge(client.image(run.id), beam, refracted)
     reads = sum(each.data_read for each in run.cycles)
     print(f"{name}: {run.seconds:.0f} s, {reads:.2f} reads, {verdict}", flush=True)
     if arguments.output:

@@ -51,6 +51,8 @@ DEEP = f"{IMAGE} --niter 100000 --auto-mask 5 --auto-threshold 1"
         ({"noise_over_thermal": None}, "doubtful", "unmeasured"),
         ({"negative_peaks": 3, "sources": 0}, "doubtful", "negative_peaks"),
         ({"negative_peaks": 11}, "poor", "negative_peaks"),
+        ({"negative_peaks": 30, "negative_peaks_in_rings": 30}, "doubtful", "negative_peaks"),
+        ({"negative_peaks": 30, "negative_peaks_in_rings": 19}, "poor", "negative_peaks"),
         ({"negative_peaks": 5, "sources": 10**6}, "good", None),  # as noise gives the true run
         ({"peak_over_total": 0.1}, "doubtful", "low_peaks"),
         ({"flagged": 0.9}, "poor", "flagged"),
@@ -97,6 +99,20 @@ def test_a_trough_on_a_seam_is_counted_once():
     parts = [ImageChecks.of(pixels, each, np.zeros(0, SOURCE), 1.0, 9.0) for each in halves]
     assert [each.negative_peaks for each in parts] == [2, 1]
     assert ImageChecks.total(parts).statistics == {"negative_peaks": 3, "sources": 0}
+
+
+@pytest.mark.parametrize(
+    ("peak", "beams", "verdict"), [(3e4, 3, "doubtful"), (1e3, 3, "poor"), (3e4, 12, "poor")]
+)
+def test_a_faint_ring_about_a_bright_source_makes_no_image_poor(peak, beams, verdict):
+    y, x = np.indices((100, 100)) - 50
+    ring = 3 * beams * np.exp(2j * np.pi * np.arange(8) / 8 + 0.1j)
+    pixels = peak * 0.5 ** (4 * (y**2 + x**2) / 9)
+    pixels -= sum(12 * 0.5 ** (4 * abs(x + 1j * y - each) ** 2 / 9) for each in ring)
+    halves = [(slice(0, 100), slice(first, first + 45)) for first in (0, 45)]
+    parts = [ImageChecks.of(pixels, each, np.zeros(0, SOURCE), 1.0, 9.0) for each in halves]
+    found = judged(SOUND.model_copy(update=ImageChecks.total(parts).statistics))
+    assert (found.negative_peaks, found.verdict) == (8, verdict)
 
 
 @pytest.mark.parametrize(("ra", "dec"), [(0, -30), (200, 89.7)])

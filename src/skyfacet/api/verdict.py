@@ -58,10 +58,14 @@ def _of_image(figures: Quality) -> Iterator[Finding]:
         text = "The thermal noise is not known, so the image's own cannot be judged."
         yield Finding(code="unmeasured", text=text, verdict="doubtful")
     if count := figures.negative_peaks:
-        share = count / max(figures.sources or 0, _FEW_NEGATIVE_PEAKS / _NEGATIVE_PEAKS[1])
+        sources = max(figures.sources or 0, _FEW_NEGATIVE_PEAKS / _NEGATIVE_PEAKS[1])
+        # Rings may put false sources beside a bright one, but say nothing of the rest of the image.
+        rings = figures.negative_peaks_in_rings
+        share = max((count - rings) / sources, min(count / sources, _NEGATIVE_PEAKS[1]))
         text = (
             f"Beside {figures.sources:,} sources, negative peaks pass 6 sigma in {count:,} places."
         )
+        text += f" Of those, {rings:,} are in faint rings about bright sources." * bool(rings)
         yield _graded("negative_peaks", share, _NEGATIVE_PEAKS, text)
     if kept := figures.peak_over_total:
         text = f"Bright sources are smeared or resolved, with {kept:.0%} of their flux in the peak."

@@ -29,6 +29,7 @@ def quality_of(run: Run) -> Quality | None:
             "dynamic_range": image.get("dynamic_range"),
             "sources": image.get("sources"),
             "negative_peaks": image.get("negative_peaks") if has_one_sign else None,
+            "negative_peaks_in_rings": image.get("negative_peaks_in_rings", 0) * has_one_sign,
             "peak_over_total": image.get("peak_over_total"),
             "flagged": counts.get("flagged_samples_fraction", 0 if "sources" in image else None),
             "outliers": last.statistics.get("rejected_fraction", 0) if last else None,

@@ -50,6 +50,9 @@ class Quality(ResponseBody):
     dynamic_range: float | None = None
     sources: int | None = Field(default=None, description="In the catalogue.")
     negative_peaks: int | None = Field(default=None, description="Below -6 sigma, in Stokes I.")
+    negative_peaks_in_rings: int = Field(
+        default=0, description="Those of them that are under 0.3% of a peak within six beams."
+    )
     peak_over_total: float | None = Field(
         default=None, description="The median of the bright, unblended sources. A point has 1."
     )
