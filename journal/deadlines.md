@@ -16,6 +16,7 @@ These are the deadlines of the client, the API, S3 and etcd. The coordinator's a
 | for an answer | 3 s, or 10 s for long work, and more for many chunks or a large verification | any byte, or a report of progress | another node, with twice the time |
 | for a transfer | 10 s, or 20 times the usual time | any byte either way | the same |
 | before a second attempt at a transfer | 1.5 s and 4 times the usual time | moving bytes, unless a younger transfer has finished | both run, and the loser is ended |
+| of one of many senders | 0.03 s more for each other sender, and 1.2 s more in all | | |
 | for a place among an ingest's uploads | none | | |
 | in all | 30 s, times 4 or 120 for long work and transfers. A first try's time at work is not counted | a refusal that says to queue, up to 20 times as long | the last error |
 | between tries | up to 1 s after silence or a void fence. Otherwise Retry-After and up to 2 s, or 5 s in a queue | | it doubles, with jitter |
@@ -55,5 +56,6 @@ These are the deadlines of the client, the API, S3 and etcd. The coordinator's a
 - **The libraries of S3 and Ceph show no progress of an upload.** Their deadlines follow what has lately been usual, so a sudden slowing costs tries. An upload that moves to another gateway begins again.
 - **An upload to the API that is cut off begins again.** It is at most about 25 MB, unless one chunk is larger.
 - **etcd says nothing until it has its answer.** A member that needs over 5 s for a commit counts as away.
+- **A request that waits unread at an overloaded node shows no progress.** Only senders, who know their number, allow for that.
 - **An HTTP proxy hides a plan's progress.**
 - **S3's refusal of credentials is outwaited**, since they may be renewed meanwhile. The error names them.

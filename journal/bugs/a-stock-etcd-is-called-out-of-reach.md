@@ -14,4 +14,4 @@ Errors of authentication are still outwaited, with etcd's reason. An operator ca
 
 **Test.** `tests/catalog/test_etcd_catalog.py::test_a_commit_that_a_stock_etcd_can_never_take_is_no_outage`, and the test after it.
 
-**Cost.** Such a run's submission writes up to 8 MiB more to etcd's log. Such a list of sources still needs the setting.
+**Cost.** Such a run's submission writes up to 8 MiB more to etcd's log. Without the setting, such a list is drawn on an image, as the client does whenever a direct sum is refused. The script's predict completes so.

@@ -121,30 +121,50 @@ def test_senders_that_declare_at_once_get_chunks_of_their_own(service, files):
     assert sorted(index for each in ranges[:count] for index in each) == list(range(78))
 
 
+def test_one_of_a_thousand_senders_allows_for_the_others_in_its_timeouts(service, files):
+    class Wire(httpx.HTTPTransport):
+        def handle_request(self, request):
+            if request.url.path != "/health":
+                waits.append(request.extensions["timeout"]["read"])
+            return super().handle_request(request)
+
+    waits = []
+    with Client(service.url, TOKEN, transport=Wire()) as client:
+        client.ingest(next(iter(files)), "obs", sender=(0, 1000), processes=1)
+        assert min(waits) > 30
+        client.observations()
+    assert min(waits) == 3
+
+
 def test_a_thousand_senders_that_start_together_void_no_fence_and_all_get_a_place(service, files):
     """Each has its own client. So that this machine's load decides nothing, none times out."""
 
     class Wire(httpx.HTTPTransport):
         def handle_request(self, request):
             request.extensions["timeout"] = dict.fromkeys(request.extensions["timeout"], 600)
+            is_fence = request.url.path == "/fences"
+            voiding.extend([request] * (is_fence and "shared" not in request.url.params))
+            doubtful.append(request)
             response = super().handle_request(request)
-            statuses.add(response.status_code)
+            if response.status_code in (200, 412, 429):
+                doubtful.remove(request)
             return response
 
-    description, count, statuses = MeasurementSet(next(iter(files))).description, 1000, set()
+    description, count = MeasurementSet(next(iter(files))).description, 1000
+    voiding, doubtful = [], []
     new = NewObservation(owner="a", pointing=description.pointing, fingerprint="f", senders=count)
     together = threading.Barrier(count)
 
     def start(sender):
         file = replace(description.files[0], identity=str(sender), chunks=1)
         own = NewDelivery(fingerprint=str(sender), description=replace(description, files=(file,)))
-        with Client(service.url, TOKEN, transport=Wire(verify=False)) as client:
+        with Client(service.url, TOKEN, patience=600, transport=Wire(verify=False)) as client:
             together.wait(600)
             return client.declare(client.open("obs", new), sender, own).first_chunk
 
     with ThreadPoolExecutor(count) as threads:
         assert sorted(threads.map(start, range(count))) == list(range(count))
-    assert 412 not in statuses
+    assert doubtful or not voiding  # only a try that may yet take effect has to be voided
 
 
 def test_an_observation_is_not_sealed_without_a_sender_who_has_not_begun(service, files):

@@ -16,9 +16,9 @@ import ssl
 import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Sequence
-from contextlib import suppress
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 from urllib.parse import parse_qs, quote, unquote
 from weakref import WeakSet
@@ -61,6 +61,9 @@ TIMEOUT_FACTOR = 20
 
 QUIET_SECONDS, REMINDER_SECONDS = 10.0, 300.0
 """The user is told why a request is refused once that has lasted so long, and then so often."""
+
+SECONDS_PER_RIVAL, PATIENCE_PER_RIVAL = 0.03, 0.04
+"""What each other sender of an observation adds to a timeout, and to a `RetryPolicy.patience`."""
 
 _PIECE = 2**20
 _LOOK_SECONDS = 0.25
@@ -147,6 +150,7 @@ class Connection:
         self.learnt: tuple[str, ...] = ()
         """The URLs of the other nodes: see `learn`."""
         self._quiet_until = 0.0
+        self._rivals = 0
         self.preferred: Collection[str] = ()
         """URLs that take all transfers for as long as any of them is neither busy nor silent."""
         self._failed: dict[str, float] = {}  # URL -> when it last did
@@ -179,6 +183,19 @@ class Connection:
         secure = all(url.startswith("https://") for url in given)
         self.learnt = tuple(url for url in urls if url.startswith("https://") or not secure)
 
+    @contextmanager
+    def among(self, senders: int) -> Iterator[None]:
+        """Allow, during the block, for so many senders that may all be asking at the same moment.
+
+        A node that has yet to read a request cannot say that it is busy, and repeats would only
+        lengthen its queue.
+        """
+        self._rivals += senders - 1
+        try:
+            yield
+        finally:
+            self._rivals -= senders - 1
+
     def doubt(self, answer: httpx.Response) -> bool:
         """Avoid the node that gave this answer, and return whether there is another to ask."""
         urls = {*self._choose(spread=False).address.urls, *self.learnt}
@@ -200,6 +217,11 @@ class Connection:
 
         A refusal is raised as its error.
         """
+        manner = replace(
+            manner,
+            timeout=manner.timeout + SECONDS_PER_RIVAL * self._rivals,
+            patience=manner.patience + PATIENCE_PER_RIVAL * self._rivals,
+        )
         parts = [memoryview(part).cast("B") for part in body or ()]
         headers, size = {}, sum(len(part) for part in parts)
         if parts:

@@ -70,6 +70,17 @@ def ingest(
     Chunks of files that the store has lost or damaged are sent again, even after sealing.
     `progress` is of the whole observation, whoever is sending the rest of it.
     """
+    with api.connection.among(max(source.machines, 1)):
+        return _ingest(api, wanted, source, processes, progress)
+
+
+def _ingest(
+    api: Api,
+    wanted: Mapping[str, NewObservation],
+    source: Source,
+    processes: int,
+    progress: Progress | None,
+) -> list[ObservationInfo]:
     observations, sent = open_all(api, wanted), 0
     is_repeat = source.is_whole and all(each.state == "sealed" for each in observations)
     if is_repeat and not source.files:

@@ -43,7 +43,7 @@ class ReceivedChunks:
     """The set of chunk indices that the service has stored durably, held as ranges."""
 
     def __init__(self, progress: IngestProgress) -> None:
-        self._runs = progress.received
+        self.progress, self._runs = progress, progress.received
         self._before = list(accumulate((stop - start for start, stop in self._runs), initial=0))
 
     def __contains__(self, index: int) -> bool:

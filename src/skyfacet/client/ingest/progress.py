@@ -5,7 +5,7 @@ from __future__ import annotations
 import threading
 import time
 from contextlib import suppress
-from itertools import chain
+from itertools import chain, starmap
 
 from skyfacet.api.schemas import (
     IngestProgress,
@@ -54,7 +54,8 @@ class ProgressReporter:
 
     def __enter__(self) -> None:
         if not self._source.is_whole:
-            self._poll()
+            known = ((each, each.received.progress) for each in self._destinations)
+            self._others = sum(starmap(self._sent_by_others, known))
             threading.Thread(target=self._keep_polling, name="progress", daemon=True).start()
 
     def __exit__(self, *_: object) -> None:
@@ -74,12 +75,19 @@ class ProgressReporter:
         senders, took = self._source.machines, 0.0
         while not self._ended.wait(max(_POLL_SECONDS, _POLL_REST * senders * took)):
             began = time.monotonic()
-            self._poll()
+            try:
+                self._poll()
+            except RuntimeError:  # the client may be closed once the ingest has ended
+                if not self._ended.is_set():
+                    raise
             took = time.monotonic() - began
 
     def _poll(self) -> None:
         with suppress(SkyfacetError):  # the sending will meet it too, if it matters
-            self._others = sum(map(self._sent_by_others, self._destinations))
+            self._others = sum(
+                self._sent_by_others(each, self._api.ingest_progress(each.observation))
+                for each in self._destinations
+            )
 
     def add(self, count: int) -> None:
         self._ours += count
@@ -91,12 +99,12 @@ class ProgressReporter:
         share = (self._ours / source.chunk_count + self._others) / source.sender.of / observations
         return self._progress(round(share * _PROGRESS_STEPS), _PROGRESS_STEPS)
 
-    def _sent_by_others(self, destination: Destination) -> float:
+    def _sent_by_others(self, destination: Destination, found: IngestProgress) -> float:
         """Return the fraction of the observation that other senders have delivered.
 
         Each sender weighs the same, since the size of one that has not begun is unknown.
         """
-        found, source = self._api.ingest_progress(destination.observation), self._source
+        source = self._source
         self._latest[destination.observation.id], received = found, ReceivedChunks(found)
         deliveries = [each.indices for each in found.deliveries] or [range(source.chunk_count)]
         ours = received.count(shifted(source.indices, destination.numbering.first_chunk))
