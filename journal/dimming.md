@@ -15,6 +15,36 @@ Three decisions still rested on the residual alone: [the judge's](bugs/true-gain
 | no more than the phases' own variance predicts | shrunk phases predict too little. One sky regained 5.1% where they gave 1.9%, so twice the variance is allowed |
 | a residual within 10% of its rival's, on one flux scale | it would reject gains that took a sky's flux error from 39% to 8%, since neither clean had converged. So the regained flux is held against the noise that the gains add |
 
+## Fainter phases
+
+A solve believed a spread of phases only if it doubled the scatter of their noise. With 520 antennas, 15 degrees and gains of 6 sigmas, it so found 7.8 degrees, the run rejected them, and fluxes erred by 6.6%.
+A false spread that is shrunk by its significance costs a large array almost nothing, and a missed one costs as much as on any array. So beyond 128 antennas that limit falls as 128 / antennas, for the phases that all directions share. The allowance for chance stays.
+That sky then found 11.9 degrees, and kept its flux scale to 0.2%. Four skies without errors kept theirs to 0.6%.
+
+## The ladder of large arrays
+
+`python -m benchmarks.no_harm 87000 87040 --large` ran once, on 40 new skies of 260 to 1,910 antennas. The aim was 100 skies, for which there was no time. The scale is that of all the sources together, weighted by their power.
+
+| aim | result |
+|---|---|
+| the scale is within 3% wherever the true gains' is, on 95% of skies | **missed:** 36 of 40 |
+| no image that misses by 5% is called good | **missed:** 1 of 40 had no warning |
+| no sky without errors of gain is harmed | **missed:** 1 of 11, under a limit on reads, and with a warning |
+| good gains are not given up | none of 21 was |
+| within 1.5 times the true gains' error | 34 of 40 |
+
+| seed | sky | miss |
+|---|---|---|
+| 87031 | 103 sigmas, 80 degrees, limited reads, an ionosphere | a scale of 0.05, where cleaning alone errs by 84%. It is doubtful. See [its page](bugs/faint-sky-with-wild-phases-is-lost.md) |
+| 87030 | 102 sigmas, 70 degrees | 5.5% too bright, with no warning |
+| 87015, 87033 | about 100 sigmas, 80 and 55 degrees | 3.6% and 3.3% too bright |
+| 87035 | 120 sigmas, limited reads, only an ionosphere | an error of 1.82 sigmas for 1.40, since the reads ran out. It is doubtful |
+| 87002, 87021, 87023, 87025, 87036 | 470 to 1,030 sigmas | the right scale, but 1.5 to 3.2 times the true gains' error. Not traced |
+
+Of the 36 with the right scale, 15 had a warning that made them doubtful. Six of those warnings were `smeared`, six `out_of_reads`, and three `errors_uncorrected`. The trial has only the warnings, and not the verdict's own figures.
+
 ## What is left
 
-A solve believes a spread of phases only if it is well above the noise of one gain. Smaller errors stay in the image, and dim it.
+- Gains of 4 to 6 sigmas probably fit enough noise to make the faintest of these skies 3 to 5% too bright. Nothing allows for that.
+- Errors that no solve can believe stay in the image. On up to 128 antennas they may dim it by 1.3 / snr², and a run that finds no large errors says nothing.
+- Real phases of 5 to 10 degrees regain under 3%, so a large array may still reject them. Its image is then within 3%, but doubtful.

@@ -125,3 +125,10 @@ def test_a_run_that_has_no_room_for_the_sums_of_every_baseline_starts_from_ones(
     monkeypatch.setattr("skyfacet.operations.solve.interval_bytes", lambda *_: 2**40)
     workflow = case.service.workflow(**case.request, model=model)
     assert workflow.stages[0].solver.refinement.screens and not workflow.stages[0].starter
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/faint-sky-with-wild-phases-is-lost.md")
+def test_a_faint_sky_with_wild_phases_keeps_its_fluxes_under_a_limit():
+    case = Case.large(87031)
+    run = case.service.selfcal(**case.request, strategy=Strategy(max_reads=case.max_reads))
+    assert case.flux_scale(run) == RIGHT

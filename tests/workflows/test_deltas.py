@@ -140,6 +140,9 @@ def test_a_sample_whose_first_cycle_finds_no_source_is_given_a_deeper_one():
     state = Stepped(replace(submitted(**JUDGED).workflow, stages=(first, thin, whole)))
     state = state.until("model-0-1", **CALM).end(**CALM, iterations=0, model_flux=0)
     assert state.name == "model-1-1" and state.end(**CALM).history.forecast[0].data.thin
+    steps = ended(state).history.outcomes
+    judged = next(each.operation for each in steps if each.kind == "restored")
+    assert judged.inputs["rival_model"] == "model-1-1"  # the first that has sources to lose
 
 
 def test_a_sample_that_shows_no_source_leaves_the_gains_to_all_the_data():

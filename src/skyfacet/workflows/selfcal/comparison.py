@@ -5,7 +5,7 @@ from dataclasses import replace
 from typing import Any
 
 from skyfacet.data.warnings import RunWarning
-from skyfacet.operations import Invert, MeasureOutliers, Residual
+from skyfacet.operations import Invert, MeasureOutliers, MinorCycle, Residual
 from skyfacet.operations.base import Dataset
 from skyfacet.science.calibration import judge, safeguards
 from skyfacet.science.calibration.safeguards import Figures, is_at_the_noise
@@ -284,7 +284,10 @@ def _alone_at_its_end(imager: Imager, attempt: Attempt) -> Figures:
 
 def _rival(imager: Imager, attempt: Attempt) -> dict[str, Any]:
     """Choose the image without gains whose sources `Restore` compares: see its fields."""
-    settings, alone, first = imager.settings, attempt.alone, imager.first_model
+    settings, alone = imager.settings, attempt.alone
+    models = (each for each in imager.history.outcomes if each.kind == "model")
+    with_sources = (e for e in models if not (isinstance(e.operation, MinorCycle) and is_empty(e)))
+    first = next(with_sources, imager.first_model)  # an empty one could show no loss
     measured = _figures_of_alone(imager, attempt)
     rival: dict[str, Any] = {"given_model": settings.first_model}
     if alone and measured:
