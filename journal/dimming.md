@@ -35,8 +35,8 @@ That sky then found 11.9 degrees, and kept its flux scale to 0.2%. Four skies wi
 
 | seed | sky | miss |
 |---|---|---|
-| 87031 | 103 sigmas, 80 degrees, limited reads, an ionosphere | a scale of 0.05, where cleaning alone errs by 84%. It is doubtful. See [its page](bugs/faint-sky-with-wild-phases-is-lost.md) |
-| 87030 | 102 sigmas, 70 degrees | 5.5% too bright, with no warning |
+| 87031 | 103 sigmas, 80 degrees, limited reads, an ionosphere | a scale of 0.05, where cleaning alone errs by 84%. It was doubtful. [Its cause is now mended](bugs/delays-jump-to-their-aliases.md), and it is 5% too bright |
+| 87030 | 102 sigmas, 70 degrees | 5.5% too bright, with no warning. After that fix, 3.0% |
 | 87015, 87033 | about 100 sigmas, 80 and 55 degrees | 3.6% and 3.3% too bright |
 | 87035 | 120 sigmas, limited reads, only an ionosphere | an error of 1.82 sigmas for 1.40, since the reads ran out. It is doubtful |
 | 87002, 87021, 87023, 87025, 87036 | 470 to 1,030 sigmas | the right scale, but 1.5 to 3.2 times the true gains' error. Not traced |

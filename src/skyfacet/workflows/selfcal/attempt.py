@@ -118,25 +118,15 @@ class Attempt(Candidate):
         rounds = [each for each in self.rounds if each in recent] or self.rounds[-1:]
         alike = (each for each in rounds if are_alike(each.data, rounds[-1].data))
         own = (each for each in alike if UNCALIBRATED not in each.operation.inputs["residual"])
-        noises = self.dimmed_noises
-        return min(own, key=lambda each: noises[each.name], default=rounds[-1])
+        return min(own, key=lambda each: each.statistics["noise"], default=rounds[-1])
 
-    @property
-    def dimmed_noises(self) -> dict[str, float]:
-        """Each round's noise by its name, as it would be if the sky were as dim as in the first.
-
-        Gains that bring back a dimmed sky bring back its sidelobes, which a round takes for noise.
-        """
-        solves = {each.result: each.statistics for each in self.solves}
-        residuals = ((e.name, gains_of(e)) for e in self.steps if e.kind == "image")
-        applied = {name: solves.get(gains, {}) for name, gains in residuals if gains}
-        noises, rounds = {}, self.rounds
-        for each in rounds:
-            first, own = (brightest_source(e.statistics) for e in (rounds[0], each))
-            solve = applied.get(each.operation.inputs["residual"], {})
-            dimming = dimming_undone(1 - first / own if first and own else 0, solve)
-            noises[each.name] = each.statistics["noise"] * (1 - dimming)
-        return noises
+    def brightening_since(self, earlier: StepOutcome) -> float:
+        """Return the factor by which gains have brightened the sky, from a round to the last."""
+        last = self.rounds[-1]
+        before, now = (brightest_source(each.statistics) for each in (earlier, last))
+        gains = [gains_of(e) for e in self.steps if e.name == last.operation.inputs["residual"]]
+        solve = next((each.statistics for each in self.solves if each.result in gains), {})
+        return 1 / (1 - dimming_undone(1 - before / now if before and now else 0, solve))
 
     # Going back
 

@@ -24,6 +24,7 @@ _GIVING_BACK = 4  # solves: three `DAMPED_STEP`s leave under 3%, and the last ma
 _GROWING = 1.005  # of a flare, in one solve: few antennas give it back that slowly
 _STILL = 0.1  # the significance of a solve's change: a tenth of what noise alone would ask
 _EMERGING = 2.0  # of the mean square of the directions' own phases, in one solve
+_WITH_THE_SKY = 1.5  # times its brightening: a new model may also lack more of it
 _SHALLOW_END = 10.0  # sigmas: a cycle before the last ends once it has cleaned this deep
 
 
@@ -177,9 +178,15 @@ def _checked(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attem
 
 
 def _rise_of_noise(attempt: Attempt) -> float:
-    """Return the noise of the last step, which is a round, over that of the quietest."""
-    noises = attempt.dimmed_noises
-    return noises[attempt.last.name] / (noises[attempt.quietest_round.name] or 1)
+    """Return the noise of the last step, which is a round, over that of the quietest.
+
+    Gains that bring back a dimmed sky bring back its sidelobes, which a round takes for noise. So a
+    rise that only keeps pace with the sky is put on the same scale of flux.
+    """
+    quietest = attempt.quietest_round
+    rise = attempt.last.statistics["noise"] / (quietest.statistics["noise"] or 1)
+    brightening = attempt.brightening_since(quietest)
+    return rise / brightening if rise < _WITH_THE_SKY * brightening else rise
 
 
 def _has_room(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:

@@ -16,6 +16,9 @@ from skyfacet.science.calibration.solving import antenna_sums as columns
 from skyfacet.science.calibration.solving.stefcal import WEAKEST
 
 _TRIAL_DELAYS = np.linspace(-20, 20, 81)  # as the phase at the band's edge, in radians
+_FAVOUR = 1 - 0.003 * np.abs(_TRIAL_DELAYS)
+"""Few channels give a delay aliases, whose peaks differ only by the 1% that these trials' spacing
+loses. The smallest must win, since the bins' middles misplace the others."""
 _NEWTON_REACH = 1.5  # of those
 _MANY_DELAYS = 0.03  # of the solutions
 _DELAY_SIGMAS = 5.5
@@ -42,7 +45,7 @@ def search_delays(sums: Floats, whole: Step, doubted: NDArray[np.bool_]) -> Dela
     binned = sums[..., columns.BINNED_REAL] + 1j * sums[..., columns.BINNED_IMAGINARY]
     middles = (np.arange(columns.DELAY_BINS) + 0.5) * 2 / columns.DELAY_BINS - 1
     turned = binned @ np.exp(-1j * np.outer(middles, _TRIAL_DELAYS))
-    best = np.abs(turned).argmax(axis=-1)
+    best = (np.abs(turned) * _FAVOUR).argmax(axis=-1)
     peaks = np.take_along_axis(turned, best[..., None], axis=-1)[..., 0]
     nearby = np.abs(turned[..., np.abs(_TRIAL_DELAYS) <= _NEWTON_REACH]).max(axis=-1)
     power = sums[..., columns.BINNED_POWER]
