@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 675 bugs, 618 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 4 are only partly fixed, and 4 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 690 bugs, 630 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 6 are only partly fixed, and 5 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -677,7 +677,7 @@ Of 675 bugs, 618 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [One flagged window spoilt a clean's residual and its predict](a-flagged-window-spoils-the-residual.md) | fixed |
 | [Adding a night changed the deep field's fluxes and spectra](a-night-moves-the-deep-flux-scale.md) | fixed |
 | [A node that answered pings, but could not work, stopped every run](a-node-that-cannot-work-looks-healthy.md) | fixed |
-| [An S3 gateway that answers a bare 404 stops runs, although another is sound](a-proxys-404-stops-runs.md) | open |
+| [An S3 gateway that answers a bare 404 stops runs, although another is sound](a-proxys-404-stops-runs.md) | fixed |
 | [A self-calibration that is submitted while a node restarts gets no screens](a-restart-costs-a-run-its-screens.md) | fixed |
 | [A run was blamed for workers that the cluster had retired](a-run-is-blamed-for-retirements.md) | fixed |
 | [A run that planned slowly could never be submitted](a-run-that-plans-slowly-cannot-be-submitted.md) | fixed |
@@ -687,18 +687,25 @@ Of 675 bugs, 618 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [Under `ulimit -v`, a command with no service never ended](address-limit-hangs-a-command.md) | fixed |
 | [An ingest on a slow link kept it full, and stored almost nothing](an-ingest-on-a-slow-link-never-ends.md) | fixed |
 | [An installed wheel could not ingest](an-installed-wheel-never-ingests.md) | fixed |
+| [Another program's H5parm was trusted](another-programs-h5parm-is-trusted.md) | fixed |
+| [Beyond 128 spectral windows, a bandpass's bins ignore their edges](bins-cross-the-edges-of-many-windows.md) | open |
 | [`--bits` rounded a continuum to zero beside a maser](bits-erase-the-continuum-beside-a-maser.md) | fixed |
 | [With no service, a cancelled regrouping's name stayed taken](cancelled-copy-keeps-its-name.md) | fixed |
 | [A sender of a changed file added chunks before it found the change](changed-file-fills-a-shards-gaps.md) | fixed |
 | [With no service, a command failed if its standard error was closed](closed-stderr-stops-a-command.md) | fixed |
+| [`--compare-with` took the wrong frequency, or matched nothing](compare-with-takes-the-wrong-frequency.md) | fixed |
 | [`copy --from` wrote a deleted observation back into the store, for good](copy-from-brings-back-a-deleted-observation.md) | fixed |
 | [One damaged object of outliers' shares fails a run, and a scrub does not see it](damaged-shares-fail-a-run.md) | open |
 | [A bad card in a UVFITS file gives a traceback](damaged-uvfits-header-gives-a-traceback.md) | fixed |
+| [A dead antenna drowned an image, by most routes](dead-antenna-drowns-an-image.md) | fixed |
+| [With few channels, the gains jumped to aliases of their delays, and lost the sky](delays-jump-to-their-aliases.md) | fixed |
 | [Deltas kept the error of a source that had faded](deltas-keep-the-error-of-a-faded-source.md) | fixed |
 | [An earlier client wrote raw data as corrected, and deleted a night's gains](earlier-client-misreads-a-run.md) | fixed |
+| [A refracted source at the edge was split, and one part was restored a pixel away](edge-source-is-restored-apart.md) | fixed |
 | [An empty `--gains` or `--add-to` was dropped in silence](empty-option-is-dropped.md) | fixed |
 | [A large export gave its name to another export's draft](export-publishes-anothers-draft.md) | fixed |
 | [Exported data kept the rounding of a peeled source](export-rounds-a-peeled-source.md) | fixed |
+| [Our facets gave WSClean twice a flux, the wrong gains, or no image](facets-for-wsclean.md) | fixed |
 | [A field's number takes another field of an MSv4](field-number-takes-another-field-of-an-msv4.md) | fixed |
 | [With no service, nothing could be deleted once the home's disk was full](full-disk-cannot-be-freed.md) | fixed |
 | [Gains were applied without the H5parm beneath them](gains-forget-the-h5parm-beneath-them.md) | fixed |
@@ -706,7 +713,9 @@ Of 675 bugs, 618 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [Building the index filled a nearly full etcd, so that nothing could be deleted](index-fills-a-nearly-full-catalog.md) | fixed |
 | [An MSv4 whose conversion was interrupted is imaged as whole](interrupted-conversion-is-imaged-as-whole.md) | fixed |
 | [An interrupted export wrote into another of the user's files](interrupted-export-overwrites-a-file.md) | fixed |
+| [Over 512 antennas could fail to start from the true model](large-array-cannot-start-from-a-model.md) | fixed |
 | [A self-calibration of very large chunks killed its gridders for memory](large-chunks-pass-the-gridders-cap.md) | fixed |
+| [A large H5parm lost its channels](large-h5parm-loses-channels.md) | fixed |
 | [Large Zarr chunks take a sender past its memory](large-zarr-chunks-pass-the-senders-memory.md) | open |
 | [An MSv4's own account of its arrays is ignored](msv4-layout-is-assumed.md) | fixed |
 | [The memory that a refusal named was not enough](named-memory-is-not-enough.md) | fixed |
@@ -717,11 +726,16 @@ Of 675 bugs, 618 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [A predict with gains added the sources of another model](predict-adds-another-models-sources.md) | fixed |
 | [A replaced machine that comes back keeps evicting its successor](replaced-machine-evicts-its-successor.md) | fixed |
 | [`site restore` wrote the present format's records into an earlier catalog](restore-mixes-two-formats.md) | fixed |
+| [Behind an ionosphere, images that met every aim were called poor](rings-make-a-sound-image-poor.md) | partly fixed |
 | [Large objects on S3 lost their encryption, failed, or were sent again whole](s3-had-a-second-client.md) | fixed |
+| [A rough screen was applied 14% from its direct sum](screen-errs-by-over-2-percent.md) | fixed |
 | [Senders that started together refused each other until half gave up](senders-that-start-together-give-up.md) | fixed |
 | [Two machines that shared a home overwrote each other's commits](shared-home-loses-commits.md) | fixed |
 | [A step was committed with outliers' shares that only a stale mount had](shares-in-a-copy-are-committed.md) | fixed |
+| [Outliers' shares passed a run's room and its owner's quota](shares-pass-a-runs-room.md) | fixed |
 | [Short memory dropped the kernel against aliases](short-memory-lets-aliases-in.md) | fixed |
+| [With every link slow, a run destroyed its own work](slow-links-everywhere-stop-a-run.md) | partly fixed |
+| [A run with no ionosphere was told that it had lost 45% of its peaks](smeared-warning-without-an-ionosphere.md) | fixed |
 | [With no service, a run whose command had ended was shown at work](stopped-run-is-shown-at-work.md) | fixed |
 | [Parts of the recipe for deep fields were dropped or refused](the-recipe-for-deep-fields-is-refused.md) | fixed |
 | [A large array gave up its true gains, and called the dimmed image good](true-gains-given-up.md) | fixed |
@@ -730,3 +744,4 @@ Of 675 bugs, 618 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [A UVFITS file that has lost its last table is imaged at RA 0, Dec 0](truncated-uvfits-is-put-at-ra-0.md) | fixed |
 | [Absurd numbers were accepted, and failed later or gave a traceback](unusable-numbers-are-accepted.md) | fixed |
 | [The verdict counted the wrong samples](verdict-miscounts-the-samples.md) | fixed |
+| [WSClean miscounts pixels on some borders, and refuses facets beyond its image](wsclean-and-the-borders-of-facets.md) | open |

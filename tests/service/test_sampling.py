@@ -12,7 +12,6 @@ from skyfacet.admission.inputs import repeats
 from skyfacet.api.schemas import NewInvert, NewSelfcal
 from skyfacet.client import Cleaning
 from skyfacet.client.models import Model
-from skyfacet.coordinator.granting import _extend_grant
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.recordings import open_chunked_file
@@ -25,6 +24,7 @@ from skyfacet.state.chunks import table_sample
 from skyfacet.state.chunks.table_sample import TableSample
 from skyfacet.state.records import Run, encode
 from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.space.extending import extend_grant
 from skyfacet.state.space.grants import granted_bytes, kept_bytes, overhead_bytes
 from tests.support.cancelling import BAND, push
 from tests.support.planning import plan_once
@@ -103,7 +103,7 @@ def test_overhead_that_a_sample_missed_is_paid_from_the_grant_until_more_is_foun
     assert granted_bytes(run) == direct.stored_bytes - 2 * 8192  # what is kept for a receipt
     assert kept_bytes(run) <= kept_bytes(sampled) < kept_bytes(direct)
     fenced = FencedRun(context.runs, run, context.catalog.get("leader").version)
-    assert not _extend_grant(context.runs, context.room, fenced)
+    assert not extend_grant(context.runs, context.room, fenced)
     assert kept_bytes(fenced.run) == kept_bytes(direct)
 
 

@@ -17,7 +17,6 @@ from skyfacet.api.schemas import BusyError, NewDelivery, NewGains, NewInvert, Ne
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model, upload_model
-from skyfacet.coordinator.granting import _extend_grant
 from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.solutions import SolutionAxes
 from skyfacet.errors import (
@@ -40,6 +39,7 @@ from skyfacet.state.cluster.users import CLUSTER, User
 from skyfacet.state.observations import Observations
 from skyfacet.state.runs import Runs
 from skyfacet.state.runs.commits import FencedRun
+from skyfacet.state.space.extending import extend_grant
 from skyfacet.state.space.quotas import StorageUsage
 from skyfacet.state.space.room import read_account
 from skyfacet.store import Health, checksum, directory
@@ -590,7 +590,7 @@ def test_such_a_run_leaves_others_the_room_that_it_does_not_need_yet(service, fr
     new_epoch(service.catalog)
     fence = service.catalog.get("leader").version
     fenced = FencedRun(context.runs, context.runs.get(deep.id), fence)
-    _extend_grant(context.runs, context.room, fenced)  # as the coordinator does before any step
+    extend_grant(context.runs, context.room, fenced)  # as the coordinator does before any step
     ann.connection.patience = 0
     assert ann.invert("obs", replace(IMAGE, size=256)).stored_bytes < free_bytes() / 4
 

@@ -6,15 +6,11 @@ that has to repeat a step more finely, may need more than was known when it was 
 
 import asyncio
 from collections.abc import Callable
-from functools import partial
 
 from skyfacet.coordinator.passes.base import PassContext, retry_until_available, say_waiting
-from skyfacet.errors import ForbiddenError, StoreFullError
-from skyfacet.state.cluster.users import CLUSTER, Users
 from skyfacet.state.runs import Runs
 from skyfacet.state.runs.commits import FencedRun, RunEndedError
-from skyfacet.state.space.grants import granted_bytes
-from skyfacet.state.space.quotas import StorageUsage, Usage
+from skyfacet.state.space.extending import extend_grant
 from skyfacet.state.space.room import Room
 
 POLL_SECONDS = 5.0
@@ -31,7 +27,7 @@ async def await_room(
         RunEndedError: No room came, so the run has failed.
     """
     began = context.clock.now()
-    while refusal := await retry_until_available(_extend_grant, runs, context.room, fenced):
+    while refusal := await retry_until_available(extend_grant, runs, context.room, fenced):
         context.store_watch.lacks_grant = True
         context.store_watch.may_lack_room.set()
         await retry_until_available(fenced.require_batches_kept)
@@ -49,23 +45,4 @@ async def await_room(
 def grant_scratch(runs: Runs, room: Room, fenced: FencedRun, ingested: float) -> None:
     """Give a following cube the room for the scratch of so many bytes, if that is spare."""
     if foreseen := runs.get(fenced.run.id).foreseen_scratch:  # or its ingest has taken that back
-        _extend_grant(runs, room, fenced, foreseen[0] + round(foreseen[1] * ingested))
-
-
-def _extend_grant(runs: Runs, room: Room, fenced: FencedRun, scratch: int = 0) -> str:
-    """Commit a larger grant if there is room for one. Return a refusal if the step cannot begin.
-
-    What passes the run's charge must also fit in its owner's quota.
-    """
-    run, granted = fenced.run, granted_bytes(fenced.run)
-    owner, needed = (
-        Users(runs.catalog).find(run.owner) or CLUSTER,
-        run.agenda.needed_bytes + scratch,
-    )
-    try:
-        if (uncharged := needed - run.stored_bytes) > 0:
-            StorageUsage(runs.catalog, runs.store, 0).require_quota(owner, Usage(uncharged))
-        fenced.extend_grant(partial(room.grant, user=owner, least=max(needed, granted)))
-    except (ForbiddenError, StoreFullError) as refusal:
-        return str(refusal) if needed > granted else ""
-    return ""
+        extend_grant(runs, room, fenced, foreseen[0] + round(foreseen[1] * ingested))

@@ -65,7 +65,6 @@ def is_supported(frame: str) -> bool:
     return frame.upper() in (*_MODERN, *_EPOCHS)
 
 
-@lru_cache(maxsize=64)
 def is_on_the_sky(direction: Direction) -> bool:
     return math.isfinite(direction[0]) and abs(direction[1]) <= HIGHEST_DECLINATION
 
@@ -76,6 +75,7 @@ def require_on_the_sky(centre: Direction, file: object) -> None:
         raise BadInputError(f"The phase centre of {file} is {fault}: repair it.")
 
 
+@lru_cache(maxsize=64)
 def to_j2000(direction: Direction, frame: str) -> J2000:
     """Convert a phase centre from B1950. One in any other frame is returned as it is."""
     if (epoch := _EPOCHS.get(frame.upper())) is None:

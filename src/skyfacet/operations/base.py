@@ -109,11 +109,12 @@ class Job:
     packs: bool = False  # contributions cross a network, so they are sent in few bits
     relays: tuple[str, ...] = ()  # the facet workers that spread what every worker reads
     neighbour: str = ""  # for a gridder, the facet worker that gathers that for its node
+    side_bytes: int | None = None  # the most that one unit may store: see `Reduce.SIDE_BYTES`
 
     def __post_init__(self) -> None:
         object.__setattr__(self, "layout", self.operation.layout(self.layout))
 
-    def for_unit(self, **own: int | str) -> "Job":
+    def for_unit(self, **own: int | str | None) -> "Job":
         """Return a copy with one unit's own values. All that the units share is pickled once."""
         job = object.__new__(Job)
         vars(job).update(vars(self), _of_unit=(self._pickled, own), **own)

@@ -34,7 +34,14 @@ from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import read_region
 from skyfacet.state.records import decode
 from skyfacet.state.runs import folder
-from skyfacet.state.shares import Page, SharesWriter, objects_of_unit, page_of, read_shares
+from skyfacet.state.shares import (
+    Page,
+    SharesWriter,
+    objects_of_unit,
+    page_of,
+    read_shares,
+    shares_objects,
+)
 from skyfacet.store import Ref, Store
 
 
@@ -43,9 +50,10 @@ class ResidualWithShares(Residual):
     """Make a residual image, and store what its outliers have lost, so that deltas can follow."""
 
     FILLS_CACHE = False  # deltas need only the weights, which the PSF has left there
+    SIDE_BYTES = BYTES_PER_VISIBILITY
 
     def result_bytes(self, data: Dataset) -> int:
-        shares = BYTES_PER_VISIBILITY * data.observation.accepted.visibilities
+        shares = self.SIDE_BYTES * data.observation.accepted.visibilities
         return super().result_bytes(data) + round(shares)
 
     def grid(self, unit: Unit) -> Gridding:
@@ -63,7 +71,8 @@ class ResidualWithShares(Residual):
     def result(self, gathered: PassResults) -> Result:
         tiles, pages = zip(*gathered.parts, strict=True)
         manifest, statistics = super().result(replace(gathered, parts=list(tiles)))
-        return Result(replace(manifest, shares=pages), statistics)
+        size = sum(each.size for each in shares_objects(gathered.store, pages, False))
+        return Result(replace(manifest, shares=pages), statistics | {"side_bytes": size})
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -151,6 +151,10 @@ class Reduce(_Predicting):
     """Whether the operation needs visibilities. If not, chunks have only coordinates and
     weights."""
 
+    SIDE_BYTES: ClassVar[float] = 0.0
+    """For each visibility, what its units are expected to store, if the data decide that. Its
+    result then gives the true total as the statistic `side_bytes`."""
+
     model: Input | None = None
     """An image that the facets hold as well, so that `Unit.with_model` can be used."""
     band_edges: tuple[float, ...] = ()

@@ -69,6 +69,7 @@ class UnitGriddedReport:
     read: Mapping[str, int] = field(default_factory=dict)  # bytes of chunks, by statistic
     missed: MissedHosts = ()
     written: tuple[str, ...] = ()  # the keys of the objects that its sums name
+    written_bytes: int = 0
 
 
 @dataclass(frozen=True)

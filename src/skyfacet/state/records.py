@@ -338,6 +338,7 @@ class Agenda:
     """If the step under way only waits for an ingest: the bytes of chunks that must have been
     accepted for there to be another batch, or 0 if nothing but the seal will do."""
     step_bytes: int = 0  # of the result of the step under way, and of the run's scratch
+    side_bytes: int = 0  # that its units need beyond those, as they have shown: see `SideRoom`
     scattered_bytes: int = 0  # of that scratch, which the finished steps have written
     scattering_bytes: int = 0  # and which the step under way writes
     filled: float | None = None  # the share of that step's `receipted_bytes` that has receipts
@@ -345,7 +346,7 @@ class Agenda:
     @property
     def needed_bytes(self) -> int:
         """The room in the store without which the step under way cannot end."""
-        return self.held_bytes + self.step_bytes
+        return self.held_bytes + self.step_bytes + self.side_bytes
 
     @property
     def step_number(self) -> int:

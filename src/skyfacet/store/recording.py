@@ -6,12 +6,21 @@ from typing import Any
 from skyfacet.store import Bytes, Health, Store
 
 
+class OutgrownError(Exception):
+    """A write was not made, since so many bytes in all would have passed the limit."""
+
+    def __init__(self, size: int) -> None:
+        super().__init__(size)
+        self.size = size
+
+
 class RecordingStore:
     """A wrapper for a store, which lists in `written` the key of each object that it has added."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, limit: int | None = None) -> None:
+        """Take the most bytes that may be put, if there is a `limit`."""
         self.written: list[str] = []
-        self._store = store
+        self.size, self._store, self._limit = 0, store, limit
 
     def __getattr__(self, name: str) -> Any:
         """Pass on the ways of reading that only some stores have."""
@@ -22,7 +31,10 @@ class RecordingStore:
         return self._store.remote
 
     def put(self, key: str, *parts: Bytes) -> str | None:
-        found = self._store.put(key, *parts)
+        size = self.size + sum(memoryview(each).nbytes for each in parts)
+        if self._limit is not None and size > self._limit:
+            raise OutgrownError(size)
+        found, self.size = self._store.put(key, *parts), size
         self.written.append(key)
         return found
 

@@ -109,7 +109,15 @@ class StepOutcome:
             return 0
         freed = PIXEL_BYTES * self.data.pixels * self.operation.planes if self.expired else 0
         inherited = 0 if self.expired else PIXEL_BYTES * self.data.pixels * self.inherited_planes
-        return self.operation.result_bytes(self.data) + inherited - freed
+        return self.operation.result_bytes(self.data) + self._unplanned_bytes + inherited - freed
+
+    @property
+    def _unplanned_bytes(self) -> int:
+        """What its units turned out to store beyond their `SIDE_BYTES`."""
+        if not (self.record and isinstance(self.operation, Reduce)):
+            return 0
+        planned = self.operation.SIDE_BYTES * self.data.observation.accepted.visibilities
+        return max(round(self.statistics.get("side_bytes", 0) - planned), 0)
 
 
 class StepHistory:

@@ -485,11 +485,16 @@ class Pass(ABC, Generic[S, O]):
             sample_bytes=plan.unit_sample_bytes(attempt.unit, solving),
             model_bytes=plan.unit_model_bytes(attempt.unit),
             neighbour=self._neighbours.get(attempt.gridder.node, ""),
+            side_bytes=self._side_bytes_for(attempt),
         )
         released = self._released.pop(attempt.gridder, [])
         arguments = job, attempt.id, released, plan.unit_chunks_and_parts(attempt.unit)
         seconds = PATIENCE + SLOWEST_CORE * attempt.cost
         return await self._fleet.call(attempt.gridder, seconds, method, *arguments, *args, **kwargs)
+
+    def _side_bytes_for(self, attempt: UnitAttempt) -> int | None:
+        """Return the most that an attempt may store, if its plan cannot say."""
+        return None
 
     async def _adopted_result(self, attempt: UnitAttempt) -> Any:
         """Return what the gridder's call for this attempt would have told the last coordinator.

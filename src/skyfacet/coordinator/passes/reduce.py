@@ -22,6 +22,7 @@ from skyfacet.coordinator.passes.base import (
     PassContext,
     retry_until_available,
 )
+from skyfacet.coordinator.passes.side_room import SideRoom
 from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import DamagedError, StoreFullError, SuspectObjectError, UnavailableError
 from skyfacet.operations.base import Dataset, Job, PassResults
@@ -37,7 +38,7 @@ from skyfacet.scheduler.invert import (
     TrimLogOrder,
 )
 from skyfacet.scheduler.locality import ChunkHolders
-from skyfacet.scheduler.messages import FacetIncarnation, Worker
+from skyfacet.scheduler.messages import FacetIncarnation, WorkAbandonedError, Worker
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import STORE_PAUSE, UnitAttempt
 from skyfacet.state.artifacts import StoredImage, refs_in
@@ -45,8 +46,9 @@ from skyfacet.state.cluster.users import CLUSTER
 from skyfacet.state.records import Checkpoint
 from skyfacet.state.runs.checkpoints import COPIES, Ledger
 from skyfacet.state.runs.commits import FencedRun
-from skyfacet.state.space.grants import overhead_bytes
+from skyfacet.state.space.grants import BLOCK, overhead_bytes
 from skyfacet.store import Ref
+from skyfacet.store.recording import OutgrownError
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from skyfacet.workers.peers import PULLS
@@ -92,7 +94,10 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         now = context.clock.now()
         schedule = kind(plan, run.checkpoints, run.checkpoint_seconds, now, job.shards, awaited)
         super().__init__(context, fenced, job, schedule)
-        self._model = model
+        self._model, self._side_room = model, None
+        if rate := self.operation.SIDE_BYTES:
+            count = job.observation.accepted.visibilities
+            self._side_room = SideRoom(context.room, fenced, self._committing, rate, count)
         self._collecting: set[Worker] = set()
         self._gridders_idle = asyncio.Event()
         self._failed_saves = Counter[int]()  # of each finished facet
@@ -138,7 +143,24 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             case _:
                 await super()._perform_order(action)
 
+    def _side_bytes_for(self, attempt: UnitAttempt) -> int | None:
+        return self._side_room.limit_for(attempt.unit) if self._side_room else None
+
     async def _compute_unit(self, attempt: UnitAttempt) -> None:
+        if not self._side_room:
+            return await self._grid_unit(attempt)
+        visibilities = int(self.schedule.plan.sizes[attempt.unit])
+        if not attempt.adopted:
+            await self._side_room.reserve(attempt.unit, visibilities)
+            if attempt.id not in self.schedule.running:  # by now
+                raise WorkAbandonedError
+        try:
+            await self._grid_unit(attempt)
+        except OutgrownError as error:
+            self._side_room.note_outgrown(error.size, visibilities)
+            raise WorkAbandonedError from None
+
+    async def _grid_unit(self, attempt: UnitAttempt) -> None:
         if attempt.adopted:
             result = await self._adopted_result(attempt)
         elif self._model and self.schedule.lacks_model:  # since the attempt was chosen
@@ -149,6 +171,8 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             hosts = self.schedule.model_hosts(attempt.unit) if self._model else {}
             bundles = self.schedule.plan.unit_bundles(attempt.unit)
             result = await self._call_gridder(attempt, Gridder.grid, hosts, bundles, attempt.unit)
+        if self._side_room:
+            self._side_room.note(attempt.unit, max(result.written_bytes - BLOCK, 0))
         await self._report_missed_hosts(attempt, result.missed)
         await self._confirm(result.written)
         self.schedule.counts.update(result.read)

@@ -320,6 +320,15 @@ class FencedRun:
             delete_many(self.store, orphans)
         return self.run.clearings != self._clearings
 
+    @property
+    def runs(self) -> Runs:
+        return self._runs
+
+    def need_side_bytes(self, more: int) -> None:
+        """Record that the step under way cannot end without so much more room."""
+        size = self.run.agenda.side_bytes + more
+        self._commit(lambda run: replace(run, agenda=replace(run.agenda, side_bytes=size)))
+
     def extend_grant(self, find_room: Callable[[Run], tuple[int, Change]]) -> None:
         """Record the room that `find_room` gives the run, with the change that it asks for."""
         while True:
