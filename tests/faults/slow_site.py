@@ -53,7 +53,6 @@ class SlowSite:
             "SKYFACET_URL": f"http://{api.address}:{PORT}",
             "SKYFACET_TOKEN": TOKEN,
             "SKYFACET_ENGINE_SECRET": TOKEN[::-1],
-            "SKYFACET_CACHE_BYTES": "0",
         }
         line = [*host.prefix, sys.executable, "-m", "skyfacet", *map(str, words)]
         with (self.folder / f"{host.name}-{log}.log").open("ab") as file:
@@ -74,7 +73,8 @@ class SlowSite:
             as_if_used(disk := self.folder / host.name)
             self.command(host, "serve", "site", "serve", file, host.address, disk, "--bootstrap")
         site("prepare")
-        flags = [*site("flags").split(), "--gridder-memory=1GiB", "--facet-memory=2GiB"]
+        limits = "--gridder-memory=1GiB", "--facet-memory=2GiB", "--cache-size=0"
+        flags = [*site("flags").split(), *limits]
         for host in self.voters[0], *self.machines:
             work = (f"--cores={cores}", "--no-lead") if host in self.machines else ("--cores=0",)
             own = f"--name={host.name}", f"--host={host.address}", f"--port-base={PORT}"
@@ -135,7 +135,7 @@ def main(
     site = SlowSite(folder.absolute(), voters, [network.add(f"m{n}") for n in range(machines)])
     client, image = site.start(redundancy, cores), ImageGeometry(size, FIELD / size)
     options = RunOptions(facets=facets, checkpoint_seconds=checkpoint_seconds)
-    first: dict[str, RunStatus] = {}
+    first, ingested = dict[str, RunStatus](), set[int]()
 
     def ingest(rate: int) -> str:
         sky = {"antennas": antennas, "channels": 160, "dumps": 8, "size": size, "field": 3.3}
@@ -146,6 +146,7 @@ def main(
             for number, host in enumerate(site.machines)
         ]
         assert not any(sender.wait(seconds) for sender in senders)
+        ingested.add(rate)
         return "sealed"
 
     def run_and_compare(run: RunStatus, read: Callable[[str], np.ndarray]) -> str:
@@ -154,7 +155,7 @@ def main(
         return rises
 
     def invert(rate: int) -> str:
-        name = f"at{rate if 'ingest' in wanted else UNCAPPED}"
+        name = f"at{rate if rate in ingested else UNCAPPED}"
         return run_and_compare(client.invert(name, image, options), client.image)
 
     def predict(_: int) -> str:

@@ -299,6 +299,22 @@ class FakeMonitor:
         }.get(command)
 
 
+def test_probes_shrink_only_while_every_peer_is_slow(monkeypatch):
+    def size_after(*seconds: float) -> int:
+        monkeypatch.setattr(prober, "_measure", lambda: dict(enumerate(seconds)))
+        for _ in range(10):
+            prober.round()
+        prober._probe(0)
+        return sizes[-1]
+
+    admin, sizes = FakeMonitor(), []
+    admin.osd = lambda _, __, payload, **___: sizes.append(len(payload))
+    prober = ceph_watch.Prober(admin, "m0", 1)
+    assert size_after(0.01, 0.01, 0.5, 0.5) == ceph_watch.PROBE_BYTES
+    assert size_after(0.5, 0.5, 0.5, 0.5) == ceph_watch.LEAST_PROBE_BYTES
+    assert size_after(0.01, 0.01, 0.01, 0.01) == ceph_watch.PROBE_BYTES
+
+
 @pytest.mark.parametrize(
     ("rate", "probe", "rounds"),
     [

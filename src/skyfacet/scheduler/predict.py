@@ -140,7 +140,8 @@ class PredictSchedule(Schedule):
         self.counts["contributions"] += result.contributions
         self.pace.starve(result.spent.awaiting_facets)
         for host, (seconds, size) in result.pulls.items():
-            self.pace.record(host, seconds, size)
+            self.pace.record(host, seconds, size, waiting=1)
+            self.pace.note_answers(host, 1)
             self.counts["exchanged_bytes"] += size
 
     def receipts_to_commit(self) -> dict[int, Receipt]:

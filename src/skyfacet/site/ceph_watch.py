@@ -38,7 +38,10 @@ from skyfacet.store.ceph import LOST_OBJECT, index_pool
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, Osd, Table
 from skyfacet.store.rados import Connection
 
-PROBE_BYTES = 2**19
+PROBE_BYTES, LEAST_PROBE_BYTES, CROWDED_SECONDS = 2**19, 2**12, 0.125
+"""Probes are halved in each round in which even the quickest takes so long, and doubled when it
+takes half of that. At their full size they alone would fill a link of 17 Mbit/s."""
+
 PEERS = 4
 MIN_SLOW_SECONDS = 0.25
 SLOW_RATIO = 8.0
@@ -125,13 +128,14 @@ class Prober:
         self._starts: dict[int, tuple[int, float]] = {}  # each OSD's first map, and when we saw it
         self._next_refresh = 0.0
         self._suspect: int | None = None
-        self._rounds = 0
+        self._rounds, self._probe_bytes = 0, PROBE_BYTES
 
     def round(self) -> None:
         if time.monotonic() >= self._next_refresh:
             self._peers = self._find_peers()
             self._next_refresh = time.monotonic() + self._refresh_seconds
         seconds = self._measure()
+        self._resize_probes(min(seconds.values(), default=0.0))
         if silent := {peer for peer in seconds if seconds[peer] >= STUCK_SECONDS}:
             _lift_fences_beside(self._admin, silent)
         suspect = outlier(seconds)
@@ -144,6 +148,12 @@ class Prober:
             is_certain = self._rounds >= BUSY_SLOW_ROUNDS or seconds[suspect] >= STUCK_SECONDS
             if is_certain or not _is_busy(self._admin, self._hosts.get(suspect)):
                 fence(self._admin, suspect)
+
+    def _resize_probes(self, quickest: float) -> None:
+        if quickest >= CROWDED_SECONDS:
+            self._probe_bytes = max(self._probe_bytes // 2, LEAST_PROBE_BYTES)
+        elif quickest < CROWDED_SECONDS / 2:
+            self._probe_bytes = min(self._probe_bytes * 2, PROBE_BYTES)
 
     def _find_peers(self) -> list[int]:
         hosts = self._hosts = osd_hosts(self._admin)
@@ -171,7 +181,7 @@ class Prober:
         """Send bytes over the OSD's link, and have it write a block to its disk and sync it."""
         started = time.monotonic()
         with suppress(OSError):  # a refusal is quick, and a timeout is slow
-            self._admin.osd(peer, "bench", bytes(PROBE_BYTES), count=4096, size=4096)
+            self._admin.osd(peer, "bench", bytes(self._probe_bytes), count=4096, size=4096)
         return time.monotonic() - started
 
 
