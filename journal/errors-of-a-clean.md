@@ -31,3 +31,14 @@ The 0.15 is [that of a given model](checked-predicts.md). The two flagged window
 
 `tests/support/hard_cleans.py` draws one to four windows, with flagged edges and whole flagged windows, a source of up to 3,000 Jy outside, a starting model of up to 3,000 Jy, weights and settings.
 Its oracle sums the model directly, and images with ducc0 at 1e-10. `tests/test_hard_cleans.py` runs a few seeds.
+
+These new seeds were each run once, after the fixes. There was no time for the 1,000 that were wanted.
+
+| way | seeds | holds to 1e-6 | misses | worst error |
+|---|---|---|---|---|
+| `steps`, each with and without deltas | 685: 10000 to 10354, 11000 to 11236 and 13000 to 13092 | the residual | 0 | 4.3e-7 |
+| `service`, of which 17 self-calibrate | 68: 20000 to 20067 | the residual, the predict and the exported data | 0 | 3.1e-7 |
+
+Of the first kind, 399 had deltas, 255 read once more, and none warned of its accuracy. Among the first 122 without a starting model, only seed 10101 read again, and its terms did cancel 17-fold.
+In some fifty ordinary cleans and self-calibrations of the other tests, the bound on the model was at most 1.7e-7.
+The second kind is too small for deltas. Its seed 20011 was begun twice, since the source was edited under the first service, which then planned that run again and again.

@@ -50,6 +50,8 @@ Those were reasoned about, and not built. The least of many is well below the no
 | of 5,000 sigma | 10 | 6.68 | 0.0064 |
 | of 100,000 sigma | 10 | 12.18 | 0 |
 
+At 10 bits, chunks of the real LWA and UV Ceti sets grew by 2% and 1%.
+
 Several sources that are each far above a sample's noise, and whose fringes turn by radians from one channel to the next, look like noise in every channel. Rounding is then still unbiased, but the share that it adds is of them.
 
 ## A self-calibration

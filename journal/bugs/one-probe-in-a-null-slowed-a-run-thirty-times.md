@@ -20,6 +20,9 @@ On 32 cores that seed's steps now take 21 s in all, like the others'.
 
 **The benchmark still rejects that seed,** with an error of 3.8e-6. That is its estimate of the L2 error from 48 pixels. One of them missed by 1.5e-8 Jy, beside a peak of 0.94, and none lay on the model's peaks, so it put the model's rms at 7e-4.
 We predicted the same model on a twentieth of those samples, and imaged its error at every pixel. The model's rms was 4.7e-3, and the L2 error 7e-8. That pixel was among the worst 0.01%, and erred alike at 31a3362e3 with ten taps.
-So we take the image to be right, although we did not check all the pixels of the run itself. The check is unchanged. It should also draw pixels by the model's power.
+
+**Every pixel has since been compared,** at 6f4d27a4 with `--set dumps=1 --set channels=2000 --set size=2048`, on one node. The reference was ducc0's image, at 1e-10, of the benchmark's own expected residuals.
+The error's rms is 3.3e-10 Jy and its peak 6.6e-8, where the model's dirty image has 4.8e-3 and 0.94. So the error is 7e-8 in both norms, and the image is right.
+On that same image the spot check gives 4.4e-6 with the pixels that it draws for 16 facets, and 1.2e-7 with those for four. With 400 other draws it passed 1e-6 five times. So the false alarm is the check's, which is unchanged. It should also draw pixels by the model's power.
 
 **What is left.** A model that the baselines really resolve out still pays that price. Rays would need steps in double precision and longer filters to reach 1e-8.

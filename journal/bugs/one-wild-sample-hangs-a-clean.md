@@ -12,6 +12,7 @@ Found by: an independent tester.
 Pixels that are far from 1 enter the native loop in units of a power of two, so such images are cleaned like any other. One of over 1e28 Jy/beam would overflow its transform, and is refused in a sentence. The script's run now ends, and is called poor.
 
 Flagging such samples at the ingest was considered. It would change the bytes of ingests that are resumed, and would not help those that are stored. Self-calibration already rejects the sample as an outlier.
+If a whole sky has 1e20 Jy, its solver overflows, and the run ends with a `LinAlgError`. One of 1e16 Jy is calibrated.
 
 **Test.** In `tests/test_hard_cleans.py`: `test_a_clean_with_one_wild_sample_takes_its_iterations_and_ends`, `test_a_sky_is_cleaned_alike_in_any_unit` and `test_an_image_that_is_too_bright_for_its_transform_is_refused_in_a_sentence`.
 
