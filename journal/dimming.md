@@ -43,6 +43,11 @@ That sky then found 11.9 degrees, and kept its flux scale to 0.2%. Four skies wi
 
 Of the 36 with the right scale, 15 had a warning that made them doubtful. Six of those warnings were `smeared`, six `out_of_reads`, and three `errors_uncorrected`. The trial has only the warnings, and not the verdict's own figures.
 
+## Smaller arrays
+
+Seeds 87100 to 87159 of the trial of harm, and 87200 to 87207 with `--crowded`, ran beside 6f4d27a4. None was worse or better by the trial's allowances. The aim was 300 and 40 skies.
+These and the ladder ran before the search for delays was mended, and before the allowance for divergence was narrowed.
+
 ## What is left
 
 - Gains of 4 to 6 sigmas probably fit enough noise to make the faintest of these skies 3 to 5% too bright. Nothing allows for that.
