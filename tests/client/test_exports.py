@@ -351,7 +351,8 @@ def test_namesakes_with_their_own_h5parms_are_told_apart(client, path):
     for each in path, other:
         client.export_gains(solved, each.with_name("g.h5"))
         names.append(ingested(client, each, gains=each.with_name("g.h5")))
-    run = client.invert(names, IMAGE, selection=Selection(independent=True), gains=solved)
+    rest = done(client, client.solve(names[0], sky()))
+    run = client.invert(names, IMAGE, selection=Selection(independent=True), gains=rest)
     client.export_corrected(done(client, run), [path, other])
     corrected = column(path, "CORRECTED_DATA")
     assert np.isfinite(corrected).mean() > 0.9
