@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 690 bugs, 630 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 6 are only partly fixed, and 5 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 693 bugs, 631 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 6 are only partly fixed, and 7 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -683,6 +683,7 @@ Of 690 bugs, 630 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [A run that planned slowly could never be submitted](a-run-that-plans-slowly-cannot-be-submitted.md) | fixed |
 | [A worker with a slow link cut off callers that were reading](a-slow-uplink-cuts-off-callers.md) | fixed |
 | [A commit that was too large for a site's own etcd passed for an outage](a-stock-etcd-is-called-out-of-reach.md) | fixed |
+| [Another account could stop the commands of a user who runs no service](a-stranger-stops-commands.md) | fixed |
 | [Adding a night deleted a maser](adding-a-night-deletes-a-line.md) | fixed |
 | [Under `ulimit -v`, a command with no service never ended](address-limit-hangs-a-command.md) | fixed |
 | [An ingest on a slow link kept it full, and stored almost nothing](an-ingest-on-a-slow-link-never-ends.md) | fixed |
@@ -723,6 +724,7 @@ Of 690 bugs, 630 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [`delete --older-than` deleted an observation that a remaining run had read](older-than-deletes-what-a-run-read.md) | fixed |
 | [One sample of 1e30 hung a clean](one-wild-sample-hangs-a-clean.md) | fixed |
 | [With no service, a job could not mend its file's damaged chunk](own-service-cannot-mend-a-file.md) | fixed |
+| [Paging gives a run twice if it ends between two pages](paging-gives-a-run-twice.md) | open |
 | [A predict with gains added the sources of another model](predict-adds-another-models-sources.md) | fixed |
 | [A replaced machine that comes back keeps evicting its successor](replaced-machine-evicts-its-successor.md) | fixed |
 | [`site restore` wrote the present format's records into an earlier catalog](restore-mixes-two-formats.md) | fixed |
@@ -743,5 +745,6 @@ Of 690 bugs, 630 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [A truncated chunk of an MSv4 is imaged as garbage, or crashes the command](truncated-msv4-chunk-is-imaged.md) | fixed |
 | [A UVFITS file that has lost its last table is imaged at RA 0, Dec 0](truncated-uvfits-is-put-at-ra-0.md) | fixed |
 | [Absurd numbers were accepted, and failed later or gave a traceback](unusable-numbers-are-accepted.md) | fixed |
+| [One user's unfinished uploads can fill etcd through the index](uploads-grow-the-index.md) | open |
 | [The verdict counted the wrong samples](verdict-miscounts-the-samples.md) | fixed |
 | [WSClean miscounts pixels on some borders, and refuses facets beyond its image](wsclean-and-the-borders-of-facets.md) | open |

@@ -6,11 +6,13 @@ import pickle
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 from skyfacet.cli import service
 from skyfacet.client import Client
+from skyfacet.embedded import engine
 from tests.cli.test_main_job import IMAGE
 from tests.embedded.test_kills import Laptop, laptop  # noqa: F401
 from tests.support.clusters import wait_for
@@ -54,6 +56,17 @@ def test_workers_that_cannot_start_end_the_command_with_their_error(laptop):  # 
     )
     done = in_shell(laptop, f"PYTHONPATH=. skyfacet invert obs {IMAGE}")
     assert done.returncode == 1 and "workers cannot start (MemoryError" in done.stderr
+
+
+def test_another_accounts_folder_of_sockets_is_left_alone(tmp_path, monkeypatch):
+    monkeypatch.setattr(engine, "_MEMORY", str(tmp_path))
+    left = Path(engine._SocketFolder(tmp_path).renew())
+    with monkeypatch.context() as as_another:
+        as_another.setattr(os, "geteuid", lambda: left.stat().st_uid + 1)
+        engine._SocketFolder(tmp_path).remove()
+    assert left.exists()
+    engine._SocketFolder(tmp_path).remove()
+    assert not left.exists()
 
 
 def test_a_cancelled_copys_name_is_free_for_the_next_command(laptop):  # noqa: F811

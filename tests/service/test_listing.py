@@ -5,6 +5,7 @@ import pytest
 
 from skyfacet.api.schemas import NewInvert
 from skyfacet.catalog import MAX_KEYS
+from skyfacet.state.index import HEAD
 from skyfacet.state.records import QueueState, encode
 from skyfacet.state.runs import Runs
 from tests.support.index import bring_index_up_to_date
@@ -47,6 +48,29 @@ def test_a_queue_longer_than_one_read_is_listed_whole(service):
         record = encode(replace(runs.get(first.id), id=id))
         service.catalog.commit({}, {f"runs/{id}": record, f"queue/{id}": b""})
     assert {run.id for run in service.client.runs(recent=True)} == {first.id, *ids}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/paging-gives-a-run-twice.md")
+def test_a_run_that_ends_between_two_pages_comes_once(service):
+    service.add_node()
+    service.simulate()
+    for id in "abc":
+        service.client.submit(id, INVERT)
+    first = service.client.page_of_runs(limit=2)
+    service.client.cancel("a")
+    second = service.client.page_of_runs(limit=2, after=first.next)
+    assert [run.id for run in first.runs + second.runs] == ["a", "b", "c"]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/uploads-grow-the-index.md")
+def test_unfinished_uploads_do_not_grow_the_record_that_all_users_share(service):
+    sizes = []
+    for some in range(1), range(1, 20):
+        for number in some:
+            service.client.add_tile(f"model-{number}", 1, "float32", [bytes(4)])
+        bring_index_up_to_date(Runs(service.catalog, service.store))
+        sizes.append(len(service.catalog.get(HEAD).value))
+    assert sizes[1] < sizes[0] + 100
 
 
 def every_page(read, field, **filters):

@@ -4,6 +4,7 @@ import os
 import secrets
 import shutil
 import socket
+import stat
 import tempfile
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -120,6 +121,8 @@ class _SocketFolder:
         return False
 
     def remove(self) -> None:
-        """Remove it, and any that a killed command left."""
+        """Remove it, and any that a killed command left, but nothing of another account's."""
         for each in self._parent.glob(f"{self._prefix}*"):
-            shutil.rmtree(each, ignore_errors=True)
+            with suppress(FileNotFoundError):
+                if (found := each.lstat()).st_uid == os.geteuid() and stat.S_ISDIR(found.st_mode):
+                    shutil.rmtree(each, ignore_errors=True)
