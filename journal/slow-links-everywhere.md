@@ -9,6 +9,7 @@ Every rule that finds a sick machine took slow for dead, and most answered by se
 
 | rule | what it did on full links | what it does now |
 |---|---|---|
+| timing the OSDs | Each storage machine sent its peers 2 MiB a second, which is most of such a link. It was found last, by counting each process's bytes | The probes halve while even the quickest is slow |
 | timing a node's link | Every probe was slow, so every node was examined again and again, with 32 MB each time. Abandoned exchanges were still sent | The second probe also times two other nodes. If they are slow too there is no examination, and probes become up to 64 times rarer |
 | a worker's ping of its peer | It waited behind the peer's own replies, so the peer was called unreachable, and its facets moved | It waits for as long as the kernel receives bytes from that peer |
 | the laggard | One window of 4 s held about one delivery, so chance chose a host | The window lasts for three of a unit's usual waits |
@@ -23,15 +24,25 @@ Every rule that finds a sick machine took slow for dead, and most answered by se
 
 ## Measurements
 
-Each is one run, at 20 Mbit/s, with the whole site on four cores that also ran tests. "Needs" is the time in which the fullest link carries what it carried with no cap. The capped invert also saves a checkpoint every 20 s, which the uncapped one is too short for.
+Each is one run, with the whole site on four cores that also ran tests. "Needs" is the time in which the fullest link carries what it carried with no cap. The capped invert also saves a checkpoint every 20 s, which the uncapped one is too short for.
+By a mistake in the campaign, the inverts marked * read from the nodes' caches, which the uncapped one did not. They can be compared only with each other.
 
-| code | job | seconds | needs | bytes, over the usual | timeouts | facets moved |
-|---|---|---|---|---|---|---|
-| the release | invert | stopped at 309, with nothing saved | 79 | 4.7 | 158 | 6 |
-| all but the last two rows above | invert | 141, with no checkpoint | 79 | 2.0 | 9 | 0 |
-| and a checkpoint goes first | invert | 122, with two | 84 | 1.7 | 17 | 0 |
-| the same | predict | 403, of which submitting 130 | 77 | 6.1 | 103 | 0 |
-| and the window of units | predict | 312, of which submitting 41 | 76 | 4.6 | 33 | 1 |
+| code | job | Mbit/s | seconds | needs | bytes, over the usual | timeouts | facets moved |
+|---|---|---|---|---|---|---|---|
+| the release | invert* | 20 | stopped at 309, with nothing saved | | 4.7 | 158 | 6 |
+| all but the first and the last two rows above | invert* | 20 | 141, with no checkpoint | | 2.0 | 9 | 0 |
+| and a checkpoint goes first | invert* | 20 | 122, with two | | 1.7 | 17 | 0 |
+| | predict | 20 | 403, of which submitting 130 | 77 | 6.1 | 103 | 0 |
+| and the window of units | predict | 20 | 312, of which submitting 41 | 76 | 4.6 | 33 | 1 |
+| and smaller probes of OSDs: all of it | invert* | 20 | 41 | | 0.45 | 0 | 0 |
+| | invert | 20 | 169, with five checkpoints | 82 | 2.0 | 23 | 0 |
+| | predict | 20 | 180 | 66 | 1.9 | 11 | 0 |
+| | ingest | 20 | stopped at about 260, unfinished | 90 | | | |
+| | invert | 200 | 17 | 8 | 1.5 | 0 | 0 |
+| | predict | 200 | 14 | 7 | 1.0 | 0 | 0 |
+| | ingest | 200 | 31 | 9 | 1.3 | 0 | 0 |
+
+No worker was retired in any. The last inverts, and the predict of 403 s, were within 1e-6 of the uncapped ones. The other predicts' campaigns were stopped before that check.
 
 ## Tried in vain
 
@@ -47,6 +58,7 @@ A second connection with a longer deadline would be opened by thousands of proce
 
 ## What is left
 
+- An ingest at 20 Mbit/s, straight after one on quick links, kept timing out in Ceph. The cause was not traced. Neither the window of units nor the turns of reads apply to the API.
 - The aim is 1.3 times the usual bytes, in twice the time that the links need. The table shows what misses it. A request that times out still costs its whole unit or checkpoint, and slow units are repeated as if their gridders were at fault.
 - The OSDs' leases wait behind their data, so groups turn "laggy" and hold up reads. Ceph's settings are unchanged, since longer leases delay the recovery from a dead machine. No OSD was marked down here, so the 41 reports on the 38 machines are not reproduced.
 - The workers of one node whose link alone is slow are still retired, and not moved, since a replay is quicker than a checkpoint through that link.

@@ -6,6 +6,7 @@ from typing import Any
 
 import pytest
 
+from skyfacet.coordinator.passes import base
 from skyfacet.errors import UnavailableError
 from skyfacet.service.app import list_nodes
 from skyfacet.state.cluster.identity import identity_key
@@ -174,3 +175,23 @@ def every_link_is_slow(desk: Desk) -> None:
 
 def test_links_that_are_all_slow_are_seldom_timed_and_cost_no_worker() -> None:
     play(every_link_is_slow, 4)
+
+
+def a_save_is_slow(desk: Desk) -> None:
+    @wraps(finish := FacetWorker.finish)
+    def finish_slowly(self: FacetWorker, *arguments: Any) -> Any:
+        for _ in range(10):
+            time.sleep(10)
+            self._store.get(identity_key(STORE_IDENTITY))
+        return finish(self, *arguments)
+
+    base.PATIENCE, FacetWorker.finish = base.PATIENCE / 20, finish_slowly
+    workers = [each for each in desk.cluster.processes() if "/" in each.name]
+    desk.submit("invert", "run", facets=1)
+    time.sleep(90)
+    assert all(each.alive for each in workers)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/slow-links-everywhere-stop-a-run.md")
+def test_a_facet_has_no_deadline_while_its_requests_are_answered() -> None:
+    play(a_save_is_slow, 1)
