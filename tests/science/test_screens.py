@@ -164,6 +164,13 @@ def test_a_spell_of_bad_dumps_counts_in_full():
     assert typical_loss(measured(losses, 0.6 * losses), APART) == pytest.approx(0.2)
 
 
+def test_so_it_does_for_the_sources_whose_errors_it_has_raised():
+    spell = np.arange(10) < 3
+    spared, hit = measured(np.full(10, 0.02), 0.01), measured(0.02 + 0.4 * spell, 0.01 + spell / 2)
+    losses, places = np.hstack([spared, hit, hit]), np.tile(APART, (3, 1))
+    assert typical_loss(losses, places) == pytest.approx(0.14)
+
+
 def test_the_peaks_of_one_disk_are_behind_no_ionosphere_however_wide_the_image():
     losses = measured(np.full(10, 0.2), 0.01)[:, [0, 1, 2, 0]]
     losses[:, 3] = np.nan, np.nan  # of the only source that is far from the others

@@ -33,7 +33,7 @@ LOSS = np.dtype([("share", float), ("error", float)])
 Losses = NDArray[np.void]
 
 _LARGEST_ERROR = 0.05  # of one source's loss, if that is to count
-_BY_CHANCE = 1e-4  # of one median. A run tries some dozens, which have much in common
+_BY_CHANCE = 1e-5  # of one median. A run tries some dozens, which have much in common
 _FEWEST_TIMES = 2  # since a model takes up the shifts of one
 FEWEST_SOURCES = 3  # of which most must agree, since a turning beam may spoil any one
 _LEAST_SPREAD = math.radians(1 / 60)
@@ -116,7 +116,8 @@ def typical_loss(losses: Losses, places: Floats) -> float | None:
         return None
     losses, places, counts = losses[:, enough], places[enough], counts[enough]
     shares, variances = np.nan_to_num(losses["share"]), losses["error"].clip(1e-50) ** 2
-    plain = np.stack([shares.sum(axis=0), np.nansum(variances, axis=0) ** 0.5]) / counts
+    usual = np.nanmedian(variances, axis=0) * counts
+    plain = np.stack([shares.sum(axis=0), np.nansum(variances, axis=0) ** 0.5, usual**0.5]) / counts
     weights = np.nan_to_num(1 / variances[..., -1])
     totals = weights.sum(axis=0)
     weighted = np.stack([(weights * shares[..., -1]).sum(axis=0) / totals, totals**-0.5])
@@ -127,21 +128,22 @@ def typical_loss(losses: Losses, places: Floats) -> float | None:
 def _clear_median(plain: Floats, weighted: Floats, places: Floats) -> float | None:
     """Return the median of as many of the best measured sources as show a loss clearly.
 
-    They are chosen by their errors alone, since a choice by their losses would pick chance's.
+    They are chosen by their usual errors alone. A choice by their losses would pick chance's, and
+    one by their whole errors would drop those that a spell of bad dumps has cost the most.
 
     Args:
-        plain: [(mean, error), source], over the times, by one formula.
-        weighted: Likewise by the second, with each time weighted by its error. A spell of bad
-            dumps hardly counts in these, so they show more surely that there is a loss at all.
+        plain: [(mean, error, error without any spell), source], over the times, by one formula.
+        weighted: The first two, by the second formula, with times weighted by their errors. Bad
+            dumps hardly count in these, so they show more surely that there is a loss at all.
         places: [source, (l, m)].
     """
-    order, good = np.argsort(plain[1], kind="stable"), int(sum(plain[1] < _LARGEST_ERROR))
+    order, good = np.argsort(plain[2], kind="stable"), int(sum(plain[2] < _LARGEST_ERROR))
     found = None
     for count in range(max(good, FEWEST_SOURCES), FEWEST_SOURCES - 1, -1):
         own, is_good = order[:count], count <= good
         if np.ptp(places[own], 0).max() <= _LEAST_SPREAD:
             break
-        if _is_clear(*plain[:, own]) or (is_good and _is_clear(*weighted[:, own])):
+        if _is_clear(*plain[:2, own]) or (is_good and _is_clear(*weighted[:, own])):
             return max(float(np.median(plain[0, own])), 0.0)
         found = 0.0 if is_good else None
     return found
