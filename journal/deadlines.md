@@ -21,7 +21,7 @@ These are the deadlines of the client, the API, S3 and etcd. The coordinator's a
 | in all | 30 s, times 4 or 120 for long work and transfers. A first try's time at work is not counted | a refusal that says to queue, up to 20 times as long | the last error |
 | between tries | up to 1 s after silence or a void fence. Otherwise Retry-After and up to 2 s, or 5 s in a queue | | it doubles, with jitter |
 | at an error 500 | 8 tries | nothing | the error |
-| at another server's refusal, or an upload that a living node cuts off | 8 tries in a row, and 5 s | any other such request's success | the error, with its cause |
+| at another server's refusal, or an upload that is cut off, while the node itself answers `/health` | 8 tries in a row, and 5 s | any other such request's success | the error, with its cause |
 
 ## The API
 

@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 693 bugs, 631 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 6 are only partly fixed, and 7 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 695 bugs, 633 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 6 are only partly fixed, and 7 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -677,11 +677,13 @@ Of 693 bugs, 631 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [One flagged window spoilt a clean's residual and its predict](a-flagged-window-spoils-the-residual.md) | fixed |
 | [Adding a night changed the deep field's fluxes and spectra](a-night-moves-the-deep-flux-scale.md) | fixed |
 | [A node that answered pings, but could not work, stopped every run](a-node-that-cannot-work-looks-healthy.md) | fixed |
+| [An ingest ended in five seconds if a proxy answered 404 while its node restarted](a-proxys-404-ends-an-ingest.md) | fixed |
 | [An S3 gateway that answers a bare 404 stops runs, although another is sound](a-proxys-404-stops-runs.md) | fixed |
 | [A self-calibration that is submitted while a node restarts gets no screens](a-restart-costs-a-run-its-screens.md) | fixed |
 | [A run was blamed for workers that the cluster had retired](a-run-is-blamed-for-retirements.md) | fixed |
 | [A run that planned slowly could never be submitted](a-run-that-plans-slowly-cannot-be-submitted.md) | fixed |
 | [A worker with a slow link cut off callers that were reading](a-slow-uplink-cuts-off-callers.md) | fixed |
+| [A download whose reader had stopped was never closed](a-stalled-download-is-never-closed.md) | fixed |
 | [A commit that was too large for a site's own etcd passed for an outage](a-stock-etcd-is-called-out-of-reach.md) | fixed |
 | [Another account could stop the commands of a user who runs no service](a-stranger-stops-commands.md) | fixed |
 | [Adding a night deleted a maser](adding-a-night-deletes-a-line.md) | fixed |

@@ -103,11 +103,26 @@ def test_a_wrong_token_is_not_retried(service):
 
 
 def test_a_refusal_that_is_not_ours_ends_an_upload_with_its_cause(monkeypatch):
+    def refuse_uploads(request):
+        return httpx.Response(400 if request.method == "PUT" else 401, text="<b>Too\x1b long</b>")
+
     monkeypatch.setattr(persistence, "REBUFFED_SECONDS", 0)
-    transport = httpx.MockTransport(lambda _: httpx.Response(400, text="<b>Too\x1b long</b>"))
+    transport = httpx.MockTransport(refuse_uploads)
     cause = pytest.raises(UnavailableError, match=r"HTTP 400 \(Too long\)")
     with Client("http://a:1", TOKEN, transport=transport) as client, cause:
         client.connection.request("PUT", "/large", connection.BULK, body=[b"x"])
+
+
+def test_an_upload_outwaits_a_proxy_that_has_no_backend(monkeypatch):
+    uploads = []
+
+    def proxy(request):
+        uploads.extend([request] * (request.method == "PUT"))
+        return httpx.Response(204 if len(uploads) > persistence.TRIES_AT_A_FAULT + 1 else 404)
+
+    monkeypatch.setattr(persistence, "REBUFFED_SECONDS", 0)
+    with Client("http://a:1", TOKEN, transport=httpx.MockTransport(proxy)) as client:
+        assert client.connection.request("PUT", "/large", connection.BULK, body=[b"x"]).is_success
 
 
 def test_an_upload_that_a_living_node_always_cuts_off_ends_with_its_cause(monkeypatch):

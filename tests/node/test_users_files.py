@@ -5,13 +5,13 @@ import pytest
 from skyfacet.errors import BadInputError
 from skyfacet.node import local
 from skyfacet.node.logs import LARGEST_LOG, MAX_LOGS
-from skyfacet.node.supervisor import _locked_scratch_folders
+from skyfacet.node.scratch import locked_scratch_folders
 
 
 def test_a_node_leaves_the_users_folder_called_run(tmp_path):
     (own := tmp_path / "run" / "image.fits").parent.mkdir()
     own.touch()
-    with _locked_scratch_folders(tmp_path):
+    with locked_scratch_folders(tmp_path):
         assert own.exists()
 
 

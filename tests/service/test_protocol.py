@@ -1,17 +1,19 @@
 """The HTTP server, as clients other than Skyfacet's speak to it."""
 
+import queue
 import socket
 from contextlib import contextmanager, suppress
 
 import httpx
 import pytest
 from fastapi import FastAPI, Request
-from fastapi.responses import StreamingResponse
+from fastapi.responses import Response, StreamingResponse
 
 from skyfacet.service import protocol
 from skyfacet.service.server import serving
 
 GET = b"GET /word?text=%s HTTP/1.1\r\nHost: test\r\n\r\n"
+CLOSINGS = queue.Queue()
 
 
 @pytest.fixture(scope="module")
@@ -33,6 +35,11 @@ def url():
             assert not breaks
 
         return StreamingResponse(pieces())
+
+    @app.get("/large")
+    def large(request: Request) -> Response:
+        CLOSINGS.put(request.state.disconnected)
+        return Response(bytes(2**26))
 
     with serving(app) as url:
         yield url
@@ -95,6 +102,14 @@ def test_a_silent_connection_is_closed(url, monkeypatch):
     monkeypatch.setattr(protocol, "IDLE_SECONDS", 0.05)
     with connected(url) as peer:
         assert read_until(peer) == b""
+
+
+def test_so_is_one_whose_answer_is_never_read(url, monkeypatch):
+    with connected(url) as peer:
+        peer.sendall(b"GET /large HTTP/1.1\r\n\r\n")
+        closed = CLOSINGS.get(timeout=60)
+        monkeypatch.setattr(protocol, "IDLE_SECONDS", 0.05)  # once the request has come
+        assert closed.wait(120)
 
 
 def test_a_client_that_asks_leave_to_send_its_body_gets_it(url):

@@ -270,7 +270,7 @@ class Connection:
                 self._note_failure(url)
                 if isinstance(error, httpx.TimeoutException) and not manner.spread:
                     self._find_live_node(address)
-                if parts and isinstance(error, _CUT_OFF) and self._is_alive(route):
+                if parts and isinstance(error, _CUT_OFF) and self._is_serving(route):
                     raise RebuffedError(
                         f"The service at {url} is running, but cuts this upload off ({error}): "
                         "see its log, and the limits of any proxy."
@@ -281,6 +281,8 @@ class Connection:
             except UnavailableError as error:
                 if not isinstance(error, FencedError):
                     self._note_failure(url)
+                if isinstance(error, RebuffedError) and not self._is_serving(route):
+                    raise NoAnswerError(str(error)) from error  # as a proxy with no backend says
                 raise
             except DamagedError as error:  # one node may misread a sound store
                 waited = time.monotonic() - damage.setdefault(url, (time.monotonic(), error))[0]
@@ -424,13 +426,20 @@ class Connection:
                 self._live = race.result()
 
     def _is_alive(self, route: _Route) -> bool:
-        """Return whether a node answers at all. It is sent no token, so a refusal will do."""
+        """Return whether anything answers at a node's address."""
+        return self._health(route) is not None
+
+    def _is_serving(self, route: _Route) -> bool:
+        """Return whether the node itself answers. It is sent no token, so its refusal will do."""
+        return self._health(route) in (204, 401)
+
+    def _health(self, route: _Route) -> int | None:
         with suppress(httpx.RequestError):
-            self._client(route.url).get(
+            answer = self._client(route.url).get(
                 f"{route.url}/health", timeout=CONNECT_SECONDS, extensions=route.extensions
             )
-            return True
-        return False
+            return answer.status_code
+        return None
 
     def _shunned(self) -> set[str]:
         lately = time.monotonic() - SHUN_SECONDS

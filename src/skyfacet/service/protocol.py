@@ -115,7 +115,17 @@ class Connection(asyncio.BufferedProtocol):
                 await self._discard(exchange.unreceived)
                 if not exchange.keeps_alive:
                     break
+        await self._close()
+
+    async def _close(self) -> None:
+        """Send what is left for as long as the client reads it. It may be a view of a chunk."""
         self.transport.close()
+        reached = -1
+        while not self.closed.is_set() and reached < (reached := self.acknowledged()):
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self.closed.wait(), IDLE_SECONDS)
+        if not self.closed.is_set():
+            self.transport.abort()
         await self.closed.wait()
 
     def has_left(self) -> bool:
@@ -259,7 +269,10 @@ class _Exchange:
         except Exception:
             log.exception("A request met an unexpected error")
         finally:
-            self.must_close |= not self.ended.is_set()
+            if not self.ended.is_set():
+                self.must_close = True
+                if not self._connection.writable.is_set():  # so it is not being read
+                    self._connection.transport.abort()
             self._end()
 
     def receive_into(self, buffer: memoryview) -> None:

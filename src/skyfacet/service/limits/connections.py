@@ -28,6 +28,8 @@ _MAX_ACCEPTED_AT_ONCE = 64
 _REST_FACTOR = 2  # times as long as a batch took, since much of its work comes in later turns
 _MAX_REST_SECONDS = 1.0  # or a process that froze during a batch would stay deaf after it woke
 
+_DAY = 86400.0  # for TLS to end, since a connection judges that by its progress
+
 
 class Server:
     """An HTTP server that limits its open connections, counting those still in a TLS handshake."""
@@ -101,7 +103,10 @@ class Server:
         with suppress(OSError):  # the peer left, or failed at TLS
             peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             transport, _ = await loop.connect_accepted_socket(
-                lambda: connection, peer, ssl=self._tls
+                lambda: connection,
+                peer,
+                ssl=self._tls,
+                ssl_shutdown_timeout=_DAY if self._tls else None,
             )
             try:
                 await connection.serve(self._app, self._answering)
