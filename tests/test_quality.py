@@ -1,5 +1,6 @@
 """The verdict on a cleaned image, from its figures to what commands write and return."""
 
+import gzip
 import json
 import math
 import pickle
@@ -154,6 +155,9 @@ STATED = "# Reference frequency of the detection image: 1.40000e+09 Hz\n# Equino
         ("\ufeffRA;DEC;flux;a note\r\n10;-5;2.5;a, b\r\n;;;\r\n30;-7;4;\r\n", None),
         ('My sources,,\n"ra","dec","flux"\n10,-5,2.5\n20,-6,\n30,-7,4\n', None),
         ("Frequency = 700 MHz\nname\tRA\tDEC\tflux\n3C 1\t10\t-5\t2.5\n\t30\t-7\t4\n", 7e8),
+        ("RA,DEC,flux,note\n10,-5,2.5,core\n#20,-6,1\n# and, then\n30,-7,4\n", None),
+        ("name,RA,DEC,flux\n#1,10,-5,2.5\n#2,30,-7,4\n", None),
+        ("# Frequency resolution: 8 MHz\n# FREQ = 1 GHz\nRA,DEC,flux\n10,-5,2.5\n30,-7,4\n", 1e9),
     ],
 )
 @pytest.mark.parametrize("suffix", ["csv", "txt"])
@@ -162,6 +166,34 @@ def test_text_is_read_as_source_finders_and_spreadsheets_write_it(tmp_path, text
     found = read_reference(path)
     assert found.frequency == hertz and found.positions.dec.deg.tolist() == [-5, -7]
     np.testing.assert_allclose(found.fluxes_at(hertz or 1e8), [2.5, 4])
+
+
+@pytest.mark.parametrize("suffix", ["fits", "csv", "ecsv"])
+def test_a_gzipped_table_is_read(tmp_path, suffix):
+    Table({"RA": [10.0], "DEC": [-5.0], "flux": [2.5]}).write(plain := tmp_path / f"a.{suffix}")
+    (path := tmp_path / f"b.{suffix}.gz").write_bytes(gzip.compress(plain.read_bytes()))
+    assert read_reference(path).fluxes_at(1e9).tolist() == [2.5]
+
+
+@pytest.mark.filterwarnings("ignore:'MHZ' did not parse")
+@pytest.mark.parametrize(
+    ("meta", "hertz"),
+    [
+        (
+            {"comments": ["Frequency resolution: 208 kHz", "Frequency range: 900 MHz to 2 GHz"]},
+            None,
+        ),
+        ({"REFFREQ": 1310.0}, 1.31e9),
+        ({"FREQ": "150 MHz"}, 1.5e8),
+        ({"FREQ": "L band"}, None),
+        ({"FREQ": 1.4}, None),
+    ],
+)
+def test_only_a_radio_frequency_of_the_fluxes_is_taken_for_theirs(tmp_path, meta, hertz):
+    table = Table({"RA": [10.0], "DEC": [-5.0], "flux": [2.5], "freq": [3.0]}, meta=meta)
+    table["freq"].unit = "MHZ"
+    table.write(path := tmp_path / "other.fits")
+    assert read_reference(path).frequency == hertz
 
 
 def test_a_refusal_passes_on_the_reason(tmp_path):

@@ -14,4 +14,6 @@ Found by: an independent tester, at commit 6f4d27a4.
 
 **Test.** In `tests/test_quality.py`, `test_text_is_read_as_source_finders_and_spreadsheets_write_it` and the four that follow.
 
+**Since then.** This fix [refused or misread some catalogues](compare-with-loses-catalogues.md), which is mended.
+
 **Cost.** None was measured.
