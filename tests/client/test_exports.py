@@ -218,6 +218,7 @@ def test_a_set_that_was_ingested_with_an_h5parm_is_exported_with_it(client, path
         "pol": np.array(["XX", "YY"], "S"),
     }
     found = {"amplitude": rng.uniform(0.5, 2, (1, 12, 2)), "phase": rng.normal(size=(1, 12, 2))}
+    found["amplitude"][0, 7:9] *= 1e-4
     weights = np.ones((1, 12, 2))
     weights[0, 3, 1] = 0
     with h5py.File(h5parm := path.with_name("g.h5"), "w") as file:
@@ -227,6 +228,7 @@ def test_a_set_that_was_ingested_with_an_h5parm_is_exported_with_it(client, path
             table.update(axes, val=values, weight=weights)
             table["val"].attrs["AXES"] = np.bytes_(",".join(axes))
     gains = (found["amplitude"] * np.exp(1j * found["phase"]))[0]
+    gains[8] *= 1e4  # so its data are far larger than its amplitudes say, as a dead antenna's are
     first, second = (column(path, f"ANTENNA{end}") for end in (1, 2))
     products = (gains[first, :, None] * gains[second, None].conj()).reshape(-1, 1, 4)
     true, before = column(path, "DATA"), column(path, "WEIGHT")
@@ -237,7 +239,7 @@ def test_a_set_that_was_ingested_with_an_h5parm_is_exported_with_it(client, path
     monkeypatch.chdir("/")
     run = done(client, client.invert(name, IMAGE, subtract=sky(factor=0)))
     client.export_corrected(run, path, residual=True, copy_to=(new := path.with_name("new.ms")))
-    good = (first != 3) & (second != 3)
+    good = ~np.isin([first, second], [3, 8]).any(axis=0)
     assert column(new, "FLAG")[~good].all()
     np.testing.assert_allclose(column(new, "DATA")[good], true[good], atol=1e-5)
     scaled = before * np.abs(products[:, 0]) ** 2

@@ -159,6 +159,25 @@ def test_a_dead_antenna_is_flagged_and_the_other_weights_follow_their_gains(path
     assert 0 < kept < sum(each.weights.sum() for each in all_chunks(open_chunked_file(path)))
 
 
+@pytest.mark.parametrize("scale", [1 / 16, 1e-3])
+@pytest.mark.parametrize("channels", [slice(None), slice(4, None)])
+def test_only_the_antennas_whose_data_are_amplified_noise_are_dead(path, scale, channels):
+    """Six have the same small gains, but those of five have scaled their noise too."""
+    amplitudes = np.ones((len(BAND), 9))
+    amplitudes[channels, 3:] = scale
+    with edit(path) as main:
+        ends = main.getcol("ANTENNA2")
+        own = np.where(ends == 5, 1, amplitudes[:, ends]).T[..., None]
+        main.putcol("DATA", main.getcol("DATA") * own)
+    gains = write_gains(path, amplitude=amplitudes[..., None])
+    file = open_chunked_file(path, gains=gains, scale_weights=False)
+    for new, raw in zip(all_chunks(file), all_chunks(open_chunked_file(path)), strict=True):
+        is_dead = (raw.sampling.antennas[:, 1:] == 5) & (amplitudes[:, 5] < 1)
+        assert (new.weights == raw.weights * ~is_dead).all()
+    assert file.description.files[0].dead_antennas == (5,)
+    assert file.remarks[0].startswith(f"Flagged {file.contents.antennas[5]} wherever g.h5")
+
+
 @pytest.mark.parametrize("axis", ["time", "freq"])
 @pytest.mark.parametrize(
     "damage",

@@ -312,6 +312,25 @@ def test_a_dead_antenna_is_left_out_of_an_image_as_if_it_were_flagged(case, dire
         assert reference.error(images[0], case.corrected_image(case.data)) < 1e-6
 
 
+def test_antennas_near_a_null_in_one_direction_are_kept_and_any_that_are_not_are_named(case):
+    amplitudes, names = case.tables["amplitude"][2], SIMULATION.contents.antennas
+    amplitudes[:, :, 1:4, 2] *= 0.03
+    amplitudes[:, :, 5, 3] = amplitudes[:, :, 7, -1] = 1e-4
+    run = case.imaged()
+    amplitudes[:, :, 5] = np.nan
+    assert reference.error(case.client.image(run.id), case.corrected_image(case.data)) < 1e-6
+    said = " ".join(map(str, run.warnings))
+    assert f"leaves out {names[5]} wherever" in said and f"keeps {', '.join(names[1:4])}," in said
+
+
+@pytest.mark.xfail(strict=True, reason="an image of all directions does not measure the noise")
+def test_a_dead_antenna_with_a_few_hundredths_of_the_usual_gain_is_left_out_too(case):
+    (amplitudes := case.tables["amplitude"][2])[:, :, 5] *= 0.03  # while its data are as noisy
+    image = case.client.image(case.imaged().id)
+    amplitudes[:, :, 5] = np.nan
+    assert reference.error(image, case.corrected_image(case.data)) < 1e-6
+
+
 def test_directions_that_are_all_far_from_the_sky_of_a_job_are_refused(case):
     with h5py.File(case.file, "r+") as file:
         sources = file["sol000/source"][()]

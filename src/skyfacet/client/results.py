@@ -399,9 +399,8 @@ def origin_of(api: Api, name: str, chunks: range) -> "Origin":
     if not file:
         return Origin(pointing.direction, clock_offset=pointing.clock_offset)
     how_read = file.column, file.from_sigma, file.left_out, file.gains
-    return Origin(
-        pointing.direction, *how_read, pointing.clock_offset, file.gains_digest, file.scaled_weights
-    )
+    of_gains = file.gains_digest, file.scaled_weights, file.dead_antennas
+    return Origin(pointing.direction, *how_read, pointing.clock_offset, *of_gains)
 
 
 def model_targets(

@@ -43,6 +43,7 @@ class SourceFile:
     gains_digest: str | None = None  # of that file
     scaled_weights: bool = False  # whether the weights followed its amplitudes; since format 6
     path: str | None = None  # on the machine that sent it; since format 6
+    dead_antennas: tuple[int, ...] = ()  # whose small gains were taken as flagged; since format 7
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,7 @@
 
 import math
 from dataclasses import dataclass
-from itertools import combinations, pairwise
+from itertools import chain, combinations, pairwise
 
 from skyfacet.data.contents import MAX_DUMPS
 from skyfacet.data.sky import Direction, separation
@@ -38,6 +38,8 @@ class SolutionAxes:
     has_slopes: bool = False
     label: str = ""  # for a run's provenance, such as the file's name
     lacking: int = 0  # antennas that the file did not have, of which a run warns
+    small: tuple[tuple[int, ...], ...] = ()  # by direction, those with small amplitudes, likewise
+    dead: tuple[tuple[int, ...], ...] = ()  # those of them that an image takes as flagged
 
     def __post_init__(self) -> None:
         if not 1 <= len(self.directions) <= MAX_DIRECTIONS:
@@ -59,6 +61,8 @@ class SolutionAxes:
                 "Two directions of the gains have the same place, as DP3 gives those that it "
                 "solved on model columns: give each its own, or name one direction."
             )
+        if not set(chain(*self.small, *self.dead)) <= set(range(len(self.antennas))):
+            raise BadInputError("List the gains' small and dead antennas by their places.")
         for edges in self.time_edges, self.band_edges:
             if not all(a < b for a, b in pairwise((-math.inf, *edges, math.inf))):
                 raise BadInputError("Give the gains' times and bands finite edges that ascend.")

@@ -27,7 +27,9 @@ Doubting = Literal[
 """Those that make it doubtful."""
 
 Informing = Literal[
+    "antennas_dead",
     "antennas_lacking",
+    "antennas_weak",
     "begun_again",
     "beam_undersampled",
     "catalog_full",

@@ -19,6 +19,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
 from skyfacet.formats.archive import Field, Rows, VisibilityReader
 from skyfacet.formats.correlations import Samples, SpectralSetup, corrected_stokes
+from skyfacet.formats.dead_antennas import find_dead
 from skyfacet.formats.h5parm import H5parm
 
 _PIECE_SAMPLES = 2**17
@@ -53,6 +54,12 @@ class WithGains(VisibilityReader):
         self.gains, self.gains_digest = self._gains.text, self._gains.digest
         self.gains_label = self._gains.label
         self.scaled_weights = scale_weights and self._gains.has_amplitudes
+        self.dead_antennas = self._gains.dead = find_dead(file, self._gains)
+        if names := ", ".join(field.antennas[each] for each in self.dead_antennas):
+            self.remarks += (
+                f"Flagged {names} wherever {self._gains.path.name} gives them under a tenth of the "
+                "usual amplitude, since their data are then only amplified noise.",
+            )
 
     def _dumps(self) -> NDArray[np.float64]:
         parts = ((key, self.rows(key, s)) for key in self.setups for s in self.segments(key))
@@ -153,7 +160,7 @@ class WithGains(VisibilityReader):
     def stamps(self) -> Sequence[object] | None:
         stamps = self._file.stamps()
         own = self.gains, self._gains.stamp, self._gains.chosen, self._interval
-        ways = ["scaled"] * self.scaled_weights + ["dead flagged"] * self._gains.has_dead_gains
+        ways = ["scaled"] * self.scaled_weights + [f"{n} is dead" for n in self.dead_antennas]
         return None if stamps is None else [*stamps, *own, *ways]
 
     def any_order(self, keep: bool = False) -> AbstractContextManager[None]:

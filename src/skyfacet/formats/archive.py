@@ -75,6 +75,7 @@ class VisibilityReader(ABC):
     gains_digest: str | None = None  # of that file
     gains_label: str = ""  # which of its solutions are taken, for images' headers
     scaled_weights: bool = False  # whether the weights follow its amplitudes
+    dead_antennas: tuple[int, ...] = ()  # whose small gains in it are taken as flagged
     clock_offset: float = 0.0  # seconds that are taken from the file's times, to give UTC
 
     remarks: tuple[str, ...] = ()

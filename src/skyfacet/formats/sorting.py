@@ -145,6 +145,7 @@ class ChunkedFile:
             gains_digest=archive.gains_digest,
             scaled_weights=archive.scaled_weights,
             path=str(self.path),
+            dead_antennas=archive.dead_antennas,
         )
         return FileSetDescription(self.pointing, self.contents, (file,))
 

@@ -90,15 +90,16 @@ def _sample(name: str) -> str:
 
 
 def encodings(described: object) -> list[bytes]:
-    """Encode a description of data as it is stored now, as 513317c5, 61a1122a and 111f88ec stored
-    it, as it was before frequencies had frames, or dumps had lengths, and as 30df955 stored it.
+    """Encode a description of data as it is stored now, as 6f4d27a4, 513317c5, 61a1122a and
+    111f88ec stored it, as it was before frequencies had frames, or dumps had lengths, and as
+    30df955 stored it.
     """
     forms = [encode(described)]
     text = rb'(null|"(\\.|[^"\\])*")'
     since_format_5 = rb',"h5parms":\[(%b,?)*]|,"scaled_weights":false,"path":%b' % (text, text)
     since_format_5 += rb'|,"bits":0(?=})'
     since_format_4 = rb',"clock_offset":0\.0|,"gains(_digest)?":%b' % text
-    for later in (since_format_5, since_format_4):
+    for later in (rb',"dead_antennas":\[]', since_format_5, since_format_4):
         forms.append(re.sub(later, b"", forms[-1]))
     since_release = rb',"frame":.*?"mixed_dishes":\w+|,"column":("[^"]*"|null)|,"coverage":.*(?=}$)'
     measured = rb',"middles":[^}]*|,"pointing_spread":[^,]*|,"from_sigma":false,"left_out":\[]'

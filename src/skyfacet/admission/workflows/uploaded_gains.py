@@ -1,6 +1,7 @@
 """Whether uploaded gains suit a job, and what its passes must do for them."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -18,10 +19,12 @@ from skyfacet.planning import ExtraPassWork
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.records import encode
 from skyfacet.store import checksum
+from skyfacet.transform.regions import regions_near
 
 _BEHIND = 9.0, 9.0  # the place of a direction over 90 degrees away, which no pixel is nearest to
 _BEAMS_AWAY = 2.0  # wavelengths over the dish's diameter, within which a direction is in the field
 _USUAL_FIELD = math.radians(5)  # likewise, if the dish is not known
+_MOST_NAMED = 20
 _TWO_FEEDS = RunWarning(
     "feeds_averaged",
     "Each feed has its own gains, and Stokes I is given their mean. An image leaves out antennas "
@@ -85,8 +88,35 @@ def with_uploaded_gains(
         direction_cosines(*each, data.pointing.direction).tolist() for each in axes.directions
     )
     places = tuple((l, m) if n_less_one > -1 else _BEHIND for l, m, n_less_one in cosines)
+    if image:
+        builder.warnings += _of_small_gains(axes, regions_near(image, places))
     duties = duties.needing(CorrectingMemory(), RegionalMemory(axes))
     return builder.documents.image("gains", upload), replace(duties, directions=places)
+
+
+def _of_small_gains(axes: SolutionAxes, divisors: list[int]) -> Iterator[RunWarning]:
+    """Name the antennas that have small gains in the directions by which data are divided."""
+    small, dead = (
+        {antenna for n, own in enumerate(each) if n in divisors for antenna in own}
+        for each in (axes.small, axes.dead)
+    )
+
+    def named(antennas: set[int]) -> str:
+        names = ", ".join(axes.antennas[each] for each in sorted(antennas)[:_MOST_NAMED])
+        return names + f" and {len(antennas) - _MOST_NAMED} more" * (len(antennas) > _MOST_NAMED)
+
+    if dead:
+        yield RunWarning(
+            "antennas_dead",
+            f"The image leaves out {named(dead)} wherever their gains are under a hundredth of "
+            "the usual amplitude in any of its directions.",
+        )
+    if small - dead:
+        yield RunWarning(
+            "antennas_weak",
+            f"The image keeps {named(small - dead)}, with gains under a tenth of the usual "
+            "amplitude. If they are dead, flag them, since their noise is amplified.",
+        )
 
 
 def _require_in_field(

@@ -41,7 +41,7 @@ from skyfacet.formats.h5parm.layout import (
     texts,
 )
 from skyfacet.science.calibration import WindowLimits
-from skyfacet.science.calibration.gains.dead import are_dead
+from skyfacet.science.calibration.gains.dead import SMALL, are_below
 from skyfacet.science.calibration.solving.gain_sums import find_spans
 
 _DAY = 86400.0
@@ -85,9 +85,11 @@ class H5parm:
     Attributes:
         text: The file's whole path, and the names that choose these gains again.
         label: The file's name, with the solution set, the tables and the direction that are taken.
+        dead: The antennas whose small gains are taken as flagged. It is set by who has the data.
     """
 
     MAY_TAKE_ALL: ClassVar[bool] = False
+    dead: tuple[int, ...] = ()
 
     def __init__(
         self,
@@ -213,7 +215,7 @@ class H5parm:
     ) -> NDArray[np.complex128]:
         """Return one feed's gain for each row's antenna as [row, channel].
 
-        It is 0 where it is flagged, or too small to divide by: see `are_dead`.
+        It is 0 where it is flagged, or is small and of an antenna that is `dead`.
 
         Args:
             times: [row], seconds since MJD 0.
@@ -226,16 +228,54 @@ class H5parm:
         total = np.full((len(times), len(frequencies)), self._has_gains(window)[channels], complex)
         total[~self._are_near(times)] = 0
         for term in self._terms:
-            hand = term.feeds.index(_FEEDS[feed]) if term.feeds else 0
-            rows = nearest_in(term.times, times, self._times_in_dp3)
-            columns = self._columns_for(term, window)[channels]
-            places, values = term.antennas[antennas], np.empty(total.shape)
-            for time in np.unique(rows).tolist():
-                solutions = _solutions(self.path, self.stamp, term.name, term.direction, time)
-                values[rows == time] = solutions[hand][np.ix_(places[rows == time], columns)]
-            good = np.isfinite(values) & (places >= 0)[:, None]
+            values = self._look_up(_solutions, term, times, window, antennas, feed, channels)
+            good = np.isfinite(values)
             total *= _as_gains(term.kind, np.where(good, values, 0), frequencies) * good
+        if (own := np.isin(antennas, self.dead)).any():
+            total[own] *= ~self.are_small(times[own], window, antennas[own], feed)[:, channels]
         return total
+
+    def are_small(
+        self, times: Floats, window: Floats, antennas: NDArray[np.integer], feed: str
+    ) -> NDArray[np.bool_]:
+        """Return which of the `gains` of a whole window have a `SMALL` amplitude in some table."""
+        small = np.zeros((len(times), len(window)), bool)
+        for term in self._amplitudes:
+            small |= self._look_up(_small_solutions, term, times, window, antennas, feed) == 1
+        return small
+
+    def have_small_gains(self, times: Floats, antennas: NDArray[np.integer]) -> NDArray[np.bool_]:
+        """Return which of the [row, end] antennas have any that `are_small` at their times."""
+        small = np.zeros(antennas.shape, bool)
+        for term in self._amplitudes:
+            rows, places = (
+                nearest_in(term.times, times, self._times_in_dp3),
+                term.antennas[antennas],
+            )
+            table = _have_small_gains(self.path, self.stamp, term.name, term.direction)
+            small |= table[rows[:, None], places] & (places >= 0)
+        return small
+
+    def _look_up(
+        self,
+        load: Callable[[Path, tuple[int, ...], str, int, int], NDArray[Any]],
+        term: _Term,
+        times: Floats,
+        window: Floats,
+        antennas: NDArray[np.integer],
+        feed: str,
+        channels: slice = ALL_CHANNELS,
+    ) -> Floats:
+        """Return what `load` gives for a table as [row, channel], or NaN if it lacks an antenna."""
+        hand = term.feeds.index(_FEEDS[feed]) if term.feeds else 0
+        rows = nearest_in(term.times, times, self._times_in_dp3)
+        columns = self._columns_for(term, window)[channels]
+        places, values = term.antennas[antennas], np.empty((len(times), len(columns)))
+        for time in np.unique(rows).tolist():
+            solutions = load(self.path, self.stamp, term.name, term.direction, time)
+            values[rows == time] = solutions[hand][np.ix_(places[rows == time], columns)]
+        values[places < 0] = np.nan
+        return values
 
     def _has_gains(self, window: Floats) -> NDArray[np.bool_]:
         is_known = not len(self._known) or np.isin(window, self._known).any()
@@ -288,14 +328,17 @@ class H5parm:
         return found
 
     @property
-    def has_amplitudes(self) -> bool:
-        return any(term.kind == "amplitude" for term in self._terms)
+    def _amplitudes(self) -> list[_Term]:
+        return [term for term in self._terms if term.kind == "amplitude"]
 
     @property
-    def has_dead_gains(self) -> bool:
-        """Whether `gains` flags any that the file does not."""
-        own = (each for each in self._terms if each.kind == "amplitude")
-        return any(_has_dead_gains(self.path, self.stamp, e.name, e.direction) for e in own)
+    def has_amplitudes(self) -> bool:
+        return bool(self._amplitudes)
+
+    @property
+    def has_small_gains(self) -> bool:
+        tables = ((each.name, each.direction) for each in self._amplitudes)
+        return any(_have_small_gains(self.path, self.stamp, *each).any() for each in tables)
 
     @property
     def is_scalar(self) -> bool:
@@ -378,19 +421,27 @@ def _digest(path: Path, stamp: tuple[int, ...]) -> str:
 @lru_cache(maxsize=8)
 def _solutions(path: Path, stamp: tuple[int, ...], name: str, direction: int, time: int) -> Floats:
     with opened(path) as file:
-        values = read_values(file[name], direction, slice(time, time + 1))[0]
-        is_dead = kind_of(file[name]) == "amplitude" and are_dead(values, axis=1)
-        return np.where(is_dead, np.nan, values)
+        return np.asarray(read_values(file[name], direction, slice(time, time + 1))[0])
+
+
+def _small_solutions(
+    path: Path, stamp: tuple[int, ...], name: str, direction: int, time: int
+) -> NDArray[np.bool_]:
+    return are_below(SMALL, _solutions(path, stamp, name, direction, time), axis=1)
 
 
 @lru_cache(maxsize=8)
-def _has_dead_gains(path: Path, stamp: tuple[int, ...], name: str, direction: int) -> bool:
+def _have_small_gains(
+    path: Path, stamp: tuple[int, ...], name: str, direction: int
+) -> NDArray[np.bool_]:
+    """Return as [time, antenna] where a table has a small amplitude in some feed and channel."""
     with opened(path) as file:
         table = file[name]
         times = len(table["time"]) if "time" in axes_of(table) else 1
         step = max(1, _VALUES_AT_ONCE * times // table["val"].size)
         blocks = (slice(first, first + step) for first in range(0, times, step))
-        return any(are_dead(read_values(table, direction, each), axis=2).any() for each in blocks)
+        small = (are_below(SMALL, read_values(table, direction, e), axis=2) for e in blocks)
+        return np.concatenate([each.any(axis=(1, 3)) for each in small])
 
 
 def read_values(table: h5py.Group, direction: int, times: slice) -> Floats:

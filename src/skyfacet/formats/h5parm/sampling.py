@@ -1,6 +1,7 @@
 """All the directions of an H5parm, looked up for the dumps and the channels of some data."""
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import h5py
@@ -16,6 +17,7 @@ from skyfacet.formats.h5parm.choosing import Choice
 from skyfacet.formats.h5parm.layout import Floats, nearest_in, refusal
 from skyfacet.formats.h5parm.reading import H5parm, opened, read_values
 from skyfacet.science.calibration import common_antennas
+from skyfacet.science.calibration.gains.dead import SMALL, SURELY_DEAD, are_below
 
 _PARTS = "amplitude", "phase", "tec", "clock"
 _MARGIN = 1e-2  # seconds or hertz, beyond the first sample and the last
@@ -81,7 +83,8 @@ class SampledH5parm(H5parm):
         )
 
     def values(self) -> Iterator[Floats]:
-        """Yield those of each direction, as `axes` describes them."""
+        """Yield those of each direction, as `axes` describes them. Then `axes` lists small ones."""
+        below: dict[float, list[tuple[int, ...]]] = {SMALL: [], SURELY_DEAD: []}
         with opened(self.path) as file:
             for name in self._every or [None]:
                 values = self._values_of(file, name)
@@ -89,7 +92,11 @@ class SampledH5parm(H5parm):
                     where = f" in its direction {name[:40]}" if name else ""
                     problem = f"has only flagged gains for these data{where}"
                     raise refusal(self.path, problem, "solve again, or leave those out of the file")
+                for share, found in below.items():
+                    small = are_below(share, values[..., 0], axis=2).any(axis=(0, 1, 3))
+                    found.append(tuple(np.flatnonzero(small).tolist()))
                 yield values
+        self.axes = replace(self.axes, small=tuple(below[SMALL]), dead=tuple(below[SURELY_DEAD]))
         self.check_unchanged()
 
     def _values_of(self, file: h5py.File, direction: str | None) -> Floats:

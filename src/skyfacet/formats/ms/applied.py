@@ -32,6 +32,7 @@ class AppliedGains:
             raise refusal from error
         if self._gains.digest != origin.gains_digest:
             raise refusal
+        self._gains.dead = origin.dead_antennas
 
     def factors(
         self, rows: Rows, setup: SpectralSetup, channels: slice = ALL_CHANNELS

@@ -70,6 +70,7 @@ class Origin(NamedTuple):
     clock_offset: float = 0.0  # seconds that were taken from its times
     gains_digest: str | None = None  # of the H5parm
     scaled_weights: bool = False  # whether the weights followed its amplitudes
+    dead_antennas: tuple[int, ...] = ()  # whose small gains were taken as flagged
 
 
 UNKNOWN_ORIGIN = Origin()

@@ -21,7 +21,7 @@ from skyfacet.data.solutions import RADIANS_PER_TEC, SolutionAxes
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Flag, SolutionIntervals, Span
 from skyfacet.science.calibration.gains.chain import Floats
-from skyfacet.science.calibration.gains.dead import are_dead
+from skyfacet.science.calibration.gains.dead import SURELY_DEAD, are_below
 from skyfacet.science.calibration.gains.gain_table import SOLUTION, GainTable
 
 CACHE_BYTES = 128 * 2**20
@@ -120,7 +120,7 @@ class RegionalGains:
             good &= _are_unflagged(sizes)
             squares += (sizes**2).mean(axis=-1)
             if direction in divisors:
-                good &= ~are_dead(sizes, axis=2).any(axis=-1)
+                good &= ~are_below(SURELY_DEAD, sizes, axis=2).any(axis=-1)
             if axes.feeds == 2:
                 good &= self._have_like_feeds(values)
         return (good * np.sqrt(squares / len(axes.directions))).astype(np.float32)
