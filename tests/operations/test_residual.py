@@ -12,7 +12,7 @@ from skyfacet.operations import Invert, MinorCycle, Psf, Residual, Restore
 from skyfacet.operations.base import Input
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.minor_cycles import MARGIN
-from skyfacet.science.deconvolution.restoring import _gaussian
+from skyfacet.science.deconvolution.restoring import beam_at
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.state.images import read_region
 from skyfacet.state.records import SimulationSpec, decode, encode
@@ -128,7 +128,7 @@ def test_a_beam_that_is_wider_than_a_margin_restores_the_whole_image(edges) -> N
     north, west = (np.indices((640, 640)) - [[[20]], [[600]]]) * image.geometry.pixel
     for plane in range(max(edges, 1)):
         found, own = (read_region(cluster.store, e.plane(plane), *WHOLE) for e in (image, left))
-        true = _gaussian(image.plane(plane).beam, north, west)
+        true = beam_at(image.plane(plane).beam, north, west)
         assert max(true[20 + MARGIN + 1 :].max(), true[:, : 600 - MARGIN].max()) > 1e-4
         np.testing.assert_allclose(found - own, true, atol=1e-6)
 

@@ -8,7 +8,7 @@ from skyfacet.formats.sources import source_table
 from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits
 from skyfacet.science.deconvolution.gaussian_fits import fit_gaussian
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, CleaningBox, convolve_with_psf
-from skyfacet.science.deconvolution.restoring import _gaussian, beam_pixels, find_sources, restore
+from skyfacet.science.deconvolution.restoring import beam_at, beam_pixels, find_sources, restore
 from skyfacet.science.deconvolution.sources import SOURCE, with_columns
 
 SIDE, BEAM = 640, Beam(5, 3.5, 0.5)
@@ -19,7 +19,7 @@ FITTED = "fit_y", "fit_x", "fit_flux", "major", "minor", "angle"
 def cleaned_field(peak, shape, threshold, seed=1):
     """Clean 144 like sources in noise of 1. Return their rows, and how far off each fit is."""
     rng, turns = np.random.default_rng(seed), np.fft.fftfreq(SIDE)
-    psf, source = (_gaussian(each, SIDE * turns[:, None], SIDE * turns) for each in (BEAM, shape))
+    psf, source = (beam_at(each, SIDE * turns[:, None], SIDE * turns) for each in (BEAM, shape))
     noise = np.fft.fft2(rng.normal(size=psf.shape)) * np.sqrt(np.fft.fft2(psf).real.clip(0))
     noise = np.fft.ifft2(noise).real
     y, x = np.mgrid[40:620:50, 40:620:50].reshape(2, -1) + rng.uniform(-0.5, 0.5, (2, 144))

@@ -116,6 +116,30 @@ def test_the_field_keeps_the_flux_scale_of_its_first_night(survey, job, factor):
         assert np.abs(survey.peaks(left, FIELD, plane)).max() < 5 * NOISE
 
 
+@pytest.mark.parametrize("factor", [1, 1.3])
+@pytest.mark.parametrize("offset", [0, 0.4], ids=["on pixels", "between them"])
+def test_a_field_that_was_not_cleaned_to_the_noise_has_its_true_scale(survey, offset, factor):
+    sky = tuple(Source(e.x + offset, e.y - offset, 0.6 + e.flux / 2) for e in FIELD)
+    first = replace(MONDAY, sources=sky, **STILL)
+    second = replace(TUESDAY, sources=tuple(e._replace(flux=factor * e.flux) for e in sky))
+    deep = survey.run(f"invert {survey.name(first)} {PIXELS} --niter 100000 --threshold 0.15")
+    deeper = survey.add(second, deep, gains=survey.first(second))
+    assert ("rescaled" in survey.client.status(deeper).warning_codes) == (factor != 1)
+    true = first._image(sky, survey.client.manifest(deeper).image.beam)
+    peaks = true > 0.5
+    np.testing.assert_allclose(survey.client.image(deeper)[peaks].mean(), true[peaks].mean(), 0.015)
+
+
+def test_blobs_that_were_hardly_cleaned_are_not_taken_for_points(survey):
+    blobs = tuple(each._replace(flux=1, width=9) for each in FIELD)
+    first, second = (replace(each, sources=blobs, **STILL) for each in (MONDAY, TUESDAY))
+    image = f"invert {survey.name(first)} {PIXELS}"
+    level = 0.75 * survey.peaks(survey.run(image), blobs).min()
+    deep = survey.run(f"{image} --niter 100000 --threshold {level}")
+    added = survey.client.status(survey.add(second, deep, gains=survey.first(second)))
+    assert "rescaled" not in added.warning_codes
+
+
 def test_points_on_a_halo_still_tie_a_night(survey):
     sky = *FIELD, Source(0, 0, 1.0, width=60)
     first = replace(MONDAY, sources=sky, layout="cored")

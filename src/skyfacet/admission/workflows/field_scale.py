@@ -3,21 +3,26 @@
 import math
 
 import numpy as np
+import scipy
 
 from skyfacet.admission.workflows.builder import WorkflowBuilder
 from skyfacet.admission.workflows.subtracted_sources import components_near
 from skyfacet.api.schemas import NewInvert, NewSolve
 from skyfacet.data.directions import direction_at, direction_cosines
-from skyfacet.data.sky import Direction
+from skyfacet.data.sky import Beam, Direction
 from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError
 from skyfacet.reporting.description import describe
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.refinement.flux_scale import agreement_of
+from skyfacet.science.calibration.sources.outside import pixels_about
 from skyfacet.science.calibration.sources.patches import cosines_of
+from skyfacet.science.deconvolution.restoring import beam_at
 from skyfacet.science.deconvolution.sources import SOURCE, with_columns
+from skyfacet.science.mosaic import Floats
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.gains import FLUX_SCALE
+from skyfacet.state.images import read_region
 from skyfacet.state.records import Run
 from skyfacet.store import read
 
@@ -26,6 +31,8 @@ _FITTED_REACH = 0.25  # of the band, by which a fitted spectrum holds beyond it
 _SOURCES = 32
 _COMPACT = 0.75  # of its flux, which a point between pixels still has in its peak
 _NOISE_OF_FLUX = 2.0  # times that of an image, for the sum of a source's components
+_ERROR_OF_RESIDUAL = 0.1  # as a share of it
+_SEARCH = slice(-0.5, 0.51, 0.025)  # the beams about a source at which its peak is sought
 _SIGMAS = 3.0
 
 
@@ -102,24 +109,57 @@ def recorded_scale(field: Run, gains: str) -> float:
 
 
 def _measured_scale(builder: WorkflowBuilder, field: Run, night: Run) -> float | None:
-    """Compare two runs' models at the field's brightest sources. None is no clear difference."""
+    """Compare two runs' fluxes at the field's brightest sources. None is no clear difference.
+
+    What a clean has left has that run's own beam and band. Its error is alike for all the sources,
+    so it is allowed for beside their scatter.
+    """
     runs = builder.context.runs
     ours, theirs = (runs.manifest(each, "model").image for each in (night, field))
     assert ours and theirs
     shared = _nearest_part(_band_of(ours), theirs)
     if not shared or ours.pointing.stokes != theirs.pointing.stokes:
         return None
-    hertz, places = np.linspace(*shared, 9), _brightest_points(builder, field, theirs)
-
-    def flux_at(model: StoredImage, place: Direction) -> float:
-        l, m, _ = direction_cosines(*place, model.pointing.direction).tolist()
-        return sum(flux for _, flux in components_near(builder, model, l, m, hertz))
-
-    now, before = (np.array([flux_at(e, place) for place in places]) for e in (ours, theirs))
-    now, before = now[before > 0], before[before > 0]
+    places, restored = _brightest_points(builder, field, theirs), runs.manifest(field).image
+    if not (restored and (beam := restored.beam)):
+        return None
+    parts = np.array([_peaks_at(builder, each, places, shared, beam) for each in (night, field)])
+    parts = parts[:, (parts.sum(axis=2) > 0).all(axis=0)]
+    now, before = fluxes = parts.sum(axis=2)
     noise = _NOISE_OF_FLUX * math.hypot(*(e.step.statistics["noise"] for e in (night, field)))
-    found = agreement_of(now / before, noise / before)
-    return found.ratio if found and abs(math.log(found.ratio)) > _SIGMAS * found.error else None
+    if not (found := agreement_of(now / before, noise / before)):
+        return None
+    uncleaned = np.average(parts[..., 1] / fluxes, axis=1, weights=before)
+    doubt = _SIGMAS * found.error + _ERROR_OF_RESIDUAL * abs(uncleaned[0] - uncleaned[1])
+    return found.ratio if abs(math.log(found.ratio)) > doubt else None
+
+
+def _peaks_at(
+    builder: WorkflowBuilder, run: Run, places: list[Direction], band: Span, beam: Beam
+) -> Floats:
+    """Return [place, 2]: the model's and the residual's parts of a run's restored peak near each.
+
+    Only their sum is the same however deep its clean went. Runs are restored with one `beam`, and
+    the peak is sought since a self-calibration may have moved it.
+    """
+    context, peaks = builder.context, np.zeros((len(places), 2))
+    model, residual = (context.runs.manifest(run, each).image for each in ("model", "residual"))
+    assert model and residual
+    centre, hertz = model.pointing.direction, np.linspace(*band, 9)
+    steps = beam.minor * np.mgrid[_SEARCH, _SEARCH].reshape(2, -1)
+    for own, place in zip(peaks, places, strict=True):
+        l, m, _ = direction_cosines(*place, centre).tolist()
+        north, west = steps + np.array([[m], [-l]])
+        parts = np.zeros((2, len(north)))
+        for component, flux in components_near(builder, model, l, m, hertz):
+            own_l, own_m, _ = direction_cosines(*component, centre)
+            parts[0] += flux * beam_at(beam, north - own_m, west + own_l)
+        rows, columns = pixels_about(image := residual.geometry, l, m)
+        if (pixels := read_region(context.store, residual, rows, columns)).size:
+            y, x = np.array([north, west]) / image.pixel + image.size / 2
+            parts[1] = scipy.ndimage.map_coordinates(pixels, [y - rows.start, x - columns.start])
+        own[:] = parts[:, parts.sum(axis=0).argmax()]
+    return peaks
 
 
 def _brightest_points(builder: WorkflowBuilder, run: Run, model: StoredImage) -> list[Direction]:
@@ -128,7 +168,7 @@ def _brightest_points(builder: WorkflowBuilder, run: Run, model: StoredImage) ->
     for ref in manifest.sources:
         stored = read(builder.context.store, ref), manifest.source_columns
         own = np.frombuffer(with_columns(*stored, len(SOURCE.descr)), SOURCE)
-        are_points = own["peak"] > _COMPACT * own["flux"]
+        are_points = own["peak"] > _COMPACT * np.fmax(own["flux"], own["fit_flux"])
         rows = np.concatenate([rows, own[are_points]])
         rows = rows[np.argsort(-rows["peak"], kind="stable")[:_SOURCES]]
     places = zip(*cosines_of(model.geometry, rows["y"], rows["x"]), strict=True)

@@ -61,7 +61,7 @@ def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
     It reaches no further than a box's margin. `add_far_wings` gives the rest.
     """
     reach = min(MARGIN, math.ceil(_REACH * beam.major / pixel))
-    kernel = _gaussian(beam, *np.mgrid[-reach : reach + 1, -reach : reach + 1] * pixel)
+    kernel = beam_at(beam, *np.mgrid[-reach : reach + 1, -reach : reach + 1] * pixel)
     kernel[kernel < _NEGLIGIBLE] = 0  # as most of a long beam's square is
     kernel.flags.writeable = False
     return kernel
@@ -114,7 +114,7 @@ def add_far_wings(
             )
             if max(np.abs(north).min(), np.abs(west).min()) <= reach:
                 place = relative_slices(target.core, region)
-                kernel = _gaussian(beam, north[:, None] * image.pixel, west * image.pixel)
+                kernel = beam_at(beam, north[:, None] * image.pixel, west * image.pixel)
                 if (outside := components * ~(rows & columns)).any():
                     restored[place] += _convolved_within(kernel, outside)
                 kernel[np.ix_(np.abs(north) <= MARGIN, np.abs(west) <= MARGIN)] = 0
@@ -128,7 +128,7 @@ def convolved_region(
     """Return a region of a model convolved with the whole of a beam, given the model's reader."""
     reach = min(math.ceil(_REACH * beam.major / image.pixel), image.size)
     y, x = (slice(max(0, s.start - reach), min(image.size, s.stop + reach)) for s in region)
-    kernel = _gaussian(beam, *np.mgrid[-reach : reach + 1, -reach : reach + 1] * image.pixel)
+    kernel = beam_at(beam, *np.mgrid[-reach : reach + 1, -reach : reach + 1] * image.pixel)
     components = model(y, x)
     restored = _add_convolved(np.zeros_like(components), components, kernel)
     return restored[relative_slices(region, (y, x))]
@@ -141,7 +141,7 @@ def add_point(
     (l, m, flux), (rows, columns) = point, np.ogrid[region]
     north, west = ((each - image.size / 2) * image.pixel for each in (rows, columns))
     if max(np.abs(north - m).min(), np.abs(west + l).min()) < _REACH * beam.major:
-        restored += flux * _gaussian(beam, north - m, west + l)
+        restored += flux * beam_at(beam, north - m, west + l)
 
 
 def with_points(
@@ -164,16 +164,17 @@ def _convolved_within(kernel: NDArray[np.float64], components: Pixels) -> NDArra
     return scipy.fft.irfft2(spectrum, shape)[*covered]
 
 
-def _gaussian(
+def beam_at(
     beam: Beam, north: NDArray[np.float64], west: NDArray[np.float64]
 ) -> NDArray[np.float64]:
+    """Return a beam's height at some radians from its peak."""
     along = north * math.cos(beam.angle) - west * math.sin(beam.angle)
     across = north * math.sin(beam.angle) + west * math.cos(beam.angle)
     return np.exp(-HALF_POWER * ((along / beam.major) ** 2 + (across / beam.minor) ** 2))
 
 
 def _quadratic_form(beam: Beam, pixel: float) -> tuple[float, float, float]:
-    """Return (a, b, c), such that `_gaussian` is exp(-(a dy^2 + 2 b dy dx + c dx^2)) in pixels."""
+    """Return (a, b, c), such that `beam_at` is exp(-(a dy^2 + 2 b dy dx + c dx^2)) in pixels."""
     cos, sin = math.cos(beam.angle), math.sin(beam.angle)
     along, across = (HALF_POWER * (pixel / each) ** 2 for each in (beam.major, beam.minor))
     return (
