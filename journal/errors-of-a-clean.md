@@ -25,7 +25,7 @@ The 0.15 is [that of a given model](checked-predicts.md). The two flagged window
 | probe each round's model, as a given one is | it reads the whole model on one machine in every cycle. Restoring has the sums at hand |
 | the restored image alone, for the size | its rms lacks the sidelobes of the model's dirty image, so sparse arrays would read again for nothing. Where the run has the data's dirty image, that less the residual is a floor |
 
-**Cost.** None in a usual run. One that goes on from a model which is several times too bright reads once more and restores twice, even under `--max-reads`.
+**Cost.** None in a usual run. One that goes on from a model which is several times too bright reads once more and restores twice. Under `--max-reads` it [does so only if a read is left, and otherwise warns](bugs/an-exact-residual-passes-max-reads.md).
 
 ## The seeded test
 

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from functools import partial
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from skyfacet.client import Client
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.operations import Delta
+from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.science.deconvolution import Cleaning, joined
 from skyfacet.science.weighting import NATURAL
 from skyfacet.workflows import exactness
@@ -82,6 +84,18 @@ def test_a_narrow_window_beside_a_flagged_one_has_no_wild_spectrum(client, tmp_p
     assert max(errors.values()) <= ACCURACY, errors
     predicted = next(each for each in client.runs()[::-1] if each.kind == "predict").id
     assert max(abs(each.visibilities).max() for each in client.visibilities(predicted)) < 3
+
+
+@pytest.mark.parametrize("width", [8e6, 16e6, 60e6])
+def test_the_window_beside_a_flagged_one_keeps_its_spectra(width):
+    sources = [(10, 15, 30.0, -0.7), (-20, 5, 15.0, -2.0), (2, -22, 10.0, 1.5)]
+    case = flagged(1, sources=sources)
+    case.frequencies[0] = np.linspace(1.0e9, 1.0e9 + width, 12)
+    with patch.object(case, "visibilities_of", wraps=case.visibilities_of) as summed:
+        assert case.in_steps(exact_cycles=True)[1] <= ACCURACY
+    model, noise = case.visibilities_of(*summed.call_args.args), case.noise
+    case.noise = 0.0
+    assert (model - case.hands()[..., 0])[case.weights > 0].std() < 10 * noise
 
 
 def test_a_model_whose_terms_cancel_all_the_same_gets_a_finer_kernel(monkeypatch):
@@ -173,3 +187,15 @@ def test_a_self_calibration_reads_again_too_if_its_model_cancels(monkeypatch):
     run = case.service.selfcal(**case.request)
     assert run.has_gains and run.agenda.aliases["residual"].startswith("residual-exact")
     assert names_of(run)[-1] == "image" and case.errors(run).flux < 0.05
+
+
+@pytest.mark.parametrize(("limit", "has_room"), [(6.3, False), (30, True)])
+def test_a_limit_on_reads_holds_for_the_read_that_makes_it_exact(monkeypatch, limit, has_room):
+    monkeypatch.setattr(exactness, "IMAGED_SHARE", 5.0)
+    sources = Source(-21, 13, 2), Source(30, 8, 0.9), Source(-40, -27, 0.4), Source(-2, -34, 0.2)
+    shape = {"antennas": 40, "dumps": 5, "channels": 128, "band": (1.0e9, 1.45e9)}  # to be thinned
+    case = Case(904501, sources, **shape, degrees=5)
+    run = case.service.selfcal(**case.request, strategy=Strategy(max_reads=limit))
+    assert run.has_gains and run.reads <= limit
+    assert run.agenda.aliases["residual"].startswith("residual-exact") == has_room
+    assert ("accuracy_missed" in [each.code for each in run.history.warnings]) != has_room

@@ -11,7 +11,7 @@ Found by: an independent tester.
 **Fix.**
 
 - A model keeps the band's middle as its reference only while that makes its terms at most 8 times as large. Otherwise it takes the mean frequency by weight. A delta converts the earlier model if the reference has moved.
-- If flags empty some sub-bands, the terms are as many as a band of twice the remaining width would get, unless `--spectral-terms` is given.
+- If flags empty some sub-bands, the terms are [as many as the remaining width needs](a-flagged-window-flattens-spectra.md), unless `--spectral-terms` is given.
 - [Every final model is checked](../errors-of-a-clean.md), and one that cancels is subtracted again with a finer kernel.
 
 Both residuals now err by 1.2e-7. The spectral index is still given at the middle of the whole band.

@@ -230,14 +230,18 @@ class Cleaner(Generic[C]):
         if last in candidate.rounds and not last.data.thin and self.has_diverged(candidate, last):
             self.history.rename(candidate.last, "diverged-image")
             return self.restore(_without_diverged(candidate, last), name, **rival)
-        exact = self._with_exact_residual(candidate)
+        exact = self._with_exact_residual(candidate) if self.may_read_again(name) else None
         return self.restore(exact, name, **rival) if exact else candidate
+
+    def may_read_again(self, image: str) -> bool:
+        """Return whether a read may be spent on the accuracy of the restored image of this name."""
+        return True
 
     def _with_exact_residual(self, restored: C) -> C | None:
         """Make a restored image's residual again, if it may have missed its accuracy."""
         errors, residual = FinalErrors.of(restored), restored.residual
         data, wanted = residual.data, residual.data.precision
-        if not wanted or max(errors.inherited, errors.of_model) <= wanted.wanted:
+        if not wanted or errors.worst <= wanted.wanted:
             return None
         if errors.of_model > wanted.wanted or self.settings.needs_finer(self.history):
             data = finer_of(data) or data

@@ -36,6 +36,10 @@ class FinalErrors:
     inherited: float = 0.0  # from larger images, and so mended by one more read
     of_model: float = 0.0  # from a model that cancels, and so mended only by a finer kernel
 
+    @property
+    def worst(self) -> float:
+        return max(self.inherited, self.of_model)
+
     @classmethod
     def of(cls, restored: Candidate) -> "FinalErrors":
         residual, found = restored.residual, restored.last.statistics

@@ -31,6 +31,7 @@ from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.workflows.base import StepHistory, StepOutcome
 from skyfacet.workflows.candidate import Candidate, gains_of
 from skyfacet.workflows.deltas import OUTLIERS_MODEL, model_of_shares
+from skyfacet.workflows.exactness import FinalErrors
 from skyfacet.workflows.forecast import Forecaster
 from skyfacet.workflows.selfcal import comparison, cycles, deepening, surveying
 from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, Verdict, is_solve
@@ -91,6 +92,7 @@ class SelfCalibrate(SelfcalSettings):
             imager, comparison.with_doubts_told(imager, attempt)
         )
         attempt = _with_scattering_told(imager, _with_errors_told(imager, attempt))
+        attempt = _with_accuracy_told(imager, attempt)
         return with_continuum(imager, imager.with_a_model(_with_thermal_warning(imager, attempt)))
 
     def forecast(self, ahead: Forecaster, candidate: Candidate) -> None:
@@ -161,6 +163,18 @@ def _with_scattering_told(imager: Imager, restored: Attempt) -> Attempt:
     alike = [each.statistics for each in refined if each.statistics.get("screens", 0) == screens]
     warning = scattering_warning(alike, _is_calibrated(restored))
     return restored.warn(warning) if warning else restored
+
+
+def _with_accuracy_told(imager: Imager, restored: Attempt) -> Attempt:
+    """Warn if the limit on reads has left none to make the last residual exact."""
+    error, precision = FinalErrors.of(restored).worst, restored.residual.data.precision
+    if imager.may_read_again("image") or not precision or error <= precision.wanted:
+        return restored
+    sentence = (
+        f"The residual's relative error may be {error:.0e}, since the limit on reads left none to "
+        "make it again. If that matters, raise --max-reads."
+    )
+    return restored.warn(RunWarning("accuracy_missed", sentence))
 
 
 def _with_thermal_warning(imager: Imager, restored: Attempt) -> Attempt:

@@ -121,6 +121,10 @@ class Imager(Cleaner[Attempt]):
         reads = sum(self.settings.share(each.data) for each in passes)
         return reads + more <= (self.settings.max_reads or math.inf)
 
+    def may_read_again(self, image: str) -> bool:
+        # After any earlier image, the reads that are left may be those that the last clean needs.
+        return not self.settings.max_reads or (image == "image" and self.may_read(1))
+
     def may_widen(self, attempt: Attempt) -> bool:
         """Return whether the last solves may be those of the wider sample."""
         began_again = any(each.name == CORRECTED_DIRTY for each in attempt.steps)
