@@ -102,6 +102,22 @@ def test_a_source_that_fills_the_band_adds_little_to_the_noise(strength, radians
     assert missed.real.std() < 0.05
 
 
+_DROWNS = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/bits-drown-a-field-with-bright-sources.md",
+)
+
+
+@pytest.mark.parametrize("bits", [pytest.param(10, marks=_DROWNS), 16])
+def test_several_sources_that_fill_the_band_add_little_to_the_noise(bits):
+    chunk, dice = even_noise(channels=32), np.random.default_rng(2)
+    for start, rate in dice.uniform(-np.pi, np.pi, (3, 2, 400, 1)):
+        chunk.visibilities[:] += 5e3 * np.exp(1j * (start + rate * np.arange(32)))
+    missed = decode_chunk(encoded(chunk, bits)).visibilities - chunk.visibilities
+    assert missed.real.std() < 0.3
+
+
 def test_only_the_rows_that_need_more_bytes_get_them_and_chunks_are_still_told_apart():
     usual, loud = even_noise(), even_noise()
     loud.visibilities[5, 7], loud.visibilities[9, 7], loud.weights[11, 3] = 1e4, 1e12, 1e9
