@@ -52,4 +52,5 @@ These and the ladder ran before the search for delays was mended, and before the
 
 - Gains of 4 to 6 sigmas probably fit enough noise to make the faintest of these skies 3 to 5% too bright. Nothing allows for that.
 - Errors that no solve can believe stay in the image. On up to 128 antennas they may dim it by 1.3 / snr², and a run that finds no large errors says nothing.
+- A run whose gains against a given model do harm [does not warn of their errors](bugs/a-wrong-model-passes-for-errors-of-gain.md), even if the data have some too.
 - Real phases of 5 to 10 degrees regain under 3%, so a large array may still reject them. Its image is then within 3%, but doubtful.

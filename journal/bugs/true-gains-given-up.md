@@ -8,7 +8,7 @@ State: fixed. Errors that are too faint for any solve to believe [still dim an i
 One waiver allowed for half of the predicted dimming, but only if the first solve had been clear, which it never is on a faint sky. The warning `no_gains` only informs.
 
 **Fix.** Restoring measures `flux_regained` over all the sources of the image without gains. It counts as far as significant phases predict it. The judge compares the residuals on one flux scale, and keeps gains that give back over 3%, if that is three times the noise that they add. The old waiver is gone.
-A run that ends without gains, although its last solve found 5 degrees or 5%, warns `errors_uncorrected`, and is doubtful. [The design](../dimming.md) has the trials.
+A run that ends without gains, although its last solve found 5 degrees or 5%, warns `errors_uncorrected`, and is doubtful, unless [a given model has misled it](a-wrong-model-passes-for-errors-of-gain.md). [The design](../dimming.md) has the trials.
 
 **Test.** `test_a_faint_sky_keeps_the_gains_that_give_back_its_fluxes` and the tests of the judge before it, in `tests/science/test_large_arrays.py`.
 

@@ -10,7 +10,7 @@ import pytest
 
 from skyfacet.api.verdict import finding_of
 from skyfacet.science.calibration.judge import Evidence, objection
-from skyfacet.science.calibration.safeguards import SourceSums
+from skyfacet.science.calibration.safeguards import SourceSums, uncorrected_warning
 from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.science.calibration.solving.shrinkage import least_common_variance, shrink
 from tests.support.inline_runs import Finished
@@ -59,6 +59,20 @@ def test_a_run_that_rejects_large_gains_is_not_good(degrees, verdict):
     state = finished("whole", {}, **found)
     assert is_cleaning_alone(state)
     assert min(finding_of(each).verdict for each in state.run.warnings) == verdict
+
+
+@pytest.mark.parametrize(("proportion", "warns"), [(0.1, False), (0.6, True)])
+def test_gains_that_follow_a_wrong_model_are_no_errors_of_the_data(proportion, warns):
+    found = {"model_proportion": proportion, "model_misfit": 9, "rival_misfit": 1}
+    state = finished("starting model", {"rms": 0.5}, phase_rms=80, rms=1, **found)
+    assert is_cleaning_alone(state)
+    assert ("errors_uncorrected" in [each.code for each in state.run.warnings]) == warns
+
+
+def test_errors_of_amplitude_are_not_said_to_lower_the_fluxes_by_nothing():
+    solve = {"phase_rms": 1, "amplitude_rms": 0.07, "snr": 100}
+    solve |= {"phase_significance": 50, "amplitude_significance": 50}
+    assert "fluxes may be wrong" in uncorrected_warning(solve, is_applied=False)
 
 
 @pytest.mark.parametrize(("degrees", "snr", "warns"), [(40, 1, True), (40, 9, False)])

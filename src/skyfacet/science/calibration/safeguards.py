@@ -419,7 +419,9 @@ def uncorrected_warning(solve: Figures, is_applied: bool) -> RunWarning | None:
     """Return a warning if a run's last solve found large errors, and its image may keep them."""
     if not errors_are_large(without_weak_amplitudes(solve)):
         return None
-    fate = f"this image keeps. Its fluxes may be {1 - coherence(solve):.0%} too low"
+    lost, amplitudes = 1 - coherence(solve), solve.get("amplitude_rms", 0)
+    harm = f"{lost:.0%} too low" if lost > amplitudes else "wrong"
+    fate = f"this image keeps. Its fluxes may be {harm}"
     if is_applied:
         if solve["snr"] >= _LEAST_SNR:
             return None
@@ -427,7 +429,7 @@ def uncorrected_warning(solve: Figures, is_applied: bool) -> RunWarning | None:
     return RunWarning(
         "errors_uncorrected",
         f"The solves found errors of {solve['phase_rms']:.0f} degrees in phase and "
-        f"{solve.get('amplitude_rms', 0):.0%} in amplitude, which {fate}: give a --model of the "
+        f"{amplitudes:.0%} in amplitude, which {fate}: give a --model of the "
         "sky, or check them with --compare-with.",
     )
 

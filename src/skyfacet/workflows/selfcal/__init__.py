@@ -152,6 +152,8 @@ def _with_errors_told(imager: Imager, restored: Attempt) -> Attempt:
     last: Figures = solves[-1] if solves else imager.settings.inherited_figures
     if is_applied := _is_calibrated(restored):
         last = comparison.figures_of_gains(imager, restored)
+    elif restored.was_misled:
+        return restored
     warning = uncorrected_warning(last, is_applied) if last else None
     return restored.warn(warning) if warning else restored
 

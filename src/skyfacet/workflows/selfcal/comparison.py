@@ -165,7 +165,8 @@ def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
     fair = _with_flagged_rival(imager, attempt)
     if fair.alone and attempt.alone and fair.alone.residual is not attempt.alone.residual:
         return judged(imager, fair, name)  # interference may have made false sources
-    return fair.without_gains(objection)
+    was_misled = evidence.anchored and not judge.does_no_harm(evidence)
+    return replace(fair, was_misled=was_misled).without_gains(objection)
 
 
 def without_interference(imager: Imager, alone: Attempt) -> Attempt:
