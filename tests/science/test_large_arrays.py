@@ -70,7 +70,7 @@ def test_gains_that_follow_a_wrong_model_are_no_errors_of_the_data(proportion, w
 
 
 def test_errors_of_amplitude_are_not_said_to_lower_the_fluxes_by_nothing():
-    solve = {"phase_rms": 1, "amplitude_rms": 0.07, "snr": 100}
+    solve = {"phase_rms": 1, "amplitude_rms": 0.07, "amplitudes_applied": 1, "snr": 100}
     solve |= {"phase_significance": 50, "amplitude_significance": 50}
     assert "fluxes may be wrong" in uncorrected_warning(solve, is_applied=False)
 
