@@ -15,6 +15,8 @@ Three decisions still rested on the residual alone: [the judge's](bugs/true-gain
 | no more than the phases' own variance predicts | shrunk phases predict too little. One sky regained 5.1% where they gave 1.9%, so twice the variance is allowed |
 | a residual within 10% of its rival's, on one flux scale | it would reject gains that took a sky's flux error from 39% to 8%, since neither clean had converged. So the regained flux is held against the noise that the gains add |
 
+A sample on which nothing was ever solved is not judged. One whose solves were rolled back still is: leaving that out made a run end with neither gains nor cleaning alone, as `test_whatever_is_found_a_run_without_gains_gives_cleaning_alone` showed.
+
 ## Fainter phases
 
 A solve believed a spread of phases only if it doubled the scatter of their noise. With 520 antennas, 15 degrees and gains of 6 sigmas, it so found 7.8 degrees, the run rejected them, and fluxes erred by 6.6%.

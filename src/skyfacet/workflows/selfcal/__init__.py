@@ -130,7 +130,8 @@ def _is_time_to_judge_sample(imager: Imager, attempt: Attempt) -> bool:
     """
     is_due = attempt.verdict is Verdict.PENDING and imager.settings.judges_sample
     more = any(imager.data_for(attempt, each).thin for each in attempt.stages)
-    return is_due and attempt.residual.data.thin and bool(attempt.solves) and not more
+    has_solved = any(map(is_solve, imager.history.outcomes))  # even if that was rolled back
+    return is_due and attempt.residual.data.thin and has_solved and not more
 
 
 def _final_clean(imager: Imager, attempt: Attempt) -> Attempt:
