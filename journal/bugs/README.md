@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 695 bugs, 633 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 6 are only partly fixed, and 7 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 695 bugs, 632 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 7 are only partly fixed, and 7 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -736,7 +736,7 @@ Of 695 bugs, 633 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [Senders that started together refused each other until half gave up](senders-that-start-together-give-up.md) | fixed |
 | [Two machines that shared a home overwrote each other's commits](shared-home-loses-commits.md) | fixed |
 | [A step was committed with outliers' shares that only a stale mount had](shares-in-a-copy-are-committed.md) | fixed |
-| [Outliers' shares passed a run's room and its owner's quota](shares-pass-a-runs-room.md) | fixed |
+| [Outliers' shares passed a run's room and its owner's quota](shares-pass-a-runs-room.md) | partly fixed |
 | [Short memory dropped the kernel against aliases](short-memory-lets-aliases-in.md) | fixed |
 | [With every link slow, a run destroyed its own work](slow-links-everywhere-stop-a-run.md) | partly fixed |
 | [A run with no ionosphere was told that it had lost 45% of its peaks](smeared-warning-without-an-ionosphere.md) | fixed |

@@ -1,6 +1,6 @@
 # Outliers' shares passed a run's room and its owner's quota
 
-State: fixed.
+State: partly fixed.
 
 Found by: an independent tester of 6f4d27a4.
 
@@ -13,5 +13,7 @@ Found by: an independent tester of 6f4d27a4.
 **Test.** `tests/coordinator/test_room_for_shares.py`
 
 **Cost.** If over about 1% of a unit's samples are outliers, the units that are under way at that moment are done twice. Units whose shares pass 4 MiB may be done again at each doubling, since they show only a part of their need.
+
+**What is left.** A pass that begins again repeats the units that no checkpoint holds, and their first objects stay uncounted until the run's sweep. After nine waits for room, an independent review found 38.5 MB under a quota of 30 MB. Those objects cannot yet be told from the ones that a checkpoint names, as in [the bug of damaged shares](damaged-shares-fail-a-run.md). Counting all that earlier passes had reserved would be safe, but could keep a run that fits from ever ending. This has no test yet.
 
 **Not chosen.** Reserving for the worst case would take over a hundred times the usual need. Measuring after each unit would let one wave of gridders pass the quota.

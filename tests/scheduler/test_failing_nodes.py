@@ -9,7 +9,7 @@ from skyfacet.scheduler.failures.verdict import Quorum
 
 
 def reports(names: str, pid: int = 1) -> list:
-    fields = {"cores": 1, "gridder_memory": 1, "facet_memory": 1, "pid": pid}
+    fields = {"cores": 1, "gridder_memory": 1, "facet_memory": 1, "pid": pid, "trouble": ""}
     return [SimpleNamespace(name=name, **fields) for name in names]
 
 
