@@ -1,6 +1,6 @@
 # The memory that a refusal named was not enough
 
-State: fixed.
+State: partly fixed.
 
 Found by: an independent tester of 6f4d27a4.
 
@@ -13,3 +13,5 @@ Found by: an independent tester of 6f4d27a4.
 **Test.** `tests/service/test_named_memory.py`
 
 **Cost.** A model is uploaded, and deleted again, before its run is refused for memory.
+
+**What is left.** Passing over memory for every model had an image of two million pixels a side uploaded without end. So one of over 16,384 is still refused by the early check, whose figure may be too low for a solve. A check of the run itself, before its model is stored, would serve all sizes.

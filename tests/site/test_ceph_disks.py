@@ -427,7 +427,7 @@ def test_a_new_osd_that_loses_power_at_once_does_not_blame_the_monitors(
 
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr("skyfacet.site.ceph._make_osd", make_osd)
-    for name in ("_fetch_key", "_take_place", "Admission", "signal"):
+    for name in ("_fetch_key", "_await_own_name", "_take_place", "Admission", "signal"):
         monkeypatch.setattr(f"skyfacet.site.ceph.{name}", Mock())
     site, admin = CephSite(list(monitors), list("abc"), 2), Mock(monitor_command=monitor_command)
     make_osd(admin, tmp_path / "data", site, "removed")

@@ -63,6 +63,8 @@ if TYPE_CHECKING:
     from skyfacet.client.parallel import Progress
     from skyfacet.formats.rendering import Baselines
 
+_WIDEST_QUICK_UPLOAD = 2**14  # pixels of a model, which then has a GiB
+
 
 class Jobs(Api):
     """The client's methods for queueing runs: invert, predict, solve, selfcal and regroup."""
@@ -636,7 +638,11 @@ class Jobs(Api):
         follow: bool = False,
         must_fit: bool = False,
     ) -> str:
-        """Upload a model. Unless it `must_fit` a plain pass, its run will judge the memory."""
+        """Upload a model, once a plain pass of its size has been checked.
+
+        Only its run knows all the memory that it needs, so a lack of that is left to the run. But
+        not if the model `must_fit` such a pass, or would take long to upload in vain.
+        """
         from skyfacet.client.models import upload_model
 
         if model.check_pointing:
@@ -644,6 +650,7 @@ class Jobs(Api):
         request = PlanRequest(observation=name, image=model.geometry, options=options)
         found = self.observation(name)
         if found.state == "sealed" or not follow:  # to be refused before anything is stored
+            must_fit |= model.geometry.size > _WIDEST_QUICK_UPLOAD
             self.estimate(request, found.accepted.chunks, check=True, memory=must_fit)
         self.nodes()
         if model.centre and not is_rounding_of(model.centre, pointing.direction):
