@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 695 bugs, 632 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 7 are only partly fixed, and 7 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 697 bugs, 633 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 8 are only partly fixed, and 7 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -696,6 +696,7 @@ Of 695 bugs, 632 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [With no service, a cancelled regrouping's name stayed taken](cancelled-copy-keeps-its-name.md) | fixed |
 | [A sender of a changed file added chunks before it found the change](changed-file-fills-a-shards-gaps.md) | fixed |
 | [With no service, a command failed if its standard error was closed](closed-stderr-stops-a-command.md) | fixed |
+| [`--compare-with` refused or misread catalogues that the release read](compare-with-loses-catalogues.md) | fixed |
 | [`--compare-with` took the wrong frequency, or matched nothing](compare-with-takes-the-wrong-frequency.md) | fixed |
 | [`copy --from` wrote a deleted observation back into the store, for good](copy-from-brings-back-a-deleted-observation.md) | fixed |
 | [One damaged object of outliers' shares fails a run, and a scrub does not see it](damaged-shares-fail-a-run.md) | open |
@@ -721,7 +722,7 @@ Of 695 bugs, 632 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [A large H5parm lost its channels](large-h5parm-loses-channels.md) | fixed |
 | [Large Zarr chunks take a sender past its memory](large-zarr-chunks-pass-the-senders-memory.md) | open |
 | [An MSv4's own account of its arrays is ignored](msv4-layout-is-assumed.md) | fixed |
-| [The memory that a refusal named was not enough](named-memory-is-not-enough.md) | fixed |
+| [The memory that a refusal named was not enough](named-memory-is-not-enough.md) | partly fixed |
 | [Nights disagreed on a source outside the model](nights-disagree-on-a-source-outside.md) | fixed |
 | [`delete --older-than` deleted an observation that a remaining run had read](older-than-deletes-what-a-run-read.md) | fixed |
 | [One sample of 1e30 hung a clean](one-wild-sample-hangs-a-clean.md) | fixed |
@@ -740,6 +741,7 @@ Of 695 bugs, 632 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [Short memory dropped the kernel against aliases](short-memory-lets-aliases-in.md) | fixed |
 | [With every link slow, a run destroyed its own work](slow-links-everywhere-stop-a-run.md) | partly fixed |
 | [A run with no ionosphere was told that it had lost 45% of its peaks](smeared-warning-without-an-ionosphere.md) | fixed |
+| [Sound antennas with small gains were dropped as dead](sound-antennas-are-dropped-as-dead.md) | fixed |
 | [With no service, a run whose command had ended was shown at work](stopped-run-is-shown-at-work.md) | fixed |
 | [Parts of the recipe for deep fields were dropped or refused](the-recipe-for-deep-fields-is-refused.md) | fixed |
 | [A large array gave up its true gains, and called the dimmed image good](true-gains-given-up.md) | fixed |

@@ -3,13 +3,14 @@
 import threading
 import time
 from dataclasses import replace
-from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from skyfacet import runtime
 from skyfacet.node import engine, supervisor
 from skyfacet.node.dismissals import STUCK_SECONDS
+from skyfacet.node.membership import NodeProcessStatus
 from skyfacet.runtime import PendingCalls
 from skyfacet.state.records import Drain, encode
 from skyfacet.state.runs import Runs
@@ -91,13 +92,14 @@ def test_a_run_that_no_gridder_can_take_holds_no_memory():
     play(the_only_large_gridder_is_drained, [{"gridder_memory": 2 * GIB}, large])
 
 
-def test_a_node_makes_its_folder_of_logs_again(tmp_path):
+def test_a_node_makes_its_folder_of_logs_again(tmp_path, monkeypatch):
+    monkeypatch.setenv("SKYFACET_TOKEN", "a" * 32)
     folders = engine.RayFolders(tmp_path, tmp_path, tmp_path / "logs")
     folders.prepare()
     (tmp_path / "logs" / "ray").rmdir()
     stopping = threading.Event()
-    tended = SimpleNamespace(tend=lambda _: stopping.set(), stop=lambda: None)
-    member = SimpleNamespace(term=None, store_went_back=False)
+    tended = Mock(tend=lambda _: stopping.set() or NodeProcessStatus())
+    member = Mock(term=None, store_went_back=False)
     supervisor._supervise(tended, member, folders, stopping)
     assert (folders.session / "logs").is_dir()
 
