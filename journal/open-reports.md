@@ -10,6 +10,8 @@ Independent testers made these of 6f4d27a4, unless a row says otherwise. None ha
 | self-calibration | One run of 16,000 channels ended at nine times the noise. A bright diffuse source took 17 reads on 520 antennas. Two gains that a sample lacked lost their data |
 | | With 300 antennas and 36,000 sources, blank sky ends at 0.90 of the thermal noise, and faint fluxes are 1.4% low |
 | | A run was called good although every cycle was left out, and its model had a tenth of the flux |
+| | Some faint skies with phases of 30 to 60 degrees, on 16 to 64 antennas, are called good with flux scales of 0.27 to 1.08, by this version too |
+| | `solve --no-normalise` would take the scale of a model that was not cleaned deeply. That was only read |
 | | A whole sky of 1e20 Jy ends in a `LinAlgError`, since the fixes of wild samples too |
 | the cluster | In the campaign `--tight` with seed 70110, a following run's finished steps vanished from its status. Its image was right |
 | | A run waits for its plan for ever if the source files change under a running service |

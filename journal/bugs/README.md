@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 697 bugs, 633 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 8 are only partly fixed, and 7 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 701 bugs, 636 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 8 are only partly fixed, and 8 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -674,6 +674,7 @@ Of 697 bugs, 633 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 
 | bug | state |
 |---|---|
+| [Beside a flagged window, a clean fitted flat spectra](a-flagged-window-flattens-spectra.md) | fixed |
 | [One flagged window spoilt a clean's residual and its predict](a-flagged-window-spoils-the-residual.md) | fixed |
 | [Adding a night changed the deep field's fluxes and spectra](a-night-moves-the-deep-flux-scale.md) | fixed |
 | [A node that answered pings, but could not work, stopped every run](a-node-that-cannot-work-looks-healthy.md) | fixed |
@@ -686,12 +687,15 @@ Of 697 bugs, 633 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [A download whose reader had stopped was never closed](a-stalled-download-is-never-closed.md) | fixed |
 | [A commit that was too large for a site's own etcd passed for an outage](a-stock-etcd-is-called-out-of-reach.md) | fixed |
 | [Another account could stop the commands of a user who runs no service](a-stranger-stops-commands.md) | fixed |
+| [A right image was said to have fluxes 95% too low](a-wrong-model-passes-for-errors-of-gain.md) | fixed |
 | [Adding a night deleted a maser](adding-a-night-deletes-a-line.md) | fixed |
 | [Under `ulimit -v`, a command with no service never ended](address-limit-hangs-a-command.md) | fixed |
+| [The read that makes a residual exact passed `--max-reads`](an-exact-residual-passes-max-reads.md) | fixed |
 | [An ingest on a slow link kept it full, and stored almost nothing](an-ingest-on-a-slow-link-never-ends.md) | fixed |
 | [An installed wheel could not ingest](an-installed-wheel-never-ingests.md) | fixed |
 | [Another program's H5parm was trusted](another-programs-h5parm-is-trusted.md) | fixed |
 | [Beyond 128 spectral windows, a bandpass's bins ignore their edges](bins-cross-the-edges-of-many-windows.md) | open |
+| [`--bits` rounds far above the noise beside several bright sources](bits-drown-a-field-with-bright-sources.md) | open |
 | [`--bits` rounded a continuum to zero beside a maser](bits-erase-the-continuum-beside-a-maser.md) | fixed |
 | [With no service, a cancelled regrouping's name stayed taken](cancelled-copy-keeps-its-name.md) | fixed |
 | [A sender of a changed file added chunks before it found the change](changed-file-fills-a-shards-gaps.md) | fixed |
