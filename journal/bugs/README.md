@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 701 bugs, 636 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 8 are only partly fixed, and 8 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
+Of 705 bugs, 636 are fixed, 11 went with their feature, 2 were none, 36 leave a stated limit, 8 are only partly fixed, and 12 are open. [The known bugs](../../README.md#known-bugs) and [the page of limits](../../docs/limits.md) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -674,8 +674,11 @@ Of 701 bugs, 636 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 
 | bug | state |
 |---|---|
+| [A dead antenna is kept beside a bright source](a-bright-source-hides-a-dead-antenna.md) | open |
+| [A sound night from a more compact array is brightened as it joins a field](a-compact-night-is-brightened.md) | open |
 | [Beside a flagged window, a clean fitted flat spectra](a-flagged-window-flattens-spectra.md) | fixed |
 | [One flagged window spoilt a clean's residual and its predict](a-flagged-window-spoils-the-residual.md) | fixed |
+| [Beside a flagged window, a narrow one leaves false lines in very deep data](a-narrow-window-keeps-false-lines.md) | open |
 | [Adding a night changed the deep field's fluxes and spectra](a-night-moves-the-deep-flux-scale.md) | fixed |
 | [A node that answered pings, but could not work, stopped every run](a-node-that-cannot-work-looks-healthy.md) | fixed |
 | [An ingest ended in five seconds if a proxy answered 404 while its node restarted](a-proxys-404-ends-an-ingest.md) | fixed |
@@ -687,6 +690,7 @@ Of 701 bugs, 636 are fixed, 11 went with their feature, 2 were none, 36 leave a 
 | [A download whose reader had stopped was never closed](a-stalled-download-is-never-closed.md) | fixed |
 | [A commit that was too large for a site's own etcd passed for an outage](a-stock-etcd-is-called-out-of-reach.md) | fixed |
 | [Another account could stop the commands of a user who runs no service](a-stranger-stops-commands.md) | fixed |
+| [With a wrong model and true errors, a dimmed image is called good](a-wrong-model-hides-true-errors.md) | open |
 | [A right image was said to have fluxes 95% too low](a-wrong-model-passes-for-errors-of-gain.md) | fixed |
 | [Adding a night deleted a maser](adding-a-night-deletes-a-line.md) | fixed |
 | [Under `ulimit -v`, a command with no service never ended](address-limit-hangs-a-command.md) | fixed |

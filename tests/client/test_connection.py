@@ -113,6 +113,13 @@ def test_a_refusal_that_is_not_ours_ends_an_upload_with_its_cause(monkeypatch):
         client.connection.request("PUT", "/large", connection.BULK, body=[b"x"])
 
 
+def test_an_address_that_refuses_everything_is_given_up_with_its_cause():
+    transport = httpx.MockTransport(lambda _: httpx.Response(400, text="Too long"))
+    cause = pytest.raises(UnavailableError, match=r"HTTP 400 \(Too long\)")
+    with Client("http://a:1", TOKEN, patience=0.01, transport=transport) as client, cause:
+        client.connection.request("PUT", "/large", connection.BULK, body=[b"x"])
+
+
 def test_an_upload_outwaits_a_proxy_that_has_no_backend(monkeypatch):
     uploads = []
 

@@ -11,6 +11,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.h5parm.sampling import has_many_directions
 from skyfacet.formats.marks import RUN_ATTRIBUTE
 from skyfacet.formats.recordings import open_chunked_file
+from skyfacet.science.calibration.gains.dead import is_noise
 from tests.support.measurement_sets import PLAIN, all_chunks, build, edit
 
 BAND = PLAIN.frequencies
@@ -157,6 +158,16 @@ def test_a_dead_antenna_is_flagged_and_the_other_weights_follow_their_gains(path
         np.testing.assert_array_equal(unscaled.weights, alive)
         kept += alive.sum()
     assert 0 < kept < sum(each.weights.sum() for each in all_chunks(open_chunked_file(path)))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/a-bright-source-hides-a-dead-antenna.md",
+)
+def test_amplified_noise_is_told_beside_a_bright_source():
+    noise = np.random.default_rng(1).normal(size=(2, 100, 16, 2)) @ [1, 1j]
+    assert is_noise(300 * noise[0], 500 + noise[1])
 
 
 @pytest.mark.parametrize("scale", [1 / 16, 1e-3])

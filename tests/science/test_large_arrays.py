@@ -69,6 +69,15 @@ def test_gains_that_follow_a_wrong_model_are_no_errors_of_the_data(proportion, w
     assert ("errors_uncorrected" in [each.code for each in state.run.warnings]) == warns
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/a-wrong-model-hides-true-errors.md"
+)
+def test_a_run_whose_wrong_model_hid_its_errors_is_not_good():
+    found = {"model_proportion": 0.1, "model_misfit": 9, "rival_misfit": 1}
+    state = finished("starting model", {"rms": 0.5}, phase_rms=80, rms=1, **found)
+    assert min(finding_of(each).verdict for each in state.run.warnings) == "doubtful"
+
+
 def test_errors_of_amplitude_are_not_said_to_lower_the_fluxes_by_nothing():
     solve = {"phase_rms": 1, "amplitude_rms": 0.07, "amplitudes_applied": 1, "snr": 100}
     solve |= {"phase_significance": 50, "amplitude_significance": 50}

@@ -130,6 +130,16 @@ def test_a_field_that_was_not_cleaned_to_the_noise_has_its_true_scale(survey, of
     np.testing.assert_allclose(survey.client.image(deeper)[peaks].mean(), true[peaks].mean(), 0.015)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/a-compact-night-is-brightened.md"
+)
+def test_a_night_of_a_lower_resolution_keeps_its_scale(survey):
+    deep = survey.run(f"invert {survey.name(replace(MONDAY, **STILL))} {PIXELS} {CLEAN}")
+    gains = survey.run(f"selfcal {survey.name(TUESDAY)} --size 64 --scale 25asec --max-uv 2000")
+    added = survey.client.status(survey.add(TUESDAY, deep, gains=gains))
+    assert "rescaled" not in added.warning_codes
+
+
 def test_blobs_that_were_hardly_cleaned_are_not_taken_for_points(survey):
     blobs = tuple(each._replace(flux=1, width=9) for each in FIELD)
     first, second = (replace(each, sources=blobs, **STILL) for each in (MONDAY, TUESDAY))
