@@ -14,6 +14,7 @@ Independent testers made these of 6f4d27a4, unless a row says otherwise. None ha
 | | `solve --no-normalise` would take the scale of a model that was not cleaned deeply. That was only read |
 | | A whole sky of 1e20 Jy ends in a `LinAlgError`, since the fixes of wild samples too |
 | the cluster | In the campaign `--tight` with seed 70110, a following run's finished steps vanished from its status. Its image was right |
+| | `has_hung` might blame sound work for a throttled worker that still answers. That was only read |
 | | A run waits for its plan for ever if the source files change under a running service |
 | | A run says nothing new while there is no coordinator. Work that silences its whole worker is repeated until it is cancelled |
 | files | Paths that are not UTF-8, or that hold `$NAME`, and file systems without `flock`, give poor messages. The folder store keeps empty folders |
