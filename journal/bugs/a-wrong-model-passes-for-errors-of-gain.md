@@ -14,4 +14,4 @@ Dropping the warning after any harm was not chosen. Without a given model, harmf
 
 **Test.** In `tests/science/test_large_arrays.py`: `test_gains_that_follow_a_wrong_model_are_no_errors_of_the_data` and `test_errors_of_amplitude_are_not_said_to_lower_the_fluxes_by_nothing`.
 
-**Cost.** A run with both a wrong model and real errors lacks this warning.
+**Cost.** A run with both a wrong model and real errors lacked this warning, [until it measured them again](a-wrong-model-hides-true-errors.md).

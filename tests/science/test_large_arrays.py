@@ -15,7 +15,7 @@ from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.science.calibration.solving.shrinkage import least_common_variance, shrink
 from tests.support.inline_runs import Finished
 from tests.support.random_skies import Case, Source, has_diverged
-from tests.workflows.test_comparison import COMPARED, begun, finished, is_cleaning_alone
+from tests.workflows.test_comparison import COMPARED, NO_SKY, begun, finished, is_cleaning_alone
 from tests.workflows.test_refining import end
 
 RIGHT = pytest.approx(1, abs=0.03)
@@ -61,21 +61,41 @@ def test_a_run_that_rejects_large_gains_is_not_good(degrees, verdict):
     assert min(finding_of(each).verdict for each in state.run.warnings) == verdict
 
 
-@pytest.mark.parametrize(("proportion", "warns"), [(0.1, False), (0.6, True)])
-def test_gains_that_follow_a_wrong_model_are_no_errors_of_the_data(proportion, warns):
+@pytest.mark.parametrize(
+    ("proportion", "degrees", "warns"), [(0.1, 1, False), (0.1, 30, True), (0.6, 1, True)]
+)
+def test_gains_that_follow_a_wrong_model_are_no_errors_of_the_data(proportion, degrees, warns):
+    """The solve against the cleaned model finds those `degrees`, and the others find 80."""
     found = {"model_proportion": proportion, "model_misfit": 9, "rival_misfit": 1}
-    state = finished("starting model", {"rms": 0.5}, phase_rms=80, rms=1, **found)
+    state = begun("starting model", checks_misleading_model=True)
+    while not state.over:
+        is_alone = "uncalibrated" in state.operation.inputs.get("residual", "")
+        phases = degrees if state.name == "gains-check" else 80
+        state = end(state, **NO_SKY, **found, phase_rms=phases, rms=0.5 if is_alone else 1)
     assert is_cleaning_alone(state)
     assert ("errors_uncorrected" in [each.code for each in state.run.warnings]) == warns
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/a-wrong-model-hides-true-errors.md"
-)
 def test_a_run_whose_wrong_model_hid_its_errors_is_not_good():
+    """This one makes no other solve, as one that an earlier release began."""
     found = {"model_proportion": 0.1, "model_misfit": 9, "rival_misfit": 1}
     state = finished("starting model", {"rms": 0.5}, phase_rms=80, rms=1, **found)
     assert min(finding_of(each).verdict for each in state.run.warnings) == "doubtful"
+
+
+@pytest.mark.parametrize("degrees", [0, 35])
+def test_a_misled_run_measures_its_errors_against_its_own_model(degrees):
+    sky = Source(-12, 9, 0.3), Source(17, -6, 0.2), Source(3, 20, 0.1)
+    case = Case(3, sky, antennas=28, dumps=8, channels=4, size=64, degrees=degrees)
+    pixels = np.zeros((64, 64), np.float32)
+    for each in *sky, Source(-20, -15, 3.0):  # which has since faded
+        pixels[32 + each.y, 32 + each.x] = each.flux
+    model = case.service.upload(case.request["image"], pixels)
+    run = case.service.selfcal(**case.request, model=model)
+    [check] = (each for each in run.history.outcomes if each.name == "gains-check")
+    assert not run.has_gains
+    assert check.statistics["phase_rms"] == pytest.approx(degrees, rel=0.25, abs=1)
+    assert ("errors_uncorrected" in [each.code for each in run.history.warnings]) == bool(degrees)
 
 
 def test_errors_of_amplitude_are_not_said_to_lower_the_fluxes_by_nothing():

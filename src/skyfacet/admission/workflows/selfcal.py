@@ -170,6 +170,7 @@ def selfcal_workflow(
         surveys=surveys and not parent,
         inherits_survey=surveys and bool(parent),
         anchored=bool(model) or legacy.anchored,
+        checks_misleading_model=True,
         screened=bool(parent and not stages and has_screened(parent, new.strategy.outliers)),
         branch=str(first - 1) if parent else None,
         copies=copies,

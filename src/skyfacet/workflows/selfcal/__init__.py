@@ -54,6 +54,11 @@ _FILLED = RunWarning(
     "model and the gains have absorbed between them may be many times the noise that is given. "
     "If the image is only a few beams wide, use a lower robustness, or a larger --size.",
 )
+_UNMEASURED = RunWarning(
+    "errors_uncorrected",
+    "The gains against the given model did harm, so any errors of gain are unmeasured, and may "
+    "have lowered the fluxes: try a better --model, or none.",
+)
 _DIMMED_FLARE = RunWarning(
     "flare_dimmed",
     "The sky may have a faint flare, and the limit on reads left too few to keep it out of the "
@@ -154,7 +159,7 @@ def _with_errors_told(imager: Imager, restored: Attempt) -> Attempt:
     if is_applied := _is_calibrated(restored):
         last = comparison.figures_of_gains(imager, restored)
     elif restored.was_misled:
-        return restored
+        return restored.warn(_UNMEASURED)
     warning = uncorrected_warning(last, is_applied) if last else None
     return restored.warn(warning) if warning else restored
 

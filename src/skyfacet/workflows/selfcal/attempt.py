@@ -68,7 +68,7 @@ class Attempt(Candidate):
     amplitudes_wait: bool = False  # they were tried early, and now need a complete model
     spares_halos: bool = False  # its rounds clean only the peaks, while screens settle
     shallow_solves: int = 0  # that it had made when they last did so
-    was_misled: bool = False  # its gains against the user's model did harm, so measure no errors
+    was_misled: bool = False  # by the user's model, and no other solve could measure the errors
 
     @property
     def solves(self) -> list[StepOutcome]:

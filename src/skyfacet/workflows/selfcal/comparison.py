@@ -165,8 +165,26 @@ def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
     fair = _with_flagged_rival(imager, attempt)
     if fair.alone and attempt.alone and fair.alone.residual is not attempt.alone.residual:
         return judged(imager, fair, name)  # interference may have made false sources
-    was_misled = evidence.anchored and not judge.does_no_harm(evidence)
-    return replace(fair, was_misled=was_misled).without_gains(objection)
+    if evidence.anchored and not judge.does_no_harm(evidence):
+        fair = _with_errors_measured(imager, fair)
+    return fair.without_gains(objection)
+
+
+def _with_errors_measured(imager: Imager, misled: Attempt) -> Attempt:
+    """Solve against the model of cleaning alone, only to learn what errors its image keeps.
+
+    Harmful gains against the user's model may have measured that model's errors, or the data's.
+    """
+    settings, alone, stage = imager.settings, misled.alone, imager.settings.comparison
+    assert alone
+    may_solve = settings.checks_misleading_model and imager.may_compare(alone.residual.data, 1)
+    if not (may_solve and stage and alone.rounds) or is_empty(alone.rounds[-1]):
+        return replace(misled, was_misled=True)
+    major_cycle = MajorCycle(replace(stage, cycle=replace(stage.cycle, thin=True)), 0)
+    alone = replace(alone, sample=alone.residual.data)
+    solver = solving.solver_for(imager, alone, major_cycle)
+    solved = solving.solve(imager, alone, major_cycle, solver, "gains-check")
+    return replace(misled, was_misled=not has_enough_unflagged_gains(solved.last.statistics))
 
 
 def without_interference(imager: Imager, alone: Attempt) -> Attempt:

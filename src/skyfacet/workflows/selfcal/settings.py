@@ -61,6 +61,7 @@ class SelfcalSettings(Clean):
     surveys: bool = False  # it first looks for sky that the model's pixels cannot hold
     inherits_survey: bool = False  # it would, but is a branch, and goes on from what was found
     anchored: bool = False  # a model that the user gave, and not the data, says where the sky is
+    checks_misleading_model: bool = False  # by one more solve, which earlier releases did not make
     screened: bool = False  # the outliers of its parent's last model are known to hold no source
     branch: str | None = None  # the series of another run that this one goes on from
     copies: dict[str, tuple[Copy, Dataset]] = field(default_factory=dict)
