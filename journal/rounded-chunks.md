@@ -52,7 +52,7 @@ Those were reasoned about, and not built. The least of many is well below the no
 
 At 10 bits, chunks of the real LWA and UV Ceti sets grew by 2% and 1%.
 
-Several sources that are each far above a sample's noise, and whose fringes turn by radians from one channel to the next, look like noise in every channel. Rounding is then still unbiased, but the share that it adds is of them. That is [an open bug](bugs/bits-drown-a-field-with-bright-sources.md).
+Several sources that are each far above a sample's noise, and whose fringes turn by radians from one channel to the next, look like noise in every channel. So the step is [also held against the whole chunk's noise, and against the weights](bugs/bits-drown-a-field-with-bright-sources.md). That page has what this adds to the figures above.
 
 ## A self-calibration
 

@@ -42,24 +42,28 @@ def as_documented(data: bytes, shape: tuple[int, int], columns: int, bits: int):
     whole, start = int((own == 0).sum()), 4 * rows + -(-ends[-1] // 8) + 8
     found[own == 0] = np.frombuffer(rest, "<f4", whole * columns).reshape(-1, columns)
     samples[own == 0] = np.frombuffer(values, "<c8", whole * channels, start).reshape(-1, channels)
-    return found, samples, steps
+    return found, samples, steps, own
 
 
 @pytest.mark.parametrize("bits", range(8, 17))
 @pytest.mark.parametrize(
     ("shape", "evenly"),
-    [*product([(40, 33, 33), (7, 64, 1), (90, 4, 4)], [False, True]), ((90, 1, 1), True)],
+    [
+        *product([(900, 33, 33), (40, 33, 33), (7, 64, 1), (90, 4, 4)], [False, True]),
+        ((90, 1, 1), True),
+    ],
 )
 def test_each_sample_is_within_half_a_step_and_is_stored_as_documented(shape, evenly, bits):
     chunk = noise(*shape)
     found = decode_chunk(data := encoded(chunk, bits, evenly))
-    weights, values, steps = as_documented(data, shape[:2], shape[2], bits)
+    weights, values, steps, own = as_documented(data, shape[:2], shape[2], bits)
     np.testing.assert_array_equal(found.weights, weights)
     np.testing.assert_allclose(found.visibilities, values, rtol=3e-7)
     np.testing.assert_allclose(found.weights, chunk.weights, rtol=1 / 32)
     np.testing.assert_array_equal(found.sampling.uvw, chunk.sampling.uvw)
     missed = found.visibilities - np.nan_to_num(chunk.visibilities)
-    assert (np.maximum(abs(missed.real), abs(missed.imag)) <= 0.51 * steps).all()
+    most = np.where(own == 20, 0.625, 0.51)  # a float counts those to an eighth
+    assert (np.maximum(abs(missed.real), abs(missed.imag)) <= most[:, None] * steps).all()
     assert (steps * np.sqrt(weights) * 2.0 ** (bits - 1) < 6).all()  # in sigmas: a row's largest
     found.check()
 
@@ -102,6 +106,28 @@ def test_a_source_that_fills_the_band_adds_little_to_the_noise(strength, radians
     assert missed.real.std() < 0.05
 
 
+def added_noise(sources: int, channels: int, unit: float, trouble: str = "") -> float:
+    """What 10 bits add beside far sources of 5,000 sigmas. The weights are 1 in any unit."""
+    chunk, dice = even_noise(channels=channels), np.random.default_rng(2)
+    lit = slice(20 if trouble == "few rows" else None)
+    for start, rate in dice.uniform(-np.pi, np.pi, (sources, 2, 400, 1)):
+        chunk.visibilities[lit] += 5e3 * np.exp(1j * (start + rate * np.arange(channels)))[lit]
+    chunk.visibilities[:, 2] += 1e5 * (trouble == "line")
+    chunk.weights[:] = dice.random(chunk.weights.shape) > 0.3 * (trouble == "flags")
+    chunk.visibilities[:] *= unit
+    missed = decode_chunk(encoded(chunk, 10)).visibilities - chunk.visibilities
+    return missed[chunk.weights > 0].real.std() / unit
+
+
+@pytest.mark.parametrize("trouble", ["", "few rows", "line", "flags"])
+@pytest.mark.parametrize("unit", [1e-4, 1, 1e4])
+@pytest.mark.parametrize(("sources", "channels"), [(3, 32), (2, 4), (20, 16), (10, 200)])
+def test_several_sources_that_fill_the_band_add_little_to_the_noise(
+    sources, channels, unit, trouble
+):
+    assert added_noise(sources, channels, unit, trouble) < 0.15
+
+
 _DROWNS = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
@@ -109,13 +135,18 @@ _DROWNS = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("bits", [pytest.param(10, marks=_DROWNS), 16])
-def test_several_sources_that_fill_the_band_add_little_to_the_noise(bits):
-    chunk, dice = even_noise(channels=32), np.random.default_rng(2)
-    for start, rate in dice.uniform(-np.pi, np.pi, (3, 2, 400, 1)):
-        chunk.visibilities[:] += 5e3 * np.exp(1j * (start + rate * np.arange(32)))
-    missed = decode_chunk(encoded(chunk, bits)).visibilities - chunk.visibilities
-    assert missed.real.std() < 0.3
+@pytest.mark.parametrize("unit", [1, pytest.param(1e-4, marks=_DROWNS)])
+def test_a_sky_that_looks_like_noise_adds_little_to_the_noise(unit):
+    assert added_noise(400, 64, unit) < 0.15
+
+
+def test_smoothed_noise_and_slow_fringes_cost_few_bytes():
+    plain, chunk = even_noise(), even_noise()
+    values = chunk.visibilities
+    values[:] = (np.roll(values, 1, 1) + 2 * values + np.roll(values, -1, 1)) / 6**0.5
+    for start, rate in np.random.default_rng(3).uniform(-3, 3, (3, 2, 400, 1)):
+        values += np.exp(1j * (start + 0.01 * rate * np.arange(200)))
+    assert len(encoded(chunk, 10)) < 1.2 * len(encoded(plain, 10))
 
 
 def test_only_the_rows_that_need_more_bytes_get_them_and_chunks_are_still_told_apart():
@@ -124,7 +155,7 @@ def test_only_the_rows_that_need_more_bytes_get_them_and_chunks_are_still_told_a
     first, second = encoded(usual, 10), encoded(loud, 10)
     assert len(first) < len(second) < 1.02 * len(first)
     assert split_chunks(second + first + second) == [second, first, second]
-    weights, values, _ = as_documented(second, (400, 200), 200, 10)
+    weights, values, *_ = as_documented(second, (400, 200), 200, 10)
     np.testing.assert_array_equal(weights, loud.weights)
     np.testing.assert_allclose(values, loud.visibilities, atol=0.05, rtol=0)
     np.testing.assert_allclose(decode_chunk(second).visibilities, values, rtol=3e-7)

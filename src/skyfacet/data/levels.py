@@ -5,6 +5,8 @@ bright sky makes every row large. But it adds little to a row's roughness, which
 channel that the channels beside it do not predict.
 """
 
+from typing import TypeVar
+
 import numpy as np
 import scipy
 from numpy.lib.stride_tricks import sliding_window_view
@@ -19,6 +21,8 @@ _MAX_FRINGES = 8  # that a prediction cancels
 # These bound the working memory, however large the chunk is.
 _COMPARED_ROWS = 2**16  # consecutive ones, among which a row's neighbours are found
 _BLOCK_ROWS = 2**9
+
+_Float = TypeVar("_Float", np.float32, np.float64)
 
 
 def row_levels(
@@ -40,7 +44,7 @@ def row_levels(
     return levels
 
 
-def row_medians(values: NDArray[np.float32], used: NDArray[np.bool_]) -> NDArray[np.float32]:
+def row_medians(values: NDArray[_Float], used: NDArray[np.bool_]) -> NDArray[_Float]:
     """Return the median of each row's used values, or 0 if it has none. The others must be 0."""
     middles = values.shape[1] - 1 - (np.maximum(np.count_nonzero(used, axis=1), 1) - 1) // 2
     return np.sort(values, axis=1)[np.arange(len(values)), middles]

@@ -17,9 +17,15 @@ def widen_weights(
     """Fill in the [row, column] weights for which these codes stand."""
 
 def raise_bits(
-    values: NDArray[np.complex64], codes: NDArray[np.uint8], bits: NDArray[np.uint8]
+    values: NDArray[np.complex64],
+    codes: NDArray[np.uint8],
+    coarsest: NDArray[np.float64],
+    bits: NDArray[np.uint8],
 ) -> None:
-    """Raise each row's bits until its step is below its noise, or else set them to 0."""
+    """Raise each row's bits until its step is below its quietest samples, or else set them to 0.
+
+    Up to `MOST_BITS`, they are also raised until it is at most that row's `coarsest`.
+    """
 
 def round_values(
     values: NDArray[np.complex64],

@@ -7,7 +7,9 @@ them over 2^(bits - 1) - 1. The values that are read back are the observation's 
 
 A row has as many bits as keep its step below its noise, and at least those that were asked for.
 It is kept whole, and has 0 for its bits, if that takes over 20, if it has too few samples to show
-its noise, or if one of its weights is too small for any code.
+its noise, or if one of its weights is too small for any code. A bright sky can pass for noise in
+one row, so the step is also held against the chunk's noise and against what the weights state.
+If the chunk shows only sky, its rows have 20 bits, and err by under 1e-6 of their largest values.
 
     weights
         largest     float32 [row]
@@ -31,11 +33,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk
+from skyfacet.data.coherence import measure_noise
 from skyfacet.errors import BadInputError
 from skyfacet.state.chunks import _native
 from skyfacet.store import Bytes
 
 _WHOLE = 0  # the bits of a row that is not rounded
+_PAIRS = 2**19  # of samples in one row, of which about so many are measured for a chunk's noise
+_MOST_COHERENCE = 0.015  # of what is taken for noise. Dozens of equal sources have more
+_STATED_STEP = 0.25  # the coarsest, over the noise that a weight states
 
 
 class Rounding(NamedTuple):
@@ -131,7 +137,9 @@ def round_samples(chunk: Chunk, rounding: Rounding) -> tuple[bytes, bytes]:
     _native.round_weights(weights, largest, codes)
     bits = np.full(len(values), rounding.bits, np.uint8)
     if not rounding.is_even:
-        _native.raise_bits(values, codes, bits)
+        step = _coarsest_step(values, weights, largest, rounding.bits)
+        roots = np.sqrt(np.where(largest > 0, largest, 1), dtype=float)
+        _native.raise_bits(values, codes, step / roots, bits)
         bits[((codes == _native.FLAGGED) & (weights > 0)).any(axis=1)] = _WHOLE
     layout = RoundedLayout(chunk.sampling.shape, weights.shape[1], bits, rounding.is_even)
     steps = np.zeros(len(values), "<f4")
@@ -144,3 +152,24 @@ def round_samples(chunk: Chunk, rounding: Rounding) -> tuple[bytes, bytes]:
     )
     first, second = (b"".join(each.tobytes() for each in fields) for fields in sections)
     return first, second
+
+
+def _coarsest_step(
+    values: NDArray[np.complex64],
+    weights: NDArray[np.float32],
+    largest: NDArray[np.float32],
+    bits: int,
+) -> float:
+    """Return the coarsest step for samples that are scaled to a weight of 1.
+
+    That is about twice the step of a row of plain noise with so many bits, or 0 if the chunk does
+    not show its noise. `largest` has each row's largest weight.
+    """
+    rows = np.flatnonzero(largest)
+    rows = rows[:: 1 + len(rows) // max(32, _PAIRS // max(values.shape[1], 16) ** 2)]
+    roots = np.sqrt(weights[rows], dtype=float)
+    noise = measure_noise(np.where(roots > 0, values[rows], 0) * roots)
+    if noise.coherence + 2 * noise.error > _MOST_COHERENCE:
+        return 0
+    # Few digits are kept, so that the last ones, which may differ among processors, decide nothing.
+    return min(float(f"{noise.level:.2g}") / 2 ** (bits - 4), _STATED_STEP)

@@ -87,8 +87,12 @@ double misfit(const Sample& a, const Sample& b, const Sample& c) {
 
 // Every sample, and every misfit, is noise plus something. So the least of them is seldom more than
 // the noise, even if a transmitter covers all of the row but one channel. A step is at most half that.
-void raise_bits(Packed<std::complex<float>> values, Packed<uint8_t> codes, Packed<uint8_t> bits) {
+// Several fringes leave no misfit small, so it is also at most the row's `coarsest`, if bits allow.
+void raise_bits(Packed<std::complex<float>> values, Packed<uint8_t> codes, Packed<double> coarsest,
+                Packed<uint8_t> bits) {
   const Shape shape(values, codes, bits);
+  require(coarsest.size() == shape.rows, "bad shapes");
+  const double* const first_coarsest = coarsest.data();
   const std::complex<float>* from = values.data();
   const uint8_t* const first_code = codes.data();
   uint8_t* const first_bits = bits.mutable_data();
@@ -107,6 +111,7 @@ void raise_bits(Packed<std::complex<float>> values, Packed<uint8_t> codes, Packe
     }
     if (!count) continue;
     int own = std::max<int>(first_bits[row], 2);
+    while (own < MOST_BITS && peak > first_coarsest[row] * ((1 << (own - 1)) - 1)) ++own;
     while (own <= MOST_BITS && 2 * peak > least * ((1 << (own - 1)) - 1)) ++own;
     first_bits[row] = own > MOST_BITS || count < 3 || least < 2 * std::numeric_limits<float>::min() ? 0 : own;
   }
@@ -180,7 +185,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("FLAGGED") = FLAGGED, module.attr("MOST_BITS") = MOST_BITS;
   module.def("round_weights", round_weights, "weights"_a, "largest"_a, "codes"_a.noconvert());
   module.def("widen_weights", widen_weights, "largest"_a, "codes"_a, "out"_a.noconvert());
-  module.def("raise_bits", raise_bits, "values"_a, "codes"_a, "bits"_a.noconvert());
+  module.def("raise_bits", raise_bits, "values"_a, "codes"_a, "coarsest"_a, "bits"_a.noconvert());
   module.def("round_values", round_values, "values"_a, "codes"_a, "bits"_a, "steps"_a.noconvert(), "numbers"_a.noconvert());
   module.def("widen_values", widen_values, "steps"_a, "numbers"_a, "codes"_a, "bits"_a, "out"_a.noconvert());
 }
