@@ -160,14 +160,45 @@ def test_a_dead_antenna_is_flagged_and_the_other_weights_follow_their_gains(path
     assert 0 < kept < sum(each.weights.sum() for each in all_chunks(open_chunked_file(path)))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/a-bright-source-hides-a-dead-antenna.md",
-)
 def test_amplified_noise_is_told_beside_a_bright_source():
     noise = np.random.default_rng(1).normal(size=(2, 100, 16, 2)) @ [1, 1j]
     assert is_noise(300 * noise[0], 500 + noise[1])
+
+
+def bright_rows(seed, noise, sources, radians, channels):
+    """Both hands, as [hand, row, channel], of sources that have 1,000 sigmas in all."""
+    dice = np.random.default_rng(seed)
+    values = noise * dice.normal(size=(2, 256, channels, 2)) @ [1, 1j]
+    for start, rate in dice.uniform(-1, 1, (sources, 2, 256, 1)):
+        phases = np.pi * start + radians * rate * np.arange(channels)
+        values += 1e3 / sources**0.5 * np.exp(1j * phases)
+    return np.where(dice.random(values.shape[1:]) < 0.1, np.nan, values)
+
+
+@pytest.mark.parametrize("channels", [1, 4, 16, 100])
+@pytest.mark.parametrize("sources", [1, 3, 40])
+@pytest.mark.parametrize("usual_radians", [0.01, 3])
+@pytest.mark.parametrize("noise", [1, 4, 25, 1e4])
+def test_noise_is_told_from_any_sky_on_long_baselines(noise, usual_radians, sources, channels):
+    own = bright_rows(1, noise, sources, 3, channels)
+    usual = bright_rows(2, 1, sources, usual_radians, channels)
+    views = (np.array([x, (x - y) / 2**0.5]) for x, y in (own, usual))
+    assert is_noise(*views) == (noise > 10)
+    if noise < 10 or (sources == 1 and channels > 4):  # one hand alone tells less
+        assert is_noise(own[0], usual[0]) == (noise > 10)
+
+
+@pytest.mark.parametrize("has_scaled_noise", [False, True])
+def test_an_ingest_finds_a_dead_antenna_beside_bright_sources(path, has_scaled_noise):
+    amplitudes, dice = np.where(np.arange(9) == 5, 0.01, 1), np.random.default_rng(4)
+    with edit(path) as main:
+        both = amplitudes[main.getcol("ANTENNA1")] * amplitudes[main.getcol("ANTENNA2")]
+        shape, both = main.getcol("DATA").shape, both[:, None, None]
+        sky = 1e3 * dice.normal(size=(*shape[:2], 1, 2)) @ [1, 1j]
+        noise = dice.normal(size=(*shape, 2)) @ [1, 1j]
+        main.putcol("DATA", both * sky + noise * (both if has_scaled_noise else 1))
+    file = open_chunked_file(path, gains=write_gains(path, amplitude=amplitudes[:, None]))
+    assert file.description.files[0].dead_antennas == (() if has_scaled_noise else (5,))
 
 
 @pytest.mark.parametrize("scale", [1 / 16, 1e-3])

@@ -37,8 +37,12 @@ class Noise(NamedTuple):
 def measure_noise(values: Values) -> Noise:
     """Measure [row, channel] samples that should all be as noisy. Those that are 0 are missing."""
     turns = _phases(values)
-    turn = _phases((turns[:, 1:] * turns[:, :-1].conj()).sum(axis=1, keepdims=True))
-    steps = (values[:, 1:] - turn * values[:, :-1]) * (values[:, 1:] != 0) * (values[:, :-1] != 0)
+    turns = turns[:, 1:] * turns[:, :-1].conj()
+    has_several = (
+        np.count_nonzero(turns, axis=1) > 1
+    )  # a single step's own turn would fit its noise
+    turn = np.where(has_several, _phases(turns.sum(axis=1)), 1)[:, None]
+    steps = (values[:, 1:] - turn * values[:, :-1]) * (turns != 0)
     if not len(steps := steps[steps.any(axis=1)]):
         return Noise(math.nan, 0, math.inf)
     medians = row_medians(np.abs(steps), steps != 0)
