@@ -10,7 +10,7 @@ from skyfacet.errors import SkyfacetError
 from skyfacet.operations import Invert, MeasureOutliers, Psf, ResidualAndSolve
 from skyfacet.operations.base import Input
 from skyfacet.operations.contributions import FacetShare
-from skyfacet.operations.refine import slow_sums
+from skyfacet.operations.refine import dealing
 from skyfacet.operations.refine.unit_sums import ChainUnitSums
 from skyfacet.science.calibration import Calibration, Refinement
 from skyfacet.state.images import read_region
@@ -87,7 +87,7 @@ def test_a_solvers_sums_are_shared_evenly_and_give_the_same_bandpass(monkeypatch
 
     monkeypatch.setattr(ChainUnitSums, "by_facet", recording)
     for is_shared in (False, True):
-        monkeypatch.setattr(slow_sums, "FEW_GAINS", 0 if is_shared else 2**16)
+        monkeypatch.setattr(dealing, "FEW_GAINS", 0 if is_shared else 2**16)
         cluster = cluster_of(by_plane=is_shared)
         solver = cluster.solver(Calibration("amplitude", min_snr=0), refinement=Refinement())
         model = cluster.model(cluster.simulation.model(*WHOLE))

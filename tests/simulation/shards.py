@@ -11,7 +11,7 @@ import numpy as np
 
 from skyfacet.data.chunks import Chunk
 from skyfacet.operations import invert
-from skyfacet.operations.refine import slow_sums
+from skyfacet.operations.refine import dealing
 from skyfacet.planning import memory
 from skyfacet.scheduler.invert import InvertSchedule
 from skyfacet.scheduler.messages import DeliveryReport, UnitOffer, WorkAbandonedError
@@ -31,7 +31,7 @@ def shard_as_if_large() -> None:
     """
     memory.is_worth_sharding = lambda faceting, duties, resources: duties.planes > 1
     memory.term_copies = lambda _, duties, *rest: 1 + (duties.by_plane and duties.subtracting)
-    slow_sums.FEW_GAINS = 0
+    dealing.FEW_GAINS = 0
     observe = data.observe
     data.observe = lambda *arguments: list(starmap(_half_of, enumerate(observe(*arguments))))
 

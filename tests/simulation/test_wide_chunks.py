@@ -46,7 +46,28 @@ def test_bandpasses_and_spectra_count_each_part_once() -> None:
 
 
 def test_a_bandpass_whose_sums_all_the_facets_share_counts_each_part_once() -> None:
-    shared = "from skyfacet.operations.refine import slow_sums; slow_sums.FEW_GAINS = 0"
+    shared = "from skyfacet.operations.refine import dealing; dealing.FEW_GAINS = 0"
     outcome = simulate(40, 100, ONLY_REFINEMENTS + shared)
     assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+    assert re.search(r"[1-9]\d* new bandpasses checked", outcome.stdout), outcome.stdout
+
+
+HELPED = """
+import os
+from dataclasses import replace
+from skyfacet.operations.refine import dealing, facet_sums
+
+def announced(self, shard, fit=facet_sums.ChainFacetSums._with_helped_fits):
+    os.write(2, b"helped")
+    return fit(self, shard)
+
+facet_sums.ChainFacetSums._with_helped_fits = announced
+dealing.FEW_GAINS, users.SHAPE = 0, replace(users.SHAPE, facets=(9,))
+"""
+
+
+def test_gains_whose_sums_helpers_add_up_count_each_part_once() -> None:
+    outcome = simulate(40, 100, ONLY_REFINEMENTS + HELPED)
+    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+    assert "helped" in outcome.stderr
     assert re.search(r"[1-9]\d* new bandpasses checked", outcome.stdout), outcome.stdout

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
+from graphlib import TopologicalSorter
 
 import numpy as np
 
@@ -128,7 +129,7 @@ class InlineWorkers:
         for each in resident:
             each.begin_finishing()
         awaited, finished = job.operation.awaited_by(job, self.store), {}
-        for number in [*range(len(facets), len(shards)), *range(len(facets))]:
+        for number in TopologicalSorter(awaited).static_order():
             others = {each: finished[each][0] for each in awaited.get(number, ())}
             finished[number] = resident[number].finish(others)
         return PassResults.of_shards(job, self.store, [finished[n] for n in sorted(finished)])

@@ -22,8 +22,8 @@ from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.invert import INTERVAL_AXES_BYTES, ImageAndOtherSums
 from skyfacet.operations.refine.assembly import new_gains, varying_sky
 from skyfacet.operations.refine.chain import ChainRefinement, Tying
+from skyfacet.operations.refine.dealing import Deal
 from skyfacet.operations.refine.facet_sums import ChainFacetSums
-from skyfacet.operations.refine.slow_sums import shares_slow_sums
 from skyfacet.operations.refine.unit_sums import ChainUnitSums
 from skyfacet.operations.residual import Residual
 from skyfacet.operations.shapes import Accumulator, Facet, Reduce
@@ -100,13 +100,14 @@ class Solver:
         )
 
     def with_awaited(
-        self, awaited: dict[int, list[int]], job: Job, store: Store
+        self, awaited: dict[int, list[int]], job: Job, store: Store, gains: Input | None
     ) -> dict[int, list[int]]:
-        """Add to a `Reduce.awaited_by` the facets whose sums the last one must gather."""
-        if not (self.refinement and shares_slow_sums(self.refinement, self.read(job, store))):
+        """Add to a `Reduce.awaited_by` the helpers of each facet that fits."""
+        if not self.refinement:
             return awaited
-        *others, last = range(job.layout.facet_count)
-        return awaited | {last: awaited[last] + others}
+        old = gains.read(store).gains if gains else None
+        helpers = Deal.of(job, self.refinement, self.read(job, store), old).helpers
+        return {facet: shards + helpers.get(facet, []) for facet, shards in awaited.items()}
 
     def applies_amplitudes(self, calibration: Calibration, summary: GainSummary) -> bool:
         """Return whether gains with this summary correct amplitudes, and not only phases."""
@@ -135,7 +136,7 @@ class Solve(Reduce):
         return self.solver.table_bytes
 
     def awaited_by(self, job: Job, store: Store) -> dict[int, list[int]]:
-        return self.solver.with_awaited(super().awaited_by(job, store), job, store)
+        return self.solver.with_awaited(super().awaited_by(job, store), job, store, self.gains)
 
     def grid(self, unit: Unit) -> Gridding:
         method, tally = unit.cached(self._method), Tally()
@@ -181,7 +182,7 @@ class ResidualAndSolve(Residual):
         return usual and replace(usual, min_uv=self.min_uv)
 
     def awaited_by(self, job: Job, store: Store) -> dict[int, list[int]]:
-        return self.solver.with_awaited(super().awaited_by(job, store), job, store)
+        return self.solver.with_awaited(super().awaited_by(job, store), job, store, self.gains)
 
     def grid(self, unit: Unit) -> Gridding:
         method = unit.cached(self._method)

@@ -92,12 +92,12 @@ def work_as_if_vast() -> None:
     """Shard every pass that has planes, accept runs by a sample, and check results on workers."""
     from skyfacet.admission import sampling
     from skyfacet.coordinator.passes import map as map_pass
-    from skyfacet.operations.refine import slow_sums
+    from skyfacet.operations.refine import dealing
     from skyfacet.planning import memory
 
     memory.is_worth_sharding = lambda _, duties, nodes: min(duties.planes, nodes.facet_workers) > 1
     memory.term_copies = lambda _, duties, *rest: 1 + (duties.by_plane and duties.subtracting)
-    slow_sums.FEW_GAINS = 0
+    dealing.FEW_GAINS = 0
     sampling.MANY_CHUNKS, sampling.SAMPLE_CHUNKS = 20, 12
     map_pass.UNITS_CHECKED_AT_ONCE, map_pass.UNITS_IN_AN_ERRAND = 2, 3
 

@@ -2,10 +2,11 @@
 
 Gridders sum the residuals for each antenna. Blocks of intervals are dealt out among the facets,
 from the first on, and each fits its own. The last facet fits whatever spans all times: the
-bandpass, and the sources outside the image. `slow_sums` says how its sums reach it. Every facet
-also fits the bright patches of its own part of the model. See docs/calibration.md.
+bandpass, and the sources outside the image. Every facet also fits the bright patches of its own
+part of the model. See docs/calibration.md.
 
     chain           what a refinement is to do, and the gains that it starts from
+    dealing         which facets add up which sums, for those that fit them
     unit_sums       a gridder's sums for one work unit
     facet_sums      a facet's running sums, and the fits that it makes of them
     bright_patches  the parts of the model that may get gains of their own

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Job
-from skyfacet.operations.refine.slow_sums import shares_slow_sums
+from skyfacet.operations.refine.dealing import Deal
 from skyfacet.science.calibration import (
     MAX_OUTSIDE,
     Flag,
@@ -95,7 +95,7 @@ class ChainRefinement:
         self.hosts = FlareHosts(self.table, model.geometry, times, surveyed)
         self.bins = BandpassBins(solving.bins)
         self.solved_bins = self.bins if settings.bandpass else BandpassBins(())
-        self.shares_sums = shares_slow_sums(settings, solving)
+        self.deal = Deal.of(job, settings, solving, old)
         self.pools_track = settings.holds_sky and len(time_blocks(solving.intervals)) > 1
         self.sky_offset = self.chain.sky_offset if self.pools_track else None
         if self.sky_offset and settings.is_late:

@@ -12,10 +12,10 @@ from skyfacet.operations.contributions import FacetShare
 from skyfacet.operations.fitting import turn_to_fit
 from skyfacet.operations.refine.bright_patches import BrightPatches
 from skyfacet.operations.refine.chain import ChainRefinement
+from skyfacet.operations.refine.dealing import times_of
 from skyfacet.operations.refine.memory import searches_side_by_side
 from skyfacet.operations.refine.screen_sums import FacetScreens, FacetScreenSums
-from skyfacet.operations.refine.slow_sums import shares_of
-from skyfacet.operations.refine.unit_sums import FacetTerms, times_of
+from skyfacet.operations.refine.unit_sums import FacetTerms
 from skyfacet.operations.shapes import Facet
 from skyfacet.science.calibration import (
     OUTSIDE_PREFIX,
@@ -45,7 +45,6 @@ from skyfacet.science.calibration.samples import (
 )
 from skyfacet.science.calibration.solving.antenna_sums import (
     SlowSums,
-    blocks_of_shard,
     columns_for,
     has_fan_beam,
     time_blocks,
@@ -91,7 +90,7 @@ class RefinedShard(NamedTuple):
     may_flare: bool = False  # by the sample of a solve that searches
     lines: list[Span] | None = None  # likewise
     suspects: Sequence[Span] = ()  # that may be lines, by the sums of all the data
-    slow: Floats = np.zeros(0)  # its share of the slow sums, for the last facet
+    handed_over: tuple[Floats, ...] = ()  # by a helper: slow sums, or fast ones and screens'
     pools: Sequence[tuple[int, Floats]] = ()  # see `pooled_track`
     flares: Sequence[Floats] = ()  # of each of its blocks: see `without_flares`
     sightings: Sightings | None = None  # from the last facet's sample
@@ -110,14 +109,14 @@ class ChainFacetSums:
     def __init__(self, refinement: ChainRefinement, facet: Facet, sums: Floats | None) -> None:
         self._refinement, self._facet, self._table = refinement, facet, refinement.table
         self._patches = BrightPatches(refinement, facet)
-        intervals, count = refinement.solving.intervals, facet.job.layout.facet_count
-        self._blocks = blocks_of_shard(intervals, facet.index, count)
-        self._is_last = facet.index == count - 1
-        antennas, directions = len(intervals.antennas), len(self._table.directions)
-        self._fast = np.zeros((len(times_of(self._blocks)), antennas, columns_for(directions)))
+        deal, antennas = refinement.deal, len(refinement.solving.intervals.antennas)
+        self._blocks, self._helpers = deal.blocks[facet.index], deal.helpers.get(facet.index, [])
+        self._is_last = facet.index == facet.job.layout.facet_count - 1
+        directions = len(self._table.directions)
+        self._fast = np.zeros((len(deal.held(facet.index, antennas)), columns_for(directions)))
         self._slow_shape = antennas, len(refinement.solved_bins), directions
-        shares = shares_of(SlowSums(*self._slow_shape).flat.size, count, refinement.shares_sums)
-        self._share = np.zeros(shares[facet.index].stop - shares[facet.index].start)
+        share = deal.slow_shares(SlowSums(*self._slow_shape).flat.size)[facet.index]
+        self._share = np.zeros(share.stop - share.start)
         self._fewest = refinement.solving.calibration.min_baselines
         self._connections = Connections(times_of(self._blocks if self._fewest else []), antennas)
         self._screens = FacetScreenSums(refinement, facet)
@@ -132,7 +131,7 @@ class ChainFacetSums:
 
     def add(self, share: FacetShare) -> None:
         terms: FacetTerms = share.sums
-        self._fast.reshape(-1, self._fast.shape[-1])[terms.fast.solutions] += terms.fast.in_full()
+        self._fast[terms.fast.solutions] += terms.fast.in_full()
         terms.slow.add_to(self._share)
         self._connections.add(terms.marks)
         if terms.screens:
@@ -149,17 +148,20 @@ class ChainFacetSums:
 
     @property
     def awaits_others(self) -> bool:
-        has_shards = bool(self._facet.job.shards.sub_bands)
-        return has_shards or (self._is_last and self._refinement.shares_sums)
+        return bool(self._facet.job.shards.sub_bands or self._helpers)
 
     def begin_finishing(self, tally: Tally) -> Callable[[], RefinedShard]:
         """Fit the facet's own blocks and patches, and let the last search its sample too.
 
-        Only what it makes of the sums over all times has to wait for the other facets.
+        Only what it makes of its helpers' sums has to wait for other facets.
         """
-        shard = self._own_fits()
+        shard = RefinedShard([], [], *self._patches.for_directions())
+        shard = shard._replace(screens=self._screens.list_sky())
+        if self._helpers and not self._is_last:
+            return partial(self._with_helped_fits, shard)
+        shard = self._with_fits_of_blocks(shard)
         if not self._is_last:
-            return lambda: shard._replace(slow=self._share)
+            return lambda: shard._replace(handed_over=self._to_hand_over())
         sample = self._reservoir.kept()
         searches: list[Callable[[], Any]] = [
             partial(self._new_outside_sources, sample),
@@ -172,7 +174,30 @@ class ChainFacetSums:
         sources, searched, lines = results
         return partial(self._with_slow_fits, searched._replace(lines=lines), sources)
 
-    def _own_fits(self) -> RefinedShard:
+    def _to_hand_over(self) -> tuple[Floats, ...]:
+        if self._blocks or self._facet.index in self._refinement.deal.slow_holders:
+            return (self._share,)
+        return self._fast, self._screens.sums
+
+    def _from_helpers(self) -> list[tuple[Floats, ...]]:
+        """Return what each has handed over. Its result may have an image's part first."""
+        results = (self._facet.awaited[facet] for facet in self._helpers)
+        return [
+            (each if isinstance(each, RefinedShard) else each[-1]).handed_over for each in results
+        ]
+
+    def _with_helped_fits(self, shard: RefinedShard) -> RefinedShard:
+        """Fill in the helpers' sums, to which no unit has added here, so this may be repeated."""
+        solutions = self._refinement.deal.solutions
+        for helper, (fast, screens) in zip(self._helpers, self._from_helpers(), strict=True):
+            first = solutions[helper].start - solutions[self._facet.index].start
+            self._fast[first:][: len(fast)] = fast
+            self._screens.sums[first:][: len(screens)] = screens
+        return self._with_fits_of_blocks(shard)
+
+    def _with_fits_of_blocks(self, shard: RefinedShard) -> RefinedShard:
+        if not self._blocks:
+            return shard
         tiles, statistics, flares, brightness, pools = [], [], [], [], Pools()
         times = self._refinement.solving.intervals.times
         for block in self._blocks:
@@ -188,11 +213,16 @@ class ChainFacetSums:
                 pools += pooled(solutions, self._sums_of(block), block, len(times))
             spans = np.array(times[block.start : block.stop])
             statistics.append(found._replace(flag_digest=flag_digest(spans, solutions["flag"])))
-        shard = RefinedShard(
-            tiles, statistics, *self._patches.for_directions(), pools=pools, flares=flares
+        return shard._replace(
+            tiles=tiles,
+            statistics=statistics,
+            pools=pools,
+            flares=flares,
+            has_fan_beam=has_fan_beam(self._sums_of(times_of(self._blocks))),
+            losses=self._losses(),
+            screens=shard.screens and self._screens.with_fits(shard.screens),
+            brightness=brightness,
         )
-        shard = shard._replace(has_fan_beam=has_fan_beam(self._fast), losses=self._losses())
-        return shard._replace(screens=self._screens.finish(), brightness=brightness)
 
     def _with_slow_fits(self, shard: RefinedShard, new_sources: list[Direction]) -> RefinedShard:
         """Add the bandpass, and better spectra for the known sources outside the image."""
@@ -263,14 +293,13 @@ class ChainFacetSums:
         return sampled_loss(sample, cosines)
 
     def _whole_slow_sums(self) -> SlowSums:
-        """Join the other facets' shares to our own. A result may have an image's part first."""
-        facets = range(self._facet.index if self._refinement.shares_sums else 0)
-        results = (self._facet.awaited[facet] for facet in facets)
-        shares = ((each if isinstance(each, RefinedShard) else each[-1]).slow for each in results)
+        shares = (share for [share] in self._from_helpers())
         return SlowSums(*self._slow_shape, np.concatenate([*shares, self._share]))
 
     def _sums_of(self, block: range) -> Floats:
-        return self._fast[block.start - self._blocks[0].start :][: len(block)]
+        """Return [interval, antenna, column] sums."""
+        by_interval = self._fast.reshape(len(times_of(self._blocks)), -1, self._fast.shape[-1])
+        return by_interval[block.start - self._blocks[0].start :][: len(block)]
 
     def _old_solutions(self, block: range) -> NDArray[np.void]:
         times = np.array(self._refinement.solving.intervals.times[block.start : block.stop])

@@ -8,6 +8,7 @@ from typing import Self
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.data.spectra import MAX_TERMS
 from skyfacet.operations.invert import INTERVAL_AXES_BYTES
+from skyfacet.operations.refine.dealing import MOST_HANDED_OVER, may_be_handed_over
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration import (
@@ -148,6 +149,8 @@ class RefiningMemory(OperationMemory):
         )
         fitting += solutions * 2 * self._solution_bytes  # a copy of its sums, without flares
         fitting += 10 * self._baselines
+        if may_be_handed_over(intervals, directions=0):
+            fitting += min(2 * self._fast_bytes, MOST_HANDED_OVER)
         searching = SearchingMemory().finishing_bytes()
         searching += searches_side_by_side(intervals) * _OTHER_SEARCHES_BYTES
         searching *= bool(directions)

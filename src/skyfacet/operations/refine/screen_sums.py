@@ -25,7 +25,6 @@ from skyfacet.science.calibration.screens.misfit import Misfit
 from skyfacet.science.calibration.screens.sums import COLUMNS, ScreenTerms, UnitScreenSums
 from skyfacet.science.calibration.screens.table import ScreenTable
 from skyfacet.science.calibration.screens.taps import pieces_of
-from skyfacet.science.calibration.solving.antenna_sums import blocks_of_shard
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.gains import TILE_BYTES
 from skyfacet.store import Ref
@@ -48,12 +47,6 @@ def _old_screens(refinement: ChainRefinement) -> ScreenTable | None:
     return refinement.table.screens if refinement.keeps_screens else None
 
 
-def _times_of(refinement: ChainRefinement, facet: int) -> range:
-    count = refinement.job.layout.facet_count
-    blocks = blocks_of_shard(refinement.solving.intervals, facet, count)
-    return range(blocks[0].start, blocks[-1].stop) if blocks else range(0)
-
-
 def unit_screen_sums(refinement: ChainRefinement) -> UnitScreenSums | None:
     if not (table := _old_screens(refinement)):
         return None
@@ -62,13 +55,12 @@ def unit_screen_sums(refinement: ChainRefinement) -> UnitScreenSums | None:
 
 
 def screens_by_facet(refinement: ChainRefinement, sums: UnitScreenSums) -> Iterator[ScreenTerms]:
-    """Deal out a unit's sums, each numbered from its facet's first interval."""
-    terms, each = sums.terms(), 2 * len(refinement.solving.intervals.antennas)
-    for facet in range(refinement.job.layout.facet_count):
-        own = _times_of(refinement, facet)
-        part = slice(*terms.halves.searchsorted([each * own.start, each * own.stop]))
-        normal = terms.normal if own else None
-        yield ScreenTerms(terms.halves[part] - each * own.start, terms.sums[part], normal)
+    """Deal out a unit's sums, each numbered from its facet's first solution."""
+    terms, deal = sums.terms(), refinement.deal
+    for own, blocks in zip(deal.solutions, deal.blocks, strict=True):
+        part = slice(*terms.halves.searchsorted([2 * own.start, 2 * own.stop]))
+        normal = terms.normal if blocks else None
+        yield ScreenTerms(terms.halves[part] - 2 * own.start, terms.sums[part], normal)
 
 
 class FacetScreenSums:
@@ -76,22 +68,25 @@ class FacetScreenSums:
 
     Attributes:
         flat: All of them, for a checkpoint. It is empty unless screens are being solved.
+        sums: [solution, half, column], of those that `Deal.held` gives it. It may be empty too.
     """
 
     def __init__(self, refinement: ChainRefinement, facet: Facet) -> None:
         self._refinement, self._facet, self._old = refinement, facet, _old_screens(refinement)
-        self._times = _times_of(refinement, facet.index) if self._old else range(0)
-        shape = len(self._times), len(refinement.solving.intervals.antennas), 2, COLUMNS
-        self.flat = np.zeros(np.prod(shape) + bool(self._times) * COLUMNS**2)
+        self._blocks = refinement.deal.blocks[facet.index] if self._old else []
+        held = refinement.deal.held(facet.index, len(refinement.solving.intervals.antennas))
+        shape = len(held) if self._old else 0, 2, COLUMNS
+        self.flat = np.zeros(np.prod(shape) + bool(self._blocks) * COLUMNS**2)
         sums, normal = np.split(self.flat, [np.prod(shape)])
-        self._sums, self._normal = sums.reshape(shape), normal.reshape(-1, COLUMNS)
+        self.sums, self._normal = sums.reshape(shape), normal.reshape(-1, COLUMNS)
 
     def add(self, terms: ScreenTerms) -> None:
-        self._sums.reshape(-1, COLUMNS)[terms.halves] += terms.sums
+        self.sums.reshape(-1, COLUMNS)[terms.halves] += terms.sums
         if terms.normal is not None:
             self._normal += terms.normal
 
-    def finish(self) -> FacetScreens | None:
+    def list_sky(self) -> FacetScreens | None:
+        """Write the facet's part of the sky for screens, which needs no sums."""
         if not self._refinement.keeps_screens:
             return None
         conversion = sky.spectra_from_terms(
@@ -100,9 +95,12 @@ class FacetScreenSums:
         pixels, ranks = sky.largest_pixels(self._strips_of_model(), conversion)
         parts = (pixels[i : i + _PIXELS_IN_TILE] for i in range(0, len(pixels), _PIXELS_IN_TILE))
         tiles = [(int(sky.ranks_of(each[:1])[0]), self._write(each)) for each in parts]
-        found = FacetScreens(tiles, dict(ranks), [], [])
-        intervals, count = self._refinement.solving.intervals, self._facet.job.layout.facet_count
-        for block in blocks_of_shard(intervals, self._facet.index, count) if self._old else ():
+        return FacetScreens(tiles, dict(ranks), [], [])
+
+    def with_fits(self, listed: FacetScreens) -> FacetScreens:
+        """Add the new screens of the facet's blocks."""
+        found = listed._replace(solved_tiles=[], statistics=[])
+        for block in self._blocks:
             new, statistics = self._refine_block(block)
             step = max(TILE_BYTES // (4 * new[0].size), 1)
             found.solved_tiles.extend(
@@ -115,7 +113,8 @@ class FacetScreenSums:
         assert self._old
         times = np.mean(self._refinement.solving.intervals.times[block.start : block.stop], axis=1)
         old = np.array([self._old.at(each) for each in times], float)
-        sums = self._sums[block.start - self._times.start :][: len(block)]
+        by_interval = self.sums.reshape(-1, old.shape[1], 2, COLUMNS)
+        sums = by_interval[block.start - self._blocks[0].start :][: len(block)]
         with turn_to_fit(self._facet):
             share = self._refinement.settings.step
             return refine_screens(sums, self._normal, old, share, self._misfit)

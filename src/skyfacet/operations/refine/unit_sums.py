@@ -8,8 +8,8 @@ import numpy as np
 from skyfacet.data.sparse import SparseFloats
 from skyfacet.operations.base import Job, Visibilities
 from skyfacet.operations.refine.chain import ChainRefinement
+from skyfacet.operations.refine.dealing import times_of
 from skyfacet.operations.refine.screen_sums import screens_by_facet, unit_screen_sums
-from skyfacet.operations.refine.slow_sums import shares_of
 from skyfacet.science.calibration import (
     GainSolveSetup,
     Span,
@@ -29,7 +29,6 @@ from skyfacet.science.calibration.screens.sums import ScreenTerms
 from skyfacet.science.calibration.solving.antenna_sums import (
     FastTerms,
     UnitAntennaSums,
-    blocks_of_shard,
     weights_beside,
 )
 from skyfacet.science.calibration.solving.connections import Connections, Marks
@@ -78,15 +77,14 @@ class ChainUnitSums(SolverSums):
         return swept
 
     def by_facet(self) -> list[FacetTerms]:
-        fast, intervals = self._sums.fast_terms(), self._refinement.solving.intervals
-        count, terms, slow = self._refinement.job.layout.facet_count, [], self._sums.slow.flat
-        marks = self._sums.marks()
-        for facet, share in enumerate(shares_of(len(slow), count, self._refinement.shares_sums)):
-            own = times_of(blocks_of_shard(intervals, facet, count))
-            first, stop = np.multiply([own.start, own.stop], len(intervals.antennas))
-            part = slice(*fast.solutions.searchsorted([first, stop]))
-            own_fast = FastTerms(fast.solutions[part] - first, fast.sums[part])
-            own_marks = Connections.within(marks, own, len(intervals.antennas))
+        fast, marks, slow = self._sums.fast_terms(), self._sums.marks(), self._sums.slow.flat
+        deal, antennas = self._refinement.deal, len(self._refinement.solving.intervals.antennas)
+        terms = []
+        for facet, share in enumerate(deal.slow_shares(len(slow))):
+            own = deal.solutions[facet]
+            part = slice(*fast.solutions.searchsorted([own.start, own.stop]))
+            own_fast = FastTerms(fast.solutions[part] - own.start, fast.sums[part])
+            own_marks = Connections.within(marks, times_of(deal.blocks[facet]), antennas)
             terms.append(FacetTerms(own_fast, SparseFloats.of(slow[share]), marks=own_marks))
         if self._screens:
             shares = zip(terms, screens_by_facet(self._refinement, self._screens), strict=True)
@@ -118,7 +116,3 @@ def sample_of(
 
     count = job.observation.accepted.visibilities
     return draw_sample(sampling, look_up, job.layout.image, count, model if has_model else None)
-
-
-def times_of(blocks: list[range]) -> range:
-    return range(blocks[0].start, blocks[-1].stop) if blocks else range(0)
