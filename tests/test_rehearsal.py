@@ -10,14 +10,15 @@ import pytest
 
 from benchmarks.rehearsal import observation
 from benchmarks.rehearsal.hardware import Hardware
-from benchmarks.rehearsal.observation import SimulatedTable, admit
+from benchmarks.rehearsal.observation import SimulatedTable, admit, admit_or_reuse
+from benchmarks.rehearsal.tables import Table
 from skyfacet.admission.submission import quick_submission
 from skyfacet.admission.workflows.selfcal import NO_ROOM_FOR_SCREENS
 from skyfacet.api.schemas import NewSelfcal
 from skyfacet.operations.refine import memory
 from skyfacet.simulate.presets import TRUE_DUMPS
 from skyfacet.state.records import SimulationSpec
-from tests.support.rehearsals import UNIT_SECONDS, rehearse
+from tests.support.rehearsals import UNIT_SECONDS, facets_on, rehearse
 
 TINY = [
     f"--set={each}" for each in ("antennas=24", "channels=128", "dumps=4", "size=256", "field=2")
@@ -74,6 +75,45 @@ def test_a_sample_of_the_units_gives_the_time_of_them_all():
     assert (whole.rehearsed, sampled.rehearsed) == (1, 0.25)
     assert whole.seconds == pytest.approx(16 * UNIT_SECONDS, rel=0.2)
     assert sampled.seconds == pytest.approx(whole.seconds, rel=0.1)
+
+
+def test_what_a_pass_does_once_is_not_multiplied_with_its_sample():
+    """Its tiles are written to a slow disk, and its units read nothing."""
+    hardware = Hardware(4, 4, 64, disk=1e6)
+    whole, sampled = (rehearse(hardware, 8, sample=n).steps[0] for n in (8, 1))
+    assert whole.needs["disks"] > UNIT_SECONDS / 10
+    assert sampled.needs["disks"] < 1.5 * whole.needs["disks"]
+
+
+def test_sums_that_all_go_to_one_facet_hold_a_pass_back():
+    hardware = Hardware(4, 4, 64, link=1e6)
+    facets = facets_on(hardware)
+    of_unit = UNIT_SECONDS * hardware.link / 2
+    even, uneven = (
+        rehearse(hardware, 2, slow_bytes=each).steps[0]
+        for each in ((of_unit / facets,) * facets, (of_unit,) + (0.0,) * (facets - 1))
+    )
+    assert uneven.seconds > hardware.gridders * UNIT_SECONDS > 2 * even.seconds
+
+
+def test_gains_that_nothing_keeps_are_fetched_for_every_unit():
+    hardware, table = Hardware(4, 4, 64), Table(1, 2**30, is_kept=False)
+    again, once = (
+        rehearse(hardware, 4, tables=(each,)).steps[0]
+        for each in (table, table._replace(is_kept=True))
+    )
+    fetched = 4 * hardware.cores * table.tile_bytes / hardware.link
+    assert again.needs["links"] == pytest.approx(fetched, rel=0.1)
+    assert once.needs["links"] == pytest.approx(fetched / 4, rel=0.2)
+    assert again.seconds > once.seconds
+
+
+def test_plans_that_were_kept_under_other_rules_are_made_again(monkeypatch, tmp_path):
+    table = SimulatedTable(SimulationSpec("demo", 1, {"dumps": 1}))
+    for rules in ("old", "old", "new"):
+        monkeypatch.setattr(observation, "own_rules", lambda rules=rules: rules)
+        admit_or_reuse("invert", table, Hardware(2, 2, 64), tmp_path)
+    assert len(list(tmp_path.glob("invert-*"))) == 2
 
 
 def test_an_ingest_that_takes_half_the_cores_doubles_a_pass():

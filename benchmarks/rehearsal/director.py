@@ -12,6 +12,7 @@ from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from benchmarks.rehearsal import results, timing
 from benchmarks.rehearsal.backends import TimedCatalog, TimedStore
@@ -121,7 +122,7 @@ class Director:
         self._screens: float | None = None
         self._idle: Reading  # over some time in which there was nothing to do
         self._last_beat = math.inf
-        self._step_began: Reading
+        self._step_began: tuple[Reading, Reading]  # in all, and for units
         self._unfinished: dict[str, float] = {}  # when each run was submitted
         self._unstruck = set(settings.faulty_stages)
         self._faults: tuple[Faults, asyncio.Task[None]] | None = None  # of the present step
@@ -171,13 +172,13 @@ class Director:
         greeting = max(hardware.call_seconds, hardware.handshake_seconds)
         await asyncio.sleep(SETTLING_SECONDS + 4 * hardware.gridders * greeting)
         with clock.stopped():
-            began = self._reading()
+            began, _ = self._readings()
         await asyncio.sleep(SETTLING_SECONDS)
         with clock.stopped():
-            self._idle = self._reading().since(began)
+            self._idle = self._readings()[0].since(began)
             if self._settings.small_run_seconds:
                 self._start_small_runs()
-            self._step_began, self._unfinished[self._id] = self._reading(), clock.now()
+            self._step_began, self._unfinished[self._id] = self._readings(), clock.now()
             self._runs.submit(self._large.submission)
         while self._unfinished:
             await asyncio.sleep(1)
@@ -290,12 +291,16 @@ class Director:
             (faults, striking), self._faults = self._faults, None
             striking.cancel()
             self._outcome.faults += faults.costs(workload)
-        began, self._step_began = self._step_began, self._reading()
+        began, self._step_began = self._step_began, self._readings()
         if kind in self._estimates:
             estimate = replace(self._estimates[kind], name=step.name, rehearsed=0.0)
         else:
-            estimate = extrapolate(workload, self._step_began.since(began), self._idle)
+            used, for_units = map(Reading.since, self._step_began, began)
+            if stream := self._runtime.streams.get(self._id):
+                for_units = for_units._replace(**stream.loop_readings())
+            estimate = extrapolate(workload, used, for_units, self._idle)
             self._estimates[kind] = estimate
+        self._runtime.streams.pop(self._id, None)
         self._outcome.steps.append(estimate)
         self._settings.on_step(estimate)
         if step.kind == "restored":
@@ -305,8 +310,14 @@ class Director:
         if step.reads_data and workload.fills_cache:
             self._read.add((step.observation.id, step.reads_visibilities))
 
-    def _reading(self) -> Reading:
-        busy_seconds = attrgetter(*(f"{each}.busy" for each in _QUEUES))
-        queues = np.transpose(list(map(busy_seconds, self._runtime.machines.values())))
-        clock, gridders = self._clock, self._runtime.core_seconds[self._id]
-        return Reading(clock.now(), clock.busy, clock.calls, gridders, *queues)
+    def _readings(self) -> tuple[Reading, Reading]:
+        """Return what has been used in all, and for units. For those, the loop's is in `Stream`."""
+        clock, runtime = self._clock, self._runtime
+        cores = runtime.core_seconds[self._id], runtime.held_seconds[self._id]
+
+        def queues(figure: str) -> NDArray[np.float64]:
+            seconds = attrgetter(*(f"{each}.{figure}" for each in _QUEUES))
+            return np.transpose(list(map(seconds, runtime.machines.values())))
+
+        in_all = Reading(clock.now(), clock.busy, clock.calls, *cores, *queues("busy"))
+        return in_all, Reading(0, 0, 0, *cores, *queues("for_units"))

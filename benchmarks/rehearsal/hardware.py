@@ -1,8 +1,9 @@
 """The machines of a rehearsal: their rates, and the queues for their cores, links and disks."""
 
 import math
-from collections.abc import Callable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
 
 from skyfacet.admission.workflows.cube_costs import FETCH_SECONDS, WRITE_SECONDS
 from skyfacet.system.machine import memory_caps
@@ -40,9 +41,11 @@ class Hardware:
     ingest_cost: float = 29e-9
     export_cost: float = 1.7e-9  # of the one client, a file at a time: journal/exports.md
     exchange_cost: float = 1e-9  # at each end of a call between workers: journal/streams.md
+    adding_cost: float = 1e-9  # for a facet to add a solver's sums to its own
     exchange_threads: float = 1.7  # among which a facet worker shares that, since it needs no GIL
 
     exchange_call_seconds: float = 1e-3  # at each end
+    piece_seconds: float = 0.85e-3  # at each end, for up to 512 KiB of a table, with its bytes
     call_seconds: float = 0.24e-3  # of the coordinator's loop, for a call to a worker
     backend_call_seconds: float = 0.39e-3  # and for one to etcd or Ceph
     call_thread_seconds: float = 0.7e-3  # besides, of its other threads and of waking them all
@@ -87,11 +90,26 @@ class Hardware:
 
 
 @dataclass
+class Meter:
+    """Tells the queues whether the work that they are given would grow with a pass's units."""
+
+    is_for_units: bool = False
+
+    @contextmanager
+    def for_units(self, is_so: bool = True) -> Iterator[None]:
+        self.is_for_units = is_so
+        yield
+        self.is_for_units = False
+
+
+@dataclass
 class Queue:
     """Something that serves one request at a time, such as a disk."""
 
+    meter: Meter
     slowness: float = 1.0
     busy: float = 0.0  # seconds, in all
+    for_units: float = 0.0  # those of them that were
     _free: float = 0.0
     _free_for_short: float = 0.0
 
@@ -99,6 +117,8 @@ class Queue:
         """Add a request that takes so long, and return when it will have been served."""
         seconds *= self.slowness
         self.busy += seconds
+        if self.meter.is_for_units:
+            self.for_units += seconds
         self._free = (self._free if self._free > now else now) + seconds  # `max` is far slower
         return self._free
 
@@ -110,7 +130,8 @@ class Queue:
 
     def clear(self, now: float) -> None:
         """Drop the requests that have yet to be served."""
-        self.busy -= max(self._free - now, 0)
+        dropped = max(self._free - now, 0)
+        self.busy, self.for_units = self.busy - dropped, max(self.for_units - dropped, 0)
         self._free = self._free_for_short = now
 
 
@@ -125,7 +146,7 @@ class Link:
     rate: float
     uplink: Queue  # which the rack's nodes share
     uplink_rate: float  # of this link's bytes, of which only some leave the rack
-    own: Queue = field(default_factory=Queue)
+    own: Queue
 
     def carry(self, now: float, size: float, serve: Serve = Queue.serve_first) -> float:
         """Return when so many bytes will have passed both."""
@@ -140,7 +161,7 @@ class Machine:
     slowness: float  # of its cores, as the runs get them
     link_in: Link
     link_out: Link
+    disk: Queue
+    facet_worker: Queue
     owed: float = 0.0  # core-seconds that its facet worker has taken from its gridders
     lost_at: float = math.inf
-    disk: Queue = field(default_factory=Queue)
-    facet_worker: Queue = field(default_factory=Queue)

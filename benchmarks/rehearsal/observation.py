@@ -27,6 +27,7 @@ from skyfacet.simulate import Simulation
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.chunks.sources import OpenChunk, WholeSource, simulation_of
 from skyfacet.state.cluster import nodes
+from skyfacet.state.cluster.rules import PACKAGE, own_rules, rules_of
 from skyfacet.state.images import write_tile
 from skyfacet.state.records import Node, Observation, SimulationSpec, decode, derived_id, encode
 from skyfacet.state.runs import Submission
@@ -205,11 +206,16 @@ def admit_or_reuse(
     folder: Path | None,
     afresh: Callable[[SimulatedTable, Hardware], AdmittedRun] | None = None,
 ) -> AdmittedRun:
-    """Do `admit`, or `afresh`, which take minutes. A `folder` keeps the result for next time."""
+    """Do `admit`, or `afresh`, which take minutes. A `folder` keeps the result for next time.
+
+    That is for as long as the science and the planning stay the same. A coordinator would not take
+    up a run that was admitted by other rules.
+    """
     afresh = afresh or partial(admit, kind)
     if not folder:
         return afresh(table, hardware)
-    request = table.recipe, hardware.nodes, hardware.cores, hardware.caps
+    code = own_rules(), *(rules_of(PACKAGE / each) for each in ("admission", "planning"))
+    request = table.recipe, hardware.nodes, hardware.cores, hardware.caps, code
     if not (path := folder / f"{kind}-{checksum(encode(request))}.pickle").exists():
         folder.mkdir(parents=True, exist_ok=True)
         path.write_bytes(pickle.dumps(afresh(table, hardware)))

@@ -159,7 +159,7 @@ def chain_of_gains(
     )
     rows = max(TILE_BYTES // (antennas * chain_dtype(count).itemsize), 1)
     tile = np.zeros((rows, antennas), chain_dtype(count))
-    for name in {"gain", "slopes", "directions"}.intersection(tile.dtype.names):
+    for name in ("gain", "slopes", "directions")[: 3 if count else 2]:
         tile[name] = (name == "gain") + 0.01j * random.normal(size=tile[name].shape)
     tile["levels"] = 1
     tiles = (_stored(store, tile),) * math.ceil(len(solving.intervals) / rows)

@@ -3,18 +3,20 @@
 import math
 import multiprocessing
 import time
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field, replace
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.rehearsal.observation import SimulatedTable
+from benchmarks.rehearsal.tables import Table
 from benchmarks.unit_costs import spread_by_cost
 from skyfacet import transform
-from skyfacet.data.chunks import Chunk, footprints
-from skyfacet.data.parts import ChunkOrPart
+from skyfacet.data.chunks import Chunk, Sampling, footprints
 from skyfacet.operations import operation_of
 from skyfacet.operations.base import Job, Visibilities
 from skyfacet.operations.contributions import Gridding, Pack, bytes_in
@@ -28,7 +30,7 @@ from skyfacet.state.chunks.sources import ChunkSource
 from skyfacet.state.chunks.views import View
 from skyfacet.state.predictions import packing
 from skyfacet.state.records import Step
-from skyfacet.store import Store, read
+from skyfacet.store import Ref, Store, read
 from skyfacet.system import allocator
 from skyfacet.system.machine import usable_cores
 from skyfacet.transform import FacetModel, Layout, Subgrid, Workspace, join_contributions
@@ -48,6 +50,8 @@ MOST_VISIBILITIES = 1e8
 _PACKED_BYTES = 3  # as for a real model. The stand-in's has seams, and takes twice as many.
 _FAINT_NOISE = np.random.default_rng(0).normal(0, 1e-9, 2 * 4099).view(complex)
 _SLOWER_WITH_MODEL = 4  # so such a pass gets a shorter stretch
+_PROBES = 16  # tiny units, which together go through all the dumps
+_PROBE_ROWS = 16
 
 
 @dataclass(frozen=True)
@@ -59,11 +63,25 @@ class PassCosts:
     model_bytes: float = 0.0  # from the facets to the gridders
     model_subgrids: float = 0.0  # in which those come
     sent_bytes: float = 0.0  # the other way
-    term_bytes: float = 0.0  # likewise, besides the subgrids: of a density, or of a solver
-    slow_bytes: float = 0.0  # that each unit adds to those, if it refines a bandpass
+    term_bytes: tuple[float, ...] = ()  # [facet], besides the subgrids: of a density, or a solver
+    slow_bytes: tuple[float, ...] = ()  # [facet], that each unit adds if it refines a bandpass
     written_bytes: float = 0.0  # of a prediction
     fold_seconds: float = 0.0  # of one core, for one w-plane of one facet
     listed_bytes: float = 0.0  # of one term of one facet, which each gridder fetches once
+    tables: tuple[Table, ...] = ()  # of gains
+    first_read_seconds: float = 0.0  # of a gridder, for all of those that it then keeps
+
+    @property
+    def has_uneven_sums(self) -> bool:
+        return any(len(set(each)) > 1 for each in (self.term_bytes, self.slow_bytes))
+
+
+class _Probed(NamedTuple):
+    """What a gridder did for tiny chunks of random antennas at every time of the observation."""
+
+    tables: tuple[Table, ...] = ()
+    first_read_seconds: float = 0.0
+    sums: dict[str, NDArray[np.float64]] | None = None  # as from `_bytes_by_field`
 
 
 class _Sample(NamedTuple):
@@ -77,9 +95,27 @@ class _Sample(NamedTuple):
     image_bytes: float
     model_bytes: float
     model_subgrids: float
-    term_bytes: float
-    slow_bytes: float
     written_bytes: float
+
+
+def _bytes_by_field(sums: Sequence[Any]) -> dict[str, NDArray[np.float64]]:
+    """Return the [facet] bytes of a unit's sums, apart for each field if they have any."""
+    fields = [each._asdict() if hasattr(each, "_asdict") else {"": each} for each in sums]
+    names = {name for each in fields for name in each}
+    return {n: np.array([bytes_in(each.get(n)) for each in fields], float) for n in sorted(names)}
+
+
+class _NotingStore:
+    """A store that counts what a gridder would ask its node for."""
+
+    def __init__(self, store: Store) -> None:
+        self._store, self.asked = store, Counter[Ref]()
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._store, name)
+
+    def find_shared(self, ref: Ref) -> None:
+        self.asked[ref] += 1
 
 
 @dataclass
@@ -181,7 +217,7 @@ class _Sampler:
         store: Store,
         components: float = math.inf,
     ) -> None:
-        self._plan, self._table, self._store = plan, table, store
+        self._plan, self._table, self._store = plan, table, _NotingStore(store)
         self._operation = operation = operation_of(step)
         assert isinstance(operation, Map | Reduce)
         self._workspace, self._cache = Workspace(), dict[str, Any]()
@@ -200,27 +236,81 @@ class _Sampler:
         model.prepare(0)
         return time.thread_time() - began
 
-    def sample(self, number: int) -> _Sample:
+    def probe(self) -> _Probed:
+        """Find which tables a gridder reads and keeps, and which facets get its sums.
+
+        A stretch of one unit has too few of the times for that. The tables that are kept are then
+        at hand, as they are for most of a pass.
+        """
+        operation, asked = self._operation, self._store.asked
+        if not ("gains" in operation.makes or "gains" in operation.inputs):
+            return _Probed()
+        real = self._source.chunk(self._plan.unit_chunks_and_parts(0)[0])
+        dumps, random = np.array(self._table.contents.dumps), np.random.default_rng(0)
+        units = [
+            [self._tiny_chunk(real, each, random) for each in own]
+            for own in np.array_split(dumps, min(_PROBES, len(dumps)))
+        ]
+        self._prepare(0)
+        self._run(units[0][:1])
+        seconds, sums = [], dict[str, Any]()
+        for chunks in units:
+            _, spent, terms, _ = self._run(chunks)
+            seconds.append(spent)
+            sums = {name: sums.get(name, 0) + each for name, each in _bytes_by_field(terms).items()}
+        first = asked.copy()  # a table's stand-ins are all one object, so it is asked for often
+        again = self._run(units[0])[1]
+        tables = tuple(Table(count, ref.size, asked[ref] == count) for ref, count in first.items())
+        keeps_tiles = any(each.is_kept and each.tiles > _PROBES for each in tables)
+        first_reads = max(float(np.median(seconds)) - again, 0) * len(units) * keeps_tiles
+        return _Probed(tables, first_reads, sums)
+
+    def _tiny_chunk(self, like: Chunk, dump: float, random: np.random.Generator) -> Chunk:
+        antennas, own = len(self._table.contents.antennas), like.sampling
+        first = random.integers(0, antennas, _PROBE_ROWS)
+        second = (first + random.integers(1, antennas, _PROBE_ROWS)) % antennas
+        sampling: Sampling = replace(
+            own.take(np.zeros(_PROBE_ROWS, int), slice(0, 2)),
+            times=np.full(_PROBE_ROWS, dump),
+            antennas=np.sort(np.c_[first, second]).astype(cast(NDArray[Any], own.antennas).dtype),
+            weighted_rows=None,
+        )
+        values = random.random((*sampling.shape, 2), np.float32).view(np.complex64)[..., 0]
+        return Chunk(sampling, values, np.ones(sampling.shape, np.float32))
+
+    def _prepare(self, number: int) -> None:
+        plan = self._plan
+        allocator.reuse_buffers(HEAP_BYTES)
+        sample_bytes = plan.unit_sample_bytes(number, "gains" in self._operation.makes)
+        model_bytes = plan.unit_model_bytes(number)
+        self._job = replace(self._job, sample_bytes=sample_bytes, model_bytes=model_bytes)
+
+    def sample(self, number: int) -> tuple[_Sample, dict[str, NDArray[np.float64]]]:
+        """Run a stretch of a unit. Also return its sums' bytes, of which `slow` are the unit's."""
         plan, members = self._plan, self._plan.unit_chunks_and_parts(number)
         most = MOST_VISIBILITIES / (_SLOWER_WITH_MODEL if self._operation.model else 1)
         count = min(len(members), math.ceil(len(members) * most / plan.sizes[number]))
-        stretch = members[(len(members) - count) // 2 :][:count]
-        allocator.reuse_buffers(HEAP_BYTES)
-        sample_bytes = plan.unit_sample_bytes(number, "gains" in self._operation.makes)
-        self._job = replace(self._job, sample_bytes=sample_bytes)
-        self._workspace.store(sample_bytes).fill(0)
+        start = (len(members) - count) // 2
+        stretch, bundles = (e[start:][:count] for e in (members, plan.unit_bundles(number)))
+        self._prepare(number)
+        chunks, sample_bytes = list(map(self._source.chunk, stretch)), self._job.sample_bytes
+        self._workspace.store(sample_bytes + self._job.model_bytes)[:sample_bytes].fill(0)
         self._workspace.scratch(scratch_bytes(plan.layout)).fill(0)
-        self._run(stretch[:1])  # so that what a gridder does once in a pass is done
-        unit, seconds, terms, written = self._run(stretch)
+        self._run(
+            [self._source.chunk(stretch[0])]
+        )  # so that what a gridder does once in a pass is done
+        unit, seconds, terms, written = self._run(chunks, bundles)
 
         estimates = CostModel(plan.layout, sample_bytes)
         own = self._box(
             np.concatenate([footprints(e.uvw, [e.frequencies]) for e in unit.samplings])
         )
         whole = self._box(np.array([self._footprint(each) for each in plan.unit(number).tolist()]))
-        slow = tuple(each.slow for each in terms if hasattr(each, "slow"))
-        in_full = sum(65 * each.present.size for each in slow)  # as if none were zero
-        return _Sample(
+        sums = _bytes_by_field(terms)
+        if "slow" in sums:
+            in_full = [65 * each.slow.present.size for each in terms]  # as if none were zero
+            sums["slow"] = np.minimum(sums["slow"] * len(members) / count, in_full)
+        sample = _Sample(
             visibilities=float(own.visibilities[0]),
             planned_seconds=plan.transform_costs[number]
             * (estimates.seconds(own) / estimates.seconds(whole))[0],
@@ -230,21 +320,19 @@ class _Sampler:
             image_bytes=sum(unit.message_bytes),
             model_bytes=unit.model.nbytes,
             model_subgrids=unit.model.subgrids,
-            term_bytes=bytes_in(terms) - bytes_in(slow),
-            slow_bytes=min(bytes_in(slow) * len(members) / count, in_full),
             written_bytes=written,
         )
+        return sample, sums
 
-    def _run(self, members: list[ChunkOrPart]) -> tuple[_TimedUnit, float, tuple[Any, ...], int]:
+    def _run(
+        self, chunks: list[Chunk], bundles: Sequence[int] = ()
+    ) -> tuple[_TimedUnit, float, tuple[Any, ...], int]:
         """Return the unit, its seconds, its terms for the facets, and the bytes to write."""
         job, operation = self._job, self._operation
-        chunks, model = (
-            list(map(self._source.chunk, members)),
-            _FaintModel(job.layout, packer(job), self._listed),
-        )
+        model = _FaintModel(job.layout, packer(job), self._listed)
         unit = _TimedUnit(
             job=job,
-            store=self._store,
+            store=cast(Store, self._store),
             check=lambda: None,
             cache=self._cache,
             chunks=iter(chunks),
@@ -252,6 +340,7 @@ class _Sampler:
             workspace=self._workspace,
             model_images=model.images if operation.model else None,
             band_edges=operation.band_edges if isinstance(operation, Reduce) else (),
+            bundles=bundles,
             model=model,
         )
         terms, written, began = (), 0, time.thread_time()
@@ -291,6 +380,17 @@ def _call_sampler(method: str, *arguments: int) -> Any:
     return getattr(_inherited[0], method)(*arguments)
 
 
+def _sample(units: list[int]) -> tuple[_Probed, list[Any], float]:
+    """Probe a step, and then sample these units of it side by side, and time a facet's FFTs."""
+    probed, calls = (
+        _inherited[0].probe(),
+        [*(("sample", each) for each in units), ("fold_seconds",)],
+    )
+    with multiprocessing.get_context("fork").Pool(min(usable_cores(), len(calls))) as processes:
+        *samples, fold_seconds = processes.starmap(_call_sampler, calls, chunksize=1)
+    return probed, samples, fold_seconds
+
+
 def measure(
     step: Step, plan: Plan, table: SimulatedTable, store: Store, components: float = math.inf
 ) -> PassCosts:
@@ -299,25 +399,38 @@ def measure(
     Any model has so many `components`, which are its pixels that are not zero.
     """
     _inherited[:] = [_Sampler(step, plan, table, store, components)]
-    calls = [("sample", unit) for unit in spread_by_cost(plan, SAMPLED_UNITS)] + [("fold_seconds",)]
-    with multiprocessing.get_context("fork").Pool(min(usable_cores(), len(calls))) as processes:
-        *samples, fold_seconds = processes.starmap(_call_sampler, calls, chunksize=1)
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as process:
+        probed, found, fold_seconds = process.submit(
+            _sample, spread_by_cost(plan, SAMPLED_UNITS)
+        ).result()
+    samples, sums = zip(*found, strict=True)
     # Each unit stands for an equal share of the plan's seconds.
     weights = [1 / each.planned_seconds for each in samples]
     mean = _Sample(*np.average(samples, axis=0, weights=weights).tolist())
     by_area = plan.exchange_bytes / mean.planned_bytes
     by_size = plan.visibilities / mean.visibilities
+    solves, terms = "gains" in step.makes, dict[str, NDArray[np.float64]]()
+    for name in {name for each in sums for name in each}:
+        own = [each.get(name, np.zeros(plan.layout.facet_count)) for each in sums]
+        sampled = np.average(own, axis=0, weights=weights)
+        # A solver's sums go to the facets by their times or antennas, and the probe had them all.
+        shape = (probed.sums or {}).get(name, 0) if solves else np.ones(len(sampled))
+        terms[name] = sampled.sum() * shape / np.sum(shape) if np.any(shape) else sampled
+    slow = terms.pop("slow", np.zeros(0))
+    in_all = np.sum([terms[name] for name in sorted(terms)] or [[]], axis=0)
     return PassCosts(
         transform_seconds=mean.transform_seconds
         * float(plan.transform_costs.sum())
         / mean.planned_seconds,
         other_seconds=mean.other_seconds * by_size,
         sent_bytes=mean.image_bytes * by_area,
-        term_bytes=mean.term_bytes * (by_size if "gains" in step.makes else by_area),
+        term_bytes=tuple((in_all * (by_size if solves else by_area)).tolist()),
         model_bytes=mean.model_bytes * by_area,
         model_subgrids=mean.model_subgrids * by_area,
-        slow_bytes=mean.slow_bytes,
+        slow_bytes=tuple(slow.tolist()),
         written_bytes=mean.written_bytes * by_size,
         fold_seconds=fold_seconds,
         listed_bytes=_inherited[0].listed_bytes,
+        tables=probed.tables,
+        first_read_seconds=probed.first_read_seconds,
     )

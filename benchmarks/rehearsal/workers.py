@@ -19,8 +19,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.rehearsal.clock import VirtualClock
-from benchmarks.rehearsal.hardware import Hardware, Link, Machine, Queue
+from benchmarks.rehearsal.hardware import Hardware, Link, Machine, Meter, Queue
 from benchmarks.rehearsal.workload import UnitWork, Workload
+from skyfacet.coordinator.passes import MOST_RELAYS
 from skyfacet.data.chunks import Tally
 from skyfacet.operations.base import Job
 from skyfacet.runtime import FencedError
@@ -64,6 +65,25 @@ _PATIENCE = QUIET_SECONDS + PING_SECONDS  # with a silent peer
 Reply = Future[Any]
 
 
+class Stream:
+    """The part of a step from its first unit's start until the last has been done and delivered."""
+
+    def __init__(self, clock: VirtualClock) -> None:
+        self._clock, self.begun = clock, set[int]()  # the units
+        self._first = self._last = self._read()
+
+    def _read(self) -> tuple[float, float, float]:
+        return self._clock.now(), self._clock.busy, self._clock.calls
+
+    def go_on(self) -> None:
+        self._last = self._read()
+
+    def loop_readings(self) -> dict[str, Any]:
+        """Return what the coordinator's loop has spent on it, as fields of a `Reading`."""
+        spent = np.subtract(self._last, self._first).tolist()
+        return dict(zip(("seconds", "coordinator", "calls"), spent, strict=True))
+
+
 class StandInRuntime:
     """A `Runtime` whose workers are stand-ins, on the machines of a rehearsal."""
 
@@ -76,6 +96,11 @@ class StandInRuntime:
         """Each run's present step."""
         self.core_seconds = Counter[str]()
         """By run: for how long its finished units have held cores."""
+        self.held_seconds = Counter[str]()
+        """Likewise, with their waits for gains and the time that facet workers took from them."""
+        self.streams = defaultdict[str, Stream](lambda: Stream(clock))
+        """By run, in its present step."""
+        self.meter = meter = Meter()
         self.checkpoints: dict[Ref, NDArray[np.bool_]] = {}  # their ledgers
         self.index = write(
             store,
@@ -83,20 +108,27 @@ class StandInRuntime:
             encode(ChunkIndex((write(store, "stand-ins/chunks", b"0"),), ())),
         )
         cores, links, uplinks, disks = hardware.left_by_ingest
-        self.disk, racks = hardware.disk * disks, defaultdict[tuple[str, str], Queue](Queue)
+        self.disk = hardware.disk * disks
+        racks = defaultdict[tuple[str, str], Queue](lambda: Queue(meter))
         crossing = hardware.between_racks
         uplink_rate = hardware.uplink * uplinks / crossing if crossing else math.inf
 
         def link(node: str, way: str) -> Link:
-            return Link(hardware.link * links, racks[hardware.rack_of(node), way], uplink_rate)
+            uplink = racks[hardware.rack_of(node), way]
+            return Link(hardware.link * links, uplink, uplink_rate, Queue(meter))
 
         own = {name: self.random.lognormvariate(0, hardware.spread) for name in hardware.node_names}
         self.machines = {
             name: Machine(
-                slowness / cores, link(name, "in"), link(name, "out"), facet_worker=Queue(slowness)
+                slowness / cores,
+                link(name, "in"),
+                link(name, "out"),
+                disk=Queue(meter),
+                facet_worker=Queue(meter, slowness),
             )
             for name, slowness in own.items()
         }
+        self.homes = cache(self._homes)
         self.units_done = Counter[str]()
         """By run, in its present step."""
         self.parts_saved = Counter[tuple[str, str, int]]()
@@ -105,6 +137,11 @@ class StandInRuntime:
         """By run, step and facet: where and when its minor cycles began."""
         self.leader_lost_at: float | None = None
         self._workers: dict[str, _Worker] = {}
+
+    def _homes(self, step: str) -> list[Machine]:
+        """Choose the machines from which all fetch the pieces of a step's tables."""
+        machines = list(self.machines.values())
+        return random.Random(step).sample(machines, min(len(machines), MOST_RELAYS))
 
     def nodes(self) -> dict[str, str]:
         noticed = self.clock.now() - self.hardware.head_notices_seconds
@@ -206,6 +243,7 @@ class _Attempt:
     hosts: Hosts
     reading: Counter[Worker] = field(default_factory=Counter)  # shards of the model, by host
     seconds: float = 0.0  # of computing
+    delay: float = 0.0  # besides, as in `held_seconds`
     began: float = 0.0
     ends: float = math.inf
     outcome: object = None
@@ -311,6 +349,13 @@ class _Gridder(_Worker):
         if self._on_core or self.is_lost or not self._waiting:
             return
         attempt = self._on_core = self._waiting.popleft()
+        begun = self.runtime.streams[attempt.job.run].begun
+        with self.runtime.meter.for_units(attempt.unit not in begun):
+            self._begin(attempt)
+        begun.add(attempt.unit)
+        self.miss_lost_peers()
+
+    def _begin(self, attempt: _Attempt) -> None:
         workload, machine, now = attempt.workload, self.machine, self.now()
         work, size = workload.units[attempt.unit], int(workload.plan.sizes[attempt.unit])
         seconds = work.seconds * self.runtime.random.lognormvariate(0, UNIT_SPREAD)
@@ -320,8 +365,9 @@ class _Gridder(_Worker):
         seconds = left * (seconds + work.overhead_seconds) * machine.slowness
         taken = min(machine.owed, seconds)
         machine.owed -= taken
+        attempt.delay = taken + workload.table_wait_seconds
         has_model = self._pull_model(attempt, work)
-        computed = has_model + seconds + taken
+        computed = max(has_model + seconds + attempt.delay, self._pull_tables(workload))
         read = self.read(work.read_bytes, work.fetched_bytes, work.kept_bytes)
         ends = max(computed, read, self.write(work.written_bytes))
         spent = UnitCoreTime(seconds, ends - computed, has_model - now)
@@ -333,14 +379,33 @@ class _Gridder(_Worker):
         elif "planes" in workload.step.makes:
             report = spent, Receipt(Tally()), []
         else:
-            to_each = int(work.image_bytes + work.term_bytes)
-            sent = to_each * attempt.job.layout.facet_count
+            sums, facets = workload.sums_bytes(work), attempt.job.layout.facet_count
+            most, sent = int(work.image_bytes + sums.max()), int(facets * work.image_bytes)
+            sent += int(sums.sum())
             machine.link_out.carry(now, sent)
             held = min(sent, workload.plan.unit_image_bytes)
-            report = UnitGriddedReport(held, to_each, 1, size, spent)
+            report = UnitGriddedReport(held, most, 1, size, spent)
         attempt.ends, attempt.outcome, attempt.seconds = ends, report, seconds
         self.runtime.clock.at(ends, self._end_if_due, attempt)
-        self.miss_lost_peers()
+
+    def _pull_tables(self, workload: Workload) -> float:
+        """Return when the node and the pieces' homes will have served a unit's tiles of gains."""
+        (asked, fetched, _), now = workload.table_traffic, self.now()
+        if not asked.pieces:
+            return now
+
+        def serve(machine: Machine, pieces: float, size: float) -> float:
+            seconds = pieces * workload.hardware.piece_seconds
+            machine.owed += seconds
+            return machine.facet_worker.serve_first(now, workload.host_seconds(size, seconds, 0))
+
+        own = serve(self.machine, asked.pieces + fetched.pieces, asked.nbytes + fetched.nbytes)
+        ready = max(own, self.machine.link_in.carry(now, fetched.nbytes))
+        homes = self.runtime.homes(workload.step.name)
+        pieces, size = fetched.pieces / len(homes), fetched.nbytes / len(homes)
+        for home in homes:
+            ready = max(ready, serve(home, pieces, size), home.link_out.carry(now, size))
+        return ready
 
     def _end_if_due(self, attempt: _Attempt) -> None:
         if attempt.stalled_at is None and self.now() >= attempt.ends:
@@ -386,6 +451,8 @@ class _Gridder(_Worker):
                 self._keep_finished_parts(attempt)
             else:
                 self.runtime.units_done[attempt.job.run] += 1
+                self.runtime.held_seconds[attempt.job.run] += seconds + attempt.delay
+                self.runtime.streams[attempt.job.run].go_on()
             self.answer(attempt.reply, outcome)
             self._on_core = None
             self._take_next()
@@ -492,25 +559,32 @@ class _FacetWorker(_Worker):
         self.answer(reply, saved, self.read(size, size))
 
     def collect(self, reply: Reply, job: str, fence: int, offers: Offers, linger: float) -> None:
+        with self.runtime.meter.for_units():
+            self._pull(job, offers)
+        pulls, now = self._pulls[job], self.now()
+        lingered = min(pulls[-1][0], now + linger) if offers else now
+        first = pulls[0][0] if pulls else np.inf
+        due = max(lingered, min(first, lingered + POLL_SECONDS))
+        self.runtime.clock.at(due, self._report_deliveries, reply, job)
+
+    def _pull(self, job: str, offers: Offers) -> None:
         workload, machine, now = self._workloads[job], self.machine, self.now()
-        pulls, facets = self._pulls[job], workload.shards.facets
+        pulls = self._pulls[job]
         for takers, parcels in offers.parcels.items():
-            costs = workload.pull_costs(tuple(each.facet // facets for each in takers))
+            costs = workload.pull_costs([each.facet for each in takers])
             for offered in (unit for each in parcels for unit in each.units):
                 size, calls, folding = costs(offered.unit)
                 machine.owed += calls + folding
                 added = machine.facet_worker.serve(now, workload.host_seconds(size, calls, folding))
                 arrived = machine.link_in.carry(now, size)
                 pulls.append((max(added, arrived), takers, offered))
-        lingered = min(pulls[-1][0], now + linger) if offers else now
-        first = pulls[0][0] if pulls else np.inf
-        due = max(lingered, min(first, lingered + POLL_SECONDS))
-        self.runtime.clock.at(due, self._report_deliveries, reply, job)
 
     def _report_deliveries(self, reply: Reply, job: str) -> None:
         pulls, ledgers, now = self._pulls[job], self._ledgers[job], self.now()
         reports, machines = Deliveries(), self.runtime.machines
         ended = [pulls.popleft() for _ in list(takewhile(lambda each: each[0] <= now, pulls))]
+        if ended and (stream := self.runtime.streams.get(job.partition("/")[0])):
+            stream.go_on()
         for takers, own in groupby(ended, itemgetter(1)):
             resident, units = [each for each in takers if each in ledgers], []
             for pulled, _, offered in own:
@@ -545,7 +619,8 @@ class _FacetWorker(_Worker):
         size = COPIES * 2 * workload.pixel_bytes(incarnation.facet)
         self._stays[job][incarnation] = np.count_nonzero(ledger)
         self.machine.owed += size * (runtime.hardware.write_cost + runtime.hardware.fetch_cost)
-        written = self._fold_sums(workload, incarnation) + self.write(size)
+        with runtime.meter.for_units():  # since a longer pass has more checkpoints
+            written = self._fold_sums(workload, incarnation) + self.write(size)
         self.answer(reply, (copies, ledger), written)
 
     def finish(self, reply: Reply, job: str, incarnation: FacetIncarnation, _: object) -> None:

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.rehearsal.hardware import Hardware
+from benchmarks.rehearsal.tables import TableTraffic, table_traffic
 from benchmarks.rehearsal.timing import PassCosts
 from skyfacet.data.shares import BYTES_PER_VISIBILITY as SHARES_BYTES
 from skyfacet.operations import MinorCycle, ResidualWithShares, Restore, operation_of
@@ -60,7 +61,7 @@ class UnitWork:
     model_bytes: float  # from each shard that serves the model
     model_calls: int  # to each of their hosts
     image_bytes: float  # to each facet
-    term_bytes: float  # likewise
+    size: float  # its share of the pass's visibilities
     sub_bands: int  # among whose shards the image's bytes are shared, if there are any
     written_bytes: float
     kept_bytes: float = 0.0  # of those that are fetched, which are written to the node's cache
@@ -132,7 +133,7 @@ class Workload:
             share * costs.model_bytes / facets / layers,
             share * costs.sent_bytes / facets,
         )
-        terms = (size * costs.term_bytes + costs.slow_bytes) / facets
+        terms = (size * sum(costs.term_bytes) + sum(costs.slow_bytes)) / facets
         kept = fetched * self.fills_cache
         overhead = (read + kept) * hardware.cached_cost + fetched * hardware.fetch_cost
         overhead += written * hardware.write_cost
@@ -143,7 +144,9 @@ class Workload:
         pulls = [terms, *[image / sub_bands] * sub_bands] if sub_bands else [terms + image]
         if "visibilities" not in self.step.makes:
             overhead += hosts * sum(self.exchange_seconds(each * facets / hosts) for each in pulls)
+        overhead += self.table_traffic.asked.pieces * hardware.piece_seconds
         seconds = share * costs.transform_seconds + size * costs.other_seconds
+        seconds += self.table_traffic.first_reads * costs.first_read_seconds
         if self.step.reads_visibilities and costs != PassCosts():
             seconds += visibilities * hardware.generating
         return UnitWork(
@@ -154,11 +157,33 @@ class Workload:
             model,
             calls,
             image,
-            terms,
+            size,
             sub_bands,
             written,
             kept,
         )
+
+    def sums_bytes(self, work: UnitWork) -> NDArray[np.float64]:
+        """Return what a unit sends to each facet besides its image."""
+        terms, slow = self._sums_bytes
+        return work.size * terms + slow
+
+    @cached_property
+    def _sums_bytes(self) -> tuple[NDArray[np.float64], ...]:
+        none = (0.0,) * self.whole.layout.facet_count
+        return tuple(np.array(e or none) for e in (self.costs.term_bytes, self.costs.slow_bytes))
+
+    @cached_property
+    def table_traffic(self) -> TableTraffic:
+        found = table_traffic(self.costs.tables, self.whole, self.hardware)
+        return found if self.hardware.is_remote else TableTraffic(first_reads=found.first_reads)
+
+    @cached_property
+    def table_wait_seconds(self) -> float:
+        """For how long a unit waits for its tiles of gains, even if nobody else is being served."""
+        (asked, fetched, _), hardware = self.table_traffic, self.hardware
+        calls = (asked.pieces + 2 * fetched.pieces) * hardware.piece_seconds
+        return calls + fetched.pieces * hardware.network_latency + fetched.nbytes / hardware.link
 
     @cached_property
     def fills_cache(self) -> bool:
@@ -189,19 +214,28 @@ class Workload:
         in_turn = reversed(hosts.items()) if turn % 2 else hosts.items()
         return Counter({one.facet % each: host for host, own in in_turn for one in own}.values())
 
-    @cached_property
-    def pull_costs(self) -> Callable[[tuple[int, ...]], Callable[[int], tuple[float, ...]]]:
-        """`_pull_cost` by its layers and then its unit, remembered, as many hosts ask the same."""
-        return cache(lambda layers: cache(partial(self._pull_cost, Counter(layers))))
+    def pull_costs(self, shards: list[int]) -> Callable[[int], tuple[float, ...]]:
+        """Return `_pull_cost` by its unit. It is remembered, as many hosts ask the same."""
+        facets = self.shards.facets
+        mains = tuple(each for each in shards if each < facets and self.costs.has_uneven_sums)
+        return self._pull_costs(tuple(each // facets for each in shards), mains)
 
-    def _pull_cost(self, layers: Counter[int], unit: int) -> tuple[float, ...]:
+    @cached_property
+    def _pull_costs(self) -> Callable[..., Callable[[int], tuple[float, ...]]]:
+        return cache(lambda layers, mains: cache(partial(self._pull_cost, Counter(layers), mains)))
+
+    def _pull_cost(
+        self, layers: Counter[int], mains: tuple[int, ...], unit: int
+    ) -> tuple[float, ...]:
         """Return the bytes, and the seconds of calls and of FFTs, for shards to take a unit."""
         work, size, calls, shares = self.units[unit], 0.0, 0.0, 0.0
+        sums = float(self.sums_bytes(work)[list(mains) or [0] * layers[0]].sum())
         for layer, count in layers.items():
             share = bool(layer) / work.sub_bands if work.sub_bands else 1.0  # of the image
-            pulled = count * (share * work.image_bytes + (not layer) * work.term_bytes)
+            pulled = count * share * work.image_bytes + (not layer) * sums
             size, calls = size + pulled, calls + self.exchange_seconds(pulled)
             shares += count * share
+        calls += sums * self.hardware.adding_cost * ("gains" in self.step.makes)
         return size, calls, shares * self.fold_seconds_of_unit * ("image" in self.step.makes)
 
     def saved_cleaning_seconds(self, seconds: float) -> float:

@@ -1,6 +1,7 @@
 """Rehearsals in which only calls take time, so that no result depends on a clock."""
 
 from dataclasses import replace
+from typing import Any
 from unittest.mock import patch
 
 import numpy as np
@@ -14,6 +15,13 @@ from skyfacet.planning import Plan
 from skyfacet.planning.parts import plan_with_parts
 
 UNIT_SECONDS = 40.0
+_RECIPE = replace(SMALL_RUN, options={"size": 2048, "dumps": 1})
+
+
+def facets_on(hardware: Hardware) -> int:
+    """Return the number of facets of the invert that is rehearsed."""
+    submission = admit("invert", SimulatedTable(_RECIPE), hardware).submission
+    return Plan.decode(submission.documents[submission.run.step.plan]).layout.facet_count
 
 
 def rehearse(
@@ -23,10 +31,12 @@ def rehearse(
     sample: int = 0,
     faults: bool = False,
     unit_visibilities: int = 1,
+    **costs: Any,
 ) -> Outcome:
     """Run an invert of long units, which take just what their plan says.
 
-    Each gridder has `units_each`, of which a `sample` or else all are rehearsed.
+    Each gridder has `units_each`, of which a `sample` or else all are rehearsed. `costs` are
+    further fields of `PassCosts`.
     """
 
     def plan_long_units(*arguments) -> Plan:
@@ -36,9 +46,9 @@ def rehearse(
         return replace(plan_with_parts(*arguments), **units)
 
     def as_planned(step, plan, *_) -> PassCosts:
-        return PassCosts(transform_seconds=float(plan.costs.sum()))
+        return PassCosts(transform_seconds=float(plan.costs.sum()), **costs)
 
-    table = SimulatedTable(replace(SMALL_RUN, options={"size": 2048, "dumps": 1}))
+    table = SimulatedTable(_RECIPE)
     with patch.object(admission, "plan_with_parts", plan_long_units):
         run = admit("invert", table, hardware)
     settings = Settings(sample or units_each, small_run_seconds, cpu_factor=0, measure=as_planned)
