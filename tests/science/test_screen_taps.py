@@ -7,7 +7,7 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration.gains.chain import band_position
 from skyfacet.science.calibration.gains.directions import Screen
 from skyfacet.science.calibration.screens import _native, modes
-from skyfacet.science.calibration.screens.cells import Points
+from skyfacet.science.calibration.screens.cells import Cells, Points
 from skyfacet.science.calibration.screens.taps import (
     Effects,
     Gradients,
@@ -50,6 +50,14 @@ class Scene:
         own = Rows(self.uvw[rows], self.frequencies[channels], self.pairs[rows], self.coefficients)
         out = np.zeros((len(own.uvw), len(own.frequencies)), np.complex64)
         Effects(self.sky, [own]).add_to(0, out)
+        return out
+
+    def gradients(self, residuals: np.ndarray) -> np.ndarray:
+        sums, out = Gradients(self.sky), np.zeros_like(self.coefficients)
+        for rows in np.s_[:20], np.s_[20:]:
+            own = Rows(self.uvw[rows], self.frequencies, self.pairs[rows], self.coefficients)
+            sums.add(own, residuals[rows], own.screens)
+        sums.add_to(out)
         return out
 
     def direct_sum(self, coefficients: np.ndarray) -> np.ndarray:
@@ -106,11 +114,7 @@ def test_nothing_is_added_off_the_grid(channels):
 def test_the_gradients_are_those_of_a_direct_sum(channels):
     scene, dice = Scene(channels, 20), np.random.default_rng(1)
     residuals = scene.direct_sum(scene.coefficients * dice.normal(1, 0.5, (12, 1)))
-    sums, gradients = Gradients(scene.sky), np.zeros_like(scene.coefficients)
-    for rows in np.s_[:20], np.s_[20:]:
-        own = Rows(scene.uvw[rows], scene.frequencies, scene.pairs[rows], scene.coefficients)
-        sums.add(own, residuals[rows], own.screens)
-    sums.add_to(gradients)
+    gradients = scene.gradients(residuals)
     steps = 1e-5 * dice.normal(size=(8, *gradients.shape))
     changes = (
         scene.direct_sum(scene.coefficients + e) - scene.direct_sum(scene.coefficients - e)
@@ -127,3 +131,47 @@ def test_every_instruction_set_gives_the_same(channels):
         _native.use_instruction_set(name)
         found.append(Scene(channels, 10).effect(np.s_[::5]))
     assert all(error_of(each, found[-1]) < 1e-5 for each in found)
+
+
+@pytest.mark.parametrize("channels", [9, 300, LONG])
+def test_and_the_same_gradients(channels):
+    found = []
+    for name in _native.instruction_sets():
+        _native.use_instruction_set(name)
+        scene = Scene(channels, 10)
+        found.append(scene.gradients(scene.direct_sum(scene.coefficients)))
+    assert all(error_of(each, found[-1]) < 1e-5 for each in found)
+
+
+def test_no_ray_reads_a_strip_that_it_has_not_asked_for(monkeypatch):
+    squares, spoilt = Cells.squares, []
+
+    def with_the_others_spoilt(self, ends, wanted):
+        for square, strips in zip(squares(self, ends, wanted), wanted[:, -1], strict=True):
+            spoilt.append(strips >> np.arange(square.shape[2]) // _native.LANES & 1 == 0)
+            yield np.where(spoilt[-1], np.complex64(np.nan), square)
+
+    monkeypatch.setattr(Cells, "squares", with_the_others_spoilt)
+    scene = Scene(LONG, 10)
+    scene.uvw[:, 2] *= np.linspace(0, 2, len(scene.uvw))
+    assert error_of(scene.effect(), scene.direct_sum(scene.coefficients)) < 0.01
+    assert np.concatenate(spoilt).mean() > 0.3
+
+
+@pytest.mark.parametrize("frame", [0, 7, 30])
+def test_a_square_is_the_same_whichever_are_made_with_it(frame):
+    scene, dice = Scene(2, 10, points=3000), np.random.default_rng(frame)
+    wanted = np.c_[[frame] * 11, dice.integers(-90, 90, (11, 3)), [-1] * 11].astype(np.int32)
+    together = Cells(scene.points, scene.image).squares((-0.5, 0.1), wanted)
+    for each, square in zip(wanted, together, strict=True):
+        [alone] = Cells(scene.points, scene.image).squares((-0.5, 0.1), each[None])
+        assert np.array_equal(alone, square)
+
+
+@pytest.mark.parametrize("places", [[], [(0.0, 0.0)], [(-0.3, 0.3), (0.3, -0.3)]])
+def test_a_sky_may_be_empty_or_reach_far_beyond_the_field(places):
+    points = Points(np.reshape(places, (-1, 2)), np.ones((len(places), 1)))
+    wanted = np.array([(0, 0, 0, 0, -1), (9, 1, 0, 0, -1)], np.int32)
+    for square in Cells(points, ImageGeometry(400, 1e-4)).squares((-1, 1), wanted):
+        assert np.isfinite(square).all()
+        assert square.any() == bool(places)

@@ -1,6 +1,6 @@
 """The loops that apply a screen, in C++ (see native/)."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,8 +18,10 @@ BEFORE: int
 BLOCK: int
 SLOPES: int
 STEEPEST: float
+TOWER_PLANES: int
+SQUARES_TOGETHER: int
 
-_Squares = Callable[[int, int, int, int], NDArray[np.complex64]]
+_Squares = Callable[[NDArray[np.int32]], Iterable[NDArray[np.complex64]]]
 
 def instruction_sets() -> list[str]:
     """Those that this processor can run. The last is used unless another is chosen."""
@@ -27,7 +29,7 @@ def instruction_sets() -> list[str]:
 def use_instruction_set(name: str) -> None: ...
 
 class Rays:
-    """Rows in one piece of the band. `squares` gives a `Cells.square` of that piece."""
+    """Rows in one piece of the band. `squares` is `Cells.squares` for that piece."""
 
     def __init__(self, piece: NativePiece) -> None: ...
     @property
@@ -70,21 +72,29 @@ class Rays:
             out: [slot, mode].
         """
 
-def make_square(
-    frame: Frame,
-    kernels: NDArray[np.float32],
-    places: NDArray[np.float64],
-    fluxes: NDArray[np.float32],
-    middle: Sequence[int],
-    pixels: Sequence[int],
-    /,
-) -> NDArray[np.complex64]:
-    """Return the visibilities of some points in one square of a frame, as [along, term, across].
+class FrameSky:
+    """Some points, in the order in which one frame spreads them.
 
     Args:
         kernels: The `native_kernels`.
-        places: [3, point], in turns for each cell of u, v and w. They must fill whole vectors.
+        places: [3, point], in turns for each cell of u, v and w.
         fluxes: [point, 2], for the two terms.
-        middle: The square's middle cell, along and across, and its plane.
-        pixels: The sides of an image that holds the points, along and across.
     """
+
+    def __init__(
+        self,
+        frame: Frame,
+        kernels: NDArray[np.float32],
+        places: NDArray[np.float64],
+        fluxes: NDArray[np.float32],
+        /,
+    ) -> None: ...
+    def make_squares(
+        self, wanted: Sequence[tuple[Sequence[int], int]], /
+    ) -> list[NDArray[np.complex64]]:
+        """Return their visibilities in some squares, each as [along, term, across].
+
+        Args:
+            wanted: For each, its middle cell along, across and up, and then a bit for each `LANES`
+                cells across that will be read. The other cells may hold anything.
+        """

@@ -48,6 +48,11 @@ class Frame(NamedTuple):
     nodes: NDArray[np.float32]  # where a screen is evaluated along it, from -1/2 to 1/2
     fit: NDArray[np.complex64]  # [tap, node]
 
+    def middle_of(self, along: int, across: int) -> list[int]:
+        """Return the middle cell of the square that has these numbers."""
+        axes = zip((along, across), self.sides, self.margins, self.cells, strict=True)
+        return [place * side - margin + cells // 2 for place, side, margin, cells in axes]
+
 
 def frames_for(points: int) -> tuple[Frame, ...]:
     """Return the upright frame for a sky of so many points, and then the slanted ones."""

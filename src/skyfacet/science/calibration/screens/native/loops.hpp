@@ -95,9 +95,9 @@ class ShiftedSteps {
 
   // Turns the pairs of that block by the phase that the planes lack.
   ALWAYS_INLINE Vector turned(int point, const Vector& pairs) const {
-    constexpr Vector STEPS = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7};
+    static constexpr float STEPS[LANES] = {0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7};
     const double rate = TURN_PER_PLANE * ray.rise;
-    const Part turns = phasor(float(fraction(rate * (ray.first + point))) + float(rate) * STEPS);
+    const Part turns = phasor(float(fraction(rate * (ray.first + point))) + float(rate) * at(STEPS));
     const Vector swapped = shuffled(pairs, -pairs, [](int lane) { return lane % 2 ? lane - 1 : LANES + lane + 1; });
     return pairs * turns.real + swapped * turns.imaginary;
   }
@@ -109,7 +109,7 @@ class ShiftedSteps {
   Part* lines;
 };
 
-constexpr Vector CONJUGATING = {1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1};
+constexpr float CONJUGATING[LANES] = {1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1};
 
 void predict_points(const Job& job, const Tower& tower, const Segment& segment, const Lines& taps) {
   const Ray& ray = job.rays[segment.row];
@@ -136,7 +136,7 @@ void predict_steps(const Job& job, const ShiftedSteps& sky, const Segment& segme
     for (int a = 0; a < count; ++a) {
       Part tap = taps[a][0];
       tap.add(taps[a][1], share);
-      const Part* own = opaque(lines + a);
+      const Part* own = squares::opaque(lines + a);
 #pragma GCC unroll 8
       for (int i = 0; i < BLOCK; ++i) sums[i].add(own[i], tap.real, tap.imaginary);
     }
@@ -175,10 +175,10 @@ void correlate_steps(const Job& job, const ShiftedSteps& sky, const Segment& seg
   const Ray& ray = job.rays[segment.row];
   const int count = job.frames[ray.frame].taps;
   for (int point = segment.first; point < segment.stop; point += BLOCK) {
-    const Vector values = sky.turned(point, at(ray.values + point) * CONJUGATING);
+    const Vector values = sky.turned(point, at(ray.values + point) * at(CONJUGATING));
     const float share = sky.share(point);
     for (int a = 0; a < count; ++a) {
-      const Part* own = opaque(sky.from(point) + a);
+      const Part* own = squares::opaque(sky.from(point) + a);
       Part sums[4] = {};
 #pragma GCC unroll 8
       for (int i = 0; i < BLOCK; ++i) sums[i % 4].add(own[i], values[2 * i], values[2 * i + 1]);
@@ -273,4 +273,4 @@ void from_channels(const Job& job, const RowSet& part, Samples in) {
   }
 }
 
-constexpr Loops LOOPS{make_square, predict, add_gradients, to_channels, from_channels};
+constexpr Loops LOOPS{squares::make, predict, add_gradients, to_channels, from_channels};

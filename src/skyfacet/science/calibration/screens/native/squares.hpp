@@ -1,90 +1,130 @@
-// Making one square of cells: the points are spread over a small image, which is then transformed.
+// Making squares of cells: the points are spread over a small image, which is then transformed.
+//
+// Several squares of one frame are made together, with a lane of a register for each of their two
+// terms. They differ only in the points' phases, so they share the weights and the pixels' addresses.
+// The image is never whole: each of its rows is transformed as soon as the points have passed it.
+
+namespace squares {
+
+using Vector = Register;
+using Part = Complex<Register>;
 
 #include "fft.hpp"
 
-// Adds the points to an image [across, along, term], with the phases of the square's middle.
-void spread(const Square& square, Single* image) {
-  const Frame& frame = square.frame;
-  const Index count = square.count, stride = 2 * square.pixels[0];
-  const double shrinking = 1 / frame.density, slope = frame.slope;
-  for (Index first = 0; first < count; first += LANES) {
-    const double *l = square.places + frame.axis * count + first, *m = square.places + !frame.axis * count + first;
-    const double* height = square.places + 2 * count + first;
-    const auto along_of = [=](int lane) INLINE_LAMBDA { return (l[lane] + slope * m[lane]) * shrinking; };
-    const auto pixel = [&](int axis, double rate) INLINE_LAMBDA {
-      const double half = square.pixels[axis] / 2, most = half - SUPPORT / 2 - 1, place = rate * square.ffts[axis]->size;
-      return half + (place < -most ? -most : place > most ? most : place);
-    };
-    const Interpolation along(square.kernels, [&](int lane) INLINE_LAMBDA { return pixel(0, along_of(lane)); });
-    const Interpolation across(square.kernels, [&](int lane) INLINE_LAMBDA { return pixel(1, m[lane]); });
-    alignas(64) float turns[LANES];
-#pragma omp simd
-    for (int lane = 0; lane < LANES; ++lane)
-      turns[lane] = fraction(square.middle[0] * along_of(lane) + square.middle[1] * m[lane] + square.middle[2] * height[lane]);
-    const Part phasors = phasor(at(turns));
-    const Part fluxes = Part::of_pairs(at(square.fluxes + 2 * first), at(square.fluxes + 2 * first + LANES));
-    Vector lines[LANES];
-#pragma GCC unroll 4
-    for (int i = 0; i < SUPPORT; ++i) {
-      const Vector mean = along.weights[i] * fluxes.real, tilt = along.weights[i] * fluxes.imaginary;
-      lines[4 * i] = mean * phasors.real, lines[4 * i + 1] = mean * phasors.imaginary;
-      lines[4 * i + 2] = tilt * phasors.real, lines[4 * i + 3] = tilt * phasors.imaginary;
+constexpr int TOGETHER = WIDTH / 2;
+
+typedef double Doubles __attribute__((vector_size(VECTOR_BYTES)));
+typedef int64_t Longs __attribute__((vector_size(VECTOR_BYTES)));
+typedef uint32_t Angles __attribute__((vector_size(VECTOR_BYTES)));  // a turn is 2^32, so they wrap by themselves
+
+// The cosine and the sine of 2 pi turns, as a pair in the place of each double.
+ALWAYS_INLINE Register cosines_and_sines(const Doubles& turns) {
+  // After this sum, the lower half of each double is its angle.
+  const Angles bits = (Angles)(fraction(turns) + 0x1.8p20);
+  const Angles angles = shuffled(bits, bits, [](int lane) { return lane & ~1; }) - (Angles)(Longs{} + (int64_t(1) << 62));
+  const Register signed_angles = __builtin_convertvector((Integers)angles, Register);
+  const Register x = float(M_PI / 2) - float(M_PI / 0x1p31) * (Register)((Integers)signed_angles & INT_MAX), square = x * x;
+  double term = -1.0 / 39916800.0;  // of the sine's series, from the eleventh power down
+  Register sum = float(term) - Register{};
+#pragma GCC unroll 5
+  for (int n = 11; n > 1; n -= 2) term *= -n * (n - 1), sum = sum * square + float(term);
+  return sum * x;
+}
+
+// Adds some points to SUPPORT rows of the image, with the phases of the squares' middles.
+void spread(const SkyPoint* point, const SkyPoint* stop, const Doubles (&middles)[3], std::array<Part*, SUPPORT> rows) {
+  constexpr int RUN = 16;  // points whose values are found first, so that those long chains overlap
+  for (; point < stop; point += RUN) {
+    const int count = std::min<Index>(RUN, stop - point);
+    Register phasors[RUN];
+    for (int i = 0; i < count; ++i) {
+      const double* rates = point[i].rates;
+      phasors[i] = cosines_and_sines(middles[0] * rates[0] + middles[1] * rates[1] + middles[2] * rates[2]);
     }
-    transpose(lines);
-#pragma GCC unroll 16
-    for (int lane = 0; lane < LANES; ++lane) {
-      Single* corner = image + (across.below[lane] - 1) * stride + 2 * (along.below[lane] - 1);
+    for (int i = 0; i < count; ++i) {
+      const SkyPoint own = point[i];
+      __builtin_prefetch(point + i + 2 * RUN), __builtin_prefetch((const char*)(point + i + 2 * RUN) + 64);
+      const Register fluxes = (Register)(Longs{} + *(const int64_t*)own.fluxes);
+      const Part value{fluxes * shuffled(phasors[i], phasors[i], [](int lane) { return lane & ~1; }),
+                       fluxes * shuffled(phasors[i], phasors[i], [](int lane) { return lane | 1; })};
 #pragma GCC unroll 4
-      for (int i = 0; i < SUPPORT; ++i) at(corner + i * stride) += across.weight(i, lane) * lines[lane];
+      for (int row = 0; row < SUPPORT; ++row) {
+        const Part share = value.times(own.weights[0][row]);
+        Part* const pixels = opaque(rows[row] + own.column);
+#pragma GCC unroll 4
+        for (int column = 0; column < SUPPORT; ++column) pixels[column].add(share, own.weights[1][column]);
+      }
     }
   }
 }
 
-// Transforms the pixels along one axis, which `pixel_of` gives, and returns the cell of each number.
-template <typename Pixel>
-ALWAYS_INLINE auto transformed(const Square& square, int axis, Part* line, Pixel pixel_of) {
-  const Fft& fft = *square.ffts[axis];
-  const int half = square.pixels[axis] / 2, middle = square.frame.cells[axis] / 2;
-  for (int i = 0; i < half; ++i) line[i] = pixel_of(half + i), line[fft.size - half + i] = pixel_of(i);
-  for (int i = half; i < fft.size - half; ++i) line[i] = Part{};
-  transform(fft, line);
-  return [=, &fft, factors = square.factors[axis]](int cell) INLINE_LAMBDA {
-    return line[fft.positions[cell - middle + (cell < middle) * fft.size]].times(factors[cell]);
-  };
-}
+bool has_column(uint32_t strips, int column) { return strips >> column / LANES & 1; }
 
-void make_square(const Square& square) {
-  const auto [length, width] = square.pixels;
-  const auto [rows, columns] = square.frame.cells;
-  const Index image_parts = Index(length) * width / (LANES / 2), half_parts = Index(length) * 2 * columns / LANES;
-  thread_local Vectors scratch;
-  Part* const image = (Part*)scratch.at_least(2 * (image_parts + half_parts + square.ffts[0]->size + square.ffts[1]->size));
-  Part *const half = image + image_parts, *const line = half + half_parts;  // the first is [strip, term, pixel along]
-  std::memset((void*)image, 0, image_parts * sizeof(Part));
-  spread(square, (Single*)image);
-
-  for (int first = 0; first < length; first += LANES / 2) {
-    const auto cell = transformed(square, 1, line, [&](int across) INLINE_LAMBDA {
-      const Part& pairs = image[(Index(across) * length + first) / (LANES / 2)];
-      return Part::of_pairs(pairs.real, pairs.imaginary);
-    });
-    for (int strip = 0; strip < columns / LANES; ++strip)
-      for (Vector Part::* const part : {&Part::real, &Part::imaginary}) {
-        Vector block[LANES];
+// Transforms one row of the image across. Each square keeps its own lanes of that in a row of its cells.
+void transform_across(const FrameSky& sky, int row, Part* line, const Square* squares, int count) {
+  const FrameSky::Axis& axis = sky.axes[1];
+  const int columns = axis.factors.size();
+  transform(*axis.fft, line);
+  uint32_t strips = 0;
+  for (int i = 0; i < count; ++i) strips |= squares[i].strips;
+  for (int first = 0; first < columns; first += WIDTH) {
+    if (!has_column(strips, first)) continue;
+    Part blocks[WIDTH];
+    for (Register Part::* const part : {&Part::real, &Part::imaginary}) {
+      Register block[WIDTH];
 #pragma GCC unroll 16
-        for (int i = 0; i < LANES; ++i) block[i] = cell(strip * LANES + i).*part;
-        transpose(block);
+      for (int i = 0; i < WIDTH; ++i) block[i] = line[axis.positions[first + i]].*part * axis.factors[first + i];
+      transpose(block);
 #pragma GCC unroll 16
-        for (int i = 0; i < LANES; ++i) half[(2 * strip + i % 2) * length + first + i / 2].*part = block[i];
+      for (int i = 0; i < WIDTH; ++i) blocks[i].*part = block[i];
+    }
+    for (int lane = 0; lane < 2 * count; ++lane)
+      if (has_column(squares[lane / 2].strips, first)) {
+        Part& to = *(Part*)(squares[lane / 2].cells + (2 * row + lane % 2) * columns + first);
+        store_past_cache(to.real, blocks[lane].real), store_past_cache(to.imaginary, blocks[lane].imaginary);
       }
   }
-  for (int strip = 0; strip < columns / LANES; ++strip)
-    for (int term = 0; term < 2; ++term) {
-      const auto cell = transformed(square, 0, line, [&](int along) INLINE_LAMBDA { return half[(2 * strip + term) * length + along]; });
-      for (int row = 0; row < rows; ++row) {
-        Single* const to = square.cells + (2 * row + term) * columns + strip * LANES;
-        const Part values = cell(row);
-        at(to) = values.pairs<0>(), at(to + LANES / 2) = values.pairs<1>();
-      }
-    }
 }
+
+// Transforms WIDTH columns of one term along, in place, and leaves them as (real, imaginary) pairs.
+void transform_along(const FrameSky& sky, Part* column, Part* line) {
+  const FrameSky::Axis& axis = sky.axes[0];
+  const int stride = 2 * sky.axes[1].factors.size() / WIDTH, rows = sky.rows();
+  std::fill(line, line + sky.first_row, Part{});
+  for (int row = 0; row < rows; ++row) line[sky.first_row + row] = column[row * stride];
+  std::fill(line + sky.first_row + rows, line + axis.fft->size, Part{});
+  transform(*axis.fft, line);
+  for (size_t row = 0; row < axis.factors.size(); ++row) {
+    const Part values = line[axis.positions[row]].times(axis.factors[row]);
+    column[row * stride] = {values.pairs<0>(), values.pairs<1>()};
+  }
+}
+
+void make_together(const FrameSky& sky, const Square* squares, int count) {
+  const int width = sky.axes[1].fft->size, columns = sky.axes[1].factors.size();
+  Vectors scratch;
+  Part* const start = (Part*)scratch.at_least(2 * std::max(SUPPORT * width, sky.axes[0].fft->size));
+  std::fill_n(start, SUPPORT * width, Part{});
+  std::array<Part*, SUPPORT> rows;
+  for (int row = 0; row < SUPPORT; ++row) rows[row] = start + row * width;
+  Doubles middles[3] = {};
+  for (int i = 0; i < count; ++i)
+    for (int axis = 0; axis < 3; ++axis) middles[axis][i] = squares[i].middle[axis];
+
+  for (int row = 0; row < sky.rows(); ++row) {
+    spread(sky.points.get() + sky.starts[row], sky.points.get() + sky.starts[row + 1], middles, rows);
+    transform_across(sky, row, rows[0], squares, count);
+    std::fill_n(rows[0], width, Part{});
+    std::rotate(rows.begin(), rows.begin() + 1, rows.end());
+  }
+  finish_streaming();
+  for (const Square* square = squares; square < squares + count; ++square)
+    for (int first = 0; first < 2 * columns; first += WIDTH)
+      if (has_column(square->strips, first % columns)) transform_along(sky, (Part*)(square->cells + first), start);
+}
+
+void make(const FrameSky& sky, const Square* squares, int count) {
+  for (int first = 0; first < count; first += TOGETHER) make_together(sky, squares + first, std::min(TOGETHER, count - first));
+}
+
+}  // namespace squares
