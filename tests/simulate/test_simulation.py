@@ -11,6 +11,7 @@ from skyfacet.data import ordering
 from skyfacet.data.chunks import Tally, footprints
 from skyfacet.reference import error
 from skyfacet.simulate import PRESETS, Simulation, blocks
+from skyfacet.simulate.arrays import Tracks
 
 SMALL = {"antennas": 40, "channels": 100, "dumps": 6, "size": 256}
 EVERYWHERE = slice(None), slice(None)
@@ -188,3 +189,20 @@ def test_a_simulation_that_is_made_again_sorts_no_block_to_count_its_chunks(monk
     monkeypatch.setattr(blocks.ordering, "group_edges", None)
     again = Simulation("karoo", 5, **options)
     np.testing.assert_array_equal(again.sampling(again.chunk_count - 1).uvw, last.uvw)
+
+
+def test_blocks_whose_ranges_are_not_kept_are_counted_only_once_too(monkeypatch):
+    monkeypatch.setattr(blocks, "_CACHED_ROWS", 1)
+    monkeypatch.setattr(blocks, "_KEPT_KEY_RANGES", 1)
+    monkeypatch.setattr(ordering, "MAX_BLOCK_ROWS", 1)
+    options = {"antennas": 100, "dumps": 3, "channels": 512, "size": 256}
+    count = Simulation("karoo", 7, **options).chunk_count
+    monkeypatch.setattr(blocks.ordering, "group_edges", None)
+    assert Simulation("karoo", 7, **options).chunk_count == count
+
+
+def test_an_array_that_is_designed_again_is_the_same_and_is_not_measured(monkeypatch):
+    first, other = (Simulation("demo", seed).tracks.antennas for seed in (8, 9))
+    monkeypatch.setattr(Tracks, "density_ratio", None)
+    assert np.array_equal(Simulation("demo", 8).tracks.antennas, first)
+    assert not np.array_equal(first, other)

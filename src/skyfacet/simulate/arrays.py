@@ -2,7 +2,7 @@
 
 import math
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 import numpy as np
 import scipy
@@ -238,14 +238,24 @@ def _concentrated_array(
     bearings = np.stack([np.sin(angles), preset.elongation * np.cos(angles)], axis=1)
     pairs = np.array(np.triu_indices(preset.antennas, 1), np.int16)
 
-    low, high = 0.25, 8.0
+    low, high, ratios = 0.25, 8.0, _measured_ratios(preset, turns[0])
     for _ in range(12):
         power = math.sqrt(low * high)
         radii = np.concatenate([core, _CORE_RADIUS / 8 + quantiles**power])
         tracks = Tracks(radii[:, None] * bearings, pairs, projections)
-        too_even = tracks.density_ratio(frequencies) < preset.density_ratio
-        low, high = (power, high) if too_even else (low, power)
+        if power not in ratios:
+            ratios[power] = tracks.density_ratio(frequencies)
+        low, high = (power, high) if ratios[power] < preset.density_ratio else (low, power)
     return tracks
+
+
+@lru_cache(maxsize=16)
+def _measured_ratios(preset: Preset, draw: float) -> dict[float, float]:
+    """Keep an array's contrasts by its concentration, since every pass designs it anew.
+
+    `draw` is one of its random numbers, which tells the seeds apart.
+    """
+    return {}
 
 
 def _ground_to_uvw_matrices(preset: Preset, seconds: NDArray[np.float64]) -> NDArray[np.float64]:

@@ -6,7 +6,7 @@
 import os
 import threading
 from collections.abc import Hashable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 
 import numpy as np
@@ -42,10 +42,18 @@ class _KeyRanges:
     rows: NDArray[np.uint32]
 
 
+@dataclass(frozen=True)
+class _Known:
+    """What sorting has shown, by block."""
+
+    counts: dict[int, int] = field(default_factory=dict)  # of its groups
+    key_ranges: dict[int, _KeyRanges] = field(default_factory=dict)
+
+
 @lru_cache(maxsize=1)
-def _kept_key_ranges(recipe: Hashable) -> dict[int, _KeyRanges]:
+def _known_of(recipe: Hashable) -> _Known:
     """Every pass makes its simulation anew, and would otherwise sort each block to count it."""
-    return {}
+    return _Known()
 
 
 class Blocks:
@@ -53,7 +61,6 @@ class Blocks:
 
     def __init__(self, tracks: Tracks, frequencies: NDArray[np.float64], recipe: Hashable) -> None:
         """Equal values of `recipe` must mean equal tracks and frequencies."""
-        self._kept = _kept_key_ranges(recipe)
         self._tracks, self._frequencies = tracks, frequencies
         each = tracks.rows_per_dump
         self._dumps = ordering.dump_blocks(np.full(tracks.dumps, each), len(frequencies))
@@ -66,6 +73,7 @@ class Blocks:
             and tracks.kept is None
             and np.linalg.det(tracks.projections[:, :, :2]).min() > _MIN_SINE_OF_ELEVATION
         )
+        self._known = _known_of(recipe) if self._looks_up else _Known()
 
     def __len__(self) -> int:
         return len(self._dumps)
@@ -95,6 +103,12 @@ class Blocks:
         """Return the uvw of a block's rows in time order, as [row, 3] in metres."""
         return self._tracks.uvw_of_dumps(self._dumps[block])
 
+    def sorted_afresh(self, block: int) -> tuple[NDArray[np.float64], RowGroups]:
+        """Return a block's `uvw` and its groups, without waiting for other threads' sorts."""
+        groups = ordering.group_rows(uvw := self.uvw(block), self._frequencies)
+        self._known.counts[block] = len(groups)
+        return uvw, groups
+
     def rows(self, group: int) -> NDArray[np.int64]:
         """Return the row numbers of a group, in ascending order."""
         block = int(self._first_groups.searchsorted(group, side="right")) - 1
@@ -109,19 +123,22 @@ class Blocks:
     @cached_property
     def _first_groups(self) -> NDArray[np.int64]:
         """The number of each block's first group, and lastly the number of groups."""
-        counts = (
-            len(self._key_ranges(block).rows) if self._looks_up else len(self.groups(block))
-            for block in range(len(self))
-        )
-        return np.cumsum([0, *counts])
+        return np.cumsum([0, *map(self._count, range(len(self)))])
+
+    def _count(self, block: int) -> int:
+        if block not in (counts := self._known.counts):
+            counts[block] = len(
+                self._key_ranges(block).rows if self._looks_up else self.groups(block)
+            )
+        return counts[block]
 
     def _sort(self, block: int) -> RowGroups:
         with _sorting:
-            return ordering.group_rows(self.uvw(block), self._frequencies)
+            return self.sorted_afresh(block)[1]
 
     def _find_key_ranges(self, block: int) -> _KeyRanges:
-        if block in self._kept:
-            return self._kept[block]
+        if block in self._known.key_ranges:
+            return self._known.key_ranges[block]
         with _sorting:
             keys = np.sort(ordering.sort_keys(self.uvw(block)))
         edges = ordering.group_edges(keys, self._frequencies)
@@ -129,7 +146,7 @@ class Blocks:
         skipped = edges[:-1] - keys.searchsorted(first)
         found = _KeyRanges(first, last, skipped.astype(np.uint32), np.diff(edges).astype(np.uint32))
         if block < _KEPT_KEY_RANGES:
-            self._kept[block] = found
+            self._known.key_ranges[block] = found
         return found
 
     def _look_up(self, dump: int, group: int) -> NDArray[np.int64]:

@@ -176,10 +176,13 @@ class Simulation:
         """Return the bounds in (u, v, w) of each chunk of one block of dumps, as `FOOTPRINT`
         records.
         """
-        columns, bands = self._blocks.uvw(block).T, [self.frequencies[b] for b in self._bands]
+        return self._footprints_of(*self._blocks.sorted_afresh(block))
+
+    def _footprints_of(self, uvw: NDArray[np.float64], groups: RowGroups) -> NDArray[np.void]:
+        bands = [self.frequencies[each] for each in self._bands]
         extents = [
-            group_extents(columns.take(rows, axis=1).T, edges)
-            for rows, edges in _group_batches(self._blocks.groups(block))
+            group_extents(uvw.T.take(rows, axis=1).T, edges)
+            for rows, edges in _group_batches(groups)
         ]
         return spread_over_bands(np.concatenate(extents), bands).ravel()
 
@@ -193,9 +196,9 @@ class Simulation:
         """Return the footprint, times and weight of each chunk of one block, as
         `SUMMARY` records.
         """
-        groups, first_row = self._blocks.groups(block), self._blocks.span(block).start
+        (uvw, groups), first_row = self._blocks.sorted_afresh(block), self._blocks.span(block).start
         out = np.zeros((len(groups), len(self._bands)), SUMMARY)
-        out["footprint"] = as_stored(self.block_footprints(block).reshape(out.shape))
+        out["footprint"] = as_stored(self._footprints_of(uvw, groups).reshape(out.shape))
         out["first_channel"], out["window"] = zip(*map(self._place_of, self._bands), strict=True)
         ends = groups.order[np.column_stack([groups.edges[:-1], groups.edges[1:] - 1])]
         dumps, _ = self.tracks.locate(first_row + ends.astype(np.int64))

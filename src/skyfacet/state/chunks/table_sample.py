@@ -25,8 +25,8 @@ class TableSample(WholeSource):
         self._whole, self._stands_for = whole, stands_for
         indices, pages, rows = [], [], 0
         # In this order, the first few pages fall in with no period that the table may have.
-        for number in np.argsort((np.arange(whole.page_count) + 1) * _GOLDEN % 1).tolist():
-            first, page = whole.page(number)
+        order = np.argsort((np.arange(whole.page_count) + 1) * _GOLDEN % 1)
+        for first, page in whole.pages(order.tolist()):
             indices.append(first + np.arange(len(page)))
             pages.append(page)
             if (rows := rows + len(page)) >= max(count, _ROWS_READ):
