@@ -1,13 +1,19 @@
-# A sound night from a more compact array is brightened as it joins a field
+# A sound night from a more compact array was brightened as it joined a field
 
-State: open. 6f4d27a4 does this rightly, so it must be mended before a release.
+State: fixed. It was in no release.
 
 Found by: an independent review of [the fix for a night's scale](a-night-moves-the-deep-flux-scale.md).
 
-**How it shows.** A night's array was 2.5 times smaller than the field's, and it was self-calibrated on pixels that suited it. `--add-to` warned falsely that its fluxes were 0.82 to 0.88 of the field's, and rescaled it. The deep fluxes were then 7 to 11% too high.
+**How it showed.** A night's array was 2.5 times smaller than the field's, and it was self-calibrated on pixels that suited it. `--add-to` warned falsely that its fluxes were 0.82 to 0.88 of the field's, and rescaled it. The deep fluxes were then 7 to 11% too high.
 
-**Cause.** `_peaks_at` in `admission/workflows/field_scale.py` restores both models with the field's beam. A point between coarse pixels lies on several of them, so its peak under that narrow beam is low, for every source alike.
+**Cause.** Both models were restored with the field's beam, from the components within four of their own pixels. A point between coarse pixels lies on several of them, so its peak under that narrow beam was low, for every source alike.
 
-**What is wanted.** Both should be restored with the wider beam, from components within the same angle. That has not been tried. Going back to comparing models would bring back a commoner error, in every field that was not cleaned deeply.
+**Fix.** Both runs are measured under one beam, which encloses their own two and is at least four of the coarser pixels wide. The whole model is convolved with it. The residual is smoothed to it, and divided by the peak of the PSF smoothed likewise, so that a shallow clean still gives its true flux. Sources that share a peak under that beam have one vote.
 
-**Test.** `tests/uses/test_nights.py::test_a_night_of_a_lower_resolution_keeps_its_scale` is expected to fail.
+**Trial.** A hundred drawn pairs of cleans had the same true scale. One array was up to 3.3 times smaller, and pixels were 0.6 to 1.4 times those that suit it. A third had a shallow field, a third had a halo, and half of the fields had Briggs weights. The old measure rescaled 38 of the nights, by up to 44%. The new one rescaled none. Its worst ratios were 4% off, all on shallow fields, and within their allowance.
+
+**Test.** `tests/uses/test_nights.py::test_a_night_of_a_lower_resolution_keeps_its_scale`, for a sound night and for one that is 30% too bright.
+
+**Cost.** Admitting the job reads three beams about each source, and the middle of two PSFs. That took 0.1 s of a core in the trial.
+
+**Limits.** If the wider beam blends the bright sources into fewer than three, the night keeps its own scale. So it does if that beam is over 200 of the finer pixels wide.

@@ -130,14 +130,16 @@ def test_a_field_that_was_not_cleaned_to_the_noise_has_its_true_scale(survey, of
     np.testing.assert_allclose(survey.client.image(deeper)[peaks].mean(), true[peaks].mean(), 0.015)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/a-compact-night-is-brightened.md"
-)
-def test_a_night_of_a_lower_resolution_keeps_its_scale(survey):
+@pytest.mark.parametrize("factor", [1, 1.3])
+def test_a_night_of_a_lower_resolution_keeps_its_scale(survey, factor):
     deep = survey.run(f"invert {survey.name(replace(MONDAY, **STILL))} {PIXELS} {CLEAN}")
-    gains = survey.run(f"selfcal {survey.name(TUESDAY)} --size 64 --scale 25asec --max-uv 2000")
-    added = survey.client.status(survey.add(TUESDAY, deep, gains=gains))
-    assert "rescaled" not in added.warning_codes
+    night = replace(TUESDAY, sources=brighter(factor))
+    gains = survey.run(f"selfcal {survey.name(night)} --size 64 --scale 25asec --max-uv 2000")
+    added = survey.add(night, deep, gains=gains)
+    assert ("rescaled" in survey.client.status(added).warning_codes) == (factor != 1)
+    if factor != 1:
+        [warning] = (each for each in survey.client.status(added).warnings if "its scale" in each)
+        assert float(warning.split("fluxes ")[1].split()[0]) == pytest.approx(factor, rel=0.02)
 
 
 def test_blobs_that_were_hardly_cleaned_are_not_taken_for_points(survey):

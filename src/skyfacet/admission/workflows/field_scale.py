@@ -1,23 +1,26 @@
 """Putting a night on the flux scale of a field's model. See journal/what-gains-state.md."""
 
 import math
+from functools import partial
 
+import msgspec
 import numpy as np
 import scipy
 
 from skyfacet.admission.workflows.builder import WorkflowBuilder
-from skyfacet.admission.workflows.subtracted_sources import components_near
+from skyfacet.admission.workflows.subtracted_sources import mean_pixels
 from skyfacet.api.schemas import NewInvert, NewSolve
 from skyfacet.data.directions import direction_at, direction_cosines
-from skyfacet.data.sky import Beam, Direction
+from skyfacet.data.sky import Beam, Direction, separation
 from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError
+from skyfacet.operations.base import Input
 from skyfacet.reporting.description import describe
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.refinement.flux_scale import agreement_of
-from skyfacet.science.calibration.sources.outside import pixels_about
 from skyfacet.science.calibration.sources.patches import cosines_of
-from skyfacet.science.deconvolution.restoring import beam_at
+from skyfacet.science.common_beam import common_beam, smoothed, smoothed_noise, smoothed_peak
+from skyfacet.science.deconvolution.restoring import convolved_region
 from skyfacet.science.deconvolution.sources import SOURCE, with_columns
 from skyfacet.science.mosaic import Floats
 from skyfacet.state.artifacts import StoredImage
@@ -34,6 +37,10 @@ _NOISE_OF_FLUX = 2.0  # times that of an image, for the sum of a source's compon
 _ERROR_OF_RESIDUAL = 0.1  # as a share of it
 _SEARCH = slice(-0.5, 0.51, 0.025)  # the beams about a source at which its peak is sought
 _SIGMAS = 3.0
+_SMOOTH_PIXELS = 4.0  # across the narrowest beam under which a point between pixels keeps its peak
+_MOST_PIXELS = 200.0  # across the widest, beyond which too little of the finer image is compact
+_LEAST_HEIGHT = 0.1  # of a smoothed PSF: with less, a run has no baselines as short as the other's
+_REACH = 3.0  # beams about a source, which are read
 
 
 def tied_band(builder: WorkflowBuilder, new: NewSolve, model: StoredImage) -> Span | None:
@@ -111,8 +118,9 @@ def recorded_scale(field: Run, gains: str) -> float:
 def _measured_scale(builder: WorkflowBuilder, field: Run, night: Run) -> float | None:
     """Compare two runs' fluxes at the field's brightest sources. None is no clear difference.
 
-    What a clean has left has that run's own beam and band. Its error is alike for all the sources,
-    so it is allowed for beside their scatter.
+    Both are given one beam, which encloses their own and is smooth on either's pixels. What a clean
+    has left keeps that run's sidelobes and band. Its error is alike for all the sources, so it is
+    allowed for beside their scatter.
     """
     runs = builder.context.runs
     ours, theirs = (runs.manifest(each, "model").image for each in (night, field))
@@ -120,13 +128,17 @@ def _measured_scale(builder: WorkflowBuilder, field: Run, night: Run) -> float |
     shared = _nearest_part(_band_of(ours), theirs)
     if not shared or ours.pointing.stokes != theirs.pointing.stokes:
         return None
-    places, restored = _brightest_points(builder, field, theirs), runs.manifest(field).image
-    if not (restored and (beam := restored.beam)):
+    own_beams = [_beam_of(builder, each) for each in (night, field)]
+    pixels = ours.geometry.pixel, theirs.geometry.pixel
+    smooth = Beam(_SMOOTH_PIXELS * max(pixels), _SMOOTH_PIXELS * max(pixels), 0)
+    if (beam := common_beam([smooth, *own_beams])).major > _MOST_PIXELS * min(pixels):
         return None
-    parts = np.array([_peaks_at(builder, each, places, shared, beam) for each in (night, field)])
+    places = _apart(_brightest_points(builder, field, theirs), beam.major)
+    measured = [_peaks_at(builder, each, places, shared, beam) for each in (night, field)]
+    parts = np.array([peaks for peaks, _ in measured])
     parts = parts[:, (parts.sum(axis=2) > 0).all(axis=0)]
     now, before = fluxes = parts.sum(axis=2)
-    noise = _NOISE_OF_FLUX * math.hypot(*(e.step.statistics["noise"] for e in (night, field)))
+    noise = _NOISE_OF_FLUX * math.hypot(*(own for _, own in measured))
     if not (found := agreement_of(now / before, noise / before)):
         return None
     uncleaned = np.average(parts[..., 1] / fluxes, axis=1, weights=before)
@@ -134,32 +146,60 @@ def _measured_scale(builder: WorkflowBuilder, field: Run, night: Run) -> float |
     return found.ratio if abs(math.log(found.ratio)) > doubt else None
 
 
+def _beam_of(builder: WorkflowBuilder, run: Run) -> Beam:
+    restored = builder.context.runs.manifest(run).image
+    assert restored and restored.beam
+    return restored.beam
+
+
 def _peaks_at(
     builder: WorkflowBuilder, run: Run, places: list[Direction], band: Span, beam: Beam
-) -> Floats:
-    """Return [place, 2]: the model's and the residual's parts of a run's restored peak near each.
+) -> tuple[Floats, float]:
+    """Measure a run's peak near each place, as if it were restored with a wider `beam`.
 
-    Only their sum is the same however deep its clean went. Runs are restored with one `beam`, and
-    the peak is sought since a self-calibration may have moved it.
+    Only the sum of the model's and the residual's parts is the same however deep its clean went.
+    The peak is sought since a self-calibration may have moved it.
+
+    Returns:
+        [place, 2], those parts in Jy/beam, or zeros beyond the image; and the noise of their sum.
     """
-    context, peaks = builder.context, np.zeros((len(places), 2))
-    model, residual = (context.runs.manifest(run, each).image for each in ("model", "residual"))
+    store, runs, own_beam = builder.context.store, builder.context.runs, _beam_of(builder, run)
+    model, residual = (runs.manifest(run, each).image for each in ("model", "residual"))
     assert model and residual
-    centre, hertz = model.pointing.direction, np.linspace(*band, 9)
-    steps = beam.minor * np.mgrid[_SEARCH, _SEARCH].reshape(2, -1)
+    psf = msgspec.convert(run.step.operation["psf"], Input).image(store)
+    image, peaks = residual.geometry, np.zeros((len(places), 2))
+    height = smoothed_peak(partial(read_region, store, psf), psf.geometry, own_beam, beam)
+    if height < _LEAST_HEIGHT:
+        return peaks, math.inf
+    steps = beam.minor / image.pixel * np.mgrid[_SEARCH, _SEARCH].reshape(2, -1)
+    reach = math.ceil(_REACH * beam.major / image.pixel)
+    components = partial(mean_pixels, store, model, np.linspace(*band, 9))
     for own, place in zip(peaks, places, strict=True):
-        l, m, _ = direction_cosines(*place, centre).tolist()
-        north, west = steps + np.array([[m], [-l]])
-        parts = np.zeros((2, len(north)))
-        for component, flux in components_near(builder, model, l, m, hertz):
-            own_l, own_m, _ = direction_cosines(*component, centre)
-            parts[0] += flux * beam_at(beam, north - own_m, west + own_l)
-        rows, columns = pixels_about(image := residual.geometry, l, m)
-        if (pixels := read_region(context.store, residual, rows, columns)).size:
-            y, x = np.array([north, west]) / image.pixel + image.size / 2
-            parts[1] = scipy.ndimage.map_coordinates(pixels, [y - rows.start, x - columns.start])
+        l, m, _ = direction_cosines(*place, model.pointing.direction).tolist()
+        middle = np.array([m, -l]) / image.pixel + image.size / 2
+        if (
+            np.abs(middle - (image.size - 1) / 2).max()
+            > (image.size - beam.major / image.pixel) / 2
+        ):
+            continue
+        rows, columns = (
+            slice(max(round(e) - reach, 0), min(round(e) + reach + 1, image.size)) for e in middle
+        )
+        left = smoothed(read_region(store, residual, rows, columns), own_beam, beam, image.pixel)
+        planes = convolved_region(components, (rows, columns), beam, image), left / height
+        at = steps + (middle - [rows.start, columns.start])[:, None]
+        parts = np.array([scipy.ndimage.map_coordinates(e, at, order=5) for e in planes])
         own[:] = parts[:, parts.sum(axis=0).argmax()]
-    return peaks
+    return peaks, run.step.statistics["noise"] * smoothed_noise(own_beam, beam) / min(height, 1)
+
+
+def _apart(places: list[Direction], least: float) -> list[Direction]:
+    """Drop each place within so many radians of an earlier one, since they share one peak."""
+    kept = list[Direction]()
+    for place in places:
+        if all(separation(place, each) > least for each in kept):
+            kept.append(place)
+    return kept
 
 
 def _brightest_points(builder: WorkflowBuilder, run: Run, model: StoredImage) -> list[Direction]:

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from skyfacet.admission.workflows.builder import WorkflowBuilder
 from skyfacet.api.schemas import NewInvert
@@ -39,7 +40,7 @@ from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import LIGHT_CURVES, WATCHED
 from skyfacet.state.images import read_region
 from skyfacet.state.records import Run
-from skyfacet.store import read
+from skyfacet.store import Store, read
 
 _BEAMS = 2.0
 _FREQUENCIES = 33
@@ -283,7 +284,7 @@ def _held_by(
         """Return an image's Jy about a source, by the l and m of the solve's nearest pixel."""
         l, m, _ = direction_cosines(*source, image.pointing.direction).tolist()
         found, pixel = defaultdict[tuple[float, ...], float](float), solved.geometry.pixel
-        for place, flux in components_near(builder, image, l, m, frequencies):
+        for place, flux in _components_near(builder, image, l, m, frequencies):
             offsets = np.rint(direction_cosines(*place, solved.centre)[:2] / pixel)
             found[tuple((pixel * offsets).tolist())] += flux
         return found
@@ -299,7 +300,16 @@ def _held_by(
             yield each.name
 
 
-def components_near(
+def mean_pixels(
+    store: Store, model: StoredImage, frequencies: Floats, rows: slice, columns: slice
+) -> NDArray[np.float32]:
+    """Return a region of a model in Jy/pixel, as its mean over some frequencies."""
+    terms = [read_region(store, model.plane(each), rows, columns) for each in model.term_planes]
+    factors = model.terms.powers(frequencies).mean(axis=1) if model.terms else [1.0]
+    return np.tensordot(factors, terms, 1).astype(np.float32)
+
+
+def _components_near(
     builder: WorkflowBuilder, model: StoredImage, l: float, m: float, frequencies: Floats
 ) -> Iterator[tuple[Direction, float]]:
     """Yield the direction and the Jy of each listed source and pixel that is about this place."""
@@ -309,11 +319,7 @@ def components_near(
         for source in compress(model.listed, near):
             yield source.direction, float(source.flux(data.stokes, frequencies).mean())
     rows, columns = pixels_about(image, l, m)
-    terms = [
-        read_region(builder.context.store, model.plane(e), rows, columns) for e in model.term_planes
-    ]
-    factors = model.terms.powers(frequencies).mean(axis=1) if model.terms else [1.0]
-    pixels = np.tensordot(factors, terms, 1)
+    pixels = mean_pixels(builder.context.store, model, frequencies, rows, columns)
     for y, x in np.argwhere(pixels).tolist():
         north, west = image.pixel * (np.add([y, x], [rows.start, columns.start]) - image.size / 2)
         yield direction_at(-west, north, data.direction), float(pixels[y, x])
