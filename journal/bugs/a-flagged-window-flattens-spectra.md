@@ -14,4 +14,4 @@ Keeping every term was tried. In a window of 8 MHz, a sky of 1.8 Jy then predict
 
 **Test.** `tests/test_hard_cleans.py::test_the_window_beside_a_flagged_one_keeps_its_spectra`.
 
-**Cost.** With three terms or more, the model means nothing far inside a flagged window, as in 6f4d27a4. The rule does not know the noise, so a source of over 1e5 sigmas may need `--spectral-terms`.
+**Cost.** With three terms or more, the model means nothing far inside a flagged window, as in 6f4d27a4. A source of over 1e5 sigmas [gets more terms](a-narrow-window-keeps-false-lines.md).

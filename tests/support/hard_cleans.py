@@ -111,7 +111,7 @@ class HardClean:
         """Observe the two parallel hands, as [row, channel, hand], with such errors of phase."""
         dice, hertz = np.random.default_rng([self.seed, 89]), self.frequencies.ravel()
         sky = sum(
-            self._fringe(x, y) * flux * (hertz / 1e9) ** index for x, y, flux, index in self.sources
+            self.fringe(x, y) * flux * (hertz / 1e9) ** index for x, y, flux, index in self.sources
         )
         phases = math.radians(degrees) * dice.normal(size=self.antennas)
         sky = sky * np.exp(1j * np.diff(phases[self.pairs]))
@@ -124,7 +124,7 @@ class HardClean:
         total, half = np.zeros(self.weights.shape, complex), IMAGE.size / 2
         for y, x in np.argwhere(terms.any(axis=0)):
             spectrum = np.polyval(terms[::-1, y, x].astype(float), offsets)
-            total += spectrum * self._fringe(x - half, y - half)
+            total += spectrum * self.fringe(x - half, y - half)
         return total
 
     def error_of(self, residual: np.ndarray, left: np.ndarray, model: np.ndarray) -> float:
@@ -140,7 +140,7 @@ class HardClean:
             reference.weighted([block], *sizes, self.weighting.scheme), *sizes
         )
 
-    def _fringe(self, x: float, y: float) -> np.ndarray:
+    def fringe(self, x: float, y: float) -> np.ndarray:
         l, m = -x * IMAGE.pixel, y * IMAGE.pixel
         paths = self.uvw @ [l, m, math.sqrt(1 - l * l - m * m) - 1]
         return np.exp(2j * np.pi * np.outer(paths, self.frequencies.ravel() / SPEED_OF_LIGHT))

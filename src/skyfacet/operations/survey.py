@@ -250,6 +250,7 @@ class ResidualOperation(PerFacet):
     band_edges: tuple[float, ...] = ()  # of the residual's sub-bands, in Hz
     goes_on: bool = False  # from a model that the run was given
     thermal_noise: float | None = None  # Jy/beam, of the residual
+    dynamic_range: float = 0.0  # the brightest source over the noise, as earlier rounds have seen
 
     def effort(self, data: Dataset) -> float:
         return 1e-6 * data.pixels
@@ -275,7 +276,8 @@ class ResidualOperation(PerFacet):
         form = model.terms if model else None
         spectra = BandModel.for_image(bands, wanted, pointing.frequency, form)
         if 0 < len(weighted) < len(residual.sub_bands):
-            wanted = self.cleaning.terms_within(self.band_edges, weighted_span(bands))
+            span = weighted_span(bands)
+            wanted = self.cleaning.terms_within(self.band_edges, span, self.dynamic_range)
             spectra = replace(spectra, wanted=wanted)
         return CleaningInputs(
             residual, model, mask, beam, spectra, tuple(weighted), goes_on=self.goes_on

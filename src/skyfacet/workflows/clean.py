@@ -451,6 +451,7 @@ class Cleaner(Generic[C]):
             "band_edges": self.settings.band_edges,
             "goes_on": bool(self.settings.model),
             "thermal_noise": candidate.residual.statistics.get("thermal_noise"),
+            "dynamic_range": _dynamic_range(candidate),
         }
 
     def _cleaning_dataset(self, candidate: C) -> Dataset:
@@ -461,6 +462,14 @@ def quietest_of(steps: list[StepOutcome]) -> StepOutcome | None:
     """Return the round that found the least residual, of a model that it did not convert."""
     rounds = (e for e in steps if e.kind == "model" and not e.statistics.get("converted"))
     return min(rounds, key=lambda each: each.statistics["rms"], default=None)
+
+
+def _dynamic_range(candidate: Candidate) -> float:
+    """Return the brightest source over the least noise that is known, or 0 before any round."""
+    rounds = [each.statistics for each in candidate.rounds]
+    noises = *(e["noise"] for e in rounds), candidate.residual.statistics.get("thermal_noise")
+    peaks = (max(e["peak"], e.get("dynamic_range", 0) * e["noise"]) for e in rounds)
+    return max(peaks, default=0.0) / min(filter(None, noises), default=math.inf)
 
 
 def _began_far_above_noise(round: StepOutcome, residual: StepOutcome) -> bool:
