@@ -22,8 +22,8 @@ SOURCE = np.dtype(
 
 _GAUSSIAN_REACH = 6  # standard deviations that the model draws
 _RESOLVED_OUT = 100.0  # an envelope's exponent stops here, short of slow subnormal numbers
-_BATCH = 1024  # rows x sources whose powers stay in the cache together
-_BATCHES_IN_SLAB = 16  # likewise for their progressions
+_BATCH = 4096  # rows x sources whose powers stay in the cache together
+_BATCHES_IN_SLAB = 4  # likewise for their progressions
 
 
 @dataclass(frozen=True)
