@@ -3,7 +3,6 @@
 import math
 from functools import partial
 
-import msgspec
 import numpy as np
 import scipy
 
@@ -14,7 +13,6 @@ from skyfacet.data.directions import direction_at, direction_cosines
 from skyfacet.data.sky import Beam, Direction, separation
 from skyfacet.data.warnings import RunWarning
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import Input
 from skyfacet.reporting.description import describe
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.refinement.flux_scale import agreement_of
@@ -164,9 +162,9 @@ def _peaks_at(
         [place, 2], those parts in Jy/beam, or zeros beyond the image; and the noise of their sum.
     """
     store, runs, own_beam = builder.context.store, builder.context.runs, _beam_of(builder, run)
-    model, residual = (runs.manifest(run, each).image for each in ("model", "residual"))
-    assert model and residual
-    psf = msgspec.convert(run.step.operation["psf"], Input).image(store)
+    products = "model", "residual", run.step.inputs.get("psf") or "psf"
+    model, residual, psf = (runs.manifest(run, each).image for each in products)
+    assert model and residual and psf
     image, peaks = residual.geometry, np.zeros((len(places), 2))
     height = smoothed_peak(partial(read_region, store, psf), psf.geometry, own_beam, beam)
     if height < _LEAST_HEIGHT:
