@@ -45,3 +45,26 @@ def test_a_model_vouches_only_for_an_image_that_has_its_sources(given, kept, vou
     sky[(1, 4, 7), (2, 7, 3)] = 1, 0.3, 0.1
     peaks = ModelPeak.brightest(given * sky + 1e-4 * np.eye(9), kept * sky, sky, np.s_[:, :])
     assert model_vouches(ModelPeak.figures(peaks, 1e-3)) == vouches
+
+
+@pytest.mark.parametrize(
+    ("calibrated", "uncalibrated", "vouches"),
+    [
+        ((1, 0.2, 0.05), (0.1, 1, 0.3), False),
+        ((8, 1, 0.3), (5, 0.8, 0.25), True),
+        ((11, 1.4, 0.42), (8, 1, 0.3), True),
+        ((0.8, 0.1, 0.03), (0.1, 0.2, -0.1), True),
+    ],
+    ids=["moved onto a faded source", "true", "a faint model", "a bright model and speckle"],
+)
+def test_nor_for_gains_that_dim_the_sources_which_the_data_had(calibrated, uncalibrated, vouches):
+    peaks = map(ModelPeak, (8, 1, 0.3), calibrated, uncalibrated)
+    assert model_vouches(ModelPeak.figures(peaks, 1e-3)) == vouches
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/a-faded-source-moves-the-sky.md"
+)
+def test_nor_if_the_model_is_on_another_scale():
+    peaks = map(ModelPeak, (80, 10, 3), (1, 0.2, 0.05), (0.1, 1, 0.3))
+    assert not model_vouches(ModelPeak.figures(peaks, 1e-3))

@@ -73,6 +73,7 @@ MUCH_INTERFERENCE = 0.02
 _MODEL_PEAKS = 16
 _HIGHEST_GHOST = 0.5  # of the brightest source, whose loss no errors may excuse
 _ARTEFACTS = 0.05  # of the brightest source, which fainter peaks of a model or an image may be
+_MATCHED, _DIMMED = 0.25, 0.75  # of a model's peaks: an image that errs by less, or has less
 _TRUE_PROPORTION, _ROUGH_PROPORTION = 0.9, 0.5
 
 Figures = Mapping[str, float]
@@ -311,6 +312,7 @@ class ModelPeak(NamedTuple):
         sources too. `model_proportion` is 1 if those are on the same scale as the brightest, and 0
         if they are absent. It is left out if they are too faint to tell beside the image's `rms`.
         `model_support` is positive if the gains have put light on the model's peaks.
+        `model_dimmed` is 1 if the data had those other sources, and the gains have dimmed them.
         """
         largest = sorted(peaks, key=lambda each: (abs(each.given), each), reverse=True)
         rows = np.array(largest[:_MODEL_PEAKS] or [ModelPeak(0, 0, 0)], float)
@@ -326,6 +328,10 @@ class ModelPeak(NamedTuple):
             ratio = max(float(calibrated[~chief] @ expected / (expected @ expected)), 0.0)
             ratio *= bool(given[chief].sum() > 0)
             found["model_proportion"] = ratio if ratio < 1 else 1 / ratio
+        others, ours, theirs = rows[~chief].T
+        size = math.hypot(*others)
+        if _SOURCE_SIGMAS * rms < size and math.dist(theirs, others) < _MATCHED * size:
+            found["model_dimmed"] = float(ours @ others < _DIMMED * (theirs @ others))
         return found
 
 
@@ -340,7 +346,11 @@ def model_vouches(image: Figures) -> bool:
     The image must have the model's sources in rough proportion, on any scale. Failing that, it must
     be brighter on them than the image without gains is, and nearer to the model: twice as near if
     it is seen to lack those sources. See `ModelPeak`.
+
+    True gains dim no source. Those that do have moved the sky onto a source that the data lack.
     """
+    if image.get("model_dimmed"):
+        return False
     if image.get("model_proportion", 0) > _ROUGH_PROPORTION:
         return True
     if not image.get("model_support", 0) > 0:
